@@ -1,6 +1,7 @@
 package adversary_test
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -8,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/reputation"
-	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/protocol"
@@ -30,7 +31,20 @@ func TestLeaderOfDistantMembersKeepsItsTrust(t *testing.T) {
 	trust := measureLeaderTrust(t, 512, 1200*time.Millisecond, func(packet hosttest.Packet, leader protocol.ValidatorID) bool {
 		return packet.To == leader && packet.Kind == new(ingress.Forward).Kind()
 	})
-	knownbug.Expect(t, "members-12", func(t testing.TB) { require.Equal(t, reputation.MaxTrust, trust) })
+	require.Equal(t, reputation.MaxTrust, trust)
+}
+
+func TestL3LeaderKeepsItsTrustIfItsMembersSendLate(t *testing.T) {
+	for _, delay := range []time.Duration{600 * time.Millisecond, 900 * time.Millisecond, 1200 * time.Millisecond} {
+		for _, payerCount := range []int{8, 512} {
+			t.Run(fmt.Sprint(delay, "/", payerCount), func(t *testing.T) {
+				t.Parallel()
+				require.Equal(t, reputation.MaxTrust, measureLeaderTrust(t, payerCount, delay, func(packet hosttest.Packet, leader protocol.ValidatorID) bool {
+					return packet.To == leader && packet.Kind >= host.KindBaseShard || packet.Kind == new(ingress.Relay).Kind()
+				}))
+			})
+		}
+	}
 }
 
 // measureLeaderTrust returns an honest leader's trust after an epoch in which some packets were delayed for 5 s of load.

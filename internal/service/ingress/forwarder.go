@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
+
+// unsentRootHeight is the forwardRootHeight of a transfer that is only queued or relayed, and so may not have arrived.
+const unsentRootHeight protocol.RootHeight = math.MaxUint64
 
 // forwarder sends a member's admitted transfers to the newest leader of one shard, directly or through other members.
 type forwarder struct {
@@ -51,7 +55,7 @@ func (f *forwarder) followTerm() {
 	for _, r := range f.listAdmittedRequests(f.shard) {
 		for e := range r.listOpenEntries() {
 			e.isProposed, e.isOffered = !hasDroppedBlocks && f.checkProposed(e), false
-			e.forwardRootHeight = f.getRoot().Height
+			e.forwardRootHeight = unsentRootHeight
 			f.route.queueEntry(e)
 		}
 	}
@@ -64,7 +68,7 @@ func (f *forwarder) addEntries(entries []*entry) {
 		f.Loop.Post(func() { f.route.sendUnsent() })
 	}
 	for _, e := range entries {
-		e.forwardRootHeight = f.getRoot().Height
+		e.forwardRootHeight = unsentRootHeight
 		f.route.queueEntry(e)
 	}
 }
@@ -94,7 +98,10 @@ func (f *forwarder) checkProposed(e *entry) bool {
 func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []*entry) {
 	for _, e := range entries {
 		if e.member = peer; !e.isOffered {
-			e.isOffered, e.offerTime, e.forwardRootHeight = true, f.Loop.Elapsed(), f.getRoot().Height
+			e.isOffered, e.offerTime = true, f.Loop.Elapsed()
+		}
+		if peer == f.term.Leader {
+			e.forwardRootHeight = min(e.forwardRootHeight, f.getRoot().Height)
 		}
 	}
 	forward := Forward{ID: id, Origin: f.Self, Shard: f.shard, Term: f.term.Number, Transfers: listTransfers(entries), RefusedCount: f.refusedCount}

@@ -69,7 +69,7 @@ type entry struct {
 	checkedVersion uint32               // The forwarder's proposedVersion when isProposed was last computed.
 	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
 	offerTime      time.Duration
-	// forwardRootHeight is the final root height when it was queued for, or first sent to, the current leader.
+	// forwardRootHeight is the final root height when it was first sent directly to the current leader, or unsentRootHeight.
 	forwardRootHeight protocol.RootHeight
 }
 

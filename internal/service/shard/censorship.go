@@ -18,8 +18,7 @@ const (
 	maxOverdueTransfers = 4
 	// backlogTicks is the period over which a member compares the leader's rate with the proven one.
 	backlogTicks = 2 * responseTicks
-	// responseRootHeights is responseTicks in root blocks. A shard block whose root height is that far above the one at
-	// which a transfer was sent was built after the transfer arrived, unless the sender is slower than the root.
+	// responseRootHeights is responseTicks in root blocks.
 	responseRootHeights = responseTicks/2 + 1
 	// maxRecentStates spans the blocks from the state by which a leader refuses a transfer to the one against which
 	// a member checks that refusal.
@@ -78,12 +77,12 @@ type backlogPeriod struct {
 	latestConfirmation   int // When a transfer of another member was seen waiting.
 }
 
-// openRequest is overdue only by both deadlines. The second shows that a block was built after the request arrived.
+// openRequest is overdue from deadline, in a block that is responseRootHeights above sendRootHeight.
 type openRequest struct {
-	transfer           *protocol.Transfer
-	isForLane          bool // Otherwise it is an ordinary forward, so that serving only the lane is a fault too.
-	deadline           int
-	deadlineRootHeight protocol.RootHeight
+	transfer       *protocol.Transfer
+	isForLane      bool // Otherwise it is an ordinary forward, so that serving only the lane is a fault too.
+	deadline       int
+	sendRootHeight protocol.RootHeight
 }
 
 func newCensorshipDetector(env *environment, shard protocol.ShardID) *censorshipDetector {
@@ -151,7 +150,7 @@ func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol
 	for _, overdue := range d.overdue {
 		if d.isPassedOver(overdue.Transfer, view, block, state) {
 			d.hasOmission = true
-			result = cmp.Or(result, d.observeOmission(overdue, view.Height))
+			result = cmp.Or(result, d.observeOmission(overdue, view))
 		}
 	}
 	d.overdue = nil
@@ -199,8 +198,8 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 		d.startRequest(request.transfer)
 	default:
 		d.sendRequest()
-		if d.now >= request.deadline && view.Height >= request.deadlineRootHeight {
-			result = verdict{protocol.TimeoutWithholding, "the leader passes over an escalated transfer"}
+		if d.now >= request.deadline && view.Height >= request.sendRootHeight+responseRootHeights {
+			result = d.judgeOmission(view, request.sendRootHeight, "the leader passes over an escalated transfer")
 		}
 	}
 	return result
@@ -208,7 +207,7 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 
 // observeOmission takes an own forward that a block has passed over. One omission is no fault, because the leader
 // may have refused the transfer on a different root state.
-func (d *censorshipDetector) observeOmission(overdue overdueTransfer, blockRootHeight protocol.RootHeight) verdict {
+func (d *censorshipDetector) observeOmission(overdue overdueTransfer, view *rootchain.State) verdict {
 	transfer := overdue.Transfer
 	if d.latestOmission == 0 {
 		d.omissionStart = d.now
@@ -227,10 +226,19 @@ func (d *censorshipDetector) observeOmission(overdue overdueTransfer, blockRootH
 	if isPayerServed && !overdue.isIgnored || d.now-d.omissionStart < responseTicks {
 		return verdict{}
 	}
-	if overdue.forwardRootHeight > 0 && blockRootHeight < overdue.forwardRootHeight+responseRootHeights {
+	return d.judgeOmission(view, overdue.forwardRootHeight, "blocks with spare capacity pass over forwarded transfers")
+}
+
+// judgeOmission takes the root state of a block that lacks a transfer, which this member sent at sendRootHeight, or
+// which the leader has refused if that is 0. Only a leader that had the transfer withholds it.
+//
+// A member votes on a block with a root height above sendRootHeight only after that send. If such a block is final in
+// view, the leader had a quorum's votes on it, so the members whose messages take longer are too few to lower its trust.
+func (d *censorshipDetector) judgeOmission(view *rootchain.State, sendRootHeight protocol.RootHeight, cause string) verdict {
+	if sendRootHeight > 0 && (view.GetHead(d.shard).RootHeight <= sendRootHeight || view.Height < sendRootHeight+responseRootHeights) {
 		return verdict{protocol.TimeoutFault, "forwarded transfers return in blocks too late"}
 	}
-	return verdict{protocol.TimeoutWithholding, "blocks with spare capacity pass over forwarded transfers"}
+	return verdict{protocol.TimeoutWithholding, cause}
 }
 
 // isAdmissible is false for a transfer that awaits undecided credits (S23), the replay table or a slot move.
@@ -255,7 +263,7 @@ func (d *censorshipDetector) openNextRequest(state *ledger.State) {
 }
 
 func (d *censorshipDetector) startRequest(transfer *protocol.Transfer) {
-	d.request = &openRequest{transfer, d.isFull, d.now + responseTicks, d.root.Height + responseRootHeights}
+	d.request = &openRequest{transfer, d.isFull, d.now + responseTicks, d.root.Height}
 	d.sendRequest()
 }
 
