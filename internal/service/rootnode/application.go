@@ -41,6 +41,7 @@ type application struct {
 func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
 	parent := a.getState(parentHash)
 	candidates := a.pool.collectCandidates(parent)
+	a.pool.operations.precheckOperations(a.loop, func() *rootchain.State { return a.pool.final })
 	candidates.Headers = limitHeaders(parent, candidates.Headers)
 	candidates.Seed = a.beacon.PollSeed(parent)
 	candidates.Operations = slices.Concat(a.beacon.ListComplaints(), a.beacon.ListConfirmations(parent), candidates.Operations)

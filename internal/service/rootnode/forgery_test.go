@@ -9,10 +9,10 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/beacon"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -79,23 +79,44 @@ func TestL4ForgedVotesDelayNoBlock(t *testing.T) {
 
 // Each root leader starts with an empty list of blocked senders, so the forgers can always submit first.
 func TestS13ForgedProofsDoNotHideAValidOne(t *testing.T) {
-	require.NotZero(t, submitProofAmongForgeries(t, 0, 20, protocol.RootRunLength))
+	require.NotZero(t, submitProofAmongForgeries(t, 20, protocol.RootRunLength))
 }
 
-func TestS13ForgedProofsDelayNoValidOne(t *testing.T) {
-	var penalties []rootchain.Penalty
+// The checks for blocks alone would take 15 blocks to exhaust the forgeries.
+func TestS13ForgedProofsDelayAValidOneByOneBlock(t *testing.T) {
+	const honestSender = 301
 	for emptyBlockCount := range 4 { // Each parent gives another order of the senders.
-		penalties = append(penalties, submitProofAmongForgeries(t, emptyBlockCount, 1, 1))
+		f, forgers := newForgeryFixture()
+		for range emptyBlockCount {
+			f.Commit(new(protocol.RootBody))
+		}
+		f.replaceLeader()
+		for _, id := range forgers {
+			f.submitAction(id, f.newConflict(id+1, true))
+			f.submitAction(id, f.newConflict(id+2, true))
+		}
+		f.submitAction(honestSender, f.newConflict(honestSender+1, false))
+		world := hosttest.NewWorld(1)
+		loop := world.StartNode(1).NewLoop()
+		leader := &application{loop: loop, pool: f.pool, beacon: beacon.New(beacon.Config{Loop: loop})}
+		backgroundCount := 0
+		for range 2 {
+			leader.states, f.counter.VerifyCount = map[protocol.Hash]*rootchain.State{f.State.BlockHash: f.State}, 0
+			block := leader.BuildBlock(f.State.BlockHash, protocol.View(f.State.Height+1), protocol.View(f.State.Height))
+			require.LessOrEqual(t, f.counter.VerifyCount, maxForgeryChecks)
+			f.pool.observeFinal(f.Commit(&block.Body).State)
+			f.counter.VerifyCount = 0
+			world.RunFor(f.State.Parameters.RootInterval)
+			backgroundCount += f.counter.VerifyCount
+		}
+		require.NotZero(t, f.State.Validators[honestSender+1].Penalty)
+		require.LessOrEqual(t, backgroundCount, len(forgers))
 	}
-	knownbug.Expect(t, "K26", func(t testing.TB) { require.NotContains(t, penalties, rootchain.Penalty{}) })
 }
 
 // submitProofAmongForgeries returns the penalty of the offender after leaderCount leaders with blockCount blocks each.
-func submitProofAmongForgeries(t *testing.T, emptyBlockCount, leaderCount, blockCount int) rootchain.Penalty {
+func submitProofAmongForgeries(t *testing.T, leaderCount, blockCount int) rootchain.Penalty {
 	f, forgers := newForgeryFixture()
-	for range emptyBlockCount {
-		f.Commit(new(protocol.RootBody))
-	}
 	const honestSender = 301
 	for range leaderCount {
 		f.pool = newPool(f.counter, f.NewSigner(1), f.State, newHeaderCache(f.counter))

@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -21,18 +22,24 @@ const (
 	minLargeOperationBytes = 4096
 )
 
-// operationPool holds each sender's operations in arrival order, and verifies only those of the next proposal.
+// operationPool holds each sender's operations in arrival order. Without forgeries, it verifies only those of the next proposal.
 type operationPool struct {
 	bls          crypto.BLS
 	signer       *voting.Signer
 	quota        *bounded.EvictingQuota
 	reservations map[*protocol.Operation]*bounded.Reservation
 	pending      []*protocol.Operation
+
+	isPrechecking  bool
+	precheckBudget int // The remaining background checks. Only a proposal that reports a forger renews it.
+	// precheckResults holds whether a pending operation was valid in a final state. It affects only their order.
+	precheckResults map[*protocol.Operation]bool
 }
 
 func newOperationPool(bls crypto.BLS, signer *voting.Signer) *operationPool {
 	return &operationPool{
 		bls: bls, signer: signer, quota: bounded.NewEvictingQuota(maxPooledOperationBytes), reservations: make(map[*protocol.Operation]*bounded.Reservation),
+		precheckResults: make(map[*protocol.Operation]bool),
 	}
 }
 
@@ -65,6 +72,7 @@ func (p *operationPool) removeOperations(isRemoved func(*protocol.Operation) boo
 		}
 		p.reservations[operation].Release()
 		delete(p.reservations, operation)
+		delete(p.precheckResults, operation)
 		return true
 	})
 }
@@ -101,7 +109,48 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 		return false
 	})
 	p.removeOperations(func(operation *protocol.Operation) bool { return blocked[operation.Sender] })
+	if len(reports) > 0 {
+		p.precheckBudget = len(p.pending)
+	}
 	return append(reports, verified...)
+}
+
+// precheckOperations searches in the background for the valid proofs and joins among forged ones. It checks no
+// operation behind an invalid one of the same sender.
+func (p *operationPool) precheckOperations(loop host.Host, getFinal func() *rootchain.State) {
+	if p.precheckBudget <= 0 || p.isPrechecking {
+		return
+	}
+	var batch []*protocol.Operation
+	final, isSkipped := getFinal(), make(map[protocol.ValidatorID]bool)
+	for _, operation := range p.pending {
+		isValid, isChecked := p.precheckResults[operation]
+		if isValid || isSkipped[operation.Sender] || final.Validators[operation.Sender].HasSentInvalidOperation ||
+			rootchain.IsKeyDealing(operation) || final.IsRepeatable(operation) {
+			continue
+		}
+		if isSkipped[operation.Sender] = true; !isChecked && len(batch) < protocol.MaxBlockOperations {
+			batch = append(batch, operation)
+		}
+	}
+	if p.isPrechecking = len(batch) > 0; !p.isPrechecking {
+		return
+	}
+	p.precheckBudget -= len(batch)
+	results := make([]bool, len(batch))
+	loop.RunBackground(func() {
+		for index, operation := range batch {
+			results[index] = final.VerifySignatures(p.bls, wrapOperation(operation)) == nil
+		}
+	}, func() {
+		for index, operation := range batch {
+			if p.reservations[operation] != nil {
+				p.precheckResults[operation] = results[index]
+			}
+		}
+		p.isPrechecking = false
+		p.precheckOperations(loop, getFinal)
+	})
 }
 
 // listByPriority gives half of a block's checks to key dealings, which have a deadline. Operations that faulty validators
@@ -109,7 +158,7 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 func (p *operationPool) listByPriority(parent *rootchain.State) []*protocol.Operation {
 	firstSender := protocol.ValidatorID(binary.BigEndian.Uint64(parent.BlockHash[:]) % uint64(len(parent.Validators)))
 	slices.SortStableFunc(p.pending, func(a, b *protocol.Operation) int { return cmp.Compare(a.Sender-firstSender, b.Sender-firstSender) })
-	var dealings, others, repeatable, suspect []*protocol.Operation
+	var dealings, prechecked, others, repeatable, suspect []*protocol.Operation
 	for _, operation := range p.pending {
 		switch isFirstOfSender := len(dealings) == 0 || dealings[len(dealings)-1].Sender != operation.Sender; {
 		case len(dealings) < protocol.MaxBlockOperations/2 && rootchain.IsKeyDealing(operation) && isFirstOfSender &&
@@ -117,13 +166,15 @@ func (p *operationPool) listByPriority(parent *rootchain.State) []*protocol.Oper
 			dealings = append(dealings, operation)
 		case parent.Validators[operation.Sender].HasSentInvalidOperation:
 			suspect = append(suspect, operation)
+		case p.precheckResults[operation]:
+			prechecked = append(prechecked, operation)
 		case parent.IsRepeatable(operation):
 			repeatable = append(repeatable, operation)
 		default:
 			others = append(others, operation)
 		}
 	}
-	return slices.Concat(dealings, others, repeatable, suspect)
+	return slices.Concat(dealings, prechecked, others, repeatable, suspect)
 }
 
 // getMaxLargeOperations returns the limit for one block, which spreads the dealings of a key generation over
