@@ -16,8 +16,9 @@ const (
 	// overdueEpochs, in ShortEpochDurations, is the time after which a seed or a key generation has failed.
 	overdueEpochs = 2
 	// overdueSeedRuns is the number of root runs that must lack a seed before another key may sign it. Their leaders
-	// have seen the seed, and would gain a new draw by omitting it.
-	overdueSeedRuns = 8
+	// have seen the seed, and would gain a new draw by omitting it. With 40% of the leaders faulty (L2), that many
+	// in a row are less likely than protocol.MaxEpochRisk.
+	overdueSeedRuns = 23
 )
 
 // BeaconKey is a threshold key and the public record of its generation. The record holds every share,

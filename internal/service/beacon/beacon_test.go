@@ -1,6 +1,7 @@
 package beacon_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -34,6 +35,7 @@ type fixture struct {
 	operations      []*protocol.Operation
 	alterAction     func(protocol.ValidatorID, rootchain.Action)
 	omitsComplaints bool
+	omitsSeed       bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -74,6 +76,9 @@ func (f *fixture) commitBlock() {
 	f.world.RunFor(f.State.Parameters.RootInterval)
 	parent := f.State
 	body := &protocol.RootBody{Seed: f.beacons[leaderID].PollSeed(parent), Operations: f.operations}
+	if f.omitsSeed {
+		body.Seed = nil
+	}
 	if !f.omitsComplaints {
 		body.Operations = append(f.beacons[leaderID].ListComplaints(), body.Operations...)
 	}
@@ -140,6 +145,26 @@ func TestS14OverdueSeedStartsANewKey(t *testing.T) {
 	require.False(t, f.runUntil(func() bool { return f.hasSeed() || hasRotated() }, 2*epochDuration), "a seed exists below the threshold")
 	require.True(t, f.runUntil(hasRotated, 30*epochDuration))
 	require.NotEqual(t, old.GroupKey, f.State.Beacon.GroupKey)
+}
+
+// Attackers with a fifth of the seats are up to 40% of the leaders (L2).
+func TestS14FaultyLeadersInARowGainNoNewDraw(t *testing.T) {
+	faultyRunCount := int(math.Log(protocol.MaxEpochRisk) / math.Log(2*protocol.AssumedAttackerShare))
+	f := newFixture(t)
+	require.True(t, f.runUntil(func() bool { return f.State.Epoch == 1 }, 3*epochDuration))
+	expectedKey := f.State.Beacon.GroupKey
+	f.omitsSeed = true
+	for range faultyRunCount * protocol.RootRunLength {
+		f.commitBlock()
+	}
+	require.Equal(t, expectedKey, f.State.Beacon.GroupKey)
+	require.True(t, f.State.NextBeacon.IsConfirmed)
+	f.commitBlock() // An honest leader recovers the seed in the background, after its first block.
+	f.omitsSeed = false
+	honest := newFixture(t)
+	require.True(t, honest.runUntil(func() bool { return honest.State.Epoch == 2 }, 6*epochDuration))
+	require.True(t, f.runUntil(func() bool { return f.State.Epoch == 2 }, 3*epochDuration))
+	require.Equal(t, honest.State.Assignment.Seed, f.State.Assignment.Seed)
 }
 
 func TestHoldersRecoverSharesFromTheRootState(t *testing.T) {
