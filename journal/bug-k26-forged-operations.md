@@ -1,4 +1,4 @@
-# K26: forged operations delay key generation, and leaders hold back seeds (partly open)
+# K26: forged operations delay key generation, and leaders hold back seeds
 
 **Known** from the journal.
 
@@ -26,10 +26,39 @@ The pool verifies while it selects, refuses what no report could hold, and takes
 
 **Tests.** `TestS13EachForgerDelaysOperationsOnlyOnce` and `TestS13OperationsThatNoLeaderCanReportDelayNoProof` failed before. `TestS13LeaderCannotReportAnHonestSender` covers false reports.
 
-## What remains
+## The first forgeries
 
-- The first forgeries of 800 validators still take 100 blocks, or 25 s, and up to 800 blocks of the checks for large operations (computed). Nothing tells them from a valid proof but its verification.
-  `TestS13ForgedProofsDelayNoValidOne` is expected to fail.
-- Eight faulty root leaders in a row can hold a seed back until another key may sign it, which is a new draw: 0.01% of epochs of 8 s if 31% of the
-  leaders cheat (computed in `root-long-runs.md`). The chain cannot tell a withheld seed from a key whose holders are gone, and without
-  the replacement such a key would stop rotation for good. No fix was built.
+**Symptom.** The first forgeries of 800 validators took the checks of 100 blocks, or 25 s, and of up to 800 blocks if they were large (computed).
+
+**Cause.** Only its verification tells a forgery from a valid proof, and a leader verified only while it built a block.
+
+**Fix.** A leader whose proposal reports a forger checks the pooled proofs and joins in the background, each sender's up to the first invalid one. Valid ones go first
+in its next block, which verifies them again, so the results affect only the order. Each such proposal allows one check for each pooled operation.
+
+**Rejected.** More checks in each block would delay payments.
+
+**Cost.** Until the forgers are recorded, each leader spends one check on each: one or two seconds of CPU time for 800 (estimated). Without forgeries, nothing.
+
+**Test.** `TestS13ForgedProofsDelayAValidOneByOneBlock` failed before. It replaces an expected failure that asked for the one valid proof of 121 in the first block, within 40
+checks, which no order can give. Its background checks take almost no simulated time, and the fix has not run on real processes with enough forgers to fill a block.
+
+**Limit.** Heartbeats, exits and address changes still wait for the reports, once. If they went first, attackers could keep themselves from being recorded.
+
+## Withheld seeds
+
+**Symptom.** Eight faulty root leaders in a row could omit a seed until another key signed it, which is a new draw. With 40% of the leaders (L2), that is 7e-4 of epochs of 8 s (computed).
+
+**Cause.** The chain cannot tell a withheld seed from a key whose holders are gone, and without a replacement such a key would stop rotation for good. So some number of leaders must suffice,
+and 8 did not follow from the accepted risk.
+
+**Fix.** It is 23, the least at which 40% of the leaders succeed in under 1e-9 of epochs, the bound for forks. A root of under 67 needs only one more than its faulty members,
+and at least 8. An honest run that ends after its first block counts too.
+
+**Failed attempt.** With 23 for every root, four real validators that replaced two dead ones stayed in one epoch for 90 s in one of four runs, probably because the deaths had lost the key.
+
+**Rejected on paper.** Root members could refuse the replacement while they know the seed, but members that differ on a notarized block could halt the root. The new key's holders could withhold
+its confirmation, but outbound-only holders would learn the seed only from upcoming leaders, so that too would rest on a number of leaders.
+
+**Cost.** After a key has really failed, a large network's reshuffle waits for at least 92 s instead of 32 s, at rounds of 250 ms (computed). Payments continue.
+
+**Tests.** `TestS14FaultyLeadersInARowGainNoNewDraw` fails without the fix. `TestS14HonestLeaderRecordsAWithheldSeed` runs the holders too.

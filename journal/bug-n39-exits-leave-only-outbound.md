@@ -11,7 +11,7 @@ Found by an independent tester (a model) of membership.
 not count as reachable, and an exit also waits if the others would lack a root quorum. `validator status` names the wait.
 
 Bans and releases do not wait. A dead or banned validator serves no connection, and its seat only takes a vote from the quorum. After them,
-outbound-only admissions and reachable exits wait until the share is restored. A silent fifth can delay exits only until its release.
+outbound-only admissions and reachable exits wait until the share is restored. A fifth that avoids its release [can prolong that wait](bug-members-13-blocked-exits.md).
 
 **Cost.** An exit can wait for a joiner without a deadline, as it already did at 75% of the genesis seats.
 

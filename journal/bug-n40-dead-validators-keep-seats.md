@@ -13,7 +13,7 @@ nothing unless they keep a validator's heartbeats from every honest sponsor and 
 The same mistake let dead outbound-only validators count against the outbound-only share of later joins. That share now ignores
 released validators, whose return passes the check at admission.
 
-A network of under ten seats still releases nobody, because one seat is over 10%.
+A network of under ten seats [needed another fix](bug-members-14-small-network-releases-nobody.md), because one seat is over 10%.
 
 **Cost.** None.
 

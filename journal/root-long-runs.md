@@ -88,7 +88,7 @@ An outbound-only holder that has left the root since the generation started may 
 
 A leader sees the seed before it proposes it. With epochs of 8 s, a seed was overdue after 4 runs instead of 16, so about five faulty leaders in a row
 gained a new draw: 0.3% of epochs if 31% of the leaders cheat (computed). Another key may now sign that seed only after 8 runs, which gives 0.01%.
-In exchange, an epoch of 8 s whose key has really failed lasts about 32 s instead of 19 s (computed).
+In exchange, an epoch of 8 s whose key has really failed lasts about 32 s instead of 19 s (computed). A large root [now needs 23](bug-k26-forged-operations.md#withheld-seeds).
 
 ### Silent nominees (changes L4)
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -101,6 +102,24 @@ func TestS13SlowMembersAndAFifthThatWithholdsVotesBlockNoExit(t *testing.T) {
 		require.False(t, d.hasSeat(leaver), "heartbeatPeriod %d: %v", heartbeatPeriod, rootchain.CheckExit(d.State, leaver))
 		require.Equal(t, 19, d.State.Assignment.Root.Size())
 	}
+}
+
+func TestS13SilentFifthBlocksNoExitAmongOutboundOnlyValidators(t *testing.T) {
+	const leaver = 7
+	faulty := []protocol.ValidatorID{0, 1, 2}
+	d := newMembershipDriver(t, 9, 1)
+	for range 6 {
+		d.seatJoiner(true)
+	}
+	d.IsDown[0], d.IsDown[1], d.IsDown[2] = true, true, true
+	d.closeEpochWithHeartbeats(faulty...)
+	d.commitRequest(leaver, setExit)
+	for range 2 * d.State.Parameters.CohortCount {
+		d.closeEpochWithHeartbeats()
+		d.closeEpochWithHeartbeats()
+		d.closeEpochWithHeartbeats(faulty...)
+	}
+	knownbug.Expect(t, "members-13", func(t testing.TB) { require.False(t, d.hasSeat(leaver)) })
 }
 
 func TestS13HeartbeatAfterARestartHidesNoLaterFailure(t *testing.T) {

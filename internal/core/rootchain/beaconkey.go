@@ -15,10 +15,9 @@ const (
 	keyRenewalEpochs = 3
 	// overdueEpochs, in ShortEpochDurations, is the time after which a seed or a key generation has failed.
 	overdueEpochs = 2
-	// overdueSeedRuns is the number of root runs that must lack a seed before another key may sign it. Their leaders
-	// have seen the seed, and would gain a new draw by omitting it. With 40% of the leaders faulty (L2), that many
-	// in a row are less likely than protocol.MaxEpochRisk.
-	overdueSeedRuns = 23
+	// The range of countOverdueSeedRuns. With 40% of the leaders faulty (L2), maxOverdueSeedRuns of them in a row are less
+	// likely than protocol.MaxEpochRisk.
+	minOverdueSeedRuns, maxOverdueSeedRuns = 8, 23
 )
 
 // BeaconKey is a threshold key and the public record of its generation. The record holds every share,
@@ -78,10 +77,16 @@ func advanceBeacon(s *State) {
 			startKeyGeneration(s, next.Number+1)
 		}
 	case s.Beacon == nil || s.epochOpened == s.now ||
-		isSeedOverdue && s.now.runCount-max(s.epochOpened.runCount, s.Beacon.changed.runCount) > overdueSeedRuns:
+		isSeedOverdue && s.now.runCount-max(s.epochOpened.runCount, s.Beacon.changed.runCount) > countOverdueSeedRuns(s.Assignment.Root.Size()):
 		s.Beacon, s.NextBeacon = new(*next), nil
 		s.Beacon.changed = s.now
 	}
+}
+
+// countOverdueSeedRuns returns the number of root runs that must lack a seed before another key may sign it. Their leaders
+// have seen the seed, and would gain a new draw by omitting it. They lead in turn, so a small root has an honest one sooner.
+func countOverdueSeedRuns(rootSize int) uint64 {
+	return uint64(min(max(rootSize-protocol.RootQuorum(rootSize)+1, minOverdueSeedRuns), maxOverdueSeedRuns))
 }
 
 func startKeyGeneration(s *State, number protocol.KeyNumber) {

@@ -1,6 +1,7 @@
 package rootchain_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -93,4 +94,21 @@ func TestS14SevenRootLeadersCannotReplaceASeed(t *testing.T) {
 	require.Zero(t, d.State.Beacon.Number)
 	d.runFor(runDuration)
 	require.NotZero(t, d.State.Beacon.Number)
+}
+
+// A root of 31 has at most 10 faulty members. In a large one, they are up to 40% of the leaders (L2).
+func TestS14FaultyLeadersInARowGainNoNewDraw(t *testing.T) {
+	likelyRunCount := int(math.Log(protocol.MaxEpochRisk) / math.Log(2*protocol.AssumedAttackerShare))
+	for rootSize, faultyRunCount := range map[int]int{31: 10, 100: likelyRunCount} {
+		d := newDriver(t, rootchaintest.NewNetwork(1, rootSize, protocol.DefaultParameters(rootSize, 1, 8*time.Second)))
+		d.isSeedWithheld = true
+		d.runFor(time.Second)
+		d.State.NextBeacon = new(*d.State.Beacon)
+		d.State.NextBeacon.Number++
+		runDuration := protocol.RootRunLength * d.State.Parameters.RootInterval
+		d.runFor(time.Duration(faultyRunCount) * runDuration)
+		require.Zero(t, d.State.Beacon.Number, "rootSize %d", rootSize)
+		d.runFor(runDuration)
+		require.NotZero(t, d.State.Beacon.Number, "rootSize %d", rootSize)
+	}
 }

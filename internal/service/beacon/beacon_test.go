@@ -1,7 +1,6 @@
 package beacon_test
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -147,9 +146,8 @@ func TestS14OverdueSeedStartsANewKey(t *testing.T) {
 	require.NotEqual(t, old.GroupKey, f.State.Beacon.GroupKey)
 }
 
-// Attackers with a fifth of the seats are up to 40% of the leaders (L2).
-func TestS14FaultyLeadersInARowGainNoNewDraw(t *testing.T) {
-	faultyRunCount := int(math.Log(protocol.MaxEpochRisk) / math.Log(2*protocol.AssumedAttackerShare))
+func TestS14HonestLeaderRecordsAWithheldSeed(t *testing.T) {
+	const faultyRunCount = 7
 	f := newFixture(t)
 	require.True(t, f.runUntil(func() bool { return f.State.Epoch == 1 }, 3*epochDuration))
 	expectedKey := f.State.Beacon.GroupKey

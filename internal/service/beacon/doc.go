@@ -29,7 +29,7 @@
 // complaint that is not recorded.
 //
 // A generation starts at genesis, when the key is 3 epochs old, and when a seed is 2 epoch durations overdue; in the
-// last case the new key signs that seed, once 23 root runs have lacked it. A step that takes 2 epoch durations restarts
+// last case the new key signs that seed, once 8 to 23 root runs have lacked it. A step that takes 2 epoch durations restarts
 // the generation with new holders. The dealings stay in the root state, so a holder with an empty disk recovers its
 // share from its voting key. Deadlines count Parameters.ShortEpochDuration as the length of an epoch.
 package beacon
