@@ -40,11 +40,12 @@ func (m *Manager) findParticipants(slot broadcast.Slot) (*broadcast.Participants
 	if !isOpen {
 		return nil, nil
 	}
+	// The channel can retain these closures after the replica has closed, so they must not capture p and its states.
 	participants := &broadcast.Participants{
 		Origin: term.Leader, OriginKey: root.Validators[term.Leader].Identity,
 		GetRelays: sync.OnceValue(func() voting.RelayGroups { return voting.RelayGroups{schedule.SelectCandidates(root, term.Committee)} }),
 		HasRecipient: func(id protocol.ValidatorID) bool {
-			return term.Committee.HasMember(id) || root.IsAssigned(id, p.shard)
+			return term.Committee.HasMember(id) || root.IsAssigned(id, block.Shard)
 		},
 		IsLagging: block.Height > headHeight+protocol.MaxPipelineDepth*3/2, // The root blocks arrive far too late.
 	}

@@ -3,6 +3,7 @@ package shard_test
 import (
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,9 +37,10 @@ type network struct {
 	disks []*storagetest.MemoryFS
 	cores [validatorCount]*validator.Validator
 
-	root          *rootchain.State // The newest at any validator, like final.
-	final         []*ledger.State
-	transferCount uint64
+	root           *rootchain.State // The newest at any validator, like final.
+	final          []*ledger.State
+	transferCount  uint64
+	reportedStates []weak.Pointer[ledger.State] // The final states of all validators.
 }
 
 func startNetwork(t *testing.T, epochDuration time.Duration, adjustments ...func(*protocol.Parameters)) *network {
@@ -77,6 +79,7 @@ func (n *network) startValidator(id protocol.ValidatorID) {
 		}
 	}
 	config.OnFinal = func(execution *ledger.Execution) {
+		n.reportedStates = append(n.reportedStates, weak.Make(execution.State))
 		if header := execution.State.Header(); header.Height > n.final[header.Shard].Header().Height {
 			n.final[header.Shard] = execution.State
 		}
