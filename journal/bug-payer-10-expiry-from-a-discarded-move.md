@@ -9,7 +9,7 @@ network never started. After the move was repeated with complete data, it paid e
 
 **Fix.** Each run looks up a predecessor's expired transfers under its own genesis, and takes a committed one as paid.
 
-**Cost and limit.** One lookup for each such transfer. Without the predecessor's files, the record's result stands.
+**Cost and limit.** One lookup for each such transfer. Without the predecessor's files, the record's result at first stood, and [paid twice](bug-operator-11-stale-expiry-without-files.md).
 
 **Tests.** `TestExpiryFromADiscardedMoveDoesNotRepeatAPayment` and `TestRecordedPaymentThatAMoveHasLostIsNotPaid` fail without the fix.
 The tester's script passed for a payout and for a single payment, once each.

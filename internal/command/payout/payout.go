@@ -136,7 +136,7 @@ func (r *run) resumeAttempts(ctx context.Context) error {
 		return err
 	}
 	for _, a := range r.record.attempts {
-		if a.status == client.StatusExpired && r.Ledger.IsPaidBeforeMigration(ctx, a.transfer) {
+		if a.status == client.StatusExpired && (r.record.isExpiryStale(a) || r.Ledger.IsPaidBeforeMigration(ctx, a.transfer)) {
 			a.status = client.StatusUnknown
 		}
 	}

@@ -303,3 +303,23 @@ func TestExpiryFromADiscardedMoveDoesNotRepeatAPayment(t *testing.T) {
 	require.NoError(t, f.payRows(row))
 	f.requirePayments(row)
 }
+
+func TestExpiryFromAnotherGenesisPermitsNoPaymentUntilThisOneShowsIt(t *testing.T) {
+	f, row := newFixture(t), newRow(2, 1, 5, "")
+	f.ledger.isOffline = true
+	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+	f.Networks = append(f.Networks, protocol.NetworkID{3})
+	stored := f.openRecord(t)
+	first := stored.attempts[0]
+	first.status, f.ledger.statuses[first.transfer.ID] = client.StatusExpired, client.StatusExpired
+	stored.markChanged(first)
+	require.NoError(t, stored.flushChanges())
+	require.False(t, stored.isExpiryStale(first))
+
+	f.ledger.isOffline, f.ledger.isPruned, f.Networks[len(f.Networks)-1] = false, true, protocol.NetworkID{4}
+	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+	require.Equal(t, 1, f.ledger.signedCount)
+	f.ledger.isPruned = false
+	require.NoError(t, f.payRows(row))
+	f.requirePayments(row)
+}

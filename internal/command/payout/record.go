@@ -3,6 +3,7 @@ package payout
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -16,6 +17,8 @@ const (
 	// groupVersion 1 lacks rowsHash.
 	groupVersion = 2
 	groupSuffix  = ".payouts"
+	// expirySuffix is that of a file which names the network by whose genesis a predecessor's transfer is expired.
+	expirySuffix = ".expiry"
 	// groupSize bounds the transfers in flight, and so the outcomes that a crash leaves unrecorded.
 	groupSize       = 128
 	maxFileNameSize = 4096
@@ -86,6 +89,8 @@ type record struct {
 	groupCount uint64
 	attempts   []*attempt
 	changed    map[*group]bool
+
+	newExpiries []*attempt // Those whose expiry file is not yet written.
 }
 
 // openRecord reads the groups of each of networks. New groups belong to the last.
@@ -158,9 +163,31 @@ func (r *record) addGroup(g *group) {
 	r.groupCount++
 }
 
-func (r *record) markChanged(a *attempt) { r.changed[a.group] = true }
+func (r *record) markChanged(a *attempt) {
+	r.changed[a.group] = true
+	if a.status == client.StatusExpired && path.Dir(a.group.path) != r.directory {
+		r.newExpiries = append(r.newExpiries, a)
+	}
+}
+
+func (a *attempt) getExpiryPath() string {
+	return path.Join(path.Dir(a.group.path), a.transfer.ID.String()+expirySuffix)
+}
+
+// isExpiryStale reports whether the expiry of a may be from the genesis of an unlisted network. A migration from old
+// data calls a paid transfer expired, and is then repeated.
+func (r *record) isExpiryStale(a *attempt) bool {
+	data, err := storage.ReadFile(r.filesystem, a.getExpiryPath())
+	isSource := func(network protocol.NetworkID) bool { return err == nil && network.String() == string(data) }
+	return !errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(r.networks, isSource)
+}
 
 func (r *record) flushChanges() error {
+	for ; len(r.newExpiries) > 0; r.newExpiries = r.newExpiries[1:] {
+		if err := storage.WriteFile(r.filesystem, r.newExpiries[0].getExpiryPath(), []byte(r.directory)); err != nil {
+			return fmt.Errorf("write the record: %w", err)
+		}
+	}
 	for g := range r.changed {
 		if err := storage.WriteFile(r.filesystem, g.path, codec.Encode(g)); err != nil {
 			return fmt.Errorf("write the record: %w", err)

@@ -66,3 +66,26 @@ func TestRecordedPaymentThatAMoveHasLostIsNotPaid(t *testing.T) {
 	require.ErrorIs(t, checkPaid(1999), ErrNotPaid)
 	require.NoError(t, checkPaid(1999, genesis.NewOutcomeRecord(transfer.BodyHash(), true)))
 }
+
+func TestExpiryFromAnotherGenesisIsUnknownWithoutTheFilesOfThisOne(t *testing.T) {
+	t.Chdir(t.TempDir())
+	key, transfer := protocol.DeriveDevelopmentKey(0), newTransfer(1)
+	transfer.Payer, transfer.ValidUntil = key.Public(), 2000
+	transfer.Sign(key)
+	require.NoError(t, os.WriteFile(genesis.GetOutcomesFileName(transfer.Network), nil, 0o600))
+	require.NoError(t, (&Payment{transfer: transfer}).writeRecord(t.Context(), "record.json", nil))
+	checkPaid := func(outcomesHash protocol.Hash, watermark protocol.Timestamp) error {
+		payment, err := readRecord("record.json")
+		require.NoError(t, err)
+		predecessor := protocol.Predecessor{Network: transfer.Network, OutcomesHash: outcomesHash, Watermark: watermark}
+		result, err := (&Store{index: new(Index)}).Complete(t.Context(), payment, NewLedger(nil, &protocol.Genesis{Predecessors: []protocol.Predecessor{predecessor}}, ""))
+		require.NoError(t, err)
+		return result.CheckPaid()
+	}
+	require.ErrorIs(t, checkPaid(genesis.HashOutcomes(nil), 0), ErrNotPaid)
+	require.ErrorIs(t, checkPaid(protocol.Hash{1}, 0), client.ErrOutcomeUnknown, "the outcomes file is stale")
+	require.ErrorIs(t, checkPaid(genesis.HashOutcomes(nil), 2000), client.ErrOutcomeUnknown, "the archive is missing")
+
+	require.NoError(t, os.Remove(genesis.GetOutcomesFileName(transfer.Network)))
+	require.ErrorIs(t, checkPaid(genesis.HashOutcomes(nil), 0), ErrNotPaid, "the first genesis needs no file again")
+}

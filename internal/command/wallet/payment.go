@@ -14,6 +14,8 @@ type Payment struct {
 	path     string
 	transfer *protocol.Transfer
 	result   *Result // Nil until final.
+
+	resultNetwork *protocol.NetworkID // See record.ResultNetwork.
 }
 
 // GetPath returns the path of the record file.

@@ -27,12 +27,14 @@ type record struct {
 	Version  int     `json:"payment_version"`
 	Transfer []byte  `json:"transfer"`
 	Result   *Result `json:"result,omitempty"`
+	// ResultNetwork is set if Result is from the files of a migration, and is the network of their genesis.
+	ResultNetwork *protocol.NetworkID `json:"result_network,omitempty"`
 }
 
 // writeRecord stores the payment at path. It fails with errRecordChanged unless the file holds the transfer
 // expected, or none if that is nil. That protects a record even from commands that share no replica of the Index.
 func (p *Payment) writeRecord(ctx context.Context, path string, expected *protocol.Transfer) error {
-	data, err := jsonfile.Encode(record{Version: recordVersion, Transfer: codec.Encode(p.transfer), Result: p.result})
+	data, err := jsonfile.Encode(record{Version: recordVersion, Transfer: codec.Encode(p.transfer), Result: p.result, ResultNetwork: p.resultNetwork})
 	if err != nil {
 		return err
 	}
@@ -69,7 +71,7 @@ func readRecord(path string) (*Payment, error) {
 	if content.Version != recordVersion {
 		return nil, fmt.Errorf("payment record %s: payment_version is %d, expected %d", path, content.Version, recordVersion)
 	}
-	payment := &Payment{IsResumed: true, path: path, transfer: new(protocol.Transfer), result: content.Result}
+	payment := &Payment{IsResumed: true, path: path, transfer: new(protocol.Transfer), result: content.Result, resultNetwork: content.ResultNetwork}
 	if err := codec.Decode(content.Transfer, payment.transfer); err != nil {
 		return nil, fmt.Errorf("payment record %s: %w", path, err)
 	}

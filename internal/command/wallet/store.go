@@ -153,7 +153,9 @@ func (s *Store) createRecord(ctx context.Context, signTransfer func() (*protocol
 // Complete sends the transfer of payment until it is settled, has failed, or ctx ends, unless the record has a final
 // result already. Check the Result even if there is an error, which only means that it was not recorded.
 func (s *Store) Complete(ctx context.Context, payment *Payment, ledger *Ledger, after ...protocol.Token) (*Result, error) {
-	if payment.result != nil {
+	// A migration from old data calls a paid transfer expired, so that result holds only for its genesis and the successors.
+	isResultStale := payment.hasFailed() && payment.resultNetwork != nil && !slices.Contains(ledger.Networks, *payment.resultNetwork)
+	if payment.result != nil && !isResultStale {
 		result := *payment.result
 		if ledger.IsPredecessor(payment.transfer.Network) { // A read would wait for the heights of the stopped network.
 			result.Tokens = nil
@@ -171,13 +173,17 @@ func (s *Store) Complete(ctx context.Context, payment *Payment, ledger *Ledger, 
 	if !result.IsFinal {
 		return result, nil
 	}
+	if ledger.IsPredecessor(payment.transfer.Network) {
+		payment.resultNetwork = &ledger.Networks[len(ledger.Networks)-1]
+	}
 	return result, s.writeResult(ctx, payment, result)
 }
 
 // writeResult stores a final result. The ledger prunes outcomes, so only the record can answer a much later retry.
 func (s *Store) writeResult(ctx context.Context, payment *Payment, result *Result) error {
+	hadFailed := payment.hasFailed()
 	payment.result = result
-	if err := payment.writeRecord(ctx, payment.path, payment.transfer); err != nil || !payment.hasFailed() {
+	if err := payment.writeRecord(ctx, payment.path, payment.transfer); err != nil || !hadFailed && !payment.hasFailed() {
 		return err
 	}
 	return s.index.RunLocked(ctx, func() error { return s.updateEntries(ctx, payment) })
