@@ -61,6 +61,8 @@ type pageVerifier struct {
 	header     *protocol.ShardHeader // Of the latest event.
 	rootHeight protocol.RootHeight   // At which header is final.
 	body       *protocol.ShardBody   // Of header, without its transfers; nil until an event has proved it.
+
+	verifiedCount int // The events and payouts that verifyPage has verified, also if it has failed.
 }
 
 func newPageVerifier(gateway *Gateway, address protocol.Address, cursor protocol.FeedCursor, isDescending bool) *pageVerifier {
@@ -79,10 +81,12 @@ func (v *pageVerifier) verifyPage(ctx context.Context, response pageMessage, nex
 		return nil, err
 	}
 	page, payouts := new(PaymentPage), newPageVerifier(v.gateway, v.address, v.start, v.isDescending)
-	if page.Events, err = verifyEach(ctx, v, response.GetEvents(), v.verifyEvent); err != nil {
-		return nil, err
+	var payoutErr error
+	if page.Events, err = verifyEach(ctx, v, response.GetEvents(), v.verifyEvent); err == nil || errors.Is(err, receipt.ErrRetiredEpoch) {
+		page.Payouts, payoutErr = verifyEach(ctx, payouts, response.GetPayouts(), payouts.verifyPayout)
 	}
-	if page.Payouts, err = verifyEach(ctx, payouts, response.GetPayouts(), payouts.verifyPayout); err != nil {
+	v.verifiedCount = len(page.Events) + len(page.Payouts)
+	if err := cmp.Or(err, payoutErr); err != nil {
 		return nil, err
 	}
 	if v.isDescending && nextCursor == "" {
@@ -94,6 +98,7 @@ func (v *pageVerifier) verifyPage(ctx context.Context, response pageMessage, nex
 	return page, cmp.Or(v.checkNextCursor(page.Cursor), payouts.checkNextCursor(page.Cursor))
 }
 
+// verifyEach also returns the events that precede an error.
 func verifyEach[Message interface{ GetBlockProof() []byte }, Event any](
 	ctx context.Context, v *pageVerifier, messages []Message, verify func(Message) (Event, error),
 ) (_ []Event, err error) {
@@ -106,7 +111,7 @@ func verifyEach[Message interface{ GetBlockProof() []byte }, Event any](
 			events[index], err = verify(message)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("event %d: %w", index, err)
+			return events[:index], fmt.Errorf("event %d: %w", index, err)
 		}
 	}
 	return events, nil

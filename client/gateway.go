@@ -94,8 +94,9 @@ func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, curs
 
 func (g *Gateway) fetchHistoryPage(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (page *PaymentPage, err error) {
 	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: address.String()}, Cursor: cursor.String(), Limit: limit}
+	var verifier *pageVerifier
 	err = g.retryCall(ctx, func(ctx context.Context, _ *silenceTimer) error {
-		verifier := newPageVerifier(g, address, cursor, true)
+		verifier = newPageVerifier(g, address, cursor, true)
 		response, err := g.service.GetHistory(ctx, request)
 		if err != nil {
 			return verifier.verifyError(err)
@@ -106,6 +107,9 @@ func (g *Gateway) fetchHistoryPage(ctx context.Context, address protocol.Address
 		}
 		return err
 	})
+	if count := uint32(verifier.verifiedCount); errors.Is(err, receipt.ErrRetiredEpoch) && count > 0 && (limit == 0 || count < limit) {
+		return g.fetchHistoryPage(ctx, address, cursor, count) // This page ends at the checkpoint, and only the next fails.
+	}
 	return page, err
 }
 

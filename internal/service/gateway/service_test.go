@@ -135,3 +135,20 @@ func TestForwardedCallNamesItsCallerAndMovesOnFromARateLimit(t *testing.T) {
 	require.Equal(t, http.StatusOK, code)
 	require.NotNil(t, limitedID.Load())
 }
+
+func TestHistoryReturnsTheEventsAfterACheckpointBeforeItFails(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), f.payMerchant(0)) // Its stored proof is of epoch 0.
+	f.network.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = true })
+	for f.ledger.GetCheckpoint().Epoch == 0 {
+		f.getCursor()
+	}
+	f.ledger = f.newClient(client.Options{Checkpoint: new(f.ledger.GetCheckpoint())})
+	older, newer := f.payMerchant(1), f.payMerchant(1)
+	page, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, f.getCursor(), 100)
+	require.NoError(t, err)
+	require.Equal(t, []protocol.TransferID{newer, older}, listIDs(page))
+	_, err = f.newReader(f.url).GetHistory(f.ctx, f.merchant, page.Cursor, 100)
+	require.ErrorIs(t, err, receipt.ErrRetiredEpoch)
+}
