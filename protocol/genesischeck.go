@@ -41,11 +41,24 @@ func (g *Genesis) Validate() error {
 	if !parameters.Development && g.DevelopmentAccountCount > 0 {
 		return fmt.Errorf("production network has %d development accounts, whose keys are public", g.DevelopmentAccountCount)
 	}
+	if len(g.Predecessors) > 0 {
+		return CheckSuccessorSeats(parameters, g.Validators)
+	}
 	return CheckGenesisSeats(parameters, g.Validators)
 }
 
-// CheckGenesisSeats returns why a network with parameters cannot start with the seated validators.
+// CheckGenesisSeats returns why a new network with parameters cannot start with the seated validators.
 func CheckGenesisSeats(parameters Parameters, validators []ValidatorInfo) error {
+	return checkSeats(parameters, validators, MinProductionValidators)
+}
+
+// CheckSuccessorSeats is CheckGenesisSeats without MinProductionValidators. Exits and lost keys can leave a stopped
+// network with fewer, and a migration cannot add any.
+func CheckSuccessorSeats(parameters Parameters, validators []ValidatorInfo) error {
+	return checkSeats(parameters, validators, 0)
+}
+
+func checkSeats(parameters Parameters, validators []ValidatorInfo, minProductionCount int) error {
 	validatorCount, outboundOnlyCount := len(validators), 0
 	for _, validator := range validators {
 		if validator.PeerAddress == "" {
@@ -56,9 +69,9 @@ func CheckGenesisSeats(parameters Parameters, validators []ValidatorInfo) error 
 	if err != nil || parameters.Development {
 		return err
 	}
-	if validatorCount < MinProductionValidators {
+	if validatorCount < minProductionCount {
 		return fmt.Errorf("%w: %d validators, expected at least %d; add validators or mark the network as a development network",
-			ErrUnsafeCommittees, validatorCount, MinProductionValidators)
+			ErrUnsafeCommittees, validatorCount, minProductionCount)
 	}
 	if risk := parameters.ComputeEpochRisk(validatorCount); risk > MaxEpochRisk {
 		return fmt.Errorf("%w: %d validators in %d committees with a root of %d have a forgery or fork risk of %.1e "+

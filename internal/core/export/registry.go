@@ -67,8 +67,10 @@ func (m Manifest) selectSeats(registry []Validator) map[protocol.Address]bool {
 	}
 	selected, candidates := m.Validators, slices.Concat(m.Validators, released, outboundOnly)
 	for count := len(selected); count <= len(candidates); count++ {
-		if m.Validators = candidates[:count]; protocol.CheckGenesisSeats(m.GetParameters(), m.Validators) == nil {
+		if m.Validators = candidates[:count]; protocol.CheckSuccessorSeats(m.GetParameters(), m.Validators) == nil {
 			selected = m.Validators
+		}
+		if protocol.CheckGenesisSeats(m.GetParameters(), m.Validators) == nil {
 			break
 		}
 	}
