@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -101,4 +102,29 @@ func TestCopiesOfOtherClientsDropNoPendingTransfer(t *testing.T) {
 	addCopies(2000)
 	f.Shards[0].Refusal = ingress.NotBusy
 	stream.RequireStatuses(transfer, receipt.StatusPending, receipt.StatusCommitted, receipt.StatusSettled)
+}
+
+// A routing node waits longer for a result the older a request is. A refused transfer gets no result to wait for.
+func TestPendingTransferIsResentSoonAfterLastingRefusals(t *testing.T) {
+	for roundCount := 60; roundCount <= 92; roundCount += 8 {
+		querytest.RunOnBothNodes(t, func(_ *testing.T, f *querytest.Fixture, node *querytest.Node) {
+			f.Shards[0].Refusal = ingress.BusyOverloaded
+			transfer := f.NewTransfer(f.Payer, f.Payee, 1)
+			stream := f.OpenStream(node, ingress.StreamOptions{ReportPending: true}).AddTransfers(nil, transfer)
+			stream.Detach()
+			submitCount := 0
+			f.World.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+				if packet.Kind == new(ingress.Submit).Kind() {
+					submitCount++
+				}
+				return hosttest.DefaultLink()
+			})
+			f.RunRounds(roundCount)
+			require.LessOrEqual(f.T, submitCount, 1+roundCount/4, "at most one resend every four rounds")
+
+			f.Shards[0].Refusal = ingress.NotBusy
+			f.RunRounds(8)
+			require.Contains(f.T, stream.GetStatuses(transfer), receipt.StatusCommitted, "after %d rounds of refusals", roundCount)
+		})
+	}
 }

@@ -126,6 +126,9 @@ func (r *route) sendNext(p *path) {
 		p.flightSize += t.size
 		t.id, t.flightSize, r.transmissions = r.Loop.Random().Uint64(), p.flightSize, append(r.transmissions, t)
 		r.byID[t.id] = t
+		for _, e := range t.entries {
+			e.messageID = t.id
+		}
 		r.sendMessage(p.peer, t.id, t.entries)
 	}
 }
@@ -175,7 +178,7 @@ func (r *route) demotePeer(peer protocol.ValidatorID) {
 // resendOverdue tries other peers for the messages without a timely acknowledgement or result.
 func (r *route) resendOverdue() {
 	r.transmissions = slices.DeleteFunc(r.transmissions, func(t *transmission) bool {
-		isNeeded := slices.ContainsFunc(t.entries, r.isNeeded)
+		isNeeded := slices.ContainsFunc(t.entries, func(e *entry) bool { return e.messageID == t.id && r.isNeeded(e) })
 		if r.Loop.Elapsed() < t.dueTime && (isNeeded || t.size > 0) {
 			return false
 		}
@@ -190,7 +193,10 @@ func (r *route) resendOverdue() {
 			}
 		}
 		for _, e := range t.entries {
-			r.queueEntry(e)
+			if e.messageID == t.id {
+				e.messageID = 0
+				r.queueEntry(e)
+			}
 		}
 		t.path.flightSize -= t.size
 		delete(r.byID, t.id)

@@ -71,6 +71,21 @@ func (r *router) handleNotification(from protocol.ValidatorID, notification *Not
 	return r.View.ProcessAnswer(from, notification, notification.Final, func() error { return r.applyNotification(from, notification) })
 }
 
+// scheduleResend sends a refused entry again after one delay target. No member holds it, so it awaits no result.
+func (r *router) scheduleResend(e *entry) {
+	if e.member = r.Self; e.messageID == 0 {
+		return
+	}
+	e.messageID = 0
+	r.Loop.After(delayTargetRounds*r.Parameters.RootInterval, func() {
+		known := r.getRoute(e.request.Shard)
+		if !known.hasUnsent() { // The entries of one Notification then share a message.
+			r.Loop.Post(known.sendUnsent)
+		}
+		known.queueEntry(e)
+	})
+}
+
 // applyNotification takes a proof from any peer, and a claim only from the member that was asked last. A refusal
 // reaches the client, whose next attempt goes to another member (L7).
 func (r *router) applyNotification(from protocol.ValidatorID, notification *Notification) (err error) {
@@ -87,7 +102,7 @@ func (r *router) applyNotification(from protocol.ValidatorID, notification *Noti
 			}
 			// This node has made every check that a member makes before it answers StatusInvalid.
 			if event.Status == receipt.StatusInvalid || event.Status != receipt.StatusPending && e.request.isUnattended() {
-				e.member = r.Self // The route resends e when it is overdue.
+				r.scheduleResend(e)
 				continue
 			}
 			event.Reason = receipt.SanitizeReason(event.Reason)

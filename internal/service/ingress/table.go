@@ -58,8 +58,9 @@ func (r *request) isUnattended() bool { return r.isAccepted && r.stream != nil &
 // entry is one requester's interest in one transfer.
 type entry struct {
 	receipt.Subject
-	transfer *protocol.Transfer
-	request  *request
+	transfer  *protocol.Transfer
+	request   *request
+	messageID uint64 // Of the one transmission that resends it when overdue, or 0.
 
 	isOpen         bool                 // In the table: it has no outcome yet.
 	isFinished     bool                 // It has had its last event.
