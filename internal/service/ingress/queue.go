@@ -26,6 +26,8 @@ const (
 	// maxQueuedPayments bounds a Queue after each Flush. The estimate of its capacity cannot, because that grows
 	// throughout a stall, and is too high for a committee that has just become slow.
 	maxQueuedPayments = 2 * protocol.MaxBlockPayments
+	// maxVerifiedPayments leaves a part of that to unverified transfers. Only they can be refused for a later payer.
+	maxVerifiedPayments = maxQueuedPayments * 3 / 4
 	// minShareDivisor gives the part of a block that a payer may always take, so that many payers together fill it.
 	minShareDivisor = 8
 	// Each sender may always have minUnverifiedShare payments waiting, and minHeldShare held ones.
@@ -124,7 +126,7 @@ func (q *Queue) isLight(payer protocol.Address) bool {
 func (q *Queue) countMissing() (missingCount, lightCount int) {
 	blockSize := q.getBlockSize()
 	missingCount = blockSize - q.ready.GetTotalWeight()
-	return missingCount, blockSize + min(missingCount, -q.ready.CountOwners())
+	return missingCount, min(blockSize+min(missingCount, -q.ready.CountOwners()), maxVerifiedPayments-q.ready.GetTotalWeight())
 }
 
 func (q *Queue) countDue() int {

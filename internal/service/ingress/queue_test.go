@@ -239,3 +239,31 @@ func TestFloodingPayerGetsHalfOfASlowLeadersBacklog(t *testing.T) {
 	require.EqualValues(t, admittedCount+len(others), f.queue.ReportLoad().QueuedPayments)
 	require.ElementsMatch(t, slices.Concat(others, flood[:256-len(others)]), f.buildBlock(256))
 }
+
+// Each flooding payer has little in one of the largest blocks, so the leader also verifies their transfers for a second one.
+func TestManyFloodingPayersOfAFastLeaderMakeNoOtherPayerBusy(t *testing.T) {
+	const paymentRate, senderCount = 60_000, 4
+	for _, payeeCount := range []int{16, protocol.MaxPayees} {
+		f := newQueueFixture(t)
+		controller := proposer.NewController(&f.Chain.State.Parameters, &f.history, 0, paymentRate)
+		f.queue = ingress.NewQueue(ingress.QueueConfig{
+			Loop: f, Controller: controller, GetRoot: func() *rootchain.State { return f.Chain.State }, GetState: func() *ledger.State { return f.state },
+		})
+		payers := f.listPayers(101)
+		addPayees := func(transfer *protocol.Transfer) { transfer.Payments = slices.Repeat(transfer.Payments, payeeCount) }
+		for range 6 {
+			for sender := range protocol.ValidatorID(senderCount) {
+				flood := ingress.Forward{Origin: sender}
+				for _, payer := range slices.Repeat(payers[1:], max(64/payeeCount, 1)) {
+					flood.Transfers = append(flood.Transfers, f.NewTransfer(payer, f.Payee, 1, addPayees))
+				}
+				require.NoError(t, f.queue.AddForward(sender, &flood))
+				other := f.forwardTransfers(payers[0])[0]
+				require.Equal(t, ingress.NotBusy, f.refusals[other.Key()], "%d payees", payeeCount)
+				require.LessOrEqual(t, f.queue.CountWaiting(), maxQueuedPayments)
+			}
+			f.buildBlock(controller.GetSizeLimit())
+		}
+		require.NotEmpty(t, f.refusals)
+	}
+}
