@@ -42,6 +42,8 @@ type options struct {
 	rootSize       int
 	epochDuration  time.Duration
 	startEpoch     protocol.Epoch
+
+	maxCreditBacklog protocol.Position
 }
 
 // network runs whole validators, and checks each final block of the honest ones against a model of the
@@ -72,6 +74,7 @@ func startNetwork(t *testing.T, o options) *network {
 	validatorCount, accountCount := cmp.Or(o.validatorCount, 12), uint64(cmp.Or(o.accountCount, accountCount))
 	parameters := protocol.DefaultParameters(validatorCount, 2, cmp.Or(o.epochDuration, 9*time.Second))
 	parameters.RootSize = cmp.Or(o.rootSize, parameters.RootSize)
+	parameters.MaxCreditBacklog = cmp.Or(o.maxCreditBacklog, parameters.MaxCreditBacklog)
 	parameters.BeaconSize = 9 // Key generation always uses real pairings.
 	development, err := genesis.NewDevelopment(genesis.Options{
 		Seed: o.seed, ValidatorCount: validatorCount, AccountCount: accountCount, Timestamp: hosttest.StartTime, Parameters: parameters,

@@ -157,12 +157,29 @@ func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol
 	return result
 }
 
-// isPassedOver accepts any transfer of the payer, because that one may have spent the fee. A leader selects
-// transfers by the states before its block, so one that awaited a credit in any of those is not passed over.
+// isPassedOver accepts any transfer of the payer, because that one may have spent the fee.
 func (d *censorshipDetector) isPassedOver(transfer *protocol.Transfer, view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) bool {
-	isAwaitingCredit := func(recent *ledger.State) bool { return ledger.IsAwaitingCredit(recent.CheckAdmission(view, transfer)) }
 	return d.isAdmissible(view, state, transfer) && d.isAdmissible(d.root, state, transfer) && !hasPayer(block, transfer.Payer) &&
-		!slices.ContainsFunc(d.recentStates, isAwaitingCredit)
+		!d.wasRefusable(transfer, view)
+}
+
+// wasRefusable reports whether an honest leader can lately have held or refused transfer. It judges by the state after
+// its latest block, with any root state from that block's to the next one's.
+func (d *censorshipDetector) wasRefusable(transfer *protocol.Transfer, view *rootchain.State) bool {
+	root := view
+	for _, state := range slices.Backward(d.recentStates) {
+		for {
+			if cmp.Or(state.CheckAdmission(root, transfer), ledger.CheckFrozen(&root.Slots, transfer)) != nil {
+				return true
+			}
+			previous, found := d.findRoot(root.Height - 1)
+			if !found || previous.Height < state.Header().RootHeight {
+				break
+			}
+			root = previous
+		}
+	}
+	return false
 }
 
 func hasPayer(block *protocol.ShardBlock, payer protocol.Address) bool {

@@ -1,0 +1,42 @@
+package adversary_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/ingress"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Each time a shard exceeds its credit backlog, the other one's leader refuses the payments that are on their way to it.
+// They are admissible again when the members check them.
+func TestL3RefusalsForAnIntermittentlyBusyShardCauseNoVoteAgainstTheLeader(t *testing.T) {
+	for _, maxCreditBacklog := range []protocol.Position{10, 20, 24} {
+		t.Run(strconv.Itoa(int(maxCreditBacklog)), func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, options{validatorCount: 14, accountCount: 6000, epochDuration: time.Minute, maxCreditBacklog: maxCreditBacklog})
+			n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
+			n.world.RunFor(time.Second)
+			refusalCount, voteCounts := 0, map[protocol.TimeoutReason]int{}
+			observeMessages(n, func(_ hosttest.Packet, reply *ingress.Acknowledgement) { refusalCount += len(reply.Refusals) })
+			observeMessages(n, func(_ hosttest.Packet, submission *rootnode.Submission) {
+				for _, vote := range submission.Items.Timeouts {
+					if vote.Term > 1 { // Every first term ends by votes (S6).
+						voteCounts[vote.Reason]++
+					}
+				}
+			})
+			for _, payer := range n.accounts {
+				n.submitPayment(payer)
+				n.world.RunFor(time.Millisecond)
+			}
+			require.Positive(t, refusalCount)
+			require.Empty(t, voteCounts)
+		})
+	}
+}
