@@ -21,6 +21,9 @@ type Draft struct {
 	// CreditLimit, if positive, is the number of credits in the body after which a stream stages nothing, and
 	// delivers at most its first batch.
 	CreditLimit int
+	// TakeReplacements, if set, takes the number of payments that the block holds after it has excluded a transfer,
+	// and returns further transfers. Build calls it again if it excludes one of those.
+	TakeReplacements func(paymentCount int) []*protocol.Transfer
 }
 
 // Exclusion is a transfer that Build left out, with the reason.
@@ -52,9 +55,8 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	e.inbox.buildCredits(view, &draft, body)
 	e.finishCredits()
 	block.Header.ClaimsHash = protocol.HashClaims(body.ListClaims())
-	unfrozen, frozen := excludeFrozen(slots, draft.Transfers)
 	var exclusions []Exclusion
-	body.Transfers, exclusions = e.transfers.applyTransfers(view, unfrozen, protocol.ComputeBodyHashes(unfrozen))
+	body.Transfers, exclusions = e.transfers.applyDraft(view, &draft)
 	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
 	body.Deferrals = s.getDeferrals().buildUpdate(view.GetHead(s.header.Shard).Height, draft.Deferred)
 	body.AccountCharges = e.transfers.accountCharges
@@ -63,7 +65,19 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 
 	execution := e.finishBlock(block.Header, body)
 	block.Header, execution.Block = *execution.State.header, block
-	return execution, append(exclusions, frozen...)
+	return execution, exclusions
+}
+
+// applyDraft applies the transfers of draft and their replacements, and splits them by the result.
+func (t *transferSet) applyDraft(view RootView, draft *Draft) (transfers []*protocol.Transfer, exclusions []Exclusion) {
+	for candidates := draft.Transfers; ; candidates = draft.TakeReplacements(t.paymentCount) {
+		unfrozen, frozen := excludeFrozen(view.GetSlotMap(), candidates)
+		applied, excluded := t.applyTransfers(view, unfrozen, protocol.ComputeBodyHashes(unfrozen))
+		transfers, exclusions = append(transfers, applied...), append(append(exclusions, excluded...), frozen...)
+		if len(applied) == len(candidates) || draft.TakeReplacements == nil || len(transfers) >= t.rateLimit {
+			return transfers, exclusions
+		}
+	}
 }
 
 // Validate checks the parts of block that depend on the root chain, with view at the block's

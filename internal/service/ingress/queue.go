@@ -397,6 +397,23 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 	return transfers
 }
 
+// TakeReplacements is ledger.Draft.TakeReplacements. Transfers can exclude each other, by an equal id or by spending the
+// fee, and members would take a block that is not full beside a backlog for censorship (L3).
+func (q *Queue) TakeReplacements(paymentCount int) (transfers []*protocol.Transfer) {
+	for paymentCount < proposer.FullBlockPayments {
+		if q.ready.GetTotalWeight() == 0 {
+			q.verifier.verifyOnLoop()
+		}
+		if q.ready.GetTotalWeight() == 0 {
+			break
+		}
+		item := q.ready.Pop()
+		delete(q.bodyHashes, item.bodyHash)
+		q.taken, transfers, paymentCount = append(q.taken, item), append(transfers, item.Transfer), paymentCount+len(item.Payments)
+	}
+	return transfers
+}
+
 // ListDeferred returns the held transfers for ledger.Draft.Deferred.
 func (q *Queue) ListDeferred() (transfers []*protocol.Transfer) {
 	for _, item := range q.held {

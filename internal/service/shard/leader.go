@@ -142,6 +142,8 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool, now time.Durat
 		SlotRecords: l.importer.getRecords(),
 		Load:        l.queue.ReportLoad(),
 		CreditLimit: creditLimit,
+
+		TakeReplacements: l.queue.TakeReplacements,
 	}
 	l.credits.fillDraft(parent, &draft)
 	execution, exclusions := compute.GetEngine(l.Loop).BuildBlock(parent, l.root, draft)
