@@ -22,4 +22,5 @@ every rule gives n of them n shares. The options that remain were rejected on pa
 | Admit every first call | 4,096 connections with a bulk response of 1 MiB each hold 4 GiB |
 | Queue the callers | A stream never ends, and a slow bulk read takes 40 s. Another node answers sooner |
 
-**Tests.** `TestFewerAddressesThanSlotsCannotTakeAllSlots`. `TestManyAddressesCannotTakeAllSlots` is expected to fail.
+**Tests.** `TestFewerAddressesThanSlotsCannotTakeAllSlots`. `TestManyAddressesCannotTakeAllSlots` is expected to fail, for bulk reads and for streams.
+The pins have [their own argument and test](bug-ledger-3-one-client-holds-pins.md).

@@ -14,3 +14,6 @@ Independent testers (models) read these from the code. Each reproduction but tha
 | A peer holds all state leases | Fixed for direct clients. Against routed ones, a faulty peer can invent three clients, like [a client of three nodes](bug-ledger-3-one-client-holds-pins.md) |
 | A frozen disk is reported as a stalled root | With a hung `fsync`, `/ready` fails with "stalled or unreachable", and says to check this validator's network and disk if others have later blocks. The query loop cannot tell these causes apart |
 | The peer messages of `service/query` | No fault with extreme fields (`TestRequestsWithExtremeFieldsLeaveNoEntry`) or false results (`TestOneMemberWithAnyFalseResultFailsNoRoutedRead`). Not tried: whether a peer's chunk requests, which have no rate limit, delay a member's votes on a slow uplink |
+| A `PENDING` transfer expired 7.6 s after its shard had resumed | [Reproduced and fixed](bug-ledger-8-refused-transfer-resent-late.md) |
+| With 100 flooding payers, another payer is `busy` | [Reproduced and fixed](bug-ledger-9-verified-flood-fills-the-queue.md) |
+| A refused transfer counts against a leader's trust without the check of the root height | [Reproduced and fixed](bug-ledger-10-honest-refusals-cost-trust.md) |

@@ -111,7 +111,9 @@ func TestFewerAddressesThanSlotsCannotTakeAllSlots(t *testing.T) {
 }
 
 func TestManyAddressesCannotTakeAllSlots(t *testing.T) {
-	statusCode, endedCount := callBesideOtherClients(t, maxBulkReads, 96, awaitCancellation)
-	knownbug.Expect(t, "K25", func(t testing.TB) { require.Equal(t, http.StatusOK, statusCode) })
-	require.Zero(t, endedCount, "a client has lost its only call")
+	for slotCount, addressCount := range map[int]int{maxBulkReads: 96, maxStreams: 384} {
+		statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, awaitCancellation)
+		knownbug.Expect(t, "K25", func(t testing.TB) { require.Equal(t, http.StatusOK, statusCode) })
+		require.Zero(t, endedCount, "a client has lost its only call")
+	}
 }

@@ -267,3 +267,20 @@ func TestManyFloodingPayersOfAFastLeaderMakeNoOtherPayerBusy(t *testing.T) {
 		require.NotEmpty(t, f.refusals)
 	}
 }
+
+// This is why members excuse the refused transfers of a payer that blocks serve (L3).
+func TestHonestLeaderCanRefuseAPayersExcessWithoutAFullBlock(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(1)
+	for index := uint64(1 << 32); len(payers) <= 100; index++ { // These have no account.
+		if key := protocol.DeriveDevelopmentKey(index); f.state.IsOwner(key.Public()) {
+			payers = append(payers, key)
+		}
+	}
+	f.isBackgroundBlocked = true // The transfers arrive faster than the leader verifies them.
+	transfers := f.forwardTransfers(slices.Repeat(payers, 200)...)
+	require.Equal(t, ingress.BusyPayerOverShare, f.refusals[transfers[len(transfers)-len(payers)].Key()])
+	for range len(transfers) / ingress.MaxBatchTransfers {
+		require.Less(t, len(f.buildBlock(protocol.MaxBlockPayments)), proposer.FullBlockPayments)
+	}
+}
