@@ -25,6 +25,20 @@ message kept neither. Both changed the instrument rather than the validator, and
 With the same 0.002 cores enforced from outside, by `SIGSTOP` after each millisecond, the validator kept its seat, and its lowest trust was 6,119. So the limiter's long suspensions
 probably cost the seat, but not all of the trust. Sending heartbeats even while the root loop seems hung changed neither result: 6,315 with signals, and 0 with the limiter. One run each.
 
+**What peers see.** In three runs of the script's case, the validator's longest time without a byte on any socket was 17, 27 and 29 s. A stopped validator beside it was below 8,000 after 13 s.
+So no rule that scores a stopped validator as now can keep this one above 8,000. The loss of the seat has other causes too:
+
+- Its root loop waits over 20 s for its turn, so it counts as hung and sends no heartbeat.
+- Its pauses exceed the 5 s after which an unanswered ping closes a connection, or a queued message is dropped.
+- Without root blocks it looks the registry up in each epoch, with a new client that starts from the genesis.
+
+| Trial build | Lowest trust in two runs | Seat |
+|---|---|---|
+| No registry lookups | 0, 0 | Lost |
+| Also no check for a hung loop, and 60 s for pings and queued messages | 5,714 and 7,301 | Kept |
+
+Neither passes the script. The second would also undo the fixes of members-3 and N43 and hide a hung peer for a minute, so both were dropped.
+
 **Cost.** A validator whose root loop hangs [is released](bug-members-3-hung-disk-keeps-seat.md) four epochs later than a stopped one.
 
 **Tests.** `TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust` fails without the fix. `TestS15ValidatorWithoutCPUTimeForSeveralEpochsKeepsItsTrust` is expected to fail.

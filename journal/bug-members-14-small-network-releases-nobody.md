@@ -13,4 +13,4 @@
 **Cost.** A network of 4 or 7 seats keeps a dead validator until another joins.
 
 **Tests.** `TestS15NetworkOfUnderTenSeatsReplacesEveryDeadFounder`, `TestS15ReleaseBeyondTenPercentMustLowerTheRootQuorum` and
-`TestS15NetworkOfUnderTenSeatsReleasesOneValidatorInAWindow` failed before. The script of N40 passes with four founders and three deaths.
+`TestS15NetworkOfUnderTenSeatsReleasesOneValidatorInAWindow` failed before. The script of N40, with four founders and three deaths, passed three runs of three.

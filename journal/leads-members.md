@@ -4,4 +4,4 @@
 |---|---|
 | Slow members and a fifth that withholds its votes block exits | Reproduced, and [partly fixed](bug-members-13-blocked-exits.md). |
 | A network of under ten seats never releases a dead validator | Reproduced and [fixed](bug-members-14-small-network-releases-nobody.md). |
-| An honest outbound-only validator once had a trust of 9,661 under `drop-forwards` | Not reproduced. |
+| An honest outbound-only validator once had a trust of 9,661 under `drop-forwards` | Not reproduced, and the cause is unknown. Two runs preceded the first fix of members-12, and two followed the second. Each had 10-12 processes, 4-5 of them outbound-only and 2 attackers, and 200 transfers/s. Every honest validator kept 10,000 in all 121 epochs, and every attacker lost trust. |
