@@ -9,3 +9,4 @@
 **Fix.** It requests that page again, limited to the events that it has verified. Only the next page fails. That costs one more request.
 
 **Test.** `TestHistoryReturnsTheEventsAfterACheckpointBeforeItFails` fails without the fix.
+The tester's script passes (one run).

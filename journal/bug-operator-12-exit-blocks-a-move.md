@@ -12,3 +12,4 @@
 Adding validators in the import would bypass bonds and the limit on admissions. A refusal leaves every balance unusable.
 
 **Test.** `TestSuccessorOfAProductionNetworkMayHaveFewerValidators` fails without the fix.
+The tester's script passes (one run).

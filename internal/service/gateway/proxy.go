@@ -18,7 +18,7 @@ import (
 // or than its earlier answers, also after a restart.
 func newLedgerProxy(ledger *client.Client, store *paymentstore.Store, logger *slog.Logger) http.Handler {
 	mux, relay := http.NewServeMux(), api.NewLedgerHandler(ledger.NewRelay(store.RaiseRootHeight))
-	mux.Handle("/", newReverseProxy(ledger, logger))
+	mux.Handle("/", newReverseProxy(ledger.NewRecordingForwarder(store.RaiseRootHeight), logger))
 	for _, procedure := range []string{
 		salvorav1connect.LedgerServiceGetBalanceProcedure,
 		salvorav1connect.LedgerServiceGetHeadsProcedure,
@@ -45,10 +45,10 @@ func rewriteRequest(request *httputil.ProxyRequest) {
 }
 
 // newReverseProxy forwards calls unchanged. Their callers verify the answers, as they would a validator's.
-func newReverseProxy(ledger *client.Client, logger *slog.Logger) http.Handler {
+func newReverseProxy(transport http.RoundTripper, logger *slog.Logger) http.Handler {
 	return &httputil.ReverseProxy{
 		Rewrite:       rewriteRequest,
-		Transport:     ledger.NewForwarder(),
+		Transport:     transport,
 		FlushInterval: -1,
 		ErrorLog:      slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ErrorHandler:  api.WriteUnavailable,

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
@@ -262,6 +263,63 @@ func TestForwardedGRPCCallLeavesAValidatorThatRefusesIt(t *testing.T) {
 				} else {
 					require.NoError(t, err)
 				}
+			})
+		}
+	}
+}
+
+func TestGatewayPassesOnNoBalanceFromBeforeAForwardedStatus(t *testing.T) {
+	type service = salvorav1connect.LedgerServiceClient
+	calls := map[string]func(*fixture, service, []byte) error{
+		"Submit": func(f *fixture, ledger service, transfer []byte) error {
+			_, err := ledger.Submit(f.ctx, &salvorav1.SubmitRequest{
+				Form: &salvorav1.SubmitRequest_EncodedTransfer{EncodedTransfer: transfer}, WaitFor: salvorav1.Status_STATUS_SETTLED,
+			})
+			return err
+		},
+		"AwaitStatus": func(f *fixture, ledger service, transfer []byte) error {
+			_, err := ledger.AwaitStatus(f.ctx, &salvorav1.AwaitStatusRequest{
+				Form: &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: transfer}, WaitFor: salvorav1.Status_STATUS_SETTLED,
+			})
+			return err
+		},
+		"SubmitBatch": func(f *fixture, ledger service, transfer []byte) error {
+			stream, err := ledger.SubmitBatch(f.ctx, &salvorav1.SubmitStreamRequest{Transfers: [][]byte{transfer}})
+			for isOpen := err == nil; isOpen; err = stream.Err() {
+				isOpen = stream.Receive()
+			}
+			return err
+		},
+	}
+	for callName, call := range calls {
+		for name, option := range map[string]connect.ClientOption{"JSON": connect.WithProtoJSON(), "gRPC": connect.WithGRPC(), "gRPC-Web": connect.WithGRPCWeb()} {
+			t.Run(callName+" "+name, func(t *testing.T) {
+				var network recordedNetwork
+				f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+					mux := http.NewServeMux()
+					mux.Handle("/", network.wrapHandler(id, next))
+					mux.Handle("/"+salvorav1connect.LedgerServiceName+"/"+callName, next)
+					return mux
+				}})
+				old, err := f.fetchBalance(f.network.GetURL(0))
+				require.NoError(t, err)
+				paid, err := f.ledger.Pay(f.ctx, f.network.GetAccount(1, 0), f.merchant, 5)
+				require.NoError(t, err)
+				network.answer.Store(old)
+				network.isCutOff.Store(true) // The gateway learns of later root blocks only from the status.
+				f.startGateway()
+				_, err = f.fetchBalance(f.url)
+				require.NoError(t, err)
+
+				transport := &http.Transport{Protocols: new(http.Protocols)}
+				transport.Protocols.SetUnencryptedHTTP2(true)
+				defer transport.CloseIdleConnections()
+				ledger := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url, option)
+				require.NoError(t, call(f, ledger, codec.Encode(paid.Transfer)))
+				f.requireBalanceIsBehind()
+				f.stopGateway()
+				f.startGateway()
+				f.requireBalanceIsBehind()
 			})
 		}
 	}
