@@ -15,7 +15,7 @@ blocks were dropped. Their timeout grew only after that second failed term.
 | The shorter of the last two intervals. It misses the votes just after the stall | 2 | 13 |
 | The last interval | 1 | 15 |
 
-The remaining seed was not traced.
+Seeds that still failed had [another cause](bug-load-6-term-expires-before-it-is-final.md).
 
 **Cost.** After a slow root view, a dead shard leader is suspected up to one root block later.
 

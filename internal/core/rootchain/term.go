@@ -140,7 +140,9 @@ func isTermOverdue(t *transition, record *ShardRecord) bool {
 	if record.hasBlockInTerm() {
 		since = record.progressed
 	}
-	return hasOutlastedRuns(s, since, progressTimeouts+min(record.FailedTerms, maxBackoffTimeouts))
+	// A root without finality adds runs of a single block, which can use up this deadline before the leader learns of
+	// its term. So the term also gets the blocks of one whole run (L5).
+	return hasOutlastedRuns(s, since, progressTimeouts+min(record.FailedTerms, maxBackoffTimeouts)) && s.Height > record.Term.OpenHeight+protocol.RootRunLength
 }
 
 // hasOutlastedRuns is hasMissedDeadline for a deadline that is longer than a run.

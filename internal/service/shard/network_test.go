@@ -45,6 +45,11 @@ type network struct {
 
 func startNetwork(t *testing.T, epochDuration time.Duration, adjustments ...func(*protocol.Parameters)) *network {
 	t.Helper()
+	return startSeededNetwork(t, 1, epochDuration, adjustments...)
+}
+
+func startSeededNetwork(t *testing.T, seed uint64, epochDuration time.Duration, adjustments ...func(*protocol.Parameters)) *network {
+	t.Helper()
 	parameters := protocol.DefaultParameters(validatorCount, 2, epochDuration)
 	parameters.BeaconSize = 5
 	for _, adjustParameters := range adjustments {
@@ -56,7 +61,7 @@ func startNetwork(t *testing.T, epochDuration time.Duration, adjustments ...func
 	})
 	require.NoError(t, err)
 	n := &network{
-		Network: development, t: t, world: hosttest.NewWorld(1), nodes: make([]*hosttest.Node, validatorCount),
+		Network: development, t: t, world: hosttest.NewWorld(seed), nodes: make([]*hosttest.Node, validatorCount),
 		root: schedule.NewGenesisState(development.Genesis), final: append([]*ledger.State(nil), development.States...),
 	}
 	for id := range protocol.ValidatorID(validatorCount) {

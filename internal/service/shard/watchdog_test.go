@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -60,7 +61,13 @@ func TestL4SuspicionsAtDifferentTimesEndNoTerm(t *testing.T) {
 }
 
 func TestL5NetworkWithLongAndUnevenDelaysKeepsPaying(t *testing.T) {
-	n := startNetwork(t, longEpoch)
+	for _, seed := range []uint64{1, 85, 94, 103} {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { checkLongAndUnevenDelays(t, seed) })
+	}
+}
+
+func checkLongAndUnevenDelays(t *testing.T, seed uint64) {
+	n := startSeededNetwork(t, seed, longEpoch)
 	n.world.SetLinkHook(func(hosttest.Packet) hosttest.Link {
 		return hosttest.Link{Delay: 300 * time.Millisecond, Jitter: time.Second}
 	})
