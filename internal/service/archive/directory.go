@@ -49,7 +49,8 @@ func (h *holderSets) Code(c *codec.Codec) {
 // directory records who holds which blocks. Its files are named by the root time of their creation.
 type directory struct {
 	Config
-	sets      []holderSets // By shard, oldest first.
+	root      *rootchain.State // The latest argument of observeShard.
+	sets      []holderSets     // By shard, oldest first.
 	unsaved   holderSets
 	isSaving  bool
 	fileTimes []uint64
@@ -91,6 +92,7 @@ func (d *directory) putSet(set holderSet) {
 
 // observeShard reports whether shard has new holders, and whether the set before theirs is unknown.
 func (d *directory) observeShard(root *rootchain.State, shard protocol.ShardID, retentionTime protocol.Timestamp) (hasChanged, hasSkipped bool) {
+	d.root = root
 	sets, record := d.sets[shard], root.Shards[shard]
 	if len(sets) > 0 && sets[len(sets)-1].epoch >= record.Term.Epoch {
 		return false, false
@@ -244,9 +246,24 @@ func (d *directory) findSets(query protocol.SegmentQuery) holderSets {
 	return sets[max(successor-1, 0):min(successor+1, len(sets))]
 }
 
+// isOrphaned reports whether every holder of set has lost its seat or requested its exit. The holders of the next
+// set that is not orphaned then hold its blocks too.
+func (d *directory) isOrphaned(set holderSet) bool {
+	return d.root != nil && !slices.ContainsFunc(set.holders, func(id protocol.ValidatorID) bool {
+		return isSeated(d.root, id) && !d.root.Validators[id].Membership.IsExitRequested
+	})
+}
+
 // listHolders returns the validators that may answer query, the more likely ones first and otherwise at random.
 func (d *directory) listHolders(query protocol.SegmentQuery) (holders []protocol.ValidatorID) {
-	for _, set := range d.findSets(query) {
+	sets := d.findSets(query)
+	if len(sets) > 0 && d.isOrphaned(sets[0]) {
+		later := d.sets[query.Shard][d.findSuccessor(query):]
+		if index := slices.IndexFunc(later, func(set holderSet) bool { return !d.isOrphaned(set) }); index >= 0 {
+			sets = holderSets{later[index], sets[0]}
+		}
+	}
+	for _, set := range sets {
 		for _, index := range d.Loop.Random().Perm(len(set.holders)) {
 			holders = append(holders, set.holders[index])
 		}
@@ -258,8 +275,12 @@ func (d *directory) listHolders(query protocol.SegmentQuery) (holders []protocol
 func (d *directory) listOwnHeights(shard protocol.ShardID, retentionTime protocol.Timestamp) heightSet {
 	var ranges []heightRange
 	sets := d.sets[shard]
-	for index, set := range sets {
-		if !d.hasSelf(set) || index+1 < len(sets) && retentionTime.Sub(sets[index+1].headTime) > protocol.HistoryDuration {
+	var holdsOrphans bool
+	for index, set := range slices.Backward(sets) {
+		if !d.isOrphaned(set) {
+			holdsOrphans = d.hasSelf(set)
+		}
+		if !d.hasSelf(set) && !holdsOrphans || index+1 < len(sets) && retentionTime.Sub(sets[index+1].headTime) > protocol.HistoryDuration {
 			continue
 		}
 		heights := heightRange{set.headHeight - min(set.headHeight, overlapBlocks) + 1, unboundedHeight}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
@@ -327,4 +328,39 @@ func TestFloodingValidatorsDoNotStarveAnotherRequester(t *testing.T) {
 		_, err := f.fetchOnce(query)
 		require.NoError(t, err)
 	}
+}
+
+// exitHolders stops the first holders of shard after the epoch that follows their exit requests.
+func (f *fixture) exitHolders(shard protocol.ShardID) {
+	holders := f.nodes[0].service.env.directory.sets[shard][0].holders
+	for _, id := range holders {
+		f.chain.State.Validators[id].Membership.IsExitRequested = true
+	}
+	for lastEpoch := f.chain.State.Epoch + 1; f.chain.State.Epoch <= lastEpoch; {
+		f.runRounds(1)
+	}
+	for _, id := range holders {
+		f.nodes[id].Crash()
+	}
+}
+
+func TestHistorySurvivesTheExitOfAllItsHolders(t *testing.T) {
+	t.Run("idle uploads", func(t *testing.T) {
+		f := newFixture(t, 10)
+		query := f.findRemoteQuery()
+		f.runRounds(200)
+		f.exitHolders(query.Shard)
+		f.requireHistory()
+	})
+	t.Run("exhausted uploads", func(t *testing.T) {
+		f := newFixture(t, 10)
+		query := f.findRemoteQuery()
+		f.runRounds(200)
+		for _, id := range f.nodes[0].service.env.directory.sets[query.Shard][0].holders {
+			f.nodes[id].service.server.reserveUpload(0, 1<<30)
+		}
+		f.exitHolders(query.Shard)
+		_, err := f.fetchOnce(query)
+		knownbug.Expect(t, "operator-13", func(t testing.TB) { require.NoError(t, err) })
+	})
 }
