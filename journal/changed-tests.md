@@ -22,7 +22,7 @@ That false delay reports gain terms at all belongs to K28.
 
 The test was wrong, not the system: in 32 further seeds the share was 28.1%, and one run had 13 of 28. The test now also limits the sum of eight runs to 38%. The first three runs keep their limit of 45%.
 
-| True share | Old test fails (binomial, 33 terms a run) | New test fails |
+| True share | Old test fails (binomial, 33 terms a run) | The limit on the sum fails |
 |---|---|---|
 | 28% | 7% | 0.02% |
 | 35% | 37% | 15% |
@@ -76,4 +76,20 @@ and also runs with 8 and 512 payers.
 ## `TestRootLeadersThatNeverProposeCostOneViewTimeout`
 
 The same change broke it, and before that it failed for 16 of 40 other seeds. Each faulty run costs 0.5 s as stated, but the limit of 1 s assumed that the
-schedule has no two in a row. The payments that are sent during such a second timeout now get that time added. Every other payment keeps the limit of 1 s.
+schedule has no two in a row. As many payments as are sent during such a second timeout now get that time added, by rank. The original limit stays in the test, as an expected failure (K29).
+
+## An audit of every changed test
+
+An independent tester (a model) compared the tests of b671b9f and 603b52f. None was gone, and no scenario had changed. Besides the limit above, six checks had been lost, and all pass now that they are back:
+
+| Test | Restored check |
+|---|---|
+| The simulator's S17 test | No seed needs `validator resume` |
+| The archive's fixture | Responses to an outbound-only node need a relay; no caller's attempt stays open; a query at a block's exact time |
+| `TestL3OmittedPaymentToASlowCommitteeIsNoFault` | Nobody is excluded |
+| `TestTimeoutBacksOffAndRecovers` | 48 blocks in 15 s, beside the recovery within 30 |
+| `TestHeaderWithoutPayloadHoldsNoReceiveBudget` | A peer that sends only a header |
+| The test of equal payments | No stray file of any name |
+
+Three more changed with their rules. The archive's retention test advances the local clock too, because root time alone no longer prunes. The root's test of claims has a larger
+network, because senders need seats. The simulator's twins send no leases, or one would exit and end the attack.

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -126,7 +127,8 @@ func testEqualPaymentsStaySeparate(t *testing.T, c *cluster.Cluster) {
 	deletedPath := recordPattern.FindStringSubmatch(string(output))[1]
 	require.EqualError(t, clitest.NewCommand(t, append(arguments, "--record", deletedPath)...).Run(), "exit status 3")
 	requireBalance(t, c, payee, strconv.Itoa(250*(concurrentCount+1)))
-	paths, err := filepath.Glob(filepath.Join(filepath.Dir(runningPath), "salvora-payment-*"))
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(runningPath), "*"))
 	require.NoError(t, err)
-	require.Equal(t, []string{runningPath, runningPath + ".pending"}, paths)
+	indexPath := filepath.Join(filepath.Dir(runningPath), strings.TrimSpace(string(clitest.RunCommand(t, "key", "show", "payer.json"))))
+	require.Equal(t, []string{indexPath, runningPath, runningPath + ".pending"}, paths)
 }

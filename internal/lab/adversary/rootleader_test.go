@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -29,8 +30,9 @@ func TestRootLeadersThatNeverProposeCostOneViewTimeout(t *testing.T) {
 			}
 		}
 	})
-	n.runPayments(40 * time.Second)
+	maxLatency := n.runPayments(40 * time.Second)
 	timeout := n.Genesis.Parameters.RootTimeout
+	knownbug.Expect(t, "K29", func(t testing.TB) { require.Less(t, maxLatency, timeout) })
 	var limits []time.Duration // Of the payments that were sent during an extra timeout.
 	for _, count := range extraTimeoutCounts {
 		for delay := time.Duration(count) * timeout / 2; delay > 0; delay -= paymentInterval {

@@ -25,6 +25,7 @@ func TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove(t *testing.T) {
 		}
 		result := RunSeed(seed, nil)
 		require.NoError(t, result.Violation, "seed %d", seed)
+		require.Zero(t, result.FaultCounts["operator-resume"], "seed %d needed validator resume", seed)
 		missing = slices.DeleteFunc(missing, func(kind faultKind) bool { return result.FaultCounts[kind.name] > 0 })
 		completedCount, abortedCount = completedCount+result.MoveCounts.Completed, abortedCount+result.MoveCounts.Aborted
 	}

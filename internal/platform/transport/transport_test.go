@@ -300,6 +300,20 @@ func TestIncompleteMessageCannotHoldTheReceiveBudget(t *testing.T) {
 	}
 }
 
+func TestHeaderWithoutPayloadHoldsNoReceiveBudget(t *testing.T) {
+	nodes := startNodes(t, 3, func(_ int, transport *Transport) { transport.receiving.limit = protocol.MaxMessageSize })
+	_, err := getStream(t, nodes[1], nodes[0]).Write(frameHeader{kind: testKind, size: protocol.MaxMessageSize}.appendTo(nil))
+	require.NoError(t, err)
+	budget := &nodes[0].receiving
+	require.Never(t, func() bool {
+		budget.mutex.Lock()
+		defer budget.mutex.Unlock()
+		return budget.bytes > 0
+	}, 200*time.Millisecond, 10*time.Millisecond)
+	nodes[2].Send(&testMessage{Data: make([]byte, 1<<20)}, 0)
+	require.EqualValues(t, 2, nodes[0].receiveMessage(t).from)
+}
+
 func TestInvalidMessagesThrottleOnlyTheirSender(t *testing.T) {
 	nodes := startNodes(t, 3, func(_ int, transport *Transport) {
 		transport.timing.penalty, transport.timing.penaltyThreshold = time.Hour, 10*time.Hour

@@ -37,6 +37,10 @@ type fixture struct {
 	isStalled bool
 	// transferCount is the number of transfers in each new block.
 	transferCount int
+	// allowsDirectResponses delivers a response to an outbound-only requester without a relay.
+	allowsDirectResponses bool
+	// hasOtherCallers permits open attempts of other callers after fetchOnce.
+	hasOtherCallers bool
 }
 
 type testNode struct {
@@ -107,7 +111,7 @@ func newFixture(t *testing.T, validatorCount int) *fixture {
 	}
 	f.chain = rootchaintest.NewChain(signers)
 	f.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-		isResponse := packet.Kind == kindResponse || packet.Kind == kindHolderResponse // It uses the request's connection.
+		isResponse := f.allowsDirectResponses && (packet.Kind == kindResponse || packet.Kind == kindHolderResponse) // It uses the request's connection.
 		if packet.To%2 == 1 && !isResponse && !slices.Contains(selectRelays(f.chain.State, packet.To), packet.From) {
 			return hosttest.BlockedLink()
 		}
@@ -218,6 +222,7 @@ func (f *fixture) fetchOnce(query protocol.SegmentQuery) (data []byte, err error
 	})
 	require.True(f.t, f.world.RunUntil(func() bool { return isDone }, time.Minute))
 	for _, open := range f.nodes[0].service.fetcher.attempts {
+		require.True(f.t, f.hasOtherCallers, "an attempt of caller %q is still open", open.caller.ID)
 		require.NotEqual(f.t, "client", open.caller.ID)
 	}
 	return data, err
@@ -247,6 +252,9 @@ func (f *fixture) requireHistory() {
 			header := &block.Header
 			for _, query := range []protocol.SegmentQuery{{Shard: header.Shard, Height: header.Height}, {Shard: header.Shard, Timestamp: header.Timestamp - 1}} {
 				require.NotNil(f.t, f.fetchSegment(query), query.String())
+			}
+			if int(header.Height) < len(blocks) {
+				require.NotNil(f.t, f.fetchSegment(protocol.SegmentQuery{Shard: header.Shard, Timestamp: header.Timestamp}))
 			}
 		}
 	}

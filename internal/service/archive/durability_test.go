@@ -66,6 +66,7 @@ func TestHistorySurvivesTheReplacementOfEachDisk(t *testing.T) {
 	for _, validatorCount := range []int{10, 40} {
 		t.Run(strconv.Itoa(validatorCount), func(t *testing.T) {
 			f := newFixture(t, validatorCount)
+			f.allowsDirectResponses = true
 			f.runRounds(300)
 			for index := range validatorCount / 10 {
 				f.nodes[2+2*index].isForging = true
@@ -149,6 +150,7 @@ func TestBlockThatEveryHolderHasLostIsPruned(t *testing.T) {
 
 func TestOneCallerDoesNotStarveTheOthers(t *testing.T) {
 	f := newFixture(t, 10)
+	f.hasOtherCallers = true
 	query := f.findRemoteQuery()
 	for _, node := range f.nodes {
 		if file := node.service.env.store.findFile(query); file != nil { // Leaves 2% of the upload rate.

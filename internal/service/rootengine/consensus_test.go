@@ -82,7 +82,10 @@ func TestTimeoutBacksOffAndRecovers(t *testing.T) {
 		c.requireProgress(10, 2*time.Minute)
 		require.Greater(t, c.validators[0].engine.timeout.current, 4*testTimeout)
 		c.healNetwork()
+		deadline := c.Elapsed() + 15*time.Second
 		c.requireProgress(30, 15*time.Second)
+		require.Equal(t, testTimeout/2, c.validators[0].engine.timeout.current)
+		c.requireProgress(3*protocol.RootRunLength-30, deadline-c.Elapsed())
 		require.Equal(t, testTimeout/2, c.validators[0].engine.timeout.current)
 	})
 }

@@ -95,6 +95,9 @@ func escalateOmittedPayment(t *testing.T, isWindowFull bool) (isExcluded bool) {
 		n.world.RunFor(250 * time.Millisecond)
 	}
 	n.world.RunFor(1500 * time.Millisecond)
+	if isWindowFull {
+		require.Empty(t, n.root.ListExcluded())
+	}
 	return slices.Contains(n.root.ListExcluded(), term.Leader)
 }
 
