@@ -25,6 +25,10 @@ limited by the size of the state, and the load is below the throttled rate.
 During the pause, rotation continues. If most machines need longer for a download than they keep a seat, the shard does not resume
 until they are faster, as after any other stall. The leavers keep its data (S16).
 
+**Why CO22 is weaker.** It said that an epoch change halts nothing. If a drawn committee never gets its shard, the epoch can stay open, be drawn again, or end without a quorum of holders.
+The first is this bug: no committee rotates, so the bound on attackers who take over chosen validators is lost (CO21). The second lets attackers choose among draws (S12).
+Only the third keeps both, and it pauses one shard.
+
 **Seen on the way.** The root learns of a member without the state from a closed sample, about 10 s late in the simulator. With epochs of
 6 s it therefore switched to a committee without a quorum at once, and the shard stalled. With epochs of 12 s it waited.
 That is [fixed for movers](bug-load-1-unready-stayers.md).

@@ -7,4 +7,4 @@
   those of the previous epoch too.
 - **Cost.** The previous epoch's chain stays in memory.
 - **Tests.** `TestS5ProposalsAreComparedAfterTheirEpoch`, and `TestS5ForgedProposalSignatureNeitherCausesNorHidesAReport`, which now
-  requires the first forgery to be refused. `sleeper-strike` was not run with this fix.
+  requires the first forgery to be refused. With 200 validators, `sleeper-strike` then penalized all 40 offenders; it was not run with 1,000.
