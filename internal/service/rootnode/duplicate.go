@@ -73,7 +73,8 @@ type duplicateDetector struct {
 	// predecessorTime bounds the timestamps of the leases that earlier processes have signed under this lock. A later
 	// one with the same LockID comes from a clone of this machine.
 	predecessorTime protocol.Timestamp
-	// replayLimit bounds the timestamps that do not count as renewals, because a faulty witness may have kept them.
+	// replayLimit bounds the timestamps that do not count as renewals, because a faulty witness may have kept them. It is the
+	// last time at which this data directory had the only process, and at most about the head's, because the local clock may be wrong.
 	replayLimit protocol.Timestamp
 	// renewalEnd is challengeDuration after a witness last reported a renewal by another process.
 	renewalEnd time.Duration
@@ -95,14 +96,14 @@ type witnessedLease struct {
 }
 
 func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
-	loop := config.Loop
+	loop, record := config.Loop, readLeaseRecord(store.fs)
 	d := &duplicateDetector{
 		loop: loop, signer: config.Signer, store: store, witnessed: map[protocol.ValidatorID][]witnessedLease{},
 		otherTimes:      map[uint64]protocol.Timestamp{},
 		own:             protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
-		log:             leaseLog{fs: store.fs},
-		replayLimit:     readLeaseTime(store.fs),
-		predecessorTime: cmp.Or(readLeaseTime(store.fs), loop.Now()),
+		log:             leaseLog{leaseRecord: record, fs: store.fs},
+		replayLimit:     min(record.caughtUpTime, store.head.state.Timestamp.Add(leaseDuration)),
+		predecessorTime: cmp.Or(record.leaseTime, loop.Now()),
 	}
 	host.Handle(loop, func(from protocol.ValidatorID, renewal *leaseRenewal) error {
 		return d.handleRenewal(from, renewal, false)
@@ -116,7 +117,7 @@ func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
 // signLease returns false after Host.Fail.
 func (d *duplicateDetector) signLease() bool {
 	d.own.Timestamp = d.loop.Now()
-	if !checkDisk(d.loop, d.log.appendTime(d.own.Timestamp)) {
+	if !checkDisk(d.loop, d.log.appendLease(&d.own)) {
 		return false
 	}
 	d.signer.SignLease(&d.own)

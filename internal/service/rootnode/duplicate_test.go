@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -170,5 +171,45 @@ func TestSecondProcessWithAWrongClockWaitsWhileTheFirstRenews(t *testing.T) {
 	for _, clockOffset := range []time.Duration{5 * time.Second, -time.Hour} {
 		_, v, _ := startSecondProcess(t, 1, clockOffset)
 		require.Zero(t, v.last.SyncedHeight, "clock offset %s", clockOffset)
+	}
+}
+
+// The second machine's lease log holds timestamps that are later than every renewal of the first process.
+func TestRestartedSecondProcessWaitsWhateverTheClocks(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		firstOffset, secondOffset time.Duration
+		hasRunAlone               bool
+	}{
+		"second clock ahead":                  {0, time.Hour, false},
+		"first clock behind":                  {-time.Hour, 0, false},
+		"replaced machine with a clock ahead": {0, time.Hour, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			v := c.findValidator(false)
+			first := protocol.Lease{ProcessID: 1, LockID: 1, HasCaughtUp: true}
+			v.fs, v.isRestored = storagetest.NewMemoryFS(), true
+			for startIndex := range 3 {
+				c.startValidators(v)
+				v.process.SetClockOffset(test.secondOffset)
+				if startIndex == 0 && test.hasRunAlone {
+					c.runEpochs(2)
+					require.NotZero(t, v.last.SyncedHeight)
+					continue
+				}
+				loop := v.process.NewLoop()
+				renewLease := func() {
+					first.Timestamp = c.world.Now().Add(test.firstOffset)
+					v.node.signer.SignLease(&first)
+					loop.Send(&leaseRenewal{first}, listConnectedRelays(c.head.Assignment, v.id)...)
+				}
+				renewLease()
+				host.Repeat(loop, leaseInterval, renewLease)
+				c.runEpochs(2)
+				require.Zero(t, v.last.SyncedHeight, "start %d", startIndex)
+			}
+		})
 	}
 }

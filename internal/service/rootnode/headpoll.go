@@ -50,6 +50,7 @@ type headPoller struct {
 	application           *application
 	isFirstStartPermitted bool
 	isStalled             func() bool
+	limiter               relayLimiter
 	laterProof            *protocol.RootProof // The highest that has arrived without its block, or nil.
 	isConnected           bool                // pollConnectionGroup is not empty.
 
@@ -129,6 +130,7 @@ func (p *headPoller) canPoll() bool {
 }
 
 func (p *headPoller) runTick() {
+	p.limiter.startTick(p.isStalled())
 	if !p.canPoll() {
 		p.position, p.nonce, p.roundCount, p.reports, p.relays = p.engine.GetNotarizedPosition(), 0, 0, nil, nil
 		return

@@ -2,6 +2,7 @@ package rootnode
 
 import (
 	"crypto/ed25519"
+	"math/big"
 	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -15,7 +16,42 @@ import (
 //
 //	poller -relayRequest-> relay -forwardedQuery-> target -signedReport-> relay -forwardedReport-> poller
 //
-// The target signs the poller's nonce, so a relay can only delay or drop the report. Each message causes one more.
+// The target signs the poller's nonce, so a relay can only delay or drop the report. Each message causes at most one more.
+
+// pairSet holds pairs of a poller and a target, as a bitmap for each poller.
+type pairSet map[protocol.ValidatorID]*big.Int
+
+// swapBit sets the bit of a pair, and returns its previous value.
+func (s pairSet) swapBit(poller, target protocol.ValidatorID, bit uint) (previous uint) {
+	if s[poller] == nil {
+		s[poller] = new(big.Int)
+	}
+	previous = s[poller].Bit(int(target))
+	s[poller].SetBit(s[poller], int(target), bit)
+	return previous
+}
+
+// relayLimiter holds relayed messages to the rate of honest pollers. The receiver's inbox charges them to the relay, so
+// a flood would delay the relay's own votes (L7).
+type relayLimiter struct {
+	// forwarded holds the queries of this tick, and unanswered those of this stall that lack a report.
+	forwarded, unanswered pairSet
+	// servedPollers and servedRelays have received a signedReport in this tick.
+	servedPollers, servedRelays map[protocol.ValidatorID]bool
+}
+
+func newRelayLimiter() relayLimiter {
+	return relayLimiter{pairSet{}, pairSet{}, map[protocol.ValidatorID]bool{}, map[protocol.ValidatorID]bool{}}
+}
+
+func (l *relayLimiter) startTick(isStalled bool) {
+	clear(l.forwarded)
+	clear(l.servedPollers)
+	clear(l.servedRelays)
+	if !isStalled {
+		clear(l.unanswered)
+	}
+}
 
 // relayRequest asks the receiver to send a forwardedQuery to Target.
 type relayRequest struct {
@@ -108,20 +144,26 @@ func (p *headPoller) sendRelayRequests(targets []protocol.ValidatorID) {
 	}
 }
 
-// canRelay is true only while the root is stalled, and between two other registered validators.
-func (p *headPoller) canRelay(from, to protocol.ValidatorID) bool {
-	return p.engine.IsStarted() && p.isStalled() && to != p.self && to != from && int(to) < len(p.store.head.state.Validators)
+// canRelay is true only while the root is stalled, and between another member and another registered validator.
+func (p *headPoller) canRelay(poller, target protocol.ValidatorID) bool {
+	state := p.store.head.state
+	return p.engine.IsStarted() && p.isStalled() && poller != p.self && target != p.self && target != poller &&
+		state.Assignment.Root.HasMember(poller) && int(target) < len(state.Validators)
 }
 
 func (p *headPoller) handleRelayRequest(from protocol.ValidatorID, request *relayRequest) error {
-	if p.canRelay(from, request.Target) {
+	if p.canRelay(from, request.Target) && p.limiter.forwarded.swapBit(from, request.Target, 1) == 0 {
+		p.limiter.unanswered.swapBit(from, request.Target, 1)
 		p.loop.Send(&forwardedQuery{from, request.Nonce}, request.Target)
 	}
 	return nil
 }
 
+// handleForwardedQuery signs once per tick for each member, and once for each relay, because a faulty relay can name any poller.
 func (p *headPoller) handleForwardedQuery(from protocol.ValidatorID, query *forwardedQuery) error {
-	if p.engine.IsStarted() {
+	isNewPoller := p.store.head.state.Assignment.Root.HasMember(query.Poller) && !p.limiter.servedPollers[query.Poller]
+	if p.engine.IsStarted() && (isNewPoller || !p.limiter.servedRelays[from]) {
+		p.limiter.servedPollers[query.Poller], p.limiter.servedRelays[from] = true, true
 		position := p.getKnownPosition()
 		p.engine.SendCertificates(from)
 		signature := p.application.signer.SignHeadReport(query.Poller, query.Nonce, position.Epoch, position.View)
@@ -133,7 +175,7 @@ func (p *headPoller) handleForwardedQuery(from protocol.ValidatorID, query *forw
 
 // handleSignedReport also passes on a later block or notarization, which the poller cannot fetch from the reporter.
 func (p *headPoller) handleSignedReport(from protocol.ValidatorID, signed *signedReport) error {
-	if p.canRelay(from, signed.Poller) {
+	if p.canRelay(signed.Poller, from) && p.limiter.unanswered.swapBit(signed.Poller, from, 0) == 1 {
 		if p.engine.GetNotarizedPosition().IsBefore(signed.Report.Position) {
 			p.application.ReportLag(from)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -69,6 +70,43 @@ func TestS6RelayCannotForgeOrReplayAReport(t *testing.T) {
 		require.Equal(t, 2, poller.roundCount)
 		require.True(t, member.node.HasLostVotes())
 	}
+}
+
+// An inbox is fair by sender, so a flood that honest validators forward delays their own votes.
+func TestL7RelaysForwardNoFlood(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	members := c.head.Assignment.Root.Members
+	faulty, target, follower := members[0], members[1], c.findValidator(false).id
+	for _, id := range members[4:] {
+		c.crashValidators(c.validators[id])
+	}
+	c.world.RunFor(4 * time.Second)
+	var relays []protocol.ValidatorID
+	for _, v := range c.listOthers(c.validators[faulty], c.validators[target]) {
+		if v.process.IsRunning() {
+			relays = append(relays, v.id)
+		}
+	}
+	sendFlood := func(from protocol.ValidatorID, message host.Message) {
+		for range 100 {
+			for _, relay := range relays {
+				c.world.SendMessage(from, relay, message)
+			}
+		}
+		c.world.RunFor(testRound)
+	}
+	sendFlood(faulty, &signedReport{Poller: target})
+	require.Zero(t, c.world.GetTraffic(target, kindForwardedReport).ReceivedMessages, "unsolicited reports")
+	sendFlood(follower, &relayRequest{Target: target})
+	require.Zero(t, c.world.GetTraffic(target, kindForwardedQuery).ReceivedMessages, "only members poll")
+	sendFlood(faulty, &relayRequest{Target: target})
+	require.Equal(t, len(relays), c.world.GetTraffic(target, kindForwardedQuery).ReceivedMessages)
+	for poller := range protocol.ValidatorID(100) {
+		c.world.SendMessage(relays[0], target, &forwardedQuery{Poller: poller})
+	}
+	c.world.RunFor(testRound)
+	require.LessOrEqual(t, c.world.GetTraffic(target, kindSignedReport).SentMessages, len(relays)+len(members))
 }
 
 func TestL8RestoredOutboundOnlyMembersReachEachOther(t *testing.T) {

@@ -100,7 +100,7 @@ func New(config Config) (*Node, error) {
 	if !n.voteLoss.IsComplete { // leaseFile is as old as the other data.
 		n.application.predecessorTime = loop.Now()
 	}
-	n.headPoller = &headPoller{voteLossTracker: n.voteLoss, self: self, application: n.application, isFirstStartPermitted: config.IsFirstStartPermitted}
+	n.headPoller = &headPoller{voteLossTracker: n.voteLoss, self: self, application: n.application, limiter: newRelayLimiter(), isFirstStartPermitted: config.IsFirstStartPermitted}
 	host.Handle(loop, n.headPoller.handleRelayRequest)
 	host.Handle(loop, n.headPoller.handleForwardedQuery)
 	host.Handle(loop, n.headPoller.handleSignedReport)
