@@ -23,6 +23,7 @@ const (
 	messageRootPoll
 	messageLease
 	messageHeadReport
+	messageAddressHint
 )
 
 // RootVoteKind is the statement that a root member signs.
@@ -133,5 +134,13 @@ func (n NetworkID) HeadReportMessage(poller ValidatorID, nonce uint64, epoch Epo
 		codec.Uint(c, &nonce)
 		codec.Uint(c, &epoch)
 		codec.Uint(c, &view)
+	})
+}
+
+// AddressHintMessage returns what a validator signs to announce a peer address that the registry lacks.
+func (n NetworkID) AddressHintMessage(peerAddress string, timestamp Timestamp) []byte {
+	return n.encodeMessage(messageAddressHint, func(c *codec.Codec) {
+		c.Text(&peerAddress, MaxEndpointSize)
+		codec.Uint(c, &timestamp)
 	})
 }

@@ -59,6 +59,11 @@ func (s *Signer) SignHeadReport(poller protocol.ValidatorID, nonce uint64, epoch
 	return s.identityKey.Sign(s.network.HeadReportMessage(poller, nonce, epoch, view))
 }
 
+// SignAddressHint signs the announcement of peerAddress.
+func (s *Signer) SignAddressHint(peerAddress string, timestamp protocol.Timestamp) [64]byte {
+	return s.identityKey.Sign(s.network.AddressHintMessage(peerAddress, timestamp))
+}
+
 // SignShardProposal signs the proposal of a shard block.
 func (s *Signer) SignShardProposal(block protocol.BlockReference) [64]byte {
 	return s.identityKey.Sign(s.network.ShardProposalMessage(block))

@@ -38,11 +38,23 @@ func (t *Transport) dialIfNeeded(p *peer) (err error) {
 	return err
 }
 
-// dial tries each address of p's host in turn, first the one that last worked. The lookup has the resolver's own
-// timeouts, and each address a whole connectTimeout.
+// dial tries the directory's address of p first, so that no hint diverts a connection from it.
 func (t *Transport) dial(p *peer) error {
 	p.refusalExpiresAt = 0
-	hostName, port, err := net.SplitHostPort(p.getEndpoint().Address)
+	err := t.dialHost(p, p.getEndpoint().Address)
+	if hint := p.addressHint.Load(); err != nil && hint != nil && *hint != "" {
+		err = t.dialHost(p, *hint)
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		p.refusalExpiresAt = t.getElapsed() + t.timing.maxRefusalAge
+	}
+	return err
+}
+
+// dialHost tries each IP address of hostPort in turn, first the one that last worked. The lookup has the resolver's own
+// timeouts, and each address a whole connectTimeout.
+func (t *Transport) dialHost(p *peer, hostPort string) error {
+	hostName, port, err := net.SplitHostPort(hostPort)
 	if err != nil {
 		return err
 	}
@@ -58,9 +70,6 @@ func (t *Transport) dial(p *peer) error {
 			return nil
 		}
 		failures = errors.Join(failures, err)
-	}
-	if errors.Is(failures, syscall.ECONNREFUSED) {
-		p.refusalExpiresAt = t.getElapsed() + t.timing.maxRefusalAge
 	}
 	return failures
 }

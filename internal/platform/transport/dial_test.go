@@ -53,3 +53,14 @@ func TestDialGivesTheLookupNoDeadlineAndTriesEachAddress(t *testing.T) {
 	nodes[1].receiveMessage(t)
 	require.Positive(t, lookupCount.Load())
 }
+
+func TestAddressHintIsDialedOnlyAfterTheRegisteredAddressFails(t *testing.T) {
+	nodes := startNodes(t, 3, nil)
+	endpoints := nodes[0].registry.Load().endpoints
+	nodes[0].SetAddressHint(1, endpoints[2].Address)
+	require.NoError(t, nodes[0].dial(nodes[0].getPeer(1)))
+	nodes[0].SetEndpoints([]Endpoint{endpoints[0], {Identity: endpoints[1].Identity, Address: endpoints[2].Address}, endpoints[2]})
+	require.ErrorContains(t, nodes[0].dial(nodes[0].getPeer(1)), "peer is validator 2, expected validator 1")
+	nodes[0].SetAddressHint(1, endpoints[1].Address)
+	require.NoError(t, nodes[0].dial(nodes[0].getPeer(1)))
+}

@@ -31,7 +31,8 @@ type peer struct {
 	transport *Transport
 	id        protocol.ValidatorID
 	// penaltyEnd is the time at which the penalties for invalid messages have all expired.
-	penaltyEnd atomic.Int64
+	penaltyEnd  atomic.Int64
+	addressHint atomic.Pointer[string]
 	// receivingBytes is this peer's part of the receiveBudget, whose mutex guards it.
 	receivingBytes int
 	// The result of the latest dial. Only the current dial uses it.

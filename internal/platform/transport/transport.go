@@ -148,6 +148,13 @@ func (t *Transport) SetEndpoints(endpoints []Endpoint) {
 	t.registry.Store(&registry{endpoints: endpoints, ids: ids})
 }
 
+// SetAddressHint sets the address that is dialed after the directory's address of id has failed. "" removes it.
+func (t *Transport) SetAddressHint(id protocol.ValidatorID, address string) {
+	if p := t.getPeer(id); p != nil {
+		p.addressHint.Store(&address)
+	}
+}
+
 // Register queues inbound messages of kind in inbox, from which Dispatch passes them to handler.
 // Messages of an unregistered kind are dropped.
 func (t *Transport) Register(kind host.Kind, inbox *Inbox, handler host.Handler) {

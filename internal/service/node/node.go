@@ -286,6 +286,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		ProbeDifficulty: probe.Difficulty,
 		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,
 		OnUpdate:        n.observeRoot,
+		OnAddressHint:   n.transport.SetAddressHint,
 	}
 	config.HeartbeatLoop = n.addLoop(HeartbeatLoop, transport.DropOnOverflow)
 	config.IsFirstStartPermitted, config.LockID = isFirstStartPermitted(n.config.DataDirectory), directory.GetLockID()

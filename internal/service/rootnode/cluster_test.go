@@ -53,7 +53,8 @@ type testValidator struct {
 	node        *Node
 	last        *rootchain.Update
 	wait        string
-	isRestored  bool // The validator has no permission for a first start.
+	peerAddress string // Empty unless the validator has moved.
+	isRestored  bool   // The validator has no permission for a first start.
 	lockID      uint64
 	directoryID uint64
 	fileIDs     map[string]uint64 // Of the files in keyFS.
@@ -134,7 +135,11 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 			IsFirstStartPermitted: !v.isRestored,
 			LockID:                v.lockID,
 			DirectoryID:           v.directoryID,
-			OnWait:                func(description string) { v.wait = description },
+			PeerAddress:           v.peerAddress,
+			OnAddressHint: func(id protocol.ValidatorID, peerAddress string) {
+				v.process.SetDialable(id, peerAddress != "" && peerAddress == c.validators[id].peerAddress)
+			},
+			OnWait: func(description string) { v.wait = description },
 			OnUpdate: func(update *rootchain.Update) {
 				c.checkUpdate(v, update, startHeight)
 				shards.observeState(update.State)

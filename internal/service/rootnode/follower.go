@@ -29,6 +29,8 @@ type follower struct {
 	self  protocol.ValidatorID
 	store *store
 	round time.Duration
+	// onWalk receives each peer that pollNextPeer takes from the list of all validators.
+	onWalk func(protocol.ValidatorID)
 
 	subscriber           *subscriber
 	laterSources         sourceList // From Node.ObserveLaterEpoch.
@@ -139,7 +141,9 @@ func (f *follower) pollNextPeer() {
 		// The last ones come first, because the first ones have just failed to push.
 		f.sendRequest(list.connected[len(list.connected)-1-(f.pollIndex-1)%len(list.connected)])
 	case len(list.peers) > 0:
-		f.sendRequest(list.peers[f.walkIndex%len(list.peers)])
+		peer := list.peers[f.walkIndex%len(list.peers)]
+		f.sendRequest(peer)
+		f.onWalk(peer)
 		f.walkIndex++
 	}
 }

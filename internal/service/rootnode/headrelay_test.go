@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
@@ -158,43 +157,4 @@ func TestS6JoinerReportsOnlyWithoutRootDataAndCountsItsMarker(t *testing.T) {
 			c.waitUntilSynced(30 * time.Second)
 		})
 	}
-}
-
-// Votes need a leader that the members can dial, and a new address needs a root block.
-func TestRootResumesAfterAllItsLeadersHaveMoved(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	c.runEpochs(1)
-	c.crashValidators(c.validators...)
-	c.world.SetOutboundOnly(c.head.Assignment.Root.Members)
-	c.startValidators(c.validators...)
-	c.world.RunFor(30 * time.Second)
-	knownbug.Expect(t, "operator-4", func(t testing.TB) { require.NotZero(t, c.findValidator(true).last.SyncedHeight) })
-}
-
-// The other validators keep running at their registered addresses. They relay the head reports, but no polls or votes.
-func TestRootResumesAfterItsLeadersAreRestoredAtNewAddresses(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	c.runEpochs(1)
-	c.world.RunFor(2 * time.Second) // The markers record the epoch.
-	leaders := slices.Compact(slices.Sorted(slices.Values(c.head.Assignment.RootLeaders)))
-	survivor := c.findValidator(false)
-	c.waitUntil("the survivor has the head", time.Second, func() bool { return survivor.last.State.Height == c.head.Height })
-	for _, id := range leaders {
-		c.crashValidators(c.validators[id])
-	}
-	c.world.RunFor(4 * time.Second)
-	c.world.SetOutboundOnly(leaders)
-	for _, id := range leaders {
-		c.validators[id].fs, c.validators[id].isRestored = storagetest.NewMemoryFS(), true
-		c.startValidators(c.validators[id])
-	}
-	c.world.RunFor(30 * time.Second)
-	for _, id := range leaders {
-		require.True(t, c.validators[id].node.headPoller.IsComplete, "validator %d waits for %s", id, c.validators[id].wait)
-	}
-	knownbug.Expect(t, "operator-8", func(t testing.TB) { require.NotZero(t, c.validators[leaders[0]].last.SyncedHeight) })
-	c.world.SetOutboundOnly(nil) // The operators forward the registered addresses.
-	c.waitUntilSynced(30 * time.Second)
 }

@@ -24,6 +24,8 @@ const (
 	kindCheckRequest
 	kindProofRequest
 	kindProofResponse
+	kindHintQuery
+	kindHintResponse
 )
 
 const (

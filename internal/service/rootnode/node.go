@@ -30,6 +30,10 @@ type Config struct {
 	OnUpdate func(*rootchain.Update)
 	// OnWait regularly receives what root consensus waits for, or "" while it advances.
 	OnWait func(description string)
+	// PeerAddress is the configured address of this validator, or "" if the registered one applies.
+	PeerAddress string
+	// OnAddressHint, if set, receives an address to dial if the registered one of validator id fails. "" withdraws it.
+	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// IsFirstStartPermitted lets the validator help to start the chain from genesis (S6).
 	IsFirstStartPermitted bool
 	// HasUnusedKeys states that no earlier process has signed a vote with the keys of Signer (S6).
@@ -60,6 +64,7 @@ type Node struct {
 	engine       *rootengine.Engine
 	stalls       *stallReporter
 	returnGuard  *returnGuard
+	hints        *hintExchange
 
 	syncedHeight            protocol.RootHeight
 	isVerificationScheduled bool
@@ -115,6 +120,8 @@ func New(config Config) (*Node, error) {
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
 	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, headPoller: n.headPoller, onWait: config.OnWait}
 	n.headPoller.isStalled = n.stalls.isStalled
+	n.hints = newHintExchange(&config, store, n.stalls.isStalled)
+	n.follower.onWalk = n.hints.requestHints
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: checker.correctReports,
@@ -140,6 +147,7 @@ func (n *Node) Start() {
 		n.headPoller.runTick()
 		n.voteLoss.updateMarker()
 		n.stalls.checkProgress()
+		n.hints.runTick(n.application.HasDuplicate())
 		n.checkpointer.saveIfDue()
 	})
 }

@@ -48,6 +48,8 @@ type Config struct {
 	MaxArchiveBytes uint64
 	// OnUpdate, if set, receives each final root state on RootLoop.
 	OnUpdate func(*rootchain.Update)
+	// OnAddressHint is that of rootnode.Config.
+	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnFinal, if set, receives each final shard state on ShardLoop.
 	OnFinal func(*ledger.Execution)
 }
@@ -97,6 +99,8 @@ func New(config Config) (*Validator, error) {
 		HasUnusedKeys:         config.HasUnusedKeys,
 		LockID:                config.LockID,
 		DirectoryID:           config.DirectoryID,
+		PeerAddress:           config.Addresses.ApplyTo(protocol.ValidatorInfo{}).PeerAddress,
+		OnAddressHint:         config.OnAddressHint,
 		OnWait:                func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() {

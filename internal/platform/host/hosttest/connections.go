@@ -15,23 +15,31 @@ type connections struct {
 	groups map[string][]protocol.ValidatorID
 	// closeTimes is indexed by incarnation, because a restart closes a node's connections.
 	closeTimes map[*Node]time.Duration
+	isDialable map[protocol.ValidatorID]bool
 }
 
 // SetOutboundOnly makes ids refuse connections. Each then receives packets only from the other validators
 // that it keeps connected, or has recently sent to.
 func (w *World) SetOutboundOnly(ids []protocol.ValidatorID) { w.outboundOnly = ids }
 
+// SetDialable exempts this node's dials of id from SetOutboundOnly, as if it had learned a new address.
+func (n *Node) SetDialable(id protocol.ValidatorID, isDialable bool) { n.isDialable[id] = isDialable }
+
+func (w *World) canDial(from, to protocol.ValidatorID) bool {
+	return !slices.Contains(w.outboundOnly, to) || w.nodes[from] != nil && w.nodes[from].isDialable[to]
+}
+
 // openConnection reports whether the validator from has or can open a connection to the validator to.
 func (w *World) openConnection(from, to protocol.ValidatorID) bool {
-	isFromOutboundOnly, isToOutboundOnly := slices.Contains(w.outboundOnly, from), slices.Contains(w.outboundOnly, to)
-	if isFromOutboundOnly == isToOutboundOnly {
-		return !isToOutboundOnly
+	canSenderDial := w.canDial(from, to)
+	if canSenderDial == w.canDial(to, from) {
+		return canSenderDial
 	}
 	sender, recipient := w.nodes[from], w.nodes[to]
 	if sender == nil || recipient == nil {
 		return false
 	}
-	if isFromOutboundOnly {
+	if canSenderDial {
 		sender.closeTimes[recipient] = w.elapsed + idleTimeout
 		return true
 	}

@@ -1,0 +1,191 @@
+package rootnode
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	maxResponseHints = 16
+	// announcementCount is the number of validators that a moved one queries in each tick, besides those of its sample.
+	announcementCount = 16
+)
+
+// addressHint is a validator's statement that it listens at PeerAddress.
+type addressHint struct {
+	ID          protocol.ValidatorID
+	Identity    protocol.Address
+	PeerAddress string
+	Timestamp   protocol.Timestamp
+	Signature   [ed25519.SignatureSize]byte
+}
+
+// Code implements codec.Value.
+func (h *addressHint) Code(c *codec.Codec) {
+	codec.Uint(c, &h.ID)
+	h.Identity.Code(c)
+	c.Text(&h.PeerAddress, protocol.MaxEndpointSize)
+	codec.Uint(c, &h.Timestamp)
+	c.Fixed(h.Signature[:])
+}
+
+// hintQuery asks for a hintResponse. Own is nil unless the sender has moved.
+type hintQuery struct{ Own *addressHint }
+
+// Kind implements host.Message.
+func (*hintQuery) Kind() host.Kind { return kindHintQuery }
+
+// Code implements codec.Value.
+func (q *hintQuery) Code(c *codec.Codec) { codec.Optional(c, &q.Own) }
+
+// hintResponse holds a random sample of the sender's hints.
+type hintResponse struct{ Hints []*addressHint }
+
+// Kind implements host.Message.
+func (*hintResponse) Kind() host.Kind { return kindHintResponse }
+
+// Code implements codec.Value.
+func (r *hintResponse) Code(c *codec.Codec) { codec.PointerList(c, &r.Hints, maxResponseHints) }
+
+// storedHint lasts until the registry entry differs from the one at its arrival.
+type storedHint struct {
+	*addressHint
+	registeredAddress string
+}
+
+// hintExchange spreads new peer addresses while the root is stalled. Publishing one needs a root block, for which the
+// members must be able to dial their leaders. One validator at its registered address is enough to connect all others.
+type hintExchange struct {
+	loop        host.Host
+	signer      *voting.Signer
+	store       *store
+	peerAddress string
+	onHint      func(id protocol.ValidatorID, peerAddress string)
+	isStalled   func() bool
+
+	own   *addressHint // Signed at the first announcement.
+	hints map[protocol.ValidatorID]storedHint
+	// sample is drawn from hints in each tick.
+	sample []*addressHint
+	// queried holds the peers that may send a response, and answered those that have sent a query in this tick.
+	queried, answered map[protocol.ValidatorID]bool
+	walkIndex         int
+}
+
+func newHintExchange(config *Config, store *store, isStalled func() bool) *hintExchange {
+	e := &hintExchange{
+		loop: config.Loop, signer: config.Signer, store: store, peerAddress: config.PeerAddress, onHint: config.OnAddressHint, isStalled: isStalled,
+		hints: map[protocol.ValidatorID]storedHint{}, queried: map[protocol.ValidatorID]bool{}, answered: map[protocol.ValidatorID]bool{},
+		walkIndex: int(config.Signer.ID()),
+	}
+	if e.onHint == nil {
+		e.onHint = func(protocol.ValidatorID, string) {}
+	}
+	host.Handle(e.loop, e.handleQuery)
+	host.Handle(e.loop, e.handleResponse)
+	return e
+}
+
+// runTick announces no address if hasDuplicate, because the registered one may be that of the other process.
+func (e *hintExchange) runTick(hasDuplicate bool) {
+	registry, self := e.store.head.state.Validators, e.signer.ID()
+	clear(e.answered)
+	e.sample = nil
+	for _, id := range slices.Sorted(maps.Keys(e.hints)) {
+		if hint := e.hints[id]; hint.Identity == registry[id].Identity && hint.registeredAddress == registry[id].PeerAddress {
+			e.sample = append(e.sample, hint.addressHint)
+		} else {
+			delete(e.hints, id)
+			e.onHint(id, "")
+		}
+	}
+	e.loop.Random().Shuffle(len(e.sample), func(i, j int) { e.sample[i], e.sample[j] = e.sample[j], e.sample[i] })
+	e.sample = e.sample[:min(len(e.sample), maxResponseHints)]
+	if e.peerAddress != "" && (int(self) >= len(registry) || registry[self].PeerAddress != e.peerAddress) && e.isStalled() && !hasDuplicate {
+		e.announceAddress()
+	}
+}
+
+func (e *hintExchange) announceAddress() {
+	if e.own == nil {
+		now := e.loop.Now()
+		e.own = &addressHint{e.signer.ID(), e.signer.GetIdentity(), e.peerAddress, now, e.signer.SignAddressHint(e.peerAddress, now)}
+	}
+	var peers []protocol.ValidatorID
+	for range announcementCount {
+		e.walkIndex = (e.walkIndex + 1) % len(e.store.head.state.Validators)
+		peers = append(peers, protocol.ValidatorID(e.walkIndex))
+	}
+	for _, hint := range e.sample {
+		peers = append(peers, hint.ID)
+	}
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		e.sendQuery(peer, e.own)
+	}
+}
+
+// requestHints takes a peer to which the follower is connecting anyway.
+func (e *hintExchange) requestHints(peer protocol.ValidatorID) { e.sendQuery(peer, nil) }
+
+func (e *hintExchange) sendQuery(peer protocol.ValidatorID, own *addressHint) {
+	if e.isStalled() && peer != e.signer.ID() {
+		e.queried[peer] = true
+		e.loop.Send(&hintQuery{own}, peer)
+	}
+}
+
+func (e *hintExchange) handleQuery(from protocol.ValidatorID, query *hintQuery) error {
+	if e.answered[from] {
+		return nil
+	}
+	if e.answered[from] = true; len(e.sample) > 0 {
+		e.loop.Send(&hintResponse{e.sample}, from)
+	}
+	if query.Own == nil {
+		return nil
+	}
+	return e.importHint(query.Own)
+}
+
+func (e *hintExchange) handleResponse(from protocol.ValidatorID, response *hintResponse) error {
+	if !e.queried[from] {
+		return nil
+	}
+	delete(e.queried, from)
+	for _, hint := range response.Hints {
+		if err := e.importHint(hint); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// importHint ignores an unknown identity, because the sender may have another epoch's registry.
+func (e *hintExchange) importHint(hint *addressHint) error {
+	state := e.store.head.state
+	if !e.isStalled() || hint.ID == e.signer.ID() || int(hint.ID) >= len(state.Validators) {
+		return nil
+	}
+	entry := &state.Validators[hint.ID]
+	if stored, isStored := e.hints[hint.ID]; hint.Identity != entry.Identity || hint.PeerAddress == entry.PeerAddress || isStored && hint.Timestamp <= stored.Timestamp {
+		return nil
+	}
+	if err := (&protocol.ValidatorInfo{PeerAddress: hint.PeerAddress}).CheckAddresses(); err != nil {
+		return fmt.Errorf("address hint of validator %d: %w", hint.ID, err)
+	}
+	if !crypto.VerifySignature(hint.Identity, state.Network.AddressHintMessage(hint.PeerAddress, hint.Timestamp), hint.Signature) {
+		return fmt.Errorf("address hint of validator %d: %w", hint.ID, protocol.ErrInvalidSignature)
+	}
+	e.hints[hint.ID] = storedHint{hint, entry.PeerAddress}
+	e.onHint(hint.ID, hint.PeerAddress)
+	return nil
+}

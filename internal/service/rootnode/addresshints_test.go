@@ -1,0 +1,138 @@
+package rootnode
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func FuzzHintQuery(f *testing.F) {
+	codectest.Fuzz(f, &hintQuery{&addressHint{ID: 3, PeerAddress: "moved.invalid:7000"}})
+}
+
+func FuzzHintResponse(f *testing.F) {
+	codectest.Fuzz(f, &hintResponse{[]*addressHint{{ID: 3, PeerAddress: "moved.invalid:7000"}}})
+}
+
+// moveValidators stops the validators of ids. From their next start, only a peer with their hint can dial them.
+func (c *cluster) moveValidators(ids []protocol.ValidatorID) {
+	c.world.SetOutboundOnly(ids)
+	for _, id := range ids {
+		c.validators[id].process.Crash()
+		c.validators[id].peerAddress = fmt.Sprintf("moved-%d.invalid:7000", id)
+	}
+}
+
+func TestRootResumesAfterAllItsLeadersHaveMoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.runEpochs(1)
+	c.crashValidators(c.validators...)
+	c.moveValidators(c.head.Assignment.Root.Members)
+	c.startValidators(c.validators...)
+	c.waitUntilSynced(30 * time.Second)
+	require.Empty(t, c.world.GetHandlerErrors())
+}
+
+// The other validators keep running at their registered addresses.
+func TestRootResumesAfterItsLeadersAreRestoredAtNewAddresses(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.runEpochs(1)
+	c.world.RunFor(2 * time.Second) // The markers record the epoch.
+	leaders := slices.Compact(slices.Sorted(slices.Values(c.head.Assignment.RootLeaders)))
+	survivor := c.findValidator(false)
+	c.waitUntil("the survivor has the head", time.Second, func() bool { return survivor.last.State.Height == c.head.Height })
+	c.moveValidators(leaders)
+	c.world.RunFor(4 * time.Second)
+	for _, id := range leaders {
+		c.validators[id].fs, c.validators[id].isRestored = storagetest.NewMemoryFS(), true
+		c.startValidators(c.validators[id])
+	}
+	c.waitUntilSynced(30 * time.Second)
+}
+
+// Every relay is a follower, which stores no notarization.
+func TestLaterNotarizationOfAMovedMemberReachesTheRestoredOnes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.runEpochs(1)
+	c.world.RunFor(2 * time.Second)
+	holder, members := c.findValidator(true), c.head.Assignment.Root.Members
+	c.waitUntil("the holder has a notarization above the head", time.Second, func() bool {
+		head := simplex.Position{Epoch: c.head.Epoch, View: c.updates[c.head.Height].Proof.Header.View}
+		return head.IsBefore(holder.node.engine.GetNotarizedPosition())
+	})
+	c.moveValidators(members)
+	for _, id := range members {
+		if id != holder.id {
+			c.validators[id].fs, c.validators[id].isRestored = storagetest.NewMemoryFS(), true
+		}
+		c.startValidators(c.validators[id])
+	}
+	c.waitUntilSynced(30 * time.Second)
+}
+
+// There are more hints than one response holds, and the outbound-only validators must ask for them.
+func TestOneRegisteredAddressConnectsAllMovedValidators(t *testing.T) {
+	t.Parallel()
+	const validatorCount, outboundOnlyCount = 48, 8
+	parameters := protocol.DefaultParameters(validatorCount, 2, 10*time.Minute)
+	parameters.RootSize = 25
+	network := rootchaintest.NewNetwork(1, validatorCount, parameters)
+	for id := range outboundOnlyCount {
+		network.Genesis.Validators[validatorCount-1-id].PeerAddress = ""
+	}
+	c := startClusterOf(t, 1, network)
+	others := c.listOthers(c.findValidator(false))
+	var ids []protocol.ValidatorID
+	for _, v := range others {
+		ids = append(ids, v.id)
+	}
+	c.moveValidators(ids)
+	for _, v := range c.validators[validatorCount-outboundOnlyCount:] {
+		v.peerAddress = ""
+	}
+	c.startValidators(others...)
+	c.waitUntilSynced(time.Minute)
+}
+
+func TestAddressHintCannotBeForgedOrReplacedByAnOlderOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	exchange := c.validators[0].node.hints
+	const moved, faulty = 1, 2
+	var addresses []string
+	exchange.onHint = func(_ protocol.ValidatorID, peerAddress string) { addresses = append(addresses, peerAddress) }
+	signHint := func(signerID protocol.ValidatorID, peerAddress string, timestamp protocol.Timestamp) *addressHint {
+		signer := c.NewSigner(signerID)
+		return &addressHint{moved, signer.GetIdentity(), peerAddress, timestamp, signer.SignAddressHint(peerAddress, timestamp)}
+	}
+	require.NoError(t, exchange.importHint(signHint(moved, "running-root.invalid:1", 1)))
+	c.crashValidators(c.validators[1:]...)
+	c.world.RunFor(3 * time.Second)
+
+	clear(exchange.queried)
+	require.NoError(t, exchange.handleResponse(faulty, &hintResponse{[]*addressHint{signHint(moved, "unsolicited.invalid:1", 1)}}))
+	require.NoError(t, exchange.importHint(signHint(faulty, "other-identity.invalid:1", 1)))
+	altered := signHint(moved, "old.invalid:1", 1)
+	altered.Timestamp = 3
+	require.ErrorIs(t, exchange.importHint(altered), protocol.ErrInvalidSignature)
+	require.ErrorContains(t, exchange.importHint(signHint(moved, "no-port.invalid", 1)), "expected host:port")
+	require.NoError(t, exchange.importHint(signHint(moved, "new.invalid:1", 2)))
+	require.NoError(t, exchange.importHint(signHint(moved, "old.invalid:1", 1)))
+	require.Equal(t, []string{"new.invalid:1"}, addresses)
+
+	exchange.hints[moved] = storedHint{exchange.hints[moved].addressHint, "replaced.invalid:1"}
+	c.world.RunFor(leaseInterval)
+	require.Equal(t, []string{"new.invalid:1", ""}, addresses, "a change of the registry ends the hint")
+}
