@@ -12,10 +12,8 @@
 | A cloned machine | `root/lease` holds the time of the last lease that was signed under this lock. A later one with that lock ID is another machine's. | `TestProcessOnAClonedMachineAwaitsAnAnswer` |
 | The original takes back the connection that carries the reports | The wait ends only on a report that shows an old lease, or after 15 s without any. | `TestSecondProcessSignsNothingWhileItsReportsAreLost` |
 | Both use one `key_file`, and either fails to rename the marker's temporary file | That file's name depends on the data directory. | `TestSecondProcessWithTheSameKeyFileFailsNoMarkerWrite` |
-| One lease from the future kept the first process from answering later ones | The newest timestamp is kept for each process. | `TestFirstProcessAnswersEverySecondProcessWhateverItsClock` |
-| A second process with a clock behind counted as older, and the first exited | A lease states whether its process has caught up. Start times only break a tie. | The same |
 
-The tester found the last two in the first version of this fix. The two before them showed when `TestSecondProcessWithALiveKeyExits` ran repeatedly under CPU load: it failed 4 times in under 70 runs, and with the fixes in none of 66.
+The last two showed when `TestSecondProcessWithALiveKeyExits` ran repeatedly under CPU load: it failed 4 times in under 70 runs, and with the fixes in none of 66.
 
 **Cost.** A start under another lock within 15 s of the stop waits 3 s, or up to 15 s if its witnesses fail meanwhile. A cheating peer that has kept a lease from an earlier boot can cause
 that wait once in each start. A restart under the same lock does not wait (`TestRestartUnderTheSameLockDoesNotWait`). Each renewal appends 8 bytes.
@@ -25,15 +23,6 @@ The simulator's twins had evaded the detection through equal lock IDs, and now d
 |---|---|
 | Overlapping leases of one lock are a conflict | Tried. The clone had caught up before the original's next renewal. |
 | An original whose lease has lapsed stops signing, and polls again | Judged on paper. Every validator that is overloaded for 2 s would abstain for up to 8 s more, when the network needs it most. |
-
-## limits-4: the original gets no report
-
-Found by an independent tester (a model) of the stated limits. With ten validators, the second process can hold the newest connection at every witness. The original then gets
-no report and signs no ID. With a wrong clock the second saw only old leases, and signed after 3 s.
-
-**Fix.** It also waits while its witnesses report newer leases of the other process, whatever their time. That had been rejected, because a cheater can replay old leases in order. Now only a
-witness can do so, and only with leases that are newer than `root/lease`. **Cost.** A cheating witness can delay a start without `data/` by up to a minute.
-**Test.** `TestSecondProcessWithAWrongClockWaitsWhileTheFirstRenews` failed before. The tester's script passed its 12 rounds.
 
 ## The original returns
 
@@ -56,12 +45,8 @@ lease can make that 3 s. A halt of the whole root suspends nobody, which is why 
 **Tests.** `TestReturningProcessSignsNoNewBlockAndYieldsToItsReplacement` fails without the fix. `TestReturningProcessWithoutAReplacementResumes` and
 `TestHaltOfTheWholeRootSuspendsNoProcess` bound the cost.
 
-## operator-7: the root was halted
-
-Found by an independent tester (a model) of restores, in the fix above. Two of four validators were paused, restored elsewhere, and continued just after the root had resumed. They had
-missed under 3 s of the chain, and 2 of 4 networks had a ban.
-
-**Fix.** A root loop that has not run for 3 s suspends the process too. `TestProcessThatWasPausedDuringAHaltAsksItsWitnesses` failed before, and the tester's script passes in 4 of 4 networks.
+Later finds: [operator-5](bug-operator-5-second-process-with-wrong-clock.md), [limits-4](bug-limits-4-original-gets-no-report.md),
+[operator-7](bug-operator-7-return-after-halt.md) and [operator-10](bug-operator-10-restarted-second-process.md).
 
 ## What remains
 

@@ -24,13 +24,19 @@ Four of the 29 exceeded the script's own limit of 4 s. In each, three or four me
 | Start a member's check from any blocked result, without its nonce | A faulty collector could replay the result of an earlier halt, so that the check expires before the checkers have started. |
 | Shorter checks | A distant holder of a later block would have less time to answer. |
 
-## Open: a rolling restart halts the root
+## A rolling restart halted the root
 
-A restarted member is ready after about 1 s, but abstains for up to two runs of views. Restarts that wait only for `/ready` therefore leave the root without a quorum.
+A restarted member was ready after about 1 s, but abstains for up to two runs of views. Restarts that waited only for `/ready` therefore left the root without a quorum.
 With a validator absent, the head check then lasts until its timeout. The fix above does not change this: 18 restarts caused 4 halts of 3.9-4.4 s with and without it,
 against 3 of 1.8-2.1 s on b671b9f. The longest simulated halt was 4.7 s.
 
-The manual now asks for 10 s between restarts. With 7 s, the tester saw no halt in 9 restarts. Reporting readiness only after the abstention would need no pause,
-but would delay readiness by up to 8 s after a member's restart. It was not built.
+**Fix.** A member is ready only once a final block has passed its horizon, as after a loss of votes. The manual needs no pause between restarts.
+The tester's script then saw no halt in 18 restarts.
 
-`TestRollingRestartWithAnAbsentMemberDoesNotHaltTheRoot` is expected to fail.
+**Cost.** A restarted member is ready up to 8 s later. It answers reads as early as before.
+
+**Test.** `TestRollingRestartWithAnAbsentMemberDoesNotHaltTheRoot` failed while it waited by the old condition. Its limit is now 2 s instead of 3 s, for four seeds.
+
+## What remains
+
+A restarted quorum still waits 2.5 s for an absent validator. That is the price of the fix for K1: the absent one may be a distant holder of later blocks.

@@ -5,6 +5,6 @@
   With one other validator absent, the root then halts until `validator resume`.
 - **Cause.** A validator was ready once it had caught up. Its loss of votes ends up to 9 s later, when a final block passes its horizon.
 - **Fix.** Each root update states whether the loss lasts, and the health lists that as a problem. `salvora_ready` and `status` follow. Reads are answered as before.
-- **Not changed.** After an ordinary restart a member also abstains while it is ready. It signs polls, so a root with too many such members resumes by itself.
+- **Later.** The same now holds [after an ordinary restart](bug-operator-9-sequential-head-checks.md).
 - **Cost.** A restored root member is ready up to 9 s later.
 - **Tests.** `TestRollingRestoreThatAwaitsReadinessDoesNotHaltTheRoot` halts with the old condition. `TestFalseHealth` has a new case.

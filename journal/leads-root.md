@@ -14,3 +14,4 @@ Independent testers (models) raised these from reading the code.
 | Certificates without their own signatures move reverted members past the head check | A fork, reproduced and fixed: `bug-root-4-replayed-blocks-skip-head-check.md` | `TestS6ReplayedBlocksCannotSkipTheHeadCheck` |
 | A confirmed head check never expires, and a replayed proof of a halt starts it early | A fork, reproduced and fixed: `bug-root-5-early-head-check.md` | `TestS6EarlyHeadCheckConfirmsNoLaterStart` |
 | A large checkpoint outlasts the head check | A fork if the holder is outbound-only, reproduced and fixed: `bug-root-6-slow-outbound-only-holder.md`. Any other holder was already asked for a proof. | `TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink` |
+| A moved member's later notarization never reaches the others, so their head poll does not end | Reproduced and fixed: `bug-operator-8-no-dialable-collector.md` | `TestLaterNotarizationOfAMovedMemberReachesTheRestoredOnes` |

@@ -150,7 +150,7 @@ func (e *hintExchange) handleQuery(from protocol.ValidatorID, query *hintQuery) 
 	if e.answered[from] = true; len(e.sample) > 0 {
 		e.loop.Send(&hintResponse{e.sample}, from)
 	}
-	if query.Own == nil {
+	if query.Own == nil || !e.isStalled() {
 		return nil
 	}
 	return e.importHint(query.Own)
@@ -172,7 +172,7 @@ func (e *hintExchange) handleResponse(from protocol.ValidatorID, response *hintR
 // importHint ignores an unknown identity, because the sender may have another epoch's registry.
 func (e *hintExchange) importHint(hint *addressHint) error {
 	state := e.store.head.state
-	if !e.isStalled() || hint.ID == e.signer.ID() || int(hint.ID) >= len(state.Validators) {
+	if hint.ID == e.signer.ID() || int(hint.ID) >= len(state.Validators) {
 		return nil
 	}
 	entry := &state.Validators[hint.ID]

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -117,7 +118,7 @@ func TestAddressHintCannotBeForgedOrReplacedByAnOlderOne(t *testing.T) {
 		signer := c.NewSigner(signerID)
 		return &addressHint{moved, signer.GetIdentity(), peerAddress, timestamp, signer.SignAddressHint(peerAddress, timestamp)}
 	}
-	require.NoError(t, exchange.importHint(signHint(moved, "running-root.invalid:1", 1)))
+	require.NoError(t, exchange.handleQuery(moved, &hintQuery{signHint(moved, "running-root.invalid:1", 1)}))
 	c.crashValidators(c.validators[1:]...)
 	c.world.RunFor(3 * time.Second)
 
@@ -135,4 +136,20 @@ func TestAddressHintCannotBeForgedOrReplacedByAnOlderOne(t *testing.T) {
 	exchange.hints[moved] = storedHint{exchange.hints[moved].addressHint, "replaced.invalid:1"}
 	c.world.RunFor(leaseInterval)
 	require.Equal(t, []string{"new.invalid:1", ""}, addresses, "a change of the registry ends the hint")
+}
+
+// No validator knows a working address of another.
+func TestRootResumesAfterEveryValidatorHasMoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	var ids []protocol.ValidatorID
+	for _, v := range c.validators {
+		ids = append(ids, v.id)
+	}
+	c.moveValidators(ids)
+	c.startValidators(c.validators...)
+	c.world.RunFor(30 * time.Second)
+	knownbug.Expect(t, "operator-4", func(t testing.TB) { require.NotZero(t, c.findValidator(true).last.SyncedHeight) })
+	c.world.SetOutboundOnly(ids[1:]) // One operator forwards the registered address.
+	c.waitUntilSynced(30 * time.Second)
 }
