@@ -8,3 +8,9 @@
 - **Cost.** The previous epoch's chain stays in memory.
 - **Tests.** `TestS5ProposalsAreComparedAfterTheirEpoch`, and `TestS5ForgedProposalSignatureNeitherCausesNorHidesAReport`, which now
   requires the first forgery to be refused. With 200 validators, `sleeper-strike` then penalized all 40 offenders; it was not run with 1,000.
+
+## A proposal after a later final block
+
+An independent tester (a model) of the documents noted that this escape was still listed. A member that had missed the first proposal kept the second to itself, because
+it had pruned that view's certificate. It now sends the signature to the following leaders, as for any unadopted proposal. That costs a lagging member one small
+message for each view and leader. `TestS5ConflictingProposalAfterALaterFinalBlockIsReported` failed before.

@@ -73,7 +73,7 @@ func (c *Chain) compareProposal(signed *ProposalSignature, isVerified bool) erro
 }
 
 // TakeUnadoptedProposals returns, once each, the valid signatures of the proposals whose view has a notarization
-// of another block, or only a nullification. Other members may hold a conflicting one.
+// of another block, only a nullification, or a pruned certificate. Other members may hold a conflicting one.
 func (c *Chain) TakeUnadoptedProposals() (unadopted []*ProposalSignature) {
 	for _, first := range c.firstProposals {
 		if first.isDecided {
@@ -81,7 +81,7 @@ func (c *Chain) TakeUnadoptedProposals() (unadopted []*ProposalSignature) {
 		}
 		certificate := cmp.Or(c.notarizations[first.View], c.held[first.View], c.findNullification(first.View))
 		first.isDecided = certificate != nil || first.View < c.FinalizedView
-		if certificate != nil && certificate.Hash != first.Hash {
+		if first.isDecided && (certificate == nil || certificate.Hash != first.Hash) {
 			unadopted = append(unadopted, &first.ProposalSignature)
 		}
 	}

@@ -2,6 +2,7 @@ package rootengine
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -114,4 +115,30 @@ func TestS5ProposalsAreComparedAfterTheirEpoch(t *testing.T) {
 		require.NoError(t, target.engine.routeMessage(leader.id, signed, nil))
 	}
 	require.Equal(t, []protocol.ValidatorID{leader.id}, target.conflictSigners)
+}
+
+func TestS5ConflictingProposalAfterALaterFinalBlockIsReported(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	leader, target := c.getLeader(1), c.getLeader(4)
+	var first *simplex.Proposal
+	leader.isFaulty = true
+	leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+		if proposal, isProposal := message.(*simplex.Proposal); isProposal {
+			if first = cmp.Or(first, proposal); proposal.Block.Header.View == first.Block.Header.View {
+				peers = slices.DeleteFunc(slices.Clone(peers), func(id protocol.ValidatorID) bool { return id == target.id })
+			}
+		}
+		leader.Host.Send(message, peers...)
+	}
+	i := target.engine.instance
+	require.True(t, c.RunUntil(func() bool { return first != nil && i.chain.FinalizedView > first.Block.Header.View }, 3*runDuration))
+	leader.Host.Send(leader.alterProposal(first, func(header *protocol.RootHeader) { header.Timestamp++ }), target.id)
+	c.RunFor(runDuration)
+	var signers []protocol.ValidatorID
+	for _, v := range c.validators {
+		if v != leader {
+			signers = appendDistinct(signers, v.conflictSigners...)
+		}
+	}
+	require.Equal(t, []protocol.ValidatorID{leader.id}, signers)
 }
