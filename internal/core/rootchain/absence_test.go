@@ -47,6 +47,20 @@ func TestS13JoinersThatStopInTheQueueTakeNoRootQuorum(t *testing.T) {
 	d.closeEpochsUntil(func() bool { return d.hasSeat(last) })
 }
 
+// Both joiners stop in the epoch before the first one's seat begins.
+func TestS13JoinersThatStopAroundAnAdmissionTakeNoRootQuorum(t *testing.T) {
+	d := newMembershipDriver(t, 4, 1)
+	d.runEpochs(3)
+	d.isSeedWithheld = true
+	first, second := d.joinValidator(), d.joinValidator()
+	d.IsDown[first], d.IsDown[second] = true, true
+	d.closeEpochWithHeartbeats(first, second)
+	d.closeEpochWithHeartbeats(first, second)
+	d.requireRootQuorum(4)
+	clear(d.IsDown)
+	d.closeEpochsUntil(func() bool { return d.hasSeat(second) })
+}
+
 func TestS13ExitWaitsAfterFailuresLateInTheEpoch(t *testing.T) {
 	for name, shardCount := range map[string]int{"missed samples": 1, "stalled committee": 2} {
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,7 @@ type seatCounts struct {
 	// hasStopped holds, by ID, who is in a stalled committee, or has missed the latest sample and is no slow voter.
 	// A vote of the last epoch may be much older.
 	hasStopped []bool
+	hasNewSeat bool // An admitted validator has not completed its first epoch.
 }
 
 func hasRecentHeartbeat(s *State, m *Membership) bool {
@@ -59,6 +60,7 @@ func countSeats(s *State) (counts seatCounts) {
 	}
 	for _, id := range listSeated(s) {
 		counts.addSeat(s, id, 1)
+		counts.hasNewSeat = counts.hasNewSeat || s.Validators[id].Membership.SeatEpoch >= max(s.Epoch, 1)
 	}
 	return counts
 }
@@ -76,6 +78,7 @@ func CheckAdmission(s *State, id protocol.ValidatorID) error {
 }
 
 // checkAdmission takes a heartbeat of the last epoch as proof that validator runs, so that joiners can repair a network without a spare vote.
+// It does so for one joiner at a time, because each may have stopped since.
 func checkAdmission(s *State, counts seatCounts, validator *Validator) error {
 	if validator.PeerAddress == "" {
 		if err := protocol.CheckOutboundOnlyShare(counts.outboundOnly+1, counts.reachable); err != nil {
@@ -83,8 +86,12 @@ func checkAdmission(s *State, counts seatCounts, validator *Validator) error {
 		}
 	}
 	counts.total++
-	if err := counts.checkRootQuorum(); err != nil && !hasRecentHeartbeat(s, &validator.Membership) {
+	switch err := counts.checkRootQuorum(); {
+	case err == nil:
+	case !hasRecentHeartbeat(s, &validator.Membership):
 		return fmt.Errorf("it must run and send a heartbeat first: without it, %w", err)
+	case counts.hasNewSeat:
+		return fmt.Errorf("an earlier joiner must complete its first epoch: without both, %w", err)
 	}
 	return nil
 }
