@@ -9,3 +9,15 @@ Found by an independent tester (a model) of membership.
 **Fix.** Only a heartbeat of the last epoch counts. Seats are fixed one epoch ahead (S12), so a validator that stops after that evidence counts against the third that may be offline.
 
 **Test.** `TestS13JoinersThatStopInTheQueueTakeNoRootQuorum` failed before. The tester's script passes.
+
+## Two joiners on one epoch's heartbeats
+
+**Symptom.** The script halted the root again in three runs. In the two that logged it, one joiner had been admitted just before all stopped.
+
+**Cause.** The next closing block admitted a second joiner on its heartbeat, before any sample could show that the first had stopped.
+
+**Fix.** A heartbeat replaces the quorum check only if no admitted validator has yet to complete its first epoch.
+
+**Cost.** A network without a spare root vote admits a joiner in every second epoch.
+
+**Test.** `TestS13JoinersThatStopAroundAnAdmissionTakeNoRootQuorum` failed before.

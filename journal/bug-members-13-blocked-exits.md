@@ -1,4 +1,4 @@
-# members-13: slow members and a silent fifth blocked every exit (partly open)
+# members-13: slow members and a silent fifth blocked every exit (open)
 
 **Suspected by** an independent tester (a model) of membership, and reproduced on the root state machine.
 
@@ -7,15 +7,11 @@
 
 **Cause.** Since members-11, whoever missed the latest sample counted as stopped, even with a heartbeat.
 
-**Fix.** A missed sample shows no failure of a validator that was online and missed samples in the epoch before too. Its heartbeat of the last epoch counts instead.
-The fifth can still seem offline, but it is less than a third.
+**Failed attempt.** A validator with a heartbeat counted as running if it had also been online and missed samples in the epoch before. The exit then completed, but other exits
+[halted the root](bug-members-20-exit-relies-on-heartbeats.md) without an attacker, so the change was undone. A fix needs evidence of timely root votes, which the root state lacks.
 
-**Rejected.** Counting every heartbeat. A restart causes one, so failures after a rolling upgrade would not stop an exit.
+**Test.** `TestS13SlowMembersAndAFifthThatWithholdsVotesBlockNoExit` is expected to fail.
 
-**Cost.** The failure of a slow validator can show one epoch later. A slow one may also lag in the root, so an exit can leave the root at its pace.
-
-**Tests.** `TestS13SlowMembersAndAFifthThatWithholdsVotesBlockNoExit` failed before. `TestS13HeartbeatAfterARestartHidesNoLaterFailure` covers the restart.
-
-**Open.** A reachable fifth with a heartbeat in every third epoch is neither released nor counted as reachable. With 40% outbound-only seats, the exit of a reachable
+**A second case.** A reachable fifth with a heartbeat in every third epoch is neither released nor counted as reachable. With 40% outbound-only seats, the exit of a reachable
 validator then waits for joiners. Counting silent seats as reachable would end that, but it is the mistake of members-4, and the network is known to work only while half of
 the running validators accept connections (L8). `TestS13SilentFifthBlocksNoExitAmongOutboundOnlyValidators` is expected to fail.

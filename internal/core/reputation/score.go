@@ -170,15 +170,6 @@ func (w Window) HasVoteInNewestEpoch(id protocol.ValidatorID) bool {
 	return w.IsSampledInNewestEpoch(id) && w.epochs[len(w.epochs)-1].records[id].Votes > 0
 }
 
-// HasExcusedSampleInPreviousEpoch reports whether validator id was online and missed a sample in the epoch before the newest.
-func (w Window) HasExcusedSampleInPreviousEpoch(id protocol.ValidatorID) bool {
-	if len(w.epochs) < 2 {
-		return false
-	}
-	records := w.epochs[len(w.epochs)-2].records
-	return int(id) < len(records) && records[id].isOnline && records[id].Votes < records[id].Samples
-}
-
 // ComputeScores returns the scores of the validator IDs below validatorCount. A validator that too
 // few leaders measured gets the median capacity of the others.
 func (w Window) ComputeScores(validatorCount int) []Score {

@@ -2,7 +2,6 @@ package rootchain
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/salvora/salvora/protocol"
 )
@@ -11,8 +10,7 @@ import (
 // that may never have started, contributes nothing, but may need connections.
 type seatCounts struct {
 	total, running, reachable, outboundOnly int
-	// hasStopped holds, by ID, who is in a stalled committee, or has missed the latest sample and is no slow voter.
-	// A vote of the last epoch may be much older.
+	// hasStopped holds, by ID, who has missed the latest sample or is in a stalled committee. A vote of the last epoch may be much older.
 	hasStopped []bool
 	hasNewSeat bool // An admitted validator has not completed its first epoch.
 }
@@ -24,12 +22,6 @@ func hasRecentHeartbeat(s *State, m *Membership) bool {
 // wasOnline reports whether the root chain holds a vote or a heartbeat of validator id from the last epoch.
 func wasOnline(s *State, id protocol.ValidatorID) bool {
 	return s.Evidence.HasVoteInNewestEpoch(id) || hasRecentHeartbeat(s, &s.Validators[id].Membership)
-}
-
-// isSlowVoter reports whether validator id keeps missing samples while it runs, so that another miss shows no failure.
-// A heartbeat alone does not show that, because a restart causes one too.
-func isSlowVoter(s *State, id protocol.ValidatorID) bool {
-	return hasRecentHeartbeat(s, &s.Validators[id].Membership) && s.Evidence.HasExcusedSampleInPreviousEpoch(id)
 }
 
 // addSeat adds change to each count that includes validator id.
@@ -50,7 +42,7 @@ func (c *seatCounts) addSeat(s *State, id protocol.ValidatorID, change int) {
 func countSeats(s *State) (counts seatCounts) {
 	counts.hasStopped = make([]bool, len(s.Validators))
 	for _, record := range s.Shards {
-		stopped := slices.DeleteFunc(slices.Clone(record.Absent), func(id protocol.ValidatorID) bool { return isSlowVoter(s, id) })
+		stopped := record.Absent
 		if s.IsStalled(record.Head.Shard) {
 			stopped = record.Term.Committee.Members
 		}
