@@ -248,12 +248,12 @@ func (c *Chain) FindBlock(hash protocol.Hash) *protocol.RootBlock {
 // GetNotarizedHash returns the hash of the block of NotarizedView.
 func (c *Chain) GetNotarizedHash() protocol.Hash { return c.getHash(c.NotarizedView) }
 
-// GetNotarizedTimestamp returns the timestamp of the block of NotarizedView, or of the applied block if that one is absent.
-func (c *Chain) GetNotarizedTimestamp() protocol.Timestamp {
+// GetNotarizedHeader returns the header of the block of NotarizedView, or of the applied block if that one is absent.
+func (c *Chain) GetNotarizedHeader() *protocol.RootHeader {
 	if block := c.FindBlock(c.GetNotarizedHash()); block != nil {
-		return block.Header.Timestamp
+		return &block.Header
 	}
-	return c.blocks.applied.Header.Timestamp
+	return &c.blocks.applied.Header
 }
 
 // getHash takes a view with a stored notarization, or 0 for the anchor.

@@ -102,9 +102,11 @@ func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.Po
 
 // hasBlockSinceStart reports whether a block was notarized after the nonce was drawn. Advancing views do not show that, because
 // a faulty peer can replay the blocks that a reverted quorum has lost. The minimum age covers a clock that is behind.
+//
+// A filler has no time of its own, and always counts. Its result cannot outlast the epoch, whose closing block has a lower view.
 func (r *recovery) hasBlockSinceStart() bool {
-	age := r.loop.Elapsed() - r.startTime
-	return age >= r.pacemaker.getStallDuration() && r.chain.GetNotarizedTimestamp() > r.loop.Now().Add(simplex.MaxTimestampLead-age)
+	age, header := r.loop.Elapsed()-r.startTime, r.chain.GetNotarizedHeader()
+	return age >= r.pacemaker.getStallDuration() && (header.Kind == protocol.RootFiller || header.Timestamp > r.loop.Now().Add(simplex.MaxTimestampLead-age))
 }
 
 func (r *recovery) describeWait() string {

@@ -56,3 +56,34 @@ func TestS6RestartedFifthCatchesUpWhileAFifthSignsNoPoll(t *testing.T) {
 		}
 	}
 }
+
+// Without the restarted fifth, the closing block cannot become final. Its fillers have no current timestamps.
+func TestS6RestartedFifthCatchesUpWhileOnlyFillersAreNotarized(t *testing.T) {
+	const epochBlocks = 8
+	c := startCluster(t, clusterOptions{memberCount: 10, epochBlocks: epochBlocks})
+	require.True(t, c.RunUntil(func() bool { return c.getHeight() >= epochBlocks-2 }, 5*time.Second))
+	for _, v := range c.validators[8:] {
+		v.isFaulty = true
+		v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+			isFinalize := func(vote *simplex.Vote) bool { return vote.Statement.Kind == protocol.RootFinalize }
+			switch m := message.(type) {
+			case *simplex.PollVote:
+				return
+			case *simplex.Status:
+				m.Votes = slices.DeleteFunc(m.Votes, isFinalize)
+			case *simplex.Vote:
+				if isFinalize(m) {
+					return
+				}
+			}
+			v.Host.Send(message, peers...)
+		}
+	}
+	for _, v := range c.validators[:2] {
+		v.node.Crash()
+	}
+	c.RunFor(4 * time.Second)
+	require.Less(t, c.getHeight(), protocol.RootHeight(epochBlocks))
+	c.startStopped()
+	c.requireProgress(4, 15*time.Second)
+}

@@ -202,7 +202,7 @@ type headCheck struct {
 	poller *headPoller
 
 	position simplex.Position // This member's, when the latest check began.
-	// confirmationEnd is one round after every target has confirmed position, which bounds the rate of checks.
+	// confirmationEnd is headCheckRounds after every target has confirmed position, so that members which start together resume together.
 	confirmationEnd time.Duration
 	nonce           uint64 // 0 while no check is open.
 	pending         []protocol.ValidatorID
@@ -259,7 +259,7 @@ func (c *headCheck) handleReport(from protocol.ValidatorID, report *headReport) 
 func (c *headCheck) finishCheck() {
 	p := c.poller
 	if c.nonce != 0 && len(c.pending) == 0 {
-		c.confirmationEnd = p.loop.Elapsed() + p.store.head.state.Parameters.RootInterval
+		c.confirmationEnd = p.loop.Elapsed() + headCheckRounds*p.store.head.state.Parameters.RootInterval
 	}
 	c.nonce = 0
 	c.onResult(c.position == p.getKnownPosition())
