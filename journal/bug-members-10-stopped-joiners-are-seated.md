@@ -20,4 +20,4 @@ Found by an independent tester (a model) of membership.
 
 **Cost.** A network without a spare root vote admits a joiner in every second epoch.
 
-**Test.** `TestS13JoinersThatStopAroundAnAdmissionTakeNoRootQuorum` failed before.
+**Test.** `TestS13JoinersThatStopAroundAnAdmissionTakeNoRootQuorum` failed before. The script passed four runs, of which one had that timing.

@@ -1,4 +1,4 @@
-# members-12: an honest, distant leader lost trust
+# members-12: an honest, distant leader lost trust (partly open)
 
 **Found by** an independent tester (a model) of membership and trust. b671b9f showed it with 1,000 payers, and ledger-6's fix extended it to 10.
 
@@ -30,5 +30,5 @@ Escalated transfers follow the same rule. Waiting for an acknowledgement would n
 **Tests.** `TestL3LeaderKeepsItsTrustIfItsMembersSendLate` failed in 99 of 144 cases over 24 seeds, and now in none. `TestLeaderOfDistantMembersKeepsItsTrust`, which delays only
 forwards, by 1.2 s, failed for 21 of those seeds, and now for one. The second script had no withholding vote in one run with 600 ms and three with 1 s.
 
-**Limits.** Forwards that take much longer than votes look like a leader that delays them, and members have no other evidence. False votes of a fifth can complete
+**Limits.** Forwards that take much longer than votes look like a leader that delays them, and members have no other evidence. `TestLeaderKeepsItsTrustIfForwardsAreSlowerThanVotes` is expected to fail. False votes of a fifth can complete
 the certificate of a distant third. A leader of distant members can still lose its term. With 1 s, 16-168 of 1,000 calls ended as `pending`, and 46-82 before.

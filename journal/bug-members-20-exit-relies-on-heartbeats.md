@@ -8,4 +8,4 @@
 
 **Fix.** The attempt was undone. Whoever missed the latest sample counts as offline again.
 
-**Test.** `TestS13ExitDoesNotRelyOnValidatorsThatSendOnlyHeartbeats` fails with the attempt.
+**Test.** `TestS13ExitDoesNotRelyOnValidatorsThatSendOnlyHeartbeats` fails with the attempt. Both scripts passed once.

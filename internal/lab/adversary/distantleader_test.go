@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -45,6 +46,19 @@ func TestL3LeaderKeepsItsTrustIfItsMembersSendLate(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLeaderKeepsItsTrustIfForwardsAreSlowerThanVotes(t *testing.T) {
+	t.Parallel()
+	forwardCount := 0
+	trust := measureLeaderTrust(t, 512, 2500*time.Millisecond, func(packet hosttest.Packet, _ protocol.ValidatorID) bool {
+		if packet.Kind != new(ingress.Forward).Kind() {
+			return false
+		}
+		forwardCount++
+		return forwardCount > 400 // A gradual delay would end the term before it costs trust.
+	})
+	knownbug.Expect(t, "members-12", func(t testing.TB) { require.Equal(t, reputation.MaxTrust, trust) })
 }
 
 // measureLeaderTrust returns an honest leader's trust after an epoch in which some packets were delayed for 5 s of load.

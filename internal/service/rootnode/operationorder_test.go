@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -92,6 +93,24 @@ func TestS13OperationsThatNoLeaderCanReportDelayNoProof(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestS13ForgedProofsDelayNoAddressChange(t *testing.T) {
+	const sender, address = 302, "moved.invalid:1"
+	f, forgers := newForgeryFixture()
+	for _, id := range forgers {
+		f.submitAction(id, f.newConflict(id+1, true))
+	}
+	request := protocol.MembershipRequest{Info: f.State.Validators[sender].ValidatorInfo}
+	request.Info.PeerAddress, request.Info.Possession = address, f.VotingKeys[sender].ProvePossession()
+	f.NewSigner(sender).SignMembershipRequest(&request)
+	f.submitAction(sender, &rootchain.MembershipAction{MembershipRequest: request})
+	blockCount := 0
+	for ; f.State.Validators[sender].PeerAddress != address; blockCount++ {
+		require.LessOrEqual(t, blockCount, len(forgers)/protocol.MaxBlockOperations)
+		f.commitWithFewChecks(t)
+	}
+	knownbug.Expect(t, "K26", func(t testing.TB) { require.LessOrEqual(t, blockCount, 2) })
 }
 
 func TestS13LeaderCannotReportAnHonestSender(t *testing.T) {
