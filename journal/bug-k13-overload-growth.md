@@ -1,4 +1,4 @@
-# K13: `overload` exceeds its limit on growth (open)
+# K13: `overload` exceeds its limit on growth (partly fixed)
 
 Known from the scenario, which allows its last quarter 1.2 times the memory and disk use of its second.
 
@@ -20,7 +20,7 @@ It met its rate and its recovery time. To look for a leak behind the fill, `over
 | Memory, MiB | 309 | 375 | 414 | 399 | 395 | 1.12 |
 | Disk, MiB | 86 | 88 | 104 | 90 | 70 | 0.95 |
 
-It met the limit on growth, and P1-P5. Memory rose until about 570 s; that later rise is not isolated. Its longer warm-up makes it
+It met the limit on growth, and P1-P5. Memory rose until about 570 s, for the causes below. Its longer warm-up makes it
 no replacement for `overload`. **It missed its other limits:** 5,841 payments/s against 6,300, and a p99 of 84 s after the overload.
 Its generator was over a minute behind its schedule, and builds and simulations ran on the same cores.
 
@@ -29,5 +29,25 @@ Its generator was over a minute behind its schedule, and builds and simulations 
 | A shorter grace | It must exceed the longest validity of 120 s, or a reused id pays twice (K5). |
 | A smaller entry | It lowers both quarters, and the table would have to become a small part of a snapshot. |
 | A lower cap on the table | It would refuse payments below the scenario's `min_rate`. |
+| Delete the oldest outcomes above a size | The table grows by only 1.2 if an outcome lives under about 97 s in all, and snapshots need less, because they lag (computed). That is a shorter grace, which a flood could force. |
 
 **Test.** `TestReplayTableLevelsOffUnderAnOverload` requires that the table levels off, and applies the scenario's limit as an expected failure.
+
+## Fixed: the states of a former shard stayed in memory
+
+In heap profiles, the records of states were 76-82% of the heap: up to 286 MB in one validator, whose shard's snapshot had about 50 MB. A sweep
+rewrites the whole replay table every 128 blocks, so each older state that stays reachable costs a whole table. Heap dumps showed two owners.
+
+| Owner | Change |
+|---|---|
+| A closure in the channel of proposals kept the closed replica of a former shard, until the validator next received a coded block. States stayed for over 2 minutes. | The closure holds only the shard's id. |
+| The leases of state downloads, which a client starts after many expiries | None. A validator has at most three, and each ends after an idle minute. |
+
+Measured once each on 4 cores, with `overload-small` cut to 700 s and stopped before its report. The builds also differ by other fixes.
+
+| Mean resident memory, MiB, at about | 150 s | 280 s | 430 s | 530 s | 630 s |
+|---|---|---|---|---|---|
+| Before | 278 | 437 | 464 | 475 | 540 |
+| After | 246 | 379 | 467 | 451 | 433 |
+
+`TestNoValidatorRetainsAnOldState` failed without the fix. The table fills as before, so this cannot make `overload` pass.

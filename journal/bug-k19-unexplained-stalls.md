@@ -12,4 +12,6 @@ The two slowest of the 600 had their backlog in the first seconds after the gene
 run at its size. The flood was not repeated; the unverified backlog of 114,000 that it showed is now [bounded](bug-k12-leader-queue.md).
 A committee near its capacity does stall for 30 s ([K15](bug-k15-committee-falls-behind.md)), which may be the cause of the long runs' stalls.
 
-**Test.** There is no failing case to mark. `TestMutatedMessagesStopNoValidator` now also fails if a payment takes 10 s.
+**Test.** There is no failing case to mark. `TestReportedAttacksStallNoPayment` runs each of the three attacks on 30 simulated `mixed` validators,
+through a reshuffle. Every honest payment must settle within 10 s, and it passes. Its flood lasts 10 s, not the 5 minutes of the report.
+`TestMutatedMessagesStopNoValidator` now also fails if a payment takes 10 s.

@@ -22,3 +22,14 @@ Its blocks are empty, and it uses no real processes.
 tried the earlier target of 625 ms on two simulated committees of 25. At 17,000/s the worst p99 was 1.6 s with both. At 20,000/s it was
 24 s instead of 3.7 s for one seed, and 26 s instead of 31 s for another. On real machines that target was
 [one cause of a collapse](committee-collapse.md#causes), so the longer one stays.
+
+A second attempt made the target 625 ms plus four times the block's building time, up to 875 ms. It passed the test's 750 ms.
+
+| Comparison, one run each | 875 ms | The attempt |
+|---|---|---|
+| Simulated at 17,000/s, 8 seeds: worst p99 under 3 s | 4 | 5 |
+| Expired in the one seed that collapsed | 36,611 | 45,624 |
+| 16 overloaded processes on 4 cores, measured | 7,365/s | 7,079/s |
+| The test's model at 9,000/s, with a fast leader and a path of 630 ms | 7,024/s | **2,725/s** |
+
+It was not kept. It saves about 200 ms, but a committee whose links are slow loses most of its rate, and its payments then expire (K15).
