@@ -52,7 +52,7 @@ An independent tester (a model) of restores measured more, as operator-9: with 1
 waits for the collector's check and then for its own. The two checks [now overlap](bug-operator-9-sequential-head-checks.md).
 
 **Limit.** A faulty collector can still give the result to a reverted validator outside the root. That one then counts as caught up a few blocks early, while it fetches the lost ones.
-It holds no root seat, so no fork follows. The first test therefore checks the height at which a validator has caught up only for members.
+It holds no root seat, and [polls again](bug-operator-15-next-root-skips-head-check.md) before it uses one. The first test therefore checks the height at which a validator has caught up only for members.
 
 ## What remains, and why
 

@@ -16,3 +16,6 @@ a nominee, and no run showed it to be the cause. The scenario's own size was not
 The second and third rows show what K1's check costs when a validator is late: about 1.5 s of the 5.
 
 The unchanged scenario later passed on one machine of 32 cores, with 3.2 s and no expiry (one run).
+
+**Simulation.** `TestEveryShardResumesAfterAllValidatorsAreKilled` applies the scenario's faults and limit to 21 validators, at a random point of an epoch. It passes. In 200 seeds, the slowest shard resumed
+after 0.8-4.2 s, and within 1.3 s in 169 of them. The test keeps the first 16. It models no CPU or disk time, so it does not explain the 7.7 s.

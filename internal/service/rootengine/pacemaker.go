@@ -93,7 +93,12 @@ func (p *pacemaker) recordResignation(from protocol.ValidatorID, view protocol.V
 func (p *pacemaker) checkTimeout() bool {
 	if block := p.chain.GetProposal(); block != nil && !p.hasProposal {
 		p.hasProposal, p.proposalTime = true, p.loop.Elapsed()
-		p.scheduleRoundAfter(block.Header.Timestamp)
+		// A filler has about the closing block's timestamp, so the first ones follow each other without a wait.
+		if block.Header.Kind == protocol.RootFiller && block.Header.Height > p.overload.finalHeight+protocol.RootRunLength {
+			p.scheduleRoundAfter(p.loop.Now())
+		} else {
+			p.scheduleRoundAfter(block.Header.Timestamp)
+		}
 	}
 	heartbeatDeadline, isHeartbeatOwed := p.heartbeats.findDeadline(p.getRun())
 	switch {

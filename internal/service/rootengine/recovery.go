@@ -17,6 +17,8 @@ type recovery struct {
 	startTime, nextQueryTime time.Duration
 	// queryView is the current view at the latest attempt.
 	queryView protocol.View
+	// lacksHeadCheck is true on a non-member whose horizon comes from a blocked result, which a faulty collector may not have checked.
+	lacksHeadCheck bool
 }
 
 // resetRestart makes the voter abstain until a poll covers a new nonce.
@@ -25,10 +27,20 @@ func (r *recovery) resetRestart() {
 	for index := range nonce {
 		nonce[index] = byte(r.loop.Random().Uint32())
 	}
-	r.restart, r.startTime = simplex.NewRestart(r.voter, nonce), r.loop.Elapsed()
+	r.restart, r.startTime, r.lacksHeadCheck = simplex.NewRestart(r.voter, nonce), r.loop.Elapsed(), false
 }
 
 func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
+
+// coversNextEpoch reports whether this validator may vote without a poll in the epoch that builds on anchor.
+func (r *recovery) coversNextEpoch(anchor simplex.Anchor) bool {
+	return r.isCaughtUp() && (!r.lacksHeadCheck || r.isAfterStart(anchor.Timestamp))
+}
+
+// isAfterStart reports whether a block with timestamp cannot have been notarized before the nonce was drawn.
+func (r *recovery) isAfterStart(timestamp protocol.Timestamp) bool {
+	return timestamp > r.loop.Now().Add(r.startTime-r.loop.Elapsed()+simplex.MaxTimestampLead)
+}
 
 func (r *recovery) hasHorizon() bool { return r.restart == nil || r.restart.HasHorizon() }
 
@@ -62,6 +74,9 @@ func (r *recovery) importResult(result *simplex.PollResult, onImport func()) err
 		return nil
 	}
 	if !result.IsBlocked || !r.chain.IsMember {
+		if !r.hasHorizon() {
+			r.lacksHeadCheck = result.IsBlocked
+		}
 		return r.restart.ImportResult(result)
 	}
 	isUsable, err := r.restart.VerifyResult(result)
@@ -106,7 +121,7 @@ func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.Po
 // A filler has no time of its own, and always counts. Its result cannot outlast the epoch, whose closing block has a lower view.
 func (r *recovery) hasBlockSinceStart() bool {
 	age, header := r.loop.Elapsed()-r.startTime, r.chain.GetNotarizedHeader()
-	return age >= r.pacemaker.getStallDuration() && (header.Kind == protocol.RootFiller || header.Timestamp > r.loop.Now().Add(simplex.MaxTimestampLead-age))
+	return age >= r.pacemaker.getStallDuration() && (header.Kind == protocol.RootFiller || r.isAfterStart(header.Timestamp))
 }
 
 func (r *recovery) describeWait() string {

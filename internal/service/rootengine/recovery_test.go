@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -57,8 +58,8 @@ func TestS6RestartedFifthCatchesUpWhileAFifthSignsNoPoll(t *testing.T) {
 	}
 }
 
-// Without the restarted fifth, the closing block cannot become final. Its fillers have no current timestamps.
-func TestS6RestartedFifthCatchesUpWhileOnlyFillersAreNotarized(t *testing.T) {
+// startClusterWithFillers stops a fifth before the closing block, while another fifth signs no poll and no finalize vote.
+func startClusterWithFillers(t *testing.T) *cluster {
 	const epochBlocks = 8
 	c := startCluster(t, clusterOptions{memberCount: 10, epochBlocks: epochBlocks})
 	require.True(t, c.RunUntil(func() bool { return c.getHeight() >= epochBlocks-2 }, 5*time.Second))
@@ -84,6 +85,26 @@ func TestS6RestartedFifthCatchesUpWhileOnlyFillersAreNotarized(t *testing.T) {
 	}
 	c.RunFor(4 * time.Second)
 	require.Less(t, c.getHeight(), protocol.RootHeight(epochBlocks))
+	return c
+}
+
+// Fillers have no current timestamps.
+func TestS6RestartedFifthCatchesUpWhileOnlyFillersAreNotarized(t *testing.T) {
+	c := startClusterWithFillers(t)
 	c.startStopped()
 	c.requireProgress(4, 15*time.Second)
+}
+
+// The closing block's proof holds every filler, and at most protocol.MaxProofDescendants fit.
+func TestUnboundedGrowthOfFillers(t *testing.T) {
+	const duration = 20 * time.Second
+	c := startClusterWithFillers(t)
+	chain := c.validators[2].engine.instance.chain
+	startHeight := chain.GetNotarizedHeader().Height
+	c.RunFor(duration)
+	fillerCount := int(chain.GetNotarizedHeader().Height - startHeight)
+	require.LessOrEqual(t, fillerCount, int(duration/testInterval)+1)
+	knownbug.Expect(t, "operator-16", func(t testing.TB) {
+		require.Less(t, fillerCount*int(24*time.Hour/duration), protocol.MaxProofDescendants, "fillers in a day")
+	})
 }

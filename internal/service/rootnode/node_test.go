@@ -22,8 +22,10 @@ import (
 
 func (c *cluster) checkTransitions(v *testValidator) {
 	c.t.Helper()
+	// A validator that has caught up quickly holds its updates until its witnesses answer.
+	c.waitUntil("the validator announces the current epoch", leaseDuration+testRound, func() bool { return v.last.State.Epoch == c.head.Epoch })
 	transitions, committee := v.node.GetTransitions(0, 1000), c.updates[0].State.Assignment.Root
-	require.Len(c.t, transitions, int(v.last.State.Epoch))
+	require.Len(c.t, transitions, int(c.head.Epoch))
 	for _, transition := range transitions {
 		require.NoError(c.t, transition.Verify(c.BLS, c.head.Network, committee))
 		committee = &transition.Next

@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -114,4 +116,65 @@ func TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink(t *testing.
 		c.startValidators(c.listOthers(holder)...)
 		c.waitUntilSynced(time.Minute)
 	})
+}
+
+// A quorum of the next root has no seat in the reverted one.
+// A faulty collector gives it a blocked result, which no follower checks, and replays the rest of the epoch.
+func TestS6NextRootCannotSkipTheHeadCheck(t *testing.T) {
+	t.Parallel()
+	const validatorCount = 64
+	parameters := protocol.DefaultParameters(validatorCount, 2, testEpochDuration)
+	parameters.RootSize = 4
+	c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, validatorCount, parameters))
+	c.runEpochs(1)
+	c.world.RunFor(1100 * time.Millisecond)
+	root, subject := c.head.Assignment.Root, simplex.PollSubject{Epoch: c.head.Epoch, View: c.updates[c.head.Height].Proof.Header.View + simplex.PollViews}
+	reverts := map[protocol.ValidatorID]func(){}
+	for _, v := range c.validators {
+		reverts[v.id] = takeSnapshots([]*testValidator{v})
+	}
+	c.runEpochs(1)
+	closingHeight := c.head.Height
+	var nextMembers []*testValidator
+	for _, id := range c.head.Assignment.Root.Members {
+		if !root.HasMember(id) {
+			nextMembers = append(nextMembers, c.validators[id])
+		}
+	}
+	require.GreaterOrEqual(t, len(nextMembers), protocol.RootQuorum(parameters.RootSize))
+	c.world.RunFor(3 * time.Second)
+	holder := c.findValidator(false)
+	c.stopAtHead(holder)
+	for _, v := range c.listOthers(holder) {
+		reverts[v.id]()
+	}
+	c.world.RunFor(5 * time.Second)
+
+	faulty := c.validators[root.Members[0]]
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		if query := new(simplex.Query); packet.Kind == simplex.KindQuery && codec.Decode(packet.Payload, query) == nil && query.Epoch == subject.Epoch {
+			tree := merkle.NewTree([]protocol.Hash{query.Nonce})
+			subject.NonceRoot = tree.Root()
+			result := &simplex.PollResult{Subject: subject, IsBlocked: true, Votes: c.Sign(root, subject.GetMessage(c.head.Network, true)), Path: tree.Prove(0)}
+			c.validators[packet.From].hasRevertedPoll = true
+			c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: packet.From, Kind: result.Kind(), Payload: codec.Encode(result)})
+		}
+		return false
+	})
+	c.startValidators(nextMembers...)
+	c.world.RunFor(time.Second)
+	c.startValidators(holder)
+	c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.From == holder.id || packet.To == holder.id {
+			return hosttest.Link{Delay: 300 * time.Millisecond}
+		}
+		return hosttest.DefaultLink()
+	})
+	for height := protocol.RootHeight(1); height <= closingHeight; height++ {
+		c.replayBlock(height, faulty, nextMembers)
+	}
+	c.world.RunFor(5 * time.Second)
+	c.startValidators(c.listOthers(nextMembers...)...)
+	c.world.SetLinkHook(nil)
+	c.waitUntilSynced(30 * time.Second)
 }
