@@ -51,7 +51,8 @@ Later finds: [operator-5](bug-operator-5-second-process-with-wrong-clock.md), [l
 ## What remains
 
 - An original that is cut off, or paused together with its clocks, while the root is halted sees an ordinary halt (`TestProcessThatWasCutOffDuringAHaltAsksItsWitnesses`, expected to fail).
-  Asking after every halt would close that, and delay each recovery by up to 2 s. There was no time to test it against the limits on recovery.
+  Tried: suspend at the first final block after 3 s without one. That test then passes. But with one witness down, recovery from a partition took 2.5 s instead of 0.7 s
+  (simulated, five seeds), and the original has already voted for that first block, or proposed it. It was not kept.
 - A returning original whose witnesses are all silent or faulty sees what it would see without a second process, and must continue.
 - A vote to finalize or nullify needs only certificates, so the original can cast one before it has fetched the missed blocks. If the second process casts the opposite
   one, the validator has trust 0 for 8 epochs. No run showed that.
