@@ -72,9 +72,14 @@ func (e *Evidence) computeDutyShare(voteCount uint32) Trust {
 	return Trust(trust)
 }
 
-// ComputeCapacity returns the median rate, or false if too few leaders measured the validator.
+// ComputeCapacity returns the median rate, or false if too few leaders measured the validator. One leader suffices
+// for a validator that has missed every sample. No leader can cause that, because members report their omitted votes.
 func (e *Evidence) ComputeCapacity() (Capacity, bool) {
-	if len(e.Measurements) < minMeasuringLeaders {
+	minLeaderCount := minMeasuringLeaders
+	if e.Samples > 0 && e.Votes == 0 {
+		minLeaderCount = 1
+	}
+	if len(e.Measurements) < minLeaderCount {
 		return 0, false
 	}
 	rates := make([]Capacity, len(e.Measurements))
