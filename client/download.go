@@ -79,12 +79,32 @@ type stateDownload struct {
 	pinned []*endpoint // The nodes that have served chunk 0.
 }
 
-// run pins the state at every active member, and gives each chunk to the source that is free first.
+// listPinTargets returns the distinct nodes, at least one, at which a download of shard pins its state: the active members.
+// While fewer than minRouteWidth are active, entry nodes complete the list, because a state can be pinned only while it is recent.
+func (d *directory) listPinTargets(shard protocol.ShardID, now time.Time) []*endpoint {
+	targets := slices.Clone(d.listActive(shard, now))
+	if len(targets) >= minRouteWidth {
+		return targets
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	start := d.entries.cursor % len(d.entries.endpoints)
+	entries := slices.Concat(d.entries.endpoints[start:], d.entries.endpoints[:start])
+	slices.SortStableFunc(entries, func(a, b *endpoint) int { return cmp.Compare(a.getCondition(now), b.getCondition(now)) })
+	for _, node := range entries {
+		if len(targets) < routeWidth && !slices.Contains(targets, node) {
+			targets = append(targets, node)
+		}
+	}
+	return targets
+}
+
+// run pins the state at every node of listPinTargets, and gives each chunk to the source that is free first.
 func (d *stateDownload) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	members := d.nodes.listActive(d.header.Shard, time.Now())
-	sources := make(chan *endpoint, requestsPerSource*max(len(members), 1)) // Has an element for each request that may start.
+	targets := d.nodes.listPinTargets(d.header.Shard, time.Now())
+	sources := make(chan *endpoint, requestsPerSource*len(targets)) // Has an element for each request that may start.
 	addSource := func(node *endpoint) {
 		d.mutex.Lock()
 		d.pinned = append(d.pinned, node)
@@ -93,18 +113,14 @@ func (d *stateDownload) run(ctx context.Context) error {
 			sources <- node
 		}
 	}
-	var preferred *endpoint
-	if len(members) > 0 {
-		preferred, members = members[0], members[1:]
-	}
-	for _, node := range members {
+	for _, node := range targets[1:] {
 		go func() {
 			if _, err := d.requestChunk(ctx, node, 0); err == nil {
 				addSource(node)
 			}
 		}()
 	}
-	first, node, err := d.fetchFirstChunk(ctx, preferred)
+	first, node, err := d.fetchFirstChunk(ctx, targets[0])
 	if err != nil {
 		return err
 	}

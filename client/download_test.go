@@ -88,3 +88,26 @@ func TestOneMembersDenialsDoNotEndADownloadWhileTheOthersAreBusy(t *testing.T) {
 		return connect.NewErrorWriter().Write(writer, request, connect.NewError(code, errors.New("refused"))) == nil
 	})
 }
+
+func TestDownloadWithoutActiveMembersSurvivesTheLossOfOneEntryNode(t *testing.T) {
+	f := newFixture(t, querytest.Options{AccountCount: 120_000, Round: 150 * time.Millisecond})
+	var members []*querytest.Node
+	f.Do(func(simulation *querytest.Network) {
+		members, simulation.Shards[0].IsFrozen = simulation.GetMembers(0), true // Until the download has started.
+	})
+	c := f.newEntryClient(members[0].ID(), members[1].ID())
+	heads, err := c.GetHeads(f.ctx)
+	require.NoError(t, err)
+	heads.Headers = heads.Headers[:1]
+	stopSource := sync.OnceFunc(func() {
+		f.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = false })
+		f.waitUntil(func(simulation *querytest.Network) bool {
+			return simulation.Chain.State.GetHead(0).Height > heads.Headers[0].Height+14
+		})
+		f.StopServer(members[0].ID())
+		f.Do(func(*querytest.Network) { members[0].Crash() }) // Otherwise its peers could still read its pin.
+	})
+	sum, err := sumState(f.ctx, c, heads, func(*client.StateChunk) { stopSource() })
+	require.NoError(t, err)
+	require.Positive(t, sum)
+}
