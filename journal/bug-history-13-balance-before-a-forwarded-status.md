@@ -9,7 +9,7 @@
 **Fix.** It holds back each message of `Submit`, `AwaitStatus`, `SubmitBatch` and `SubmitStream` until it has verified and synced the message's highest root block.
 The bytes are unchanged.
 
-**Cost and limit.** It decodes each message, and verifies and syncs each root block once. That delay was not measured. A forwarded epoch state or unproven network status still raises no height.
+**Cost and limit.** It decodes each message, and verifies and syncs each root block once. That delay was not measured. A sync that hangs holds these answers back, as it does balances. A forwarded epoch state or unproven network status still raises no height.
 
 **Test.** `TestGatewayPassesOnNoBalanceFromBeforeAForwardedStatus` fails without the fix, for three calls in each of JSON, gRPC and gRPC-Web.
 With the tester's script, 0 of 120 balances were stale (one run).
