@@ -6,7 +6,7 @@
 
 **Cause.** A running network grants exits down to 75% of its genesis seats, but every production genesis needed 64.
 
-**Fix.** Only a genesis without predecessors needs 64. The limits on the risk of a forgery, a fork and a captured beacon still hold, and a move still seats released validators until it has 64.
+**Fix.** Only a genesis without predecessors needs 64. The limits on the risk of a forgery, a fork and a captured beacon still hold, and a move [seats released validators](bug-move-seats-released-validators.md) only where the genesis needs them.
 
 **The promise is weaker,** because it cannot be kept for a move. Refusing exits below 64 would not help a network that has lost keys, or one of an earlier release.
 Adding validators in the import would bypass bonds and the limit on admissions. A refusal leaves every balance unusable.

@@ -52,6 +52,7 @@ func (l *Ledger) settleRegistry(registry []Validator) (payouts []protocol.Paymen
 
 // selectSeats returns the seated validators, with the exiting ones: the network may need their votes, and only the
 // running root can tell. Where a genesis needs more, it adds released ones, those with a peer address first.
+// It adds as few as possible, because they may be dead.
 func (m Manifest) selectSeats(registry []Validator) map[protocol.Address]bool {
 	var released, outboundOnly []protocol.ValidatorInfo
 	for _, v := range registry {
@@ -69,8 +70,6 @@ func (m Manifest) selectSeats(registry []Validator) map[protocol.Address]bool {
 	for count := len(selected); count <= len(candidates); count++ {
 		if m.Validators = candidates[:count]; protocol.CheckSuccessorSeats(m.GetParameters(), m.Validators) == nil {
 			selected = m.Validators
-		}
-		if protocol.CheckGenesisSeats(m.GetParameters(), m.Validators) == nil {
 			break
 		}
 	}

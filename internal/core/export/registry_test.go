@@ -46,3 +46,17 @@ func TestReleasedValidatorGetsASeatWhereTheGenesisNeedsItsPeerAddress(t *testing
 	require.NoError(t, protocol.CheckGenesisSeats(l.GetParameters(), l.Validators))
 	require.Equal(t, []protocol.ValidatorInfo{registry[4].ValidatorInfo}, l.Membership.Released)
 }
+
+func TestReleasedValidatorsGetNoSeatsWhereTheSeatedOnesSuffice(t *testing.T) {
+	const seatedCount = protocol.MinProductionValidators * 2 / 3
+	registry := make([]Validator, protocol.MinProductionValidators)
+	for id := range registry {
+		info := protocol.ValidatorInfo{Identity: protocol.Address{byte(id)}, PeerAddress: "host:1"}
+		registry[id] = Validator{ValidatorInfo: info, IsSeated: id < seatedCount, IsReleased: id >= seatedCount}
+	}
+	l := &Ledger{Manifest: Manifest{Shape: genesis.Shape{CommitteeCount: 1}}}
+	require.Empty(t, l.settleRegistry(registry))
+	require.NoError(t, protocol.CheckSuccessorSeats(l.GetParameters(), l.Validators))
+	require.Len(t, l.Membership.Released, len(registry)-seatedCount, "they may be dead, and would hold over a third of the seats")
+	require.Len(t, l.Validators, seatedCount)
+}
