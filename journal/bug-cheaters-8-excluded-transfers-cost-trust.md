@@ -14,7 +14,7 @@ for an exclusion, including the block's own credits, and executes no transfer tw
 **Rejected on paper.** Removing equal ids misses the fees. Sending every escalation to the inclusion lane would leave members' own forwards waiting
 behind blocks that are not full, which also costs trust.
 
-**Cost.** Under such a flood, a leader checks up to its whole queue for one block, as it already did for transfers that its state refuses. Not measured.
+**Cost.** Under such a flood, a leader checks up to its whole queue for one block, as it already did for transfers that its state refuses. That caused members-22.
 
 **Test.** `TestL3TransfersThatExcludeEachOtherCauseNoVoteAgainstTheLeader` fails without the fix, for ids and for fees. The tester's script counted
 13 failed terms of honest leaders before the fix, and none after it (one run each).

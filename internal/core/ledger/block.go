@@ -21,9 +21,9 @@ type Draft struct {
 	// CreditLimit, if positive, is the number of credits in the body after which a stream stages nothing, and
 	// delivers at most its first batch.
 	CreditLimit int
-	// TakeReplacements, if set, takes the number of payments that the block holds after it has excluded a transfer,
+	// TakeReplacements, if set, takes the transfers that the block holds after it has excluded one,
 	// and returns further transfers. Build calls it again if it excludes one of those.
-	TakeReplacements func(paymentCount int) []*protocol.Transfer
+	TakeReplacements func(included []*protocol.Transfer) []*protocol.Transfer
 }
 
 // Exclusion is a transfer that Build left out, with the reason.
@@ -70,7 +70,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 
 // applyDraft applies the transfers of draft and their replacements, and splits them by the result.
 func (t *transferSet) applyDraft(view RootView, draft *Draft) (transfers []*protocol.Transfer, exclusions []Exclusion) {
-	for candidates := draft.Transfers; ; candidates = draft.TakeReplacements(t.paymentCount) {
+	for candidates := draft.Transfers; ; candidates = draft.TakeReplacements(transfers) {
 		unfrozen, frozen := excludeFrozen(view.GetSlotMap(), candidates)
 		applied, excluded := t.applyTransfers(view, unfrozen, protocol.ComputeBodyHashes(unfrozen))
 		transfers, exclusions = append(transfers, applied...), append(append(exclusions, excluded...), frozen...)

@@ -63,9 +63,20 @@ func (q *FairQueue[Owner, Item]) Push(owner Owner, item Item, weight int) {
 }
 
 // Pop removes the next item. The queue must not be empty.
-func (q *FairQueue[Owner, Item]) Pop() Item {
-	queue := q.waiting[0]
-	heap.Pop(&q.waiting)
+func (q *FairQueue[Owner, Item]) Pop() Item { return q.popAtIndex(0) }
+
+// PopFunc removes the next item of the owners for which isEligible returns true. Its time is linear in the other owners.
+func (q *FairQueue[Owner, Item]) PopFunc(isEligible func(Owner) bool) (item Item, found bool) {
+	if index := q.waiting.findEligible(0, isEligible); index >= 0 {
+		return q.popAtIndex(index), true
+	}
+	return item, false
+}
+
+// popAtIndex removes the first item of waiting[index].
+func (q *FairQueue[Owner, Item]) popAtIndex(index int) Item {
+	queue := q.waiting[index]
+	heap.Remove(&q.waiting, index)
 	next := queue.items[0]
 	clear(queue.items[:1])
 	queue.items = queue.items[1:]
@@ -163,6 +174,21 @@ func (q *FairQueue[Owner, Item]) ListFirstItems() iter.Seq[Item] {
 
 // ownerHeap implements heap.Interface.
 type ownerHeap[Owner comparable, Item any] []*ownerQueue[Owner, Item]
+
+// findEligible returns the index of the least eligible owner in the subtree at index, or -1.
+func (h *ownerHeap[Owner, Item]) findEligible(index int, isEligible func(Owner) bool) int {
+	if index >= len(*h) {
+		return -1
+	}
+	if isEligible((*h)[index].owner) {
+		return index
+	}
+	left, right := h.findEligible(2*index+1, isEligible), h.findEligible(2*index+2, isEligible)
+	if left < 0 || right >= 0 && h.Less(right, left) {
+		return right
+	}
+	return left
+}
 
 func (h *ownerHeap[Owner, Item]) Len() int { return len(*h) }
 

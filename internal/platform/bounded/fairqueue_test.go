@@ -82,3 +82,19 @@ func TestQuotaLeavesAsMuchFreeAsAnOwnerHolds(t *testing.T) {
 	quota.Release("a", 50)
 	require.NoError(t, quota.Reserve("b", 50))
 }
+
+func TestFairQueuePopFuncSkipsIneligibleOwners(t *testing.T) {
+	var queue bounded.FairQueue[int, int]
+	for owner := range 10 {
+		queue.Push(owner, owner, 1)
+	}
+	isOdd := func(owner int) bool { return owner%2 == 1 }
+	var order []int
+	for item, found := queue.PopFunc(isOdd); found; item, found = queue.PopFunc(isOdd) {
+		order = append(order, item)
+	}
+	for queue.GetTotalWeight() > 0 {
+		order = append(order, queue.Pop())
+	}
+	require.Equal(t, []int{1, 3, 5, 7, 9, 0, 2, 4, 6, 8}, order)
+}

@@ -36,7 +36,8 @@ func (b *backlog) pushTransfer(source *senderQueue, item queuedTransfer) {
 }
 
 // popTransfer removes the next transfer of the senders that have a payer for which isEligible returns true.
-func (b *backlog) popTransfer(isEligible func(protocol.Address) bool) (item queuedTransfer, found bool) {
+// Within a sender it skips the payers for which isSelectable returns false. isEligible must imply isSelectable.
+func (b *backlog) popTransfer(isEligible, isSelectable func(protocol.Address) bool) (item queuedTransfer, found bool) {
 	for remainingCount := len(b.turns); remainingCount > 0; {
 		source := b.turns[0]
 		switch b.turns = append(b.turns[1:], source); {
@@ -46,7 +47,7 @@ func (b *backlog) popTransfer(isEligible func(protocol.Address) bool) (item queu
 			source.skipCount--
 			remainingCount = len(b.turns)
 		default:
-			item = source.Pop()
+			item, _ = source.PopFunc(isSelectable)
 			if source.skipCount = len(item.Payments) - 1; source.GetTotalWeight() == 0 {
 				b.turns = b.turns[:len(b.turns)-1]
 			}

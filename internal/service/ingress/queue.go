@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
@@ -214,13 +215,18 @@ func (q *Queue) takeBatch(isOnLoop bool) (batch []*protocol.Transfer, finishBatc
 	q.verifyingWeight += weight
 	return batch, func(invalidIndices []int) {
 		q.verifyingWeight -= weight
-		for _, index := range invalidIndices {
-			q.faults[items[index].sender] = fmt.Errorf("forwarded transfer %s: %w", items[index].ID, protocol.ErrInvalidSignature)
-		}
-		for index, item := range items {
-			if q.faults[item.sender] == nil && !q.bodyHashes[item.bodyHash] {
-				q.addTransfer(item, admissionErrors[index])
-			}
+		q.addVerified(items, admissionErrors, invalidIndices)
+	}
+}
+
+// addVerified takes a verified batch, with the result of checkAdmission for each of items.
+func (q *Queue) addVerified(items []queuedTransfer, admissionErrors []error, invalidIndices []int) {
+	for _, index := range invalidIndices {
+		q.faults[items[index].sender] = fmt.Errorf("forwarded transfer %s: %w", items[index].ID, protocol.ErrInvalidSignature)
+	}
+	for index, item := range items {
+		if q.faults[item.sender] == nil && !q.bodyHashes[item.bodyHash] {
+			q.addTransfer(item, admissionErrors[index])
 		}
 	}
 }
@@ -232,7 +238,7 @@ func (q *Queue) takeUnverified(missingCount, maxPayments int) (items []queuedTra
 		if weight >= missingCount {
 			isEligible = q.isLight
 		}
-		item, found := q.unverified.popTransfer(isEligible)
+		item, found := q.unverified.popTransfer(isEligible, isAnyPayer)
 		if !found {
 			break
 		}
@@ -399,19 +405,63 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 
 // TakeReplacements is ledger.Draft.TakeReplacements. Transfers can exclude each other, by an equal id or by spending the
 // fee, and members would take a block that is not full beside a backlog for censorship (L3).
-func (q *Queue) TakeReplacements(paymentCount int) (transfers []*protocol.Transfer) {
-	for paymentCount < proposer.FullBlockPayments {
-		if q.ready.GetTotalWeight() == 0 {
-			q.verifier.verifyOnLoop()
+//
+// Members accept any transfer of a payer, so it returns one for each payer that has none in included. A payer's other
+// transfers stay in the queue, and cost this block no verification (L4).
+func (q *Queue) TakeReplacements(included []*protocol.Transfer) (transfers []*protocol.Transfer) {
+	missingCount := proposer.FullBlockPayments - proposer.CountPayments(included)
+	if missingCount <= 0 {
+		return nil
+	}
+	servedPayers := make(map[protocol.Address]bool, len(included))
+	for _, transfer := range included {
+		servedPayers[transfer.Payer] = true
+	}
+	isUnserved := func(payer protocol.Address) bool { return !servedPayers[payer] }
+	for missingCount > 0 {
+		item, found := q.ready.PopFunc(isUnserved)
+		if !found {
+			q.verifyReplacements(isUnserved, missingCount)
+			if item, found = q.ready.PopFunc(isUnserved); !found {
+				break
+			}
 		}
-		if q.ready.GetTotalWeight() == 0 {
-			break
-		}
-		item := q.ready.Pop()
 		delete(q.bodyHashes, item.bodyHash)
-		q.taken, transfers, paymentCount = append(q.taken, item), append(transfers, item.Transfer), paymentCount+len(item.Payments)
+		servedPayers[item.Payer] = true
+		q.taken, transfers, missingCount = append(q.taken, item), append(transfers, item.Transfer), missingCount-len(item.Payments)
 	}
 	return transfers
+}
+
+// verifyReplacements verifies one batch on the loop. It takes each unserved payer's transfers up to the first
+// admissible one, until the admissible ones have missingCount payments.
+func (q *Queue) verifyReplacements(isUnserved func(protocol.Address) bool, missingCount int) {
+	var items []queuedTransfer
+	var admissionErrors []error
+	var batch []*protocol.Transfer
+	state, admittedPayers := q.config.GetState(), make(map[protocol.Address]bool)
+	isEligible := func(payer protocol.Address) bool { return isUnserved(payer) && !admittedPayers[payer] }
+	for weight := 0; missingCount > 0 && weight < MaxBatchTransfers; {
+		item, found := q.unverified.popTransfer(isEligible, isEligible)
+		if !found {
+			break
+		}
+		q.unverifiedQuota.Release(item.getOwner(), len(item.Payments))
+		if item.bodyHash = item.BodyHash(); q.faults[item.sender] != nil || q.bodyHashes[item.bodyHash] {
+			continue
+		}
+		err := q.checkAdmission(state, item.Transfer)
+		if isDecided(err) {
+			continue
+		}
+		items, admissionErrors, batch = append(items, item), append(admissionErrors, err), append(batch, item.Transfer)
+		if weight += len(item.Payments); err == nil {
+			admittedPayers[item.Payer], missingCount = true, missingCount-len(item.Payments)
+		}
+	}
+	if len(batch) > 0 {
+		q.addVerified(items, admissionErrors, compute.GetEngine(q.config.Loop).VerifyTransfers(batch))
+	}
 }
 
 // ListDeferred returns the held transfers for ledger.Draft.Deferred.

@@ -1,0 +1,41 @@
+package ingress_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/service/ingress"
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestL4ReplacementsSkipTheBacklogOfAPayerInTheBlock(t *testing.T) {
+	for name, isBackgroundBlocked := range map[string]bool{"other payers are verified": false, "other payers are unverified": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newQueueFixture(t)
+			payers := f.listPayers(100)
+			first := f.NewTransfer(payers[0], f.Payee, 1)
+			var flood []*protocol.Transfer
+			for index := range 8 * ingress.MaxBatchTransfers {
+				body := *first
+				body.Reference = []byte{byte(index), byte(index >> 8)}
+				body.Sign(payers[0])
+				flood = append(flood, &body)
+			}
+			f.isBackgroundBlocked = isBackgroundBlocked
+			for batch := range slices.Chunk(flood, ingress.MaxBatchTransfers) {
+				require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: batch}))
+			}
+			draft := ledger.Draft{Transfers: f.queue.TakeTransfers(f.state, proposer.FullBlockPayments), TakeReplacements: f.queue.TakeReplacements}
+			others := f.forwardTransfers(payers[1:]...)
+			waitingCount := f.queue.CountWaiting()
+
+			execution, _ := f.state.Build(f.Chain.State, draft)
+			require.ElementsMatch(t, others, execution.Block.Body.Transfers[1:])
+			require.Equal(t, waitingCount-len(others), f.queue.CountWaiting(), "Build must take no further body of payers[0]")
+		})
+	}
+}
