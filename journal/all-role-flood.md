@@ -17,4 +17,5 @@ All runs combine them with `censor-headers`. No honest validator exited. The rea
 - The transport throttles a sender to 10 invalid messages a second, and for a minute after a forged certificate. So few of the messages reach a handler in the second run, which is the reason for the third.
 - The third run met the limit of 1.1 on the growth of memory, but not of disk use: 1.12 in the mean and 1.20 at the maximum. That was not examined. In a run of 10 minutes, disk use varied between 3 and 7 MiB.
 - The unfinished frames came from a variant of the tester's program for N51. The lab's adversary sends only whole frames.
-- A first run attacked from epoch 0, and failed in the checker, which could not download the first blocks. A throttled attacker had delayed the start of the load by a minute. The scenario now attacks from epoch 1.
+- A first run attacked from epoch 0, and failed in the checker, which could not download the first blocks. A throttled attacker had delayed the start of the load by a minute. The run in the table attacked from epoch 1.
+  The scenario attacks from epoch 0 again, and passed so at f313fa3 (one run). The first failure was not traced.

@@ -15,3 +15,15 @@ Independent testers (models) raised these from reading the code.
 | A confirmed head check never expires, and a replayed proof of a halt starts it early | A fork, reproduced and fixed: `bug-root-5-early-head-check.md` | `TestS6EarlyHeadCheckConfirmsNoLaterStart` |
 | A large checkpoint outlasts the head check | A fork if the holder is outbound-only, reproduced and fixed: `bug-root-6-slow-outbound-only-holder.md`. Any other holder was already asked for a proof. | `TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink` |
 | A moved member's later notarization never reaches the others, so their head poll does not end | Reproduced and fixed: `bug-operator-8-no-dialable-collector.md` | `TestLaterNotarizationOfAMovedMemberReachesTheRestoredOnes` |
+
+## Untried
+
+| Lead | By reading the code |
+|---|---|
+| Replayed nullifications move a reverted quorum past the head check | They give no member a new block, so only a blocked result can form, which needs the check. |
+| A reverted follower counts as caught up on replayed blocks, and gives stale reads or conflicting shard votes | Possible with a faulty collector: the limit in `bug-k1-rollback-forks.md`. |
+| A snapshot that reverts the clock too defeats the rule on timestamps | Possible: the limit in `bug-root-4-replayed-blocks-skip-head-check.md`. |
+| Fillers of an abandoned closing block allow a replay | Possible: the limit in `bug-operator-14-fillers-block-restarted-members.md`. |
+| Faulty pollers use up a target's relayed reports | Possible: the cost in `bug-cheaters-9-relayed-query-flood.md`. |
+| A hint that was signed with a clock ahead blocks its correction | Possible: `bug-operator-8-no-dialable-collector.md`. |
+| Replayed leases delay a wiped validator by a minute | Possible: the cost in `bug-limits-4-original-gets-no-report.md`. |

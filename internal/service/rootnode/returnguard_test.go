@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -112,4 +113,28 @@ func TestProcessThatWasCutOffDuringAHaltAsksItsWitnesses(t *testing.T) {
 	t.Parallel()
 	hasAsked := returnToAHaltedRoot(t, false)
 	knownbug.Expect(t, "K23", func(t testing.TB) { require.True(t, hasAsked) })
+}
+
+// One leader lets the timestamps fall 1.5 s behind. The clock of the next one is just before the end of a new round in each view.
+func TestFastBlocksOfAFaultyLeaderSuspendNoMember(t *testing.T) {
+	t.Parallel()
+	parameters := protocol.DefaultParameters(10, 1, time.Minute)
+	parameters.RootSize = 10
+	c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, 10, parameters))
+	run := c.updates[c.head.Height].Proof.Header.View.GetRun()
+	slow, fast := c.validators[c.head.Assignment.GetRootLeader(run)], c.validators[c.head.Assignment.GetRootLeader(run+1)]
+	honest, runEnd := c.listOthers(slow, fast)[0], protocol.View(run*protocol.RootRunLength)
+	getView := func() protocol.View { return fast.node.engine.GetNotarizedPosition().View }
+	for _, v := range []*testValidator{slow, fast} {
+		v.process.SetClockOffset(-1500 * time.Millisecond)
+	}
+	c.waitUntil("the first run ends", 10*time.Second, func() bool { return getView() >= runEnd })
+	firstRound, isSuspended := parameters.GetNextRoundStart(c.head.Timestamp), false
+	for range 1000 {
+		timestamp := firstRound.Add(time.Duration(min(getView()-runEnd+1, 14))*testRound - 5*time.Millisecond)
+		fast.process.SetClockOffset(timestamp.Sub(c.world.Now()))
+		c.world.RunFor(time.Millisecond)
+		isSuspended = isSuspended || honest.node.application.own.IsReturning
+	}
+	knownbug.Expect(t, "cheaters-10", func(t testing.TB) { require.False(t, isSuspended) })
 }
