@@ -27,7 +27,7 @@ export interface FeedOptions {
   /** It must not be newer than the first event after cursor. */
   checkpoint: Checkpoint;
   /** The default is the genesis. */
-  cursor?: string;
+  cursor?: string | null;
   /** The validators or gateways that prove the account's balances. The default is url, which can then prevent the check for omitted events. */
   balanceUrls?: string[];
   /** Ends the iteration. */
@@ -80,11 +80,11 @@ export class GapError extends Error {
  * InvalidProofError if the events do not explain its changes.
  */
 export async function* watchPayments(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
-  const { url, balanceUrls = [url], address, checkpoint, cursor = "", signal } = options;
+  const { url, balanceUrls = [url], address, checkpoint, cursor, signal } = options;
   const reads = new AbortController();
   const readSignal = signal ? AbortSignal.any([reads.signal, signal]) : reads.signal;
   // A shared light client would follow the epochs to the present, and retire the committees that prove an old backlog.
-  const check = new FeedCheck(new Client({ urls: balanceUrls, checkpoint }), normalizeAddress(address), cursor, readSignal);
+  const check = new FeedCheck(new Client({ urls: balanceUrls, checkpoint }), normalizeAddress(address), cursor ?? "", readSignal);
   try {
     for await (const page of streamPages(options)) {
       check.checkPage(page);
@@ -121,11 +121,11 @@ class Feed {
   private hasAnswered = false;
   private onProgress?: () => void;
 
-  constructor({ url, address, checkpoint, cursor = "", signal }: FeedOptions) {
+  constructor({ url, address, checkpoint, cursor, signal }: FeedOptions) {
     this.connection = new Connection(url, () => this.onProgress?.());
     this.light = new LightClient(checkpoint);
     this.address = normalizeAddress(address);
-    this.cursor = cursor;
+    this.cursor = cursor ?? "";
     this.signal = signal;
   }
 

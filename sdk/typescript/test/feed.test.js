@@ -41,6 +41,12 @@ test("a payer's feed sums to its balance, with fees and account prices", async (
   assert.equal(balance, (await client.getBalance(payer.address)).amount);
 });
 
+test("a null cursor from an empty store starts at the genesis", async () => {
+  const feed = watchPayments({ url, address: payer.address, checkpoint, cursor: null, signal: AbortSignal.timeout(60_000) });
+  for await (const { events } of feed) if (events.length > 0) return assert.equal(events[0]?.sent, 1007n);
+  assert.fail("the feed has no event");
+});
+
 test("a validator's payouts sum to its balance", async () => {
   const { identity } = /** @type {{ identity: string }} */ (runJSONCommand("validator", "status", "--config", "net/validators/0/config.toml", "--json"));
   let balance = 0n;
