@@ -155,8 +155,7 @@ func (e *Engine) StartEpoch(config EpochConfig) {
 		e.instance.sendUnadoptedProposals()
 		e.instance.isReplaced, e.previousChain = true, e.instance.chain
 	}
-	isCaughtUp := e.instance != nil && e.instance.recovery.coversNextEpoch(config.Anchor)
-	e.instance, e.laterEpochPeers = startInstance(&e.environment, &config, isCaughtUp), map[protocol.ValidatorID]bool{}
+	e.instance, e.laterEpochPeers = startInstance(&e.environment, &config, e.IsCaughtUp()), map[protocol.ValidatorID]bool{}
 	e.conflicts.startEpoch(config.Committee)
 	for _, redeliver := range e.early.takeAll() {
 		e.loop.Post(redeliver)
@@ -203,7 +202,7 @@ func (e *Engine) FindRecentLeader(view protocol.View) (leader protocol.Validator
 }
 
 // IsCaughtUp reports whether this validator has applied a block that was not final when it started
-// (S6). It becomes false again in a new epoch whose anchor may be a replayed block, until another poll.
+// (S6). Once true, it stays true.
 func (e *Engine) IsCaughtUp() bool { return e.instance != nil && e.instance.recovery.isCaughtUp() }
 
 // DescribeWait names what this validator needs before it can apply another block. Call it after StartEpoch.

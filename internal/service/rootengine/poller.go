@@ -96,8 +96,7 @@ func (p *poller) sendPoll(members ...protocol.ValidatorID) {
 }
 
 // handleVote sends the result that vote completes. A blocked collector keeps the poll open until a quorum is
-// blocked too, so that fast faulty members cannot prevent that result. Members confirm the head themselves before they use it.
-// The other validators get it once this collector has done so.
+// blocked too, so that fast faulty members cannot prevent that result. Each requester confirms the head before it uses it.
 func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	open, quorum := p.open, p.chain.GetQuorum()
 	if open == nil || vote.Subject != open.subject {
@@ -125,21 +124,19 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 			}
 		})
 		if p.open == open {
-			p.sendToRequesters(true, votes, p.chain.Committee.HasMember)
+			p.sendToRequesters(true, votes)
 		}
 	}
 }
 
-func (p *poller) sendToRequesters(isBlocked bool, votes *protocol.Certificate, isRecipient func(protocol.ValidatorID) bool) {
+func (p *poller) sendToRequesters(isBlocked bool, votes *protocol.Certificate) {
 	for index, requester := range p.open.requesters {
-		if isRecipient(requester) {
-			p.loop.Send(&simplex.PollResult{Subject: p.open.subject, IsBlocked: isBlocked, Votes: *votes, Path: p.open.tree.Prove(index)}, requester)
-		}
+		p.loop.Send(&simplex.PollResult{Subject: p.open.subject, IsBlocked: isBlocked, Votes: *votes, Path: p.open.tree.Prove(index)}, requester)
 	}
 }
 
 func (p *poller) sendResult(isBlocked bool, votes *protocol.Certificate) {
-	p.sendToRequesters(isBlocked, votes, func(protocol.ValidatorID) bool { return true })
+	p.sendToRequesters(isBlocked, votes)
 	for index, nonce := range p.open.tree.CopyLeaves() {
 		if requester := p.open.requesters[index]; p.nonces[requester] == nonce {
 			delete(p.nonces, requester)

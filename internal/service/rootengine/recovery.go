@@ -17,8 +17,6 @@ type recovery struct {
 	startTime, nextQueryTime time.Duration
 	// queryView is the current view at the latest attempt.
 	queryView protocol.View
-	// lacksHeadCheck is true on a non-member whose horizon comes from a blocked result, which a faulty collector may not have checked.
-	lacksHeadCheck bool
 }
 
 // resetRestart makes the voter abstain until a poll covers a new nonce.
@@ -27,15 +25,10 @@ func (r *recovery) resetRestart() {
 	for index := range nonce {
 		nonce[index] = byte(r.loop.Random().Uint32())
 	}
-	r.restart, r.startTime, r.lacksHeadCheck = simplex.NewRestart(r.voter, nonce), r.loop.Elapsed(), false
+	r.restart, r.startTime = simplex.NewRestart(r.voter, nonce), r.loop.Elapsed()
 }
 
 func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
-
-// coversNextEpoch reports whether this validator may vote without a poll in the epoch that builds on anchor.
-func (r *recovery) coversNextEpoch(anchor simplex.Anchor) bool {
-	return r.isCaughtUp() && (!r.lacksHeadCheck || r.isAfterStart(anchor.Timestamp))
-}
 
 // isAfterStart reports whether a block with timestamp cannot have been notarized before the nonce was drawn.
 func (r *recovery) isAfterStart(timestamp protocol.Timestamp) bool {
@@ -67,16 +60,13 @@ func (r *recovery) sendQuery() {
 	r.queryView, r.nextQueryTime = r.chain.GetView(), r.loop.Elapsed()+r.getRetryInterval()
 }
 
-// importResult holds a result that lets a member resume from its log until the head checkers confirm that log, because the
+// importResult holds a blocked result until the head checkers confirm this validator's head, because the
 // collector may be faulty. onImport runs after such a result.
 func (r *recovery) importResult(result *simplex.PollResult, onImport func()) error {
 	if r.restart == nil || r.checkSuspended() {
 		return nil
 	}
-	if !result.IsBlocked || !r.chain.IsMember {
-		if !r.hasHorizon() {
-			r.lacksHeadCheck = result.IsBlocked
-		}
+	if !result.IsBlocked {
 		return r.restart.ImportResult(result)
 	}
 	isUsable, err := r.restart.VerifyResult(result)

@@ -58,8 +58,6 @@ type testValidator struct {
 	lockID      uint64
 	directoryID uint64
 	fileIDs     map[string]uint64 // Of the files in keyFS.
-	// hasRevertedPoll is true if a faulty collector passes on a reverted quorum's poll, which bounds no height.
-	hasRevertedPoll bool
 	// lags holds, for each update, the time since any validator first announced that height.
 	lags []time.Duration
 	// interceptResponse, if set, replaces the sending of each SyncResponse and BlockShare.
@@ -170,7 +168,7 @@ func (c *cluster) checkUpdate(v *testValidator, update *rootchain.Update, startH
 		require.Equal(c.t, update.Proof.Header.BodyHash, update.Block.Body.Hash())
 		require.NoError(c.t, update.Proof.Verify(c.BLS, state.Network, c.updates[state.Height-1].State.Assignment.Root))
 	}
-	if update.SyncedHeight != 0 && !v.hasRevertedPoll {
+	if update.SyncedHeight != 0 {
 		require.Greater(c.t, update.SyncedHeight, startHeight, "S6: validator %d", v.id)
 	}
 	if v.last != nil {

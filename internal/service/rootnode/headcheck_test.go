@@ -62,9 +62,6 @@ func TestS6FaultyCollectorsCannotSkipTheHeadCheck(t *testing.T) {
 			return !slices.ContainsFunc(reverted, func(v *testValidator) bool { return !v.node.engine.IsStarted() })
 		})
 		root := reverted[0].node.store.head.state.Assignment.Root
-		for _, v := range reverted {
-			v.hasRevertedPoll = !root.HasMember(v.id)
-		}
 		for _, id := range c.validators[root.Members[0]].node.engine.GetUpcomingLeaders(5) {
 			faulty := c.validators[id].node
 			faulty.application.validatorCheck.position, faulty.application.validatorCheck.confirmationEnd = faulty.engine.GetNotarizedPosition(), time.Hour

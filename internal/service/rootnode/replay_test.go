@@ -119,7 +119,7 @@ func TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink(t *testing.
 }
 
 // A quorum of the next root has no seat in the reverted one.
-// A faulty collector gives it a blocked result, which no follower checks, and replays the rest of the epoch.
+// A faulty collector gives it a blocked result, and replays the rest of the epoch.
 func TestS6NextRootCannotSkipTheHeadCheck(t *testing.T) {
 	t.Parallel()
 	const validatorCount = 64
@@ -156,7 +156,6 @@ func TestS6NextRootCannotSkipTheHeadCheck(t *testing.T) {
 			tree := merkle.NewTree([]protocol.Hash{query.Nonce})
 			subject.NonceRoot = tree.Root()
 			result := &simplex.PollResult{Subject: subject, IsBlocked: true, Votes: c.Sign(root, subject.GetMessage(c.head.Network, true)), Path: tree.Prove(0)}
-			c.validators[packet.From].hasRevertedPoll = true
 			c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: packet.From, Kind: result.Kind(), Payload: codec.Encode(result)})
 		}
 		return false
