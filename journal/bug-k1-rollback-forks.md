@@ -51,8 +51,7 @@ silent or claim a later block, which costs the 2.5 s.
 An independent tester (a model) of restores measured more, as operator-9: with 1 of 10 validators down, 2.5 to 7.0 s, against 0.5 to 1.8 s on b671b9f. By its reading, a member that misses the first poll
 waits for the collector's check and then for its own. The two checks [now overlap](bug-operator-9-sequential-head-checks.md).
 
-**Limit.** A faulty collector can still give the result to a reverted validator outside the root. That one then counts as caught up a few blocks early, while it fetches the lost ones.
-It holds no root seat, and [polls again](bug-operator-15-next-root-skips-head-check.md) before it uses one. The first test therefore checks the height at which a validator has caught up only for members.
+Followers [now ask the checkers too](bug-operator-15-next-root-skips-head-check.md).
 
 ## What remains, and why
 

@@ -7,3 +7,4 @@
 - **Cost.** A record has 16 bytes instead of 8. After a reboot during a halt, a cheating witness can replay the leases of that halt, and delay the start by up to a minute.
 - **Limit.** The bound still hides a first process whose clock is behind by more than the time since the second machine last ran alone. The second then exits only if the first receives a report.
 - **Test.** All three cases of `TestRestartedSecondProcessWaitsWhateverTheClocks` failed before. With the tester's script, none of 15 starts caught up.
+- **A second cause.** That test later failed with another order of messages: a renewal did not count if a peer other than a witness had reported it first. Witnesses' reports now have their own timestamps.

@@ -21,7 +21,6 @@ Independent testers (models) raised these from reading the code.
 | Lead | By reading the code |
 |---|---|
 | Replayed nullifications move a reverted quorum past the head check | They give no member a new block, so only a blocked result can form, which needs the check. |
-| A reverted follower counts as caught up on replayed blocks, and gives stale reads or conflicting shard votes | Possible with a faulty collector: the limit in `bug-k1-rollback-forks.md`. |
 | A snapshot that reverts the clock too defeats the rule on timestamps | Possible: the limit in `bug-root-4-replayed-blocks-skip-head-check.md`. |
 | Fillers of an abandoned closing block allow a replay | Possible: the limit in `bug-operator-14-fillers-block-restarted-members.md`. |
 | Faulty pollers use up a target's relayed reports | Possible: the cost in `bug-cheaters-9-relayed-query-flood.md`. |

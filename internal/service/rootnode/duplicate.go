@@ -79,6 +79,8 @@ type duplicateDetector struct {
 	// renewalEnd is challengeDuration after a witness last reported a renewal by another process.
 	renewalEnd time.Duration
 	reporter   protocol.ValidatorID // That witness.
+	// renewalTimes is otherTimes for the reports of witnesses, which those of other peers may precede.
+	renewalTimes map[uint64]protocol.Timestamp
 	// otherTimes holds the newest timestamp of each other process, by its ID. Only this validator's key can add an
 	// entry. The first arrived at detectionTime.
 	otherTimes    map[uint64]protocol.Timestamp
@@ -99,6 +101,7 @@ func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
 	loop, record := config.Loop, readLeaseRecord(store.fs)
 	d := &duplicateDetector{
 		loop: loop, signer: config.Signer, store: store, witnessed: map[protocol.ValidatorID][]witnessedLease{},
+		renewalTimes:    map[uint64]protocol.Timestamp{},
 		otherTimes:      map[uint64]protocol.Timestamp{},
 		own:             protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
 		log:             leaseLog{leaseRecord: record, fs: store.fs},
@@ -204,9 +207,9 @@ func (d *duplicateDetector) recordLease(other *protocol.Lease, from protocol.Val
 		if d.otherTimes[other.ProcessID] = other.Timestamp; d.isCurrent(other.Timestamp) || !d.isCurrent(d.otherTimes[d.own.ObservedID]) {
 			d.own.ObservedID = other.ProcessID
 		}
-		if isFromWitness && other.Timestamp > d.replayLimit {
-			d.renewalEnd, d.reporter = d.loop.Elapsed()+challengeDuration, from
-		}
+	}
+	if isFromWitness && other.Timestamp > max(d.replayLimit, d.renewalTimes[other.ProcessID]) {
+		d.renewalTimes[other.ProcessID], d.renewalEnd, d.reporter = other.Timestamp, d.loop.Elapsed()+challengeDuration, from
 	}
 }
 

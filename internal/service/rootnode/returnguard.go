@@ -71,6 +71,7 @@ func (g *returnGuard) suspendProcess() {
 	if !g.own.IsReturning {
 		g.own.IsReturning, g.suspicionEnd = true, 0
 		clear(g.otherTimes)
+		clear(g.renewalTimes)
 		g.replayLimit = g.own.StartTime
 		g.engine.SetSuspended(true)
 	}
