@@ -9,6 +9,7 @@ Found by an independent tester (a model) of the operator's tools.
 **Fix.** Once every holder of an epoch's blocks has lost its seat or requested its exit, the shard's next holders of whom one stays
 hold those blocks too. They copy them like any gap, and a look-up asks them first. Every validator derives that from the root state.
 Cheaters can cause such a copy only if they are all the holders.
+That often left one copy, so [history-14](bug-history-14-orphaned-archive-has-one-copy.md) changed the rule to the second alternative below.
 
 **Result.** The tester's script now gets the proof (one run).
 

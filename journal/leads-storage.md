@@ -13,6 +13,7 @@ Independent testers (models) read these in the code, or saw them once.
 | A poll accepts a holder set that only one peer reports | Reproduced in a test, and [fixed](bug-load-3-false-holder-sets.md) |
 | Overlapping valid segments could inflate a refilling archive | Reproduced in a test, and [fixed](bug-load-4-overlapping-segments.md) |
 | A cheater's `pending` or `busy` prevents `the archive is complete` | Reproduced in a test; no block is lost; open |
+| A look-up omits exited copiers, so keeping them running may not help | Reproduced in a test, and fixed; peers still refuse them after the bond lock |
 | Malformed peer messages of the archive, on real processes; slow `fsync` on all nodes | Not tried |
 
 ## A snapshot after damage
@@ -55,6 +56,17 @@ No rule can end that wait safely. The cheater sends exactly what an honest last 
 could also stay silent like a stopped one. Ignoring a fifth of the holders, or giving up after a time, would let the operator replace that
 last holder's disk. `TestHolderThatClaimsPrunedBlocksIsNamedAndHidesNoOtherBlock` has the missing line as an expected failure of
 [merchant-6](bug-merchant-6-false-holder-hides-pruning.md).
+
+## Exited copiers
+
+`listHolders` named a block's original holders and the first later set with a holder that stays. Once the last holder of that set left too,
+the look-up moved to a later set, and omitted validators that had copied the block. The random peers of a look-up are all seated.
+
+With the fix of [history-14](bug-history-14-orphaned-archive-has-one-copy.md), an exit removes nobody from the list. `TestLookupIncludesExitedCopiers`
+failed without it. In `TestExitedCopierSuppliesTheLastCopy`, all holders refill from an exited copier. It was not run on real processes.
+
+Two limits remain (read, not run). Peers refuse an exited validator once its bond lock ends (`IsRevoked`); the manual says so.
+A look-up asks unseated validators last, waits 0.4 s for each stopped one and ends after 15 s, so dozens of stopped ones can hide a running one from it.
 
 ## A wiped validator without chunks
 

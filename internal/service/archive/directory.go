@@ -246,41 +246,84 @@ func (d *directory) findSets(query protocol.SegmentQuery) holderSets {
 	return sets[max(successor-1, 0):min(successor+1, len(sets))]
 }
 
-// isOrphaned reports whether every holder of set has lost its seat or requested its exit. The holders of the next
-// set that is not orphaned then hold its blocks too.
-func (d *directory) isOrphaned(set holderSet) bool {
-	return d.root != nil && !slices.ContainsFunc(set.holders, func(id protocol.ValidatorID) bool {
-		return isSeated(d.root, id) && !d.root.Validators[id].Membership.IsExitRequested
-	})
+// isLeaving reports whether validator id has lost its seat or requested its exit.
+func (d *directory) isLeaving(id protocol.ValidatorID) bool {
+	return d.root != nil && (!isSeated(d.root, id) || d.root.Validators[id].Membership.IsExitRequested)
+}
+
+// listReplacements returns the validators that also hold the blocks of sets[0]: the other holders of the later sets, in
+// order, until each leaving holder has a replacement that is not leaving. So an exit removes nobody from the result.
+func (d *directory) listReplacements(sets holderSets) (replacements []protocol.ValidatorID) {
+	var missingCount int
+	for _, id := range sets[0].holders {
+		if d.isLeaving(id) {
+			missingCount++
+		}
+	}
+	for _, set := range sets[1:] {
+		for _, id := range set.holders {
+			if missingCount == 0 {
+				return replacements
+			}
+			if !slices.Contains(sets[0].holders, id) && !slices.Contains(replacements, id) {
+				if replacements = append(replacements, id); !d.isLeaving(id) {
+					missingCount--
+				}
+			}
+		}
+	}
+	return replacements
 }
 
 // listHolders returns the validators that may answer query, the more likely ones first and otherwise at random.
-func (d *directory) listHolders(query protocol.SegmentQuery) (holders []protocol.ValidatorID) {
-	sets := d.findSets(query)
-	if len(sets) > 0 && d.isOrphaned(sets[0]) {
-		later := d.sets[query.Shard][d.findSuccessor(query):]
-		if index := slices.IndexFunc(later, func(set holderSet) bool { return !d.isOrphaned(set) }); index >= 0 {
-			sets = holderSets{later[index], sets[0]}
+func (d *directory) listHolders(query protocol.SegmentQuery) []protocol.ValidatorID {
+	var seated, unseated []protocol.ValidatorID
+	addHolders := func(ids []protocol.ValidatorID) {
+		for _, index := range d.Loop.Random().Perm(len(ids)) {
+			if id := ids[index]; d.root == nil || isSeated(d.root, id) {
+				seated = append(seated, id)
+			} else {
+				unseated = append(unseated, id)
+			}
 		}
 	}
-	for _, set := range sets {
-		for _, index := range d.Loop.Random().Perm(len(set.holders)) {
-			holders = append(holders, set.holders[index])
+	for index, set := range d.findSets(query) {
+		addHolders(set.holders)
+		if index == 0 {
+			addHolders(d.listReplacements(d.sets[query.Shard][max(d.findSuccessor(query)-1, 0):]))
 		}
 	}
-	return holders
+	return append(seated, unseated...)
 }
 
-// listOwnHeights returns the heights of shard that this validator must keep.
+// listReferrals returns as many distinct results of listHolders as fit in a Response.
+func (d *directory) listReferrals(query protocol.SegmentQuery) (referrals []protocol.ValidatorID) {
+	for _, id := range d.listHolders(query) {
+		if len(referrals) < maxReferrals && !slices.Contains(referrals, id) {
+			referrals = append(referrals, id)
+		}
+	}
+	return referrals
+}
+
+// listOwnHeights returns the heights of shard that this validator must keep, as a holder or a replacement. It makes
+// one pass, because a call of listReplacements for each set would take quadratic time.
 func (d *directory) listOwnHeights(shard protocol.ShardID, retentionTime protocol.Timestamp) heightSet {
 	var ranges []heightRange
 	sets := d.sets[shard]
-	var holdsOrphans bool
+	var isSelfListed bool // In sets[index:].
+	// precedingIDs holds up to holderCount validators that are not leaving, and precede this one in sets[index:].
+	var precedingIDs []protocol.ValidatorID
 	for index, set := range slices.Backward(sets) {
-		if !d.isOrphaned(set) {
-			holdsOrphans = d.hasSelf(set)
+		for _, id := range slices.Backward(set.holders) {
+			if id == d.Self {
+				isSelfListed, precedingIDs = true, precedingIDs[:0]
+			} else if len(precedingIDs) < holderCount && !d.isLeaving(id) && !slices.Contains(precedingIDs, id) {
+				precedingIDs = append(precedingIDs, id)
+			}
 		}
-		if !d.hasSelf(set) && !holdsOrphans || index+1 < len(sets) && retentionTime.Sub(sets[index+1].headTime) > protocol.HistoryDuration {
+		isHolder := isSelfListed && len(precedingIDs) < len(set.holders)
+		if !isHolder || index+1 < len(sets) && retentionTime.Sub(sets[index+1].headTime) > protocol.HistoryDuration {
 			continue
 		}
 		heights := heightRange{set.headHeight - min(set.headHeight, overlapBlocks) + 1, unboundedHeight}

@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -365,4 +367,117 @@ func TestHistorySurvivesTheExitOfAllItsHolders(t *testing.T) {
 		_, err := f.fetchOnce(query)
 		knownbug.Expect(t, "operator-13", func(t testing.TB) { require.NoError(t, err) })
 	})
+}
+
+// listValidatorsWithFile returns the validators without an exit request that have a segment file for query.
+func (f *fixture) listValidatorsWithFile(query protocol.SegmentQuery) (ids []protocol.ValidatorID) {
+	for id, node := range f.nodes {
+		if !f.chain.State.Validators[id].Membership.IsExitRequested && node.service.env.store.findFile(query) != nil {
+			ids = append(ids, protocol.ValidatorID(id))
+		}
+	}
+	return ids
+}
+
+func TestEachExitingHolderIsReplaced(t *testing.T) {
+	// Only 4 of the other 5 validators get a seat in the shard during the test.
+	for exitCount, expectedCopyCount := range map[int]int{1: 5, 4: 5, 5: 4} {
+		t.Run(strconv.Itoa(exitCount), func(t *testing.T) {
+			f := newFixture(t, 10)
+			f.allowsDirectResponses = true
+			query := f.findRemoteQuery()
+			f.runRounds(1500)
+			holders := f.listValidatorsWithFile(query)
+			require.Len(t, holders, 5)
+			for _, id := range holders[:exitCount] {
+				f.chain.State.Validators[id].Membership.IsExitRequested = true
+			}
+			f.runRounds(300)
+			require.Len(t, f.listValidatorsWithFile(query), expectedCopyCount)
+		})
+	}
+}
+
+func TestExitedCopierSuppliesTheLastCopy(t *testing.T) {
+	f := newFixture(t, 10)
+	f.allowsDirectResponses = true
+	query := f.findRemoteQuery()
+	f.runRounds(1500)
+	holders := f.listValidatorsWithFile(query)
+	for _, id := range holders[:2] {
+		f.chain.State.Validators[id].Membership.IsExitRequested = true
+	}
+	f.runRounds(300)
+	nextHolders := f.nodes[0].service.env.directory.sets[query.Shard][1].holders
+	copiers := slices.DeleteFunc(f.listValidatorsWithFile(query), func(id protocol.ValidatorID) bool {
+		return slices.Contains(holders, id) || slices.Contains(nextHolders, id)
+	})
+	require.Len(t, copiers, 1)
+	membership := &f.chain.State.Validators[copiers[0]].Membership
+	membership.IsExitRequested, membership.Status = true, rootchain.Exited
+	for id, node := range f.nodes {
+		if node.ID() != copiers[0] {
+			require.NoError(t, node.fs.Remove(segmentDirectory))
+			require.NoError(t, node.fs.SyncDirectory(DirectoryName))
+			f.cutPower(id)
+		}
+	}
+	f.runRounds(600)
+	require.Len(t, f.listValidatorsWithFile(query), len(holders))
+}
+
+// newRotatingDirectory returns a directory in which validators e to e+setSize-1 hold the 1,000 blocks of epoch e.
+func newRotatingDirectory(setCount, setSize int) *directory {
+	d := &directory{sets: make([]holderSets, 1), root: &rootchain.State{Validators: make([]rootchain.Validator, setCount+setSize-1)}}
+	d.Loop = hosttest.NewWorld(1).StartNode(0).NewLoop()
+	var ids []protocol.ValidatorID
+	for id := range d.root.Validators {
+		d.root.Validators[id].Membership.Status, ids = rootchain.Seated, append(ids, protocol.ValidatorID(id))
+	}
+	for epoch := range setCount {
+		d.putSet(holderSet{epoch: protocol.Epoch(epoch), headHeight: protocol.Height(1000 * epoch), holders: ids[epoch : epoch+setSize]})
+	}
+	return d
+}
+
+func TestSuccessiveExitsKeepTheCopyCount(t *testing.T) {
+	const setCount, setSize = 12, 4
+	d := newRotatingDirectory(setCount, setSize)
+	for exitedID := range setCount - 1 {
+		d.root.Validators[exitedID].Membership.Status = rootchain.Exited
+		var copyCount int
+		for id := exitedID + 1; id < len(d.root.Validators); id++ {
+			if d.Self = protocol.ValidatorID(id); d.listOwnHeights(0, 0).hasHeight(1) {
+				copyCount++
+				require.Contains(t, d.listHolders(protocol.SegmentQuery{Height: 1})[:setSize], d.Self)
+			}
+		}
+		require.Equal(t, setSize, copyCount, "after the exit of validator %d", exitedID)
+	}
+}
+
+func TestLookupIncludesExitedCopiers(t *testing.T) {
+	const setCount = 12
+	d := newRotatingDirectory(setCount, 4)
+	var copiers []protocol.ValidatorID
+	for exitedID := range setCount {
+		d.root.Validators[exitedID].Membership.Status = rootchain.Exited
+		for id := range d.root.Validators {
+			if d.Self = protocol.ValidatorID(id); d.listOwnHeights(0, 0).hasHeight(1) && !slices.Contains(copiers, d.Self) {
+				copiers = append(copiers, d.Self)
+			}
+		}
+		require.Subset(t, d.listHolders(protocol.SegmentQuery{Height: 1}), copiers, "after the exit of validator %d", exitedID)
+	}
+}
+
+func TestReferralsFitInAResponseAfterManyExits(t *testing.T) {
+	const exitCount = 3 * holderCount
+	d := newRotatingDirectory(exitCount+1, holderCount)
+	for id := range exitCount {
+		d.root.Validators[id].Membership.Status = rootchain.Exited
+	}
+	referrals := d.listReferrals(protocol.SegmentQuery{Height: 1})
+	require.Len(t, referrals, maxReferrals)
+	require.Subset(t, referrals, d.sets[0][exitCount].holders)
 }

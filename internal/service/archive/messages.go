@@ -55,6 +55,9 @@ const (
 	ResultPending
 )
 
+// maxReferrals bounds Response.Holders.
+const maxReferrals = 2 * holderCount
+
 // Response answers the Request with the same Envelope.
 type Response struct {
 	Envelope Envelope
@@ -70,7 +73,7 @@ func (*Response) Kind() host.Kind { return kindResponse }
 func (r *Response) Code(c *codec.Codec) {
 	r.Envelope.Code(c)
 	codec.Enum(c, &r.Result, ResultPending)
-	codec.UintList(c, &r.Holders, 2*holderCount)
+	codec.UintList(c, &r.Holders, maxReferrals)
 	c.Bytes(&r.Segment, protocol.MaxMessageSize)
 }
 

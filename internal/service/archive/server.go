@@ -68,9 +68,9 @@ func (s *server) serveRequest(from protocol.ValidatorID, request *Request) {
 		case data != nil:
 			sendResponse(Response{Result: ResultSegment, Segment: data})
 		case s.refiller.isPending(request.Query):
-			sendResponse(Response{Result: ResultPending, Holders: s.directory.listHolders(request.Query)})
+			sendResponse(Response{Result: ResultPending, Holders: s.directory.listReferrals(request.Query)})
 		default:
-			sendResponse(Response{Result: ResultMissing, Holders: s.directory.listHolders(request.Query)})
+			sendResponse(Response{Result: ResultMissing, Holders: s.directory.listReferrals(request.Query)})
 		}
 	}
 	switch reader := s.recorder.findSegment(request.Query); {
