@@ -22,7 +22,5 @@ Independent testers (models) raised these from reading the code.
 |---|---|
 | Replayed nullifications move a reverted quorum past the head check | They give no member a new block, so only a blocked result can form, which needs the check. |
 | A snapshot that reverts the clock too defeats the rule on timestamps | Possible: the limit in `bug-root-4-replayed-blocks-skip-head-check.md`. |
-| Fillers of an abandoned closing block allow a replay | Possible: the limit in `bug-operator-14-fillers-block-restarted-members.md`. |
 | Faulty pollers use up a target's relayed reports | Possible: the cost in `bug-cheaters-9-relayed-query-flood.md`. |
-| A hint that was signed with a clock ahead blocks its correction | Possible: `bug-operator-8-no-dialable-collector.md`. |
 | Replayed leases delay a wiped validator by a minute | Possible: the cost in `bug-limits-4-original-gets-no-report.md`. |

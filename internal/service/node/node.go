@@ -241,6 +241,10 @@ func (n *node) updatePeers(state *rootchain.State) {
 	if !n.peers.updateFrom(state) {
 		return
 	}
+	if int(n.identity.ID) >= len(n.peers.endpoints) {
+		n.loops.cancel(fmt.Errorf("the registry of root height %d lacks ID %d, so a reverted root quorum has finalized a second chain; keep data_directory, and tell the other operators", state.Height, n.identity.ID))
+		return
+	}
 	if owner := n.peers.endpoints[n.identity.ID].Identity; owner != n.identity.Keys.Identity.Public() {
 		n.loops.cancel(fmt.Errorf("this validator has exited, and its ID %d now belongs to %s; another seat needs new keys and a new data_directory", n.identity.ID, owner))
 		return

@@ -17,6 +17,8 @@ type recovery struct {
 	startTime, nextQueryTime time.Duration
 	// queryView is the current view at the latest attempt.
 	queryView protocol.View
+	// startHeight is that of the highest notarized block when the nonce was drawn.
+	startHeight protocol.RootHeight
 }
 
 // resetRestart makes the voter abstain until a poll covers a new nonce.
@@ -26,6 +28,7 @@ func (r *recovery) resetRestart() {
 		nonce[index] = byte(r.loop.Random().Uint32())
 	}
 	r.restart, r.startTime = simplex.NewRestart(r.voter, nonce), r.loop.Elapsed()
+	r.startHeight = r.chain.GetNotarizedHeader().Height
 }
 
 func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
@@ -108,10 +111,11 @@ func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.Po
 // hasBlockSinceStart reports whether a block was notarized after the nonce was drawn. Advancing views do not show that, because
 // a faulty peer can replay the blocks that a reverted quorum has lost. The minimum age covers a clock that is behind.
 //
-// A filler has no time of its own, and always counts. Its result cannot outlast the epoch, whose closing block has a lower view.
+// A filler has no time of its own. It counts once more blocks have been notarized since the nonce than one leader can propose.
 func (r *recovery) hasBlockSinceStart() bool {
 	age, header := r.loop.Elapsed()-r.startTime, r.chain.GetNotarizedHeader()
-	return age >= r.pacemaker.getStallDuration() && (header.Kind == protocol.RootFiller || r.isAfterStart(header.Timestamp))
+	return age >= r.pacemaker.getStallDuration() && (header.Kind == protocol.RootFiller && header.Height > r.startHeight+protocol.RootRunLength && header.Height > r.overload.finalHeight+protocol.RootRunLength ||
+		r.isAfterStart(header.Timestamp))
 }
 
 func (r *recovery) describeWait() string {

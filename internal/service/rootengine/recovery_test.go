@@ -108,3 +108,16 @@ func TestUnboundedGrowthOfFillers(t *testing.T) {
 		require.Less(t, fillerCount*int(24*time.Hour/duration), protocol.MaxProofDescendants, "fillers in a day")
 	})
 }
+
+// A lost chain may have abandoned the closing block of a logged filler.
+func TestS6LoggedFillerDoesNotShowThatTheChainRuns(t *testing.T) {
+	c := startClusterWithFillers(t)
+	c.RunFor(2 * runDuration)
+	c.isBlocked = func(hosttest.Packet) bool { return true }
+	c.RunFor(testTimeout)
+	v := c.validators[2]
+	v.start()
+	c.RunFor(3 * testTimeout)
+	require.Equal(t, protocol.RootFiller, v.engine.instance.chain.GetNotarizedHeader().Kind)
+	require.False(t, v.engine.instance.recovery.hasBlockSinceStart())
+}

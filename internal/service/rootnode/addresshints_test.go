@@ -153,3 +153,15 @@ func TestRootResumesAfterEveryValidatorHasMoved(t *testing.T) {
 	c.world.SetOutboundOnly(ids[1:]) // One operator forwards the registered address.
 	c.waitUntilSynced(30 * time.Second)
 }
+
+func TestAddressHintFromTheFutureBlocksNoCorrection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	exchange, signer := c.validators[0].node.hints, c.NewSigner(1)
+	importHint := func(peerAddress string, timestamp protocol.Timestamp) {
+		require.NoError(t, exchange.importHint(&addressHint{1, signer.GetIdentity(), peerAddress, timestamp, signer.SignAddressHint(peerAddress, timestamp)}))
+	}
+	importHint("wrong.invalid:1", c.world.Now().Add(time.Hour))
+	importHint("right.invalid:1", c.world.Now())
+	knownbug.Expect(t, "operator-21", func(t testing.TB) { require.Equal(t, "right.invalid:1", exchange.hints[1].PeerAddress) })
+}
