@@ -195,3 +195,54 @@ func TestS15NetworkOfUnderTenSeatsReleasesOneValidatorInAWindow(t *testing.T) {
 	first, second := d.getMembership(1).SeatEpoch, d.getMembership(2).SeatEpoch
 	require.Greater(t, int(max(first, second)-min(first, second)), d.State.Parameters.WindowEpochs)
 }
+
+// Invariant: beside a dead seat that a release can remove, no admission makes the root depend on the joiner.
+// The 4 founders therefore remain a root quorum for every epoch in which the second joiner stops.
+func TestS13JoinerThatStopsBesideADeadSeatTakesNoRootQuorum(t *testing.T) {
+	const epochCount = 10
+	var haltingStopEpochs []int // Relative to the epoch of the joins.
+	for stopEpoch := range epochCount {
+		d := newMembershipDriver(t, 4, 1)
+		d.runEpochs(3)
+		d.isSeedWithheld = true
+		first, second := d.joinValidator(), d.joinValidator()
+		d.IsDown[first] = true
+		for epoch := range epochCount + 3 {
+			if d.isSeedWithheld = true; epoch <= stopEpoch && rootchain.IsHeartbeatDue(d.State, second) {
+				d.commitAction(d.newHeartbeat(second))
+			}
+			d.isSeedWithheld, d.IsDown[second] = false, epoch >= stopEpoch
+			d.closeEpoch()
+			if root := d.State.Assignment.Root; len(d.listOnlineMembers(root)) < protocol.RootQuorum(root.Size()) {
+				haltingStopEpochs = append(haltingStopEpochs, stopEpoch)
+				break
+			}
+		}
+	}
+	t.Log("haltingStopEpochs:", haltingStopEpochs)
+	knownbug.Expect(t, "members-23", func(t testing.TB) { require.Empty(t, haltingStopEpochs) })
+}
+
+func TestS15SeatMinimumBlocksNoReleaseThatLowersTheRootQuorum(t *testing.T) {
+	const stopped, leaver = 4, 5
+	d := newMembershipDriver(t, 6, 1)
+	d.commitRequest(leaver, setExit)
+	d.closeEpochsUntil(func() bool { return !d.hasSeat(leaver) })
+	d.IsDown[stopped] = true
+	d.runEpochs(16)
+	knownbug.Expect(t, "members-25", func(t testing.TB) { require.False(t, d.hasSeat(stopped)) })
+}
+
+// A validator that sends heartbeats is never released, so only admissions can restore a spare root vote.
+func TestS13FifthThatSendsOnlyHeartbeatsBlocksNoAdmission(t *testing.T) {
+	const faulty = 1
+	d := newMembershipDriver(t, 5, 1)
+	d.IsDown[faulty] = true
+	d.runEpochs(2)
+	d.isSeedWithheld = true
+	joiner := d.joinValidator()
+	for range 6 {
+		d.closeEpochWithHeartbeats(faulty, joiner)
+	}
+	require.True(t, d.hasSeat(joiner))
+}
