@@ -5,3 +5,4 @@
 - **Cause.** The check asks the validators of the snapshot's registry. The lookup through `bootstrap_urls` begins only after 3 s without a block.
 - **Changed.** The joiner exits with a message in place of the panic. No test covers that.
 - **Not tried, for lack of time.** A lookup during the check would find a joiner that is among `bootstrap_urls`. Any other is unknown to the quorum, like the absent holder of `TestS6SnapshotsOfAQuorumKeepFinalBlocks`.
+- **Test.** `TestS6RevertedQuorumContinuesTheChainOfAJoiner` is an expected failure (K1). Its control, in which the holder joins before the snapshot, keeps one chain.

@@ -43,6 +43,8 @@ type cluster struct {
 	finalTimes  map[protocol.RootHeight]time.Duration
 	head        *rootchain.State
 	submitTimes map[protocol.Hash]protocol.Timestamp
+	// interceptUpdate, if set, replaces the checks of each Update.
+	interceptUpdate func(*rootchain.Update)
 }
 
 type testValidator struct {
@@ -159,6 +161,11 @@ func (c *cluster) checkUpdate(v *testValidator, update *rootchain.Update, startH
 	state := update.State
 	if c.updates[state.Height] == nil {
 		c.updates[state.Height], c.finalTimes[state.Height], c.head = update, c.world.Elapsed(), state
+	}
+	if c.interceptUpdate != nil {
+		v.last = update
+		c.interceptUpdate(update)
+		return
 	}
 	expected := c.updates[state.Height].State
 	require.Equal(c.t, expected.BlockHash, state.BlockHash, "validator %d forks at height %d", v.id, state.Height)
