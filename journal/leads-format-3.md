@@ -9,6 +9,7 @@ Independent testers (models) and the fixes' authors read these in the code, or s
 | Gateway | `GetHistory` directly after `Submit` could lag, as balances did in history-13. |
 | Gateway | A hung disk holds back the answers of `Submit`, because their root height is synced first. |
 | Gateway | A paused gateway could store very long block proofs. |
+| TypeScript | `typescript-feed-falls-behind.py` needs most of a core for its feed. On a saturated machine the feed got 3-9 s of CPU time, and fell behind in 6 of 6 runs. |
 | Audits | A failed pin request is not repeated, and only served chunks renew a pin. That can restart a download. |
 | Reads | With 6 of 8 validators down, `balance` once timed out despite `--accept-frozen`. Probably no member of that shard ran. |
 | Membership | In two runs on busy cores, founders' exits were not shown as complete within 120 s. |

@@ -59,21 +59,30 @@ func TestS6RestartedFifthCatchesUpWhileAFifthSignsNoPoll(t *testing.T) {
 }
 
 // startClusterWithFillers stops a fifth before the closing block, while another fifth signs no poll and no finalize vote.
-func startClusterWithFillers(t *testing.T) *cluster {
+// That one helps to notarize a filler only minInterval after the previous notarization.
+func startClusterWithFillers(t *testing.T, minInterval time.Duration) *cluster {
 	const epochBlocks = 8
 	c := startCluster(t, clusterOptions{memberCount: 10, epochBlocks: epochBlocks})
 	require.True(t, c.RunUntil(func() bool { return c.getHeight() >= epochBlocks-2 }, 5*time.Second))
 	for _, v := range c.validators[8:] {
 		v.isFaulty = true
 		v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
-			isFinalize := func(vote *simplex.Vote) bool { return vote.Statement.Kind == protocol.RootFinalize }
+			i := v.engine.instance
+			isEarly := i.chain.GetNotarizedHeader().Kind == protocol.RootFiller && i.loop.Elapsed()-i.pacemaker.notarizationTime < minInterval
+			isWithheld := func(vote *simplex.Vote) bool {
+				return vote.Statement.Kind == protocol.RootFinalize || vote.Statement.Kind == protocol.RootNotarize && isEarly
+			}
 			switch m := message.(type) {
 			case *simplex.PollVote:
 				return
+			case *simplex.Proposal:
+				if isEarly {
+					return
+				}
 			case *simplex.Status:
-				m.Votes = slices.DeleteFunc(m.Votes, isFinalize)
+				m.Votes = slices.DeleteFunc(m.Votes, isWithheld)
 			case *simplex.Vote:
-				if isFinalize(m) {
+				if isWithheld(m) {
 					return
 				}
 			}
@@ -90,7 +99,7 @@ func startClusterWithFillers(t *testing.T) *cluster {
 
 // Fillers have no current timestamps.
 func TestS6RestartedFifthCatchesUpWhileOnlyFillersAreNotarized(t *testing.T) {
-	c := startClusterWithFillers(t)
+	c := startClusterWithFillers(t, 0)
 	c.startStopped()
 	c.requireProgress(4, 15*time.Second)
 }
@@ -98,7 +107,7 @@ func TestS6RestartedFifthCatchesUpWhileOnlyFillersAreNotarized(t *testing.T) {
 // The closing block's proof holds every filler, and at most protocol.MaxProofDescendants fit.
 func TestUnboundedGrowthOfFillers(t *testing.T) {
 	const duration = 20 * time.Second
-	c := startClusterWithFillers(t)
+	c := startClusterWithFillers(t, 0)
 	chain := c.validators[2].engine.instance.chain
 	startHeight := chain.GetNotarizedHeader().Height
 	c.RunFor(duration)
@@ -111,7 +120,7 @@ func TestUnboundedGrowthOfFillers(t *testing.T) {
 
 // A lost chain may have abandoned the closing block of a logged filler.
 func TestS6LoggedFillerDoesNotShowThatTheChainRuns(t *testing.T) {
-	c := startClusterWithFillers(t)
+	c := startClusterWithFillers(t, 0)
 	c.RunFor(2 * runDuration)
 	c.isBlocked = func(hosttest.Packet) bool { return true }
 	c.RunFor(testTimeout)
@@ -120,4 +129,17 @@ func TestS6LoggedFillerDoesNotShowThatTheChainRuns(t *testing.T) {
 	c.RunFor(3 * testTimeout)
 	require.Equal(t, protocol.RootFiller, v.engine.instance.chain.GetNotarizedHeader().Kind)
 	require.False(t, v.engine.instance.recovery.hasBlockSinceStart())
+}
+
+// The restarted fifth abstains, so the faulty fifth sets the rate of the fillers that it counts.
+func TestS6RestartedFifthCatchesUpWhileFillersAreSlow(t *testing.T) {
+	runRestart := func(minInterval time.Duration) (hasResumed bool) {
+		c := startClusterWithFillers(t, minInterval)
+		height := c.getHeight()
+		c.startStopped()
+		return c.RunUntil(func() bool { return c.getHeight() >= height+4 }, 15*time.Second)
+	}
+	require.True(t, runRestart(0))
+	hasResumed := runRestart(1500 * time.Millisecond)
+	knownbug.Expect(t, "operator-22", func(t testing.TB) { require.True(t, hasResumed) })
 }
