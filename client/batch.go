@@ -31,30 +31,10 @@ func (t *tracker) runBatch(node *endpoint, request *salvorav1.SubmitStreamReques
 
 // receiveReports verifies headers and outcome paths on the caller's goroutine.
 func (t *tracker) receiveReports(node *endpoint, request *salvorav1.SubmitStreamRequest, sent []*submission) error {
-	ctx, cancel := context.WithTimeout(t.ctx, batchTimeout)
-	defer cancel()
-	call, err := node.getService().SubmitBatch(ctx, request)
-	if err != nil {
-		return err
-	}
-	defer func() {
-		cancel() // Close would otherwise wait for the node.
-		_ = call.Close()
-	}()
-	for call.Receive() {
-		var final *protocol.HeaderProof
-		var paths *merkle.SequenceVerifier
-		if data := call.Msg().GetHeaderProof(); len(data) > 0 {
-			if final, err = t.client.verifier.decodeHeader(ctx, node, data); err != nil {
-				return err
-			}
-			paths = &merkle.SequenceVerifier{Root: final.Header.OutcomeRoot}
-		}
-		events := make([]retry.Event, len(call.Msg().GetEvents()))
-		for index, claim := range call.Msg().GetEvents() {
-			if events[index], err = decodeEvent(claim, paths); err != nil {
-				return err
-			}
+	return callSubmitBatch(t.ctx, node, request, func(ctx context.Context, message *salvorav1.SubmitStreamResponse) error {
+		final, events, err := t.client.decodeReport(ctx, node, message, false)
+		if err != nil {
+			return err
 		}
 		acknowledged := sent
 		sent = nil
@@ -67,8 +47,53 @@ func (t *tracker) receiveReports(node *endpoint, request *salvorav1.SubmitStream
 				t.client.directory.penalize(node, conditionFailed, time.Now())
 			}
 		})
+		return nil
+	})
+}
+
+// callSubmitBatch passes each message of node's answer to onMessage, until that fails.
+func callSubmitBatch(
+	ctx context.Context, node *endpoint, request *salvorav1.SubmitStreamRequest, onMessage func(context.Context, *salvorav1.SubmitStreamResponse) error,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	call, err := node.getService().SubmitBatch(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		cancel() // Close would otherwise wait for the node.
+		_ = call.Close()
+	}()
+	for call.Receive() {
+		if err := onMessage(ctx, call.Msg()); err != nil {
+			return err
+		}
 	}
 	return call.Err()
+}
+
+// decodeReport verifies the header proof of message, if any, and its outcome paths. With allowsSettled, a settled
+// event decodes as a claim, which the caller must check against the heads.
+func (c *Client) decodeReport(
+	ctx context.Context, node *endpoint, message *salvorav1.SubmitStreamResponse, allowsSettled bool,
+) (final *protocol.HeaderProof, events []retry.Event, err error) {
+	var paths *merkle.SequenceVerifier
+	if data := message.GetHeaderProof(); len(data) > 0 {
+		if final, err = c.verifier.decodeHeader(ctx, node, data); err != nil {
+			return nil, nil, err
+		}
+		paths = &merkle.SequenceVerifier{Root: final.Header.OutcomeRoot}
+	}
+	events = make([]retry.Event, len(message.GetEvents()))
+	for index, claim := range message.GetEvents() {
+		if hash := claim.GetBodyHash(); allowsSettled && claim.GetStatus() == salvorav1.Status_STATUS_SETTLED && len(hash) == len(protocol.Hash{}) {
+			events[index].Status, events[index].BodyHash = StatusSettled, protocol.Hash(hash)
+		} else if events[index], err = decodeEvent(claim, paths); err != nil {
+			return nil, nil, err
+		}
+	}
+	return final, events, nil
 }
 
 // buildRequest takes the longest prefix of queued that fits in a message and has the same tokens.

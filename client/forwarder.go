@@ -13,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
-	"github.com/salvora/salvora/protocol"
 )
 
 // NewForwarder returns a transport for a proxy of LedgerService. It sends each request to a node of the
@@ -21,15 +20,8 @@ import (
 // fail, are unavailable or refuse it for load, so that the proxy's callers are not confined to one node's limits.
 func (c *Client) NewForwarder() http.RoundTripper { return forwarder{directory: c.directory} }
 
-// NewRecordingForwarder is NewForwarder for a proxy that also serves NewRelay. Before it passes on a transfer's status
-// with a valid proof, the client verifies that root block and storeRootHeight accepts it.
-func (c *Client) NewRecordingForwarder(storeRootHeight func(protocol.RootHeight) error) http.RoundTripper {
-	return forwarder{directory: c.directory, relay: &relay{client: c, storeRootHeight: storeRootHeight}}
-}
-
 type forwarder struct {
 	directory *directory
-	relay     *relay // May be nil.
 }
 
 // RoundTrip implements http.RoundTripper.
@@ -73,9 +65,6 @@ func (f forwarder) sendRequest(node *endpoint, request *http.Request) (*http.Res
 	}
 	if err == nil && request.GetBody != nil && strings.HasPrefix(response.Header.Get("Content-Type"), "application/grpc") {
 		peekBody(response)
-	}
-	if err == nil && f.relay != nil {
-		f.relay.recordStatuses(request, node, response)
 	}
 	return response, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,14 +26,21 @@ const (
 
 // NewRelay returns GetBalance, GetHeads and GetEpochTransitions for a proxy of LedgerService. It passes on a node's
 // answer only if that is not older than what the client has verified, and after storeRootHeight has accepted its root height.
+// Its GetGenesis returns the client's own genesis.
 func (c *Client) NewRelay(storeRootHeight func(protocol.RootHeight) error) salvorav1connect.LedgerServiceHandler {
-	return relay{client: c, storeRootHeight: storeRootHeight}
+	return relay{client: c, storeRootHeight: storeRootHeight, getGenesisJSON: sync.OnceValues(c.genesis.Marshal)}
 }
 
 type relay struct {
 	salvorav1connect.UnimplementedLedgerServiceHandler
 	client          *Client
 	storeRootHeight func(protocol.RootHeight) error
+	getGenesisJSON  func() ([]byte, error)
+}
+
+func (r relay) GetGenesis(context.Context, *salvorav1.GetGenesisRequest) (*salvorav1.GetGenesisResponse, error) {
+	data, err := r.getGenesisJSON()
+	return &salvorav1.GetGenesisResponse{NetworkId: r.client.network.String(), GenesisJson: string(data)}, err
 }
 
 func (r relay) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (response *salvorav1.GetBalanceResponse, err error) {

@@ -41,12 +41,7 @@ func (c *Client) verifySettlement(ctx context.Context, node *endpoint, claim *sa
 	if claim.GetStatus() < salvorav1.Status_STATUS_COMMITTED {
 		return fmt.Errorf("%w: the transfer is %s: %s", receipt.ErrBehind, Status(claim.GetStatus()), claim.GetReason())
 	}
-	var proof receipt.TransferProof
-	final, err := c.verifier.decodeHeader(ctx, node, claim.GetHeaderProof())
-	if err := cmp.Or(err, codec.Decode(claim.GetTransferProof(), &proof)); err != nil {
-		return err
-	}
-	result, err := proof.Verify(final, new(receipt.NewSubject(latest.Transfer)))
+	result, final, err := c.verifyOutcome(ctx, node, claim, latest.Transfer)
 	if err != nil {
 		return err
 	}
@@ -55,12 +50,8 @@ func (c *Client) verifySettlement(ctx context.Context, node *endpoint, claim *sa
 		latest.setResult(result, final)
 	}
 	var positions receipt.SettledPositions
-	for _, encoded := range claim.GetHeads() {
-		head, err := c.verifier.decodeHeader(ctx, node, encoded.GetProof())
-		if err != nil {
-			return err
-		}
-		positions.AddProof(head)
+	if _, _, err := c.verifySettledHeads(ctx, node, claim.GetHeads(), &positions); err != nil {
+		return err
 	}
 	if latest.Status == StatusCommitted {
 		if destination, isUnsettled := receipt.FindUnsettled(latest.Tokens, positions.Get); isUnsettled {
@@ -69,4 +60,33 @@ func (c *Client) verifySettlement(ctx context.Context, node *endpoint, claim *sa
 		latest.Status = StatusSettled
 	}
 	return nil
+}
+
+// verifyOutcome returns what the header proof and the transfer proof of claim show for transfer.
+func (c *Client) verifyOutcome(
+	ctx context.Context, node *endpoint, claim *salvorav1.TransferStatus, transfer *protocol.Transfer,
+) (receipt.Result, *protocol.HeaderProof, error) {
+	var proof receipt.TransferProof
+	final, err := c.verifier.decodeHeader(ctx, node, claim.GetHeaderProof())
+	if err := cmp.Or(err, codec.Decode(claim.GetTransferProof(), &proof)); err != nil {
+		return receipt.Result{}, nil, err
+	}
+	result, err := proof.Verify(final, new(receipt.NewSubject(transfer)))
+	return result, final, err
+}
+
+// verifySettledHeads adds claims to positions. It returns them with the plain fields of their proofs, and their highest root height.
+func (c *Client) verifySettledHeads(
+	ctx context.Context, node *endpoint, claims []*salvorav1.ShardHead, positions *receipt.SettledPositions,
+) (heads []*salvorav1.ShardHead, rootHeight protocol.RootHeight, _ error) {
+	for _, claim := range claims {
+		head, err := c.verifier.decodeHeader(ctx, node, claim.GetProof())
+		if err != nil {
+			return nil, 0, err
+		}
+		positions.AddProof(head)
+		heads = append(heads, &salvorav1.ShardHead{Shard: uint32(head.Header.Shard), Height: uint64(head.Header.Height), Proof: claim.GetProof()})
+		rootHeight = max(rootHeight, head.Root.Header.Height)
+	}
+	return heads, rootHeight, nil
 }

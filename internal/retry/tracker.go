@@ -89,6 +89,14 @@ type Event struct {
 	IsPathVerified bool
 }
 
+// VerifyProof returns the status that Proof shows for subject. The caller must have verified final.
+func (e *Event) VerifyProof(final *protocol.HeaderProof, subject *receipt.Subject) (receipt.Result, error) {
+	if e.IsPathVerified {
+		return subject.ClassifyIncluded(final, &e.Proof.Outcome)
+	}
+	return e.Proof.Verify(final, subject)
+}
+
 // Tracker follows transfers until a proof ends them. All times are monotonic, from any origin.
 type Tracker struct {
 	config     Config
@@ -252,13 +260,8 @@ func (t *Tracker) FinishLookup(transfers []*Transfer, isSuccessful bool, now tim
 	t.shards[transfers[0].Shard].expired.finishLookup(transfers, isSuccessful, now)
 }
 
-func (t *Tracker) applyProof(transfer *Transfer, source *node, event *Event, final *protocol.HeaderProof, now time.Duration) (err error) {
-	var result receipt.Result
-	if event.IsPathVerified {
-		result, err = transfer.ClassifyIncluded(final, &event.Proof.Outcome)
-	} else {
-		result, err = event.Proof.Verify(final, &transfer.Subject)
-	}
+func (t *Tracker) applyProof(transfer *Transfer, source *node, event *Event, final *protocol.HeaderProof, now time.Duration) error {
+	result, err := event.VerifyProof(final, &transfer.Subject)
 	if err != nil {
 		return err
 	}

@@ -59,14 +59,27 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 }
 
 func (s *service) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
+	return s.serveBatches(ctx, newSingleRequestSource(request), stream.Send)
+}
+
+func newSingleRequestSource(request *salvorav1.SubmitStreamRequest) requestSource {
 	isTaken := false
-	return s.serveBatches(ctx, func() (*salvorav1.SubmitStreamRequest, error) {
+	return func() (*salvorav1.SubmitStreamRequest, error) {
 		if isTaken {
 			return nil, io.EOF
 		}
 		isTaken = true
 		return request, nil
-	}, stream.Send)
+	}
+}
+
+// receiveMessage gives an oversized message a code that no client retries.
+func receiveMessage(receive requestSource) (*salvorav1.SubmitStreamRequest, error) {
+	request, err := receive()
+	if connect.CodeOf(err) == connect.CodeResourceExhausted { // Connect's code for an oversized message.
+		return nil, newInvalidArgument(fmt.Errorf("the message exceeds the limit of %d bytes", maxStreamMessageBytes))
+	}
+	return request, err
 }
 
 func (s *service) serveBatches(ctx context.Context, receive requestSource, send func(*salvorav1.SubmitStreamResponse) error) error {
@@ -99,11 +112,8 @@ func (s *service) serveBatches(ctx context.Context, receive requestSource, send 
 func (s *service) receiveBatches(ctx context.Context, receive requestSource, queue *reportQueue) error {
 	var follower *ingress.Stream
 	for {
-		request, err := receive()
+		request, err := receiveMessage(receive)
 		isEnd := errors.Is(err, io.EOF)
-		if connect.CodeOf(err) == connect.CodeResourceExhausted { // Connect's code for an oversized message.
-			return newInvalidArgument(fmt.Errorf("the message exceeds the limit of %d bytes", maxStreamMessageBytes))
-		}
 		if err != nil && !isEnd {
 			return err
 		}
@@ -142,25 +152,33 @@ func (s *service) submitBatch(ctx context.Context, follower *ingress.Stream, req
 	if err := s.refusals.checkClient(getClient(ctx)); err != nil {
 		return err
 	}
-	if count := len(request.GetTransfers()); count > ingress.MaxBatchTransfers {
-		return newInvalidArgument(fmt.Errorf("%d transfers in one message exceed the limit of %d", count, ingress.MaxBatchTransfers))
-	}
-	after, err := parseTokens(request.GetAfter(), len(s.Genesis.Shards))
+	transfers, after, err := parseBatch(request, len(s.Genesis.Shards))
 	if err != nil {
-		return newInvalidArgument(err)
-	}
-	transfers := make([]*protocol.Transfer, len(request.GetTransfers()))
-	for index, data := range request.GetTransfers() {
-		transfers[index] = new(protocol.Transfer)
-		if err := codec.Decode(data, transfers[index]); err != nil {
-			return newInvalidArgument(fmt.Errorf("transfer %d: %w", index, err))
-		}
+		return err
 	}
 	_, err = callLoop(ctx, s.QueryLoop, func(done func(struct{}, error)) {
 		follower.Add(transfers, after)
 		done(struct{}{}, nil)
 	})
 	return err
+}
+
+func parseBatch(request *salvorav1.SubmitStreamRequest, shardCount int) ([]*protocol.Transfer, []protocol.Token, error) {
+	if count := len(request.GetTransfers()); count > ingress.MaxBatchTransfers {
+		return nil, nil, newInvalidArgument(fmt.Errorf("%d transfers in one message exceed the limit of %d", count, ingress.MaxBatchTransfers))
+	}
+	after, err := parseTokens(request.GetAfter(), shardCount)
+	if err != nil {
+		return nil, nil, newInvalidArgument(err)
+	}
+	transfers := make([]*protocol.Transfer, len(request.GetTransfers()))
+	for index, data := range request.GetTransfers() {
+		transfers[index] = new(protocol.Transfer)
+		if err := codec.Decode(data, transfers[index]); err != nil {
+			return nil, nil, newInvalidArgument(fmt.Errorf("transfer %d: %w", index, err))
+		}
+	}
+	return transfers, after, nil
 }
 
 func encodeReport(report *ingress.Report) *salvorav1.SubmitStreamResponse {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -29,22 +30,38 @@ func (s *service) AwaitStatus(ctx context.Context, request *salvorav1.AwaitStatu
 	return &salvorav1.AwaitStatusResponse{Result: result}, err
 }
 
-// followTransfer returns the transfer's status once it reaches wait_for, ends or times out.
-func (s *service) followTransfer(ctx context.Context, request transferRequest, after []string, watchOnly bool) (*salvorav1.TransferStatus, error) {
+// parsedRequest holds the fields of a valid transferRequest.
+type parsedRequest struct {
+	transfer *protocol.Transfer
+	tokens   []protocol.Token
+	waitFor  receipt.Status
+	timeout  time.Duration
+}
+
+func parseTransferRequest(request transferRequest, after []string, shardCount int) (*parsedRequest, error) {
 	transfer, transferErr := parseTransfer(request)
-	tokens, tokenErr := parseTokens(after, len(s.Genesis.Shards))
+	tokens, tokenErr := parseTokens(after, shardCount)
 	waitFor, waitErr := parseWaitFor(request.GetWaitFor())
 	timeout, timeoutErr := parseTimeout(request.GetTimeoutMs())
 	if err := cmp.Or(transferErr, tokenErr, waitErr, timeoutErr); err != nil {
 		return nil, newInvalidArgument(err)
 	}
+	return &parsedRequest{transfer, tokens, waitFor, timeout}, nil
+}
+
+// followTransfer returns the transfer's status once it reaches wait_for, ends or times out.
+func (s *service) followTransfer(ctx context.Context, request transferRequest, after []string, watchOnly bool) (*salvorav1.TransferStatus, error) {
+	parsed, err := parseTransferRequest(request, after, len(s.Genesis.Shards))
+	if err != nil {
+		return nil, err
+	}
 	// A submission outlives its call, so that a pending transfer is still forwarded.
 	client := getClient(ctx)
 	options := ingress.StreamOptions{Client: getCaller(ctx).ID, Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
 	if watchOnly {
-		options.Timeout = timeout
+		options.Timeout = parsed.timeout
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, timeout)
+	waitCtx, cancel := context.WithTimeout(ctx, parsed.timeout)
 	defer cancel()
 	result, err := callLoop(ctx, s.QueryLoop, func(done func(progress, error)) {
 		latest := progress{event: ingress.Event{Result: receipt.Result{
@@ -57,13 +74,13 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 		}
 		options.OnReport = func(report *ingress.Report) {
 			s.refusals.chargeReport(client, report)
-			if latest.applyReport(report, waitFor) {
+			if latest.applyReport(report, parsed.waitFor) {
 				finishCall()
 			}
 		}
 		stream = s.Ingress.OpenStream(options)
 		context.AfterFunc(waitCtx, func() { s.QueryLoop.Post(finishCall) })
-		stream.Add([]*protocol.Transfer{transfer}, tokens)
+		stream.Add([]*protocol.Transfer{parsed.transfer}, parsed.tokens)
 	})
 	if err != nil {
 		return nil, err

@@ -16,10 +16,16 @@ import (
 
 // newLedgerProxy serves LedgerService from validators. No read of the present is older than the gateway's blocks
 // or than its earlier answers, also after a restart.
-func newLedgerProxy(ledger *client.Client, store *paymentstore.Store, logger *slog.Logger) http.Handler {
-	mux, relay := http.NewServeMux(), api.NewLedgerHandler(ledger.NewRelay(store.RaiseRootHeight))
-	mux.Handle("/", newReverseProxy(ledger.NewRecordingForwarder(store.RaiseRootHeight), logger))
+func newLedgerProxy(ledger *client.Client, store *paymentstore.Store, shardCount int, logger *slog.Logger) http.Handler {
+	relay := api.NewLedgerHandler(api.NewStatusProxy(ledger.NewRelay(store.RaiseRootHeight), ledger.NewStatusRelay(store.RaiseRootHeight), shardCount))
+	mux := http.NewServeMux()
+	mux.Handle("/", newReverseProxy(ledger.NewForwarder(), logger))
 	for _, procedure := range []string{
+		salvorav1connect.LedgerServiceSubmitProcedure,
+		salvorav1connect.LedgerServiceAwaitStatusProcedure,
+		salvorav1connect.LedgerServiceSubmitBatchProcedure,
+		salvorav1connect.LedgerServiceSubmitStreamProcedure,
+		salvorav1connect.LedgerServiceGetGenesisProcedure,
 		salvorav1connect.LedgerServiceGetBalanceProcedure,
 		salvorav1connect.LedgerServiceGetHeadsProcedure,
 		salvorav1connect.LedgerServiceGetEpochTransitionsProcedure,
@@ -38,10 +44,6 @@ func rewriteRequest(request *httputil.ProxyRequest) {
 	// An upgrade, such as curl's to HTTP/2, concerns only the caller's connection.
 	request.Out.Header.Del("Connection")
 	request.Out.Header.Del("Upgrade")
-	if request.In.ProtoMajor > 1 && request.Out.Body != nil {
-		// The transport ends its read of a stream by closing the body, which ReverseProxy's wrapper ignores.
-		request.Out.Body = request.In.Body
-	}
 }
 
 // newReverseProxy forwards calls unchanged. Their callers verify the answers, as they would a validator's.

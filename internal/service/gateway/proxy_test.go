@@ -95,7 +95,7 @@ func TestRestartedGatewayPassesOnNoBalanceFromBeforeItsLastAnswer(t *testing.T) 
 }
 
 func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
-	for _, procedure := range []string{salvorav1connect.LedgerServiceGetGenesisProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
+	for _, procedure := range []string{salvorav1connect.LedgerServiceGetNetworkStatusProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
 		t.Run(procedure, func(t *testing.T) {
 			var pausedID atomic.Pointer[protocol.ValidatorID]
 			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
@@ -119,7 +119,7 @@ func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
 }
 
 func TestForwardedCallLeavesAnUnavailableValidator(t *testing.T) {
-	for _, procedure := range []string{salvorav1connect.LedgerServiceGetGenesisProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
+	for _, procedure := range []string{salvorav1connect.LedgerServiceGetNetworkStatusProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
 		t.Run(procedure, func(t *testing.T) {
 			var unavailableID atomic.Pointer[protocol.ValidatorID]
 			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
@@ -176,7 +176,7 @@ func TestForwardedCallHasThePasswordAndNoUpgrade(t *testing.T) {
 	var header atomic.Pointer[http.Header]
 	f := newFixture(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == salvorav1connect.LedgerServiceGetGenesisProcedure {
+			if request.URL.Path == salvorav1connect.LedgerServiceGetNetworkStatusProcedure && request.Header.Get("X-Forwarded-For") != "" {
 				header.Store(new(request.Header.Clone()))
 			}
 			next.ServeHTTP(writer, request)
@@ -187,7 +187,7 @@ func TestForwardedCallHasThePasswordAndNoUpgrade(t *testing.T) {
 	upstream.User = url.UserPassword("a", "b")
 	f.upstreamURLs = []string{upstream.String()}
 	f.startGateway()
-	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.url+salvorav1connect.LedgerServiceGetGenesisProcedure, strings.NewReader("{}"))
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.url+salvorav1connect.LedgerServiceGetNetworkStatusProcedure, strings.NewReader("{}"))
 	require.NoError(t, err)
 	request.Header = http.Header{"Content-Type": {"application/json"}, "Connection": {"Upgrade"}, "Upgrade": {"h2c"}}
 	response, err := http.DefaultClient.Do(request)
@@ -256,7 +256,7 @@ func TestForwardedGRPCCallLeavesAValidatorThatRefusesIt(t *testing.T) {
 				transport := &http.Transport{Protocols: new(http.Protocols)}
 				transport.Protocols.SetUnencryptedHTTP2(true)
 				defer transport.CloseIdleConnections()
-				_, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url, option).GetGenesis(f.ctx, &salvorav1.GetGenesisRequest{})
+				_, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url, option).GetNetworkStatus(f.ctx, &salvorav1.GetNetworkStatusRequest{})
 				require.True(t, hasRefused.Load())
 				if code == connect.CodeInvalidArgument {
 					require.EqualError(t, err, "invalid_argument: refused")

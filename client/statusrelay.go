@@ -1,0 +1,102 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// StatusRelay gets the statuses of transfers for a proxy of LedgerService, which must have validated the requests.
+// It verifies each final status, and asks another node after a false one.
+type StatusRelay struct{ relay relay }
+
+// NewStatusRelay returns a StatusRelay that passes on a proof only after storeRootHeight has accepted its root height.
+func (c *Client) NewStatusRelay(storeRootHeight func(protocol.RootHeight) error) StatusRelay {
+	return StatusRelay{relay{client: c, storeRootHeight: storeRootHeight}}
+}
+
+// FetchStatus returns the verified answer of call, a Submit or AwaitStatus of transfer that a node may hold for timeout.
+func (s StatusRelay) FetchStatus(
+	ctx context.Context, transfer *protocol.Transfer, timeout time.Duration, checksSignature bool,
+	call func(context.Context, salvorav1connect.LedgerServiceClient) (*salvorav1.TransferStatus, error),
+) (status *salvorav1.TransferStatus, err error) {
+	r := s.relay
+	if err := transfer.Validate(r.client.network); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	var signatureErr error
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) error {
+		callCtx, cancel := context.WithTimeout(ctx, timeout+max(connectionTimeout, r.client.directory.answerTimeout))
+		defer cancel()
+		claim, err := call(callCtx, node.getService())
+		if checksSignature && connect.CodeOf(err) == connect.CodeInvalidArgument {
+			if signatureErr = transfer.VerifySignature(); signatureErr != nil {
+				return nil //nolint:nilerr // The refusal is verified, so no other node is asked.
+			}
+		}
+		if err == nil {
+			status, err = r.verifyStatus(ctx, node, transfer, claim)
+		}
+		return convertToNodeFailure(err)
+	})
+	if signatureErr != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, signatureErr)
+	}
+	return status, err
+}
+
+// convertToNodeFailure removes the code from a node's error for a valid request, so that runRead asks another node.
+// A refusal for load keeps its code.
+func convertToNodeFailure(err error) error {
+	if connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
+// isNonFinal reports whether status says nothing about a transfer's outcome.
+func isNonFinal(status salvorav1.Status) bool {
+	return status >= salvorav1.Status_STATUS_UNKNOWN && status <= salvorav1.Status_STATUS_REFUSED
+}
+
+// verifyStatus returns claim with only the plain fields that its proofs show.
+func (r relay) verifyStatus(ctx context.Context, node *endpoint, transfer *protocol.Transfer, claim *salvorav1.TransferStatus) (*salvorav1.TransferStatus, error) {
+	status := &salvorav1.TransferStatus{Status: claim.GetStatus()}
+	if isNonFinal(claim.GetStatus()) {
+		status.Reason, status.BusyReason, status.RetryAfterMs = receipt.SanitizeReason(claim.GetReason()), claim.GetBusyReason(), claim.GetRetryAfterMs()
+		return status, nil
+	}
+	result, final, err := r.client.verifyOutcome(ctx, node, claim, transfer)
+	if err != nil {
+		return nil, err
+	}
+	var positions receipt.SettledPositions
+	heads, rootHeight, err := r.client.verifySettledHeads(ctx, node, claim.GetHeads(), &positions)
+	if err := cmp.Or(err, checkClaimedStatus(claim.GetStatus(), result, &positions)); err != nil {
+		return nil, err
+	}
+	status.Reason, status.HeaderProof, status.TransferProof, status.Heads = result.Reason, claim.GetHeaderProof(), claim.GetTransferProof(), heads
+	status.Tokens = formatTokens(result.Tokens)
+	return status, r.storeRootHeight(max(rootHeight, final.Root.Header.Height))
+}
+
+// checkClaimedStatus fails unless the verified result and positions prove claimed.
+func checkClaimedStatus(claimed salvorav1.Status, result receipt.Result, positions *receipt.SettledPositions) error {
+	if claimed == salvorav1.Status_STATUS_SETTLED && result.Status == StatusCommitted {
+		if destination, isUnsettled := receipt.FindUnsettled(result.Tokens, positions.Get); isUnsettled {
+			return fmt.Errorf("%w: no head of shard %d settles the credit", protocol.ErrInvalidProof, destination)
+		}
+	} else if !result.Status.IsProven() || claimed != salvorav1.Status(result.Status) {
+		return fmt.Errorf("%w: the node claims %s, but the proven status is %s", protocol.ErrInvalidProof, claimed, result.Status)
+	}
+	return nil
+}
