@@ -127,13 +127,17 @@ func (l *lie) alterReport(data []byte) []byte {
 }
 
 // collectStatuses returns the statuses that the gateway's method gives for transfer, without verification.
-func (f *fixture) collectStatuses(method string, transfer *protocol.Transfer) (statuses []salvorav1.Status, err error) {
+// SubmitBatch and SubmitStream also get a duplicate of transfer, and others.
+func (f *fixture) collectStatuses(method string, transfer *protocol.Transfer, others ...*protocol.Transfer) (statuses []salvorav1.Status, err error) {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	defer transport.CloseIdleConnections()
 	ledger, encoded := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url), codec.Encode(transfer)
 	submission := &salvorav1.SubmitRequest{Form: &salvorav1.SubmitRequest_EncodedTransfer{EncodedTransfer: encoded}, WaitFor: salvorav1.Status_STATUS_SETTLED}
 	batch := &salvorav1.SubmitStreamRequest{Transfers: [][]byte{encoded, encoded}}
+	for _, other := range others {
+		batch.Transfers = append(batch.Transfers, codec.Encode(other))
+	}
 	addStatus := func(status salvorav1.Status, text string) {
 		require.NotContains(f.t, text, "forged")
 		statuses = append(statuses, status)
@@ -245,4 +249,23 @@ func TestGatewayPassesOnNoForgedGenesis(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, f.network.Genesis.NetworkID().String(), response.GetNetworkId())
 	require.JSONEq(t, string(expected), response.GetGenesisJson())
+}
+
+func TestGatewaySplitsAStreamMessageThatExceedsOneBatch(t *testing.T) {
+	const transferCount = 1000
+	liar := &lyingValidator{lie: lie{omitsHeads: true}}
+	f := newFixture(t, apitest.Options{WrapHandler: liar.wrapHandler})
+	f.upstreamURLs = []string{f.network.GetURL(0), f.network.GetURL(1)}
+	f.startGateway()
+	transfers := make([]*protocol.Transfer, transferCount)
+	for index := range transfers {
+		transfers[index] = f.network.NewTransfer(f.network.GetAccount(protocol.ShardID(index%2), 1), f.network.GetAccount(0, 0), 1)
+	}
+	statuses, err := f.collectStatuses("SubmitStream", transfers[0], transfers[1:]...)
+	require.NoError(t, err)
+	counts := make(map[salvorav1.Status]int)
+	for _, status := range statuses {
+		counts[status]++
+	}
+	require.Equal(t, map[salvorav1.Status]int{salvorav1.Status_STATUS_COMMITTED: transferCount, salvorav1.Status_STATUS_SETTLED: transferCount}, counts)
 }
