@@ -30,12 +30,14 @@ type Restart struct {
 	voter      *Voter
 	nonce      protocol.Hash
 	polledView protocol.View
+	// confirmedView is the lowest view of a partial result that covers nonce.
+	confirmedView protocol.View
 }
 
 // NewRestart makes voter abstain until a poll covers nonce, which must be unpredictable.
 func NewRestart(voter *Voter, nonce protocol.Hash) *Restart {
 	voter.horizon, voter.isResumed = unknownView, false
-	return &Restart{voter: voter, nonce: nonce, polledView: unknownView}
+	return &Restart{voter: voter, nonce: nonce, polledView: unknownView, confirmedView: unknownView}
 }
 
 // GetQuery returns the request for a poll.
@@ -93,6 +95,33 @@ func (r *Restart) ImportResult(result *PollResult) error {
 	}
 	voter.isResumed = result.IsBlocked && !chain.config.HasLostVotes
 	return nil
+}
+
+// GetPartialQuorum returns the number of votes in a partial result. They include an honest member's. While the
+// chain is live, each quorum has that many honest members.
+func (c *Chain) GetPartialQuorum() int { return protocol.CountRootForkSeats(c.Committee.Size()) }
+
+// ImportPartialResult reports whether result lowers the view from which IsHeadConfirmed holds. It sets no horizon.
+func (r *Restart) ImportPartialResult(result *PollResult) (isNew bool, err error) {
+	chain, subject := r.voter.chain, &result.Subject
+	if isCovered := result.Path.Verify(r.nonce, subject.NonceRoot) == nil; !isCovered || r.IsHeadConfirmed(subject.View) {
+		return false, nil
+	}
+	message := subject.GetMessage(chain.config.Network, false)
+	if err := chain.Committee.VerifyCertificate(chain.config.Signer.BLS(), message, &result.Votes, chain.GetPartialQuorum()); err != nil {
+		return false, fmt.Errorf("partial root poll of view %d: %w", subject.View, err)
+	}
+	r.confirmedView = subject.View
+	return true, nil
+}
+
+// IsHeadConfirmed reports whether the member may sign a poll of view as not blocked.
+//
+// Its log may be a snapshot, and a faulty peer can replay any prefix of the lost chain, so no block shows that the
+// chain runs. A partial result does: its first honest signer had a horizon or an earlier partial result. That signer may
+// hold certificates up to confirmedView, so a lower view stays unconfirmed.
+func (r *Restart) IsHeadConfirmed(view protocol.View) bool {
+	return r.HasHorizon() || r.confirmedView != unknownView && view >= r.confirmedView
 }
 
 // LowerHorizon shortens the abstention by a run once the run of the polled view plus 1 has a finalization above the

@@ -33,7 +33,8 @@ type poll struct {
 	// isAwaitingHead is true once a quorum has signed as blocked.
 	isAwaitingHead bool
 	// hasLaterNonce is true once a member has sent a nonce that tree lacks.
-	hasLaterNonce bool
+	hasLaterNonce        bool
+	hasSentPartialResult bool
 }
 
 func (p *poller) handleQuery(from protocol.ValidatorID, query *simplex.Query) {
@@ -64,8 +65,9 @@ func (p *poller) updatePoll() {
 		p.open, p.startTime, p.sendTime = p.newPoll(), now, now
 		p.sendPoll(p.chain.Committee.Members...)
 	case p.open != nil && now-p.sendTime >= p.getRetryInterval():
-		p.sendTime = now
+		p.sendTime, p.open.hasSentPartialResult = now, false
 		p.sendPoll(p.chain.Committee.Members...)
+		p.sendPartialResult()
 	}
 }
 
@@ -108,6 +110,8 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	}
 	votes, isCertified := collector.Certify(quorum)
 	switch {
+	case !isCertified && !vote.IsBlocked:
+		p.sendPartialResult()
 	case !isCertified:
 	case !vote.IsBlocked:
 		p.sendResult(false, votes)
@@ -125,6 +129,24 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 		})
 		if p.open == open {
 			p.sendToRequesters(true, votes)
+		}
+	}
+}
+
+// sendPartialResult confirms the head to the restarted members, whose votes the quorum may need.
+func (p *poller) sendPartialResult() {
+	open := p.open
+	if open.hasSentPartialResult || open.votes[false].Count() >= p.chain.GetQuorum() {
+		return
+	}
+	votes, isCertified := open.votes[false].Certify(p.chain.GetPartialQuorum())
+	if !isCertified {
+		return
+	}
+	open.hasSentPartialResult = true
+	for index, requester := range open.requesters {
+		if p.chain.Committee.HasMember(requester) && !open.votes[false].Has(requester) {
+			p.loop.Send(&simplex.PollResult{Subject: open.subject, Votes: *votes, Path: open.tree.Prove(index)}, requester)
 		}
 	}
 }

@@ -13,12 +13,10 @@ type recovery struct {
 	*epochState
 	pacemaker *pacemaker
 	// restart is nil if this validator had caught up before the epoch began.
-	restart                  *simplex.Restart
-	startTime, nextQueryTime time.Duration
+	restart       *simplex.Restart
+	nextQueryTime time.Duration
 	// queryView is the current view at the latest attempt.
 	queryView protocol.View
-	// startHeight is that of the highest notarized block when the nonce was drawn.
-	startHeight protocol.RootHeight
 }
 
 // resetRestart makes the voter abstain until a poll covers a new nonce.
@@ -27,16 +25,10 @@ func (r *recovery) resetRestart() {
 	for index := range nonce {
 		nonce[index] = byte(r.loop.Random().Uint32())
 	}
-	r.restart, r.startTime = simplex.NewRestart(r.voter, nonce), r.loop.Elapsed()
-	r.startHeight = r.chain.GetNotarizedHeader().Height
+	r.restart = simplex.NewRestart(r.voter, nonce)
 }
 
 func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
-
-// isAfterStart reports whether a block with timestamp cannot have been notarized before the nonce was drawn.
-func (r *recovery) isAfterStart(timestamp protocol.Timestamp) bool {
-	return timestamp > r.loop.Now().Add(r.startTime-r.loop.Elapsed()+simplex.MaxTimestampLead)
-}
 
 func (r *recovery) hasHorizon() bool { return r.restart == nil || r.restart.HasHorizon() }
 
@@ -65,9 +57,16 @@ func (r *recovery) sendQuery() {
 
 // importResult holds a blocked result until the head checkers confirm this validator's head, because the
 // collector may be faulty. onImport runs after such a result.
-func (r *recovery) importResult(result *simplex.PollResult, onImport func()) error {
+func (r *recovery) importResult(collector protocol.ValidatorID, result *simplex.PollResult, onImport func()) error {
 	if r.restart == nil || r.checkSuspended() {
 		return nil
+	}
+	if !result.IsBlocked && result.Votes.Signers.Count() < r.chain.GetQuorum() {
+		isNew, err := r.restart.ImportPartialResult(result)
+		if isNew && r.chain.IsMember {
+			r.sendPollVote(collector, result.Subject, false)
+		}
+		return err
 	}
 	if !result.IsBlocked {
 		return r.restart.ImportResult(result)
@@ -89,33 +88,23 @@ func (r *recovery) lowerHorizon() {
 	}
 }
 
-// answerPoll signs subject. A member without a horizon may have an old log, so it signs only as blocked until the chain
-// is known to run: any other result needs no head check.
+// answerPoll signs subject. A blocked vote needs no confirmed head, because each validator checks the head before it uses that result.
 func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.PollSubject) {
 	if r.checkSuspended() {
 		return
 	}
-	sendVote := func(isBlocked bool) {
-		if vote := r.voter.SignPoll(subject, isBlocked); vote != nil {
-			r.loop.Send(vote, collector)
-		}
-	}
 	if r.pacemaker.isBlocked() || r.pacemaker.lacksNotarizations() {
-		sendVote(true)
+		r.sendPollVote(collector, subject, true)
 	}
-	if r.hasHorizon() || r.hasBlockSinceStart() {
-		sendVote(false)
+	if r.restart == nil || r.restart.IsHeadConfirmed(subject.View) {
+		r.sendPollVote(collector, subject, false)
 	}
 }
 
-// hasBlockSinceStart reports whether a block was notarized after the nonce was drawn. Advancing views do not show that, because
-// a faulty peer can replay the blocks that a reverted quorum has lost. The minimum age covers a clock that is behind.
-//
-// A filler has no time of its own. It counts once more blocks have been notarized since the nonce than one leader can propose.
-func (r *recovery) hasBlockSinceStart() bool {
-	age, header := r.loop.Elapsed()-r.startTime, r.chain.GetNotarizedHeader()
-	return age >= r.pacemaker.getStallDuration() && (header.Kind == protocol.RootFiller && header.Height > r.startHeight+protocol.RootRunLength && header.Height > r.overload.finalHeight+protocol.RootRunLength ||
-		r.isAfterStart(header.Timestamp))
+func (r *recovery) sendPollVote(collector protocol.ValidatorID, subject simplex.PollSubject, isBlocked bool) {
+	if vote := r.voter.SignPoll(subject, isBlocked); vote != nil {
+		r.loop.Send(vote, collector)
+	}
 }
 
 func (r *recovery) describeWait() string {

@@ -128,10 +128,16 @@ func TestS6LoggedFillerDoesNotShowThatTheChainRuns(t *testing.T) {
 	v.start()
 	c.RunFor(3 * testTimeout)
 	require.Equal(t, protocol.RootFiller, v.engine.instance.chain.GetNotarizedHeader().Kind)
-	require.False(t, v.engine.instance.recovery.hasBlockSinceStart())
+	var blockedFlags []bool
+	v.interceptSend = func(message host.Message, _ []protocol.ValidatorID) {
+		blockedFlags = append(blockedFlags, message.(*simplex.PollVote).IsBlocked)
+	}
+	i := v.engine.instance
+	i.recovery.answerPoll(3, simplex.PollSubject{Epoch: i.chain.Epoch, View: i.chain.GetHighestView()})
+	require.Equal(t, []bool{true}, blockedFlags)
 }
 
-// The restarted fifth abstains, so the faulty fifth sets the rate of the fillers that it counts.
+// The restarted fifth abstains, so the faulty fifth sets the rate of the fillers.
 func TestS6RestartedFifthCatchesUpWhileFillersAreSlow(t *testing.T) {
 	runRestart := func(minInterval time.Duration) (hasResumed bool) {
 		c := startClusterWithFillers(t, minInterval)
@@ -140,6 +146,5 @@ func TestS6RestartedFifthCatchesUpWhileFillersAreSlow(t *testing.T) {
 		return c.RunUntil(func() bool { return c.getHeight() >= height+4 }, 15*time.Second)
 	}
 	require.True(t, runRestart(0))
-	hasResumed := runRestart(1500 * time.Millisecond)
-	knownbug.Expect(t, "operator-22", func(t testing.TB) { require.True(t, hasResumed) })
+	require.True(t, runRestart(1500*time.Millisecond))
 }

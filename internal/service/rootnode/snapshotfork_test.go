@@ -44,6 +44,22 @@ func runWithControl(t *testing.T, prepareRevert func(t *testing.T, seed uint64, 
 	}
 }
 
+// requireOneChain expects all invariants with and without the trigger. prepareRevert is as in runWithControl.
+func requireOneChain(t *testing.T, prepareRevert func(t *testing.T, seed uint64, hasTrigger bool) (c *cluster, restartValidators func())) {
+	for seed := range uint64(3) {
+		for _, hasTrigger := range []bool{false, true} {
+			t.Run(fmt.Sprintf("seed %d, trigger %t", seed, hasTrigger), func(t *testing.T) {
+				t.Parallel()
+				c, restartValidators := prepareRevert(t, seed, hasTrigger)
+				lostHeight := c.head.Height
+				restartValidators()
+				c.waitUntilSynced(30 * time.Second)
+				require.Greater(t, c.head.Height, lostHeight)
+			})
+		}
+	}
+}
+
 // startJoiner registers a validator with info, and starts it with a copy of a follower's blocks.
 func (c *cluster) startJoiner(info protocol.ValidatorInfo) *testValidator {
 	id, sender := protocol.ValidatorID(len(c.validators)), c.findValidator(false)
@@ -128,7 +144,7 @@ func (c *cluster) restartWithReplay(holder, faulty *testValidator, replayBlocks 
 // With reverted clocks, replayed blocks seem to be notarized after the start. In the control, the clocks are correct.
 func TestS6ReplayToRevertedClocksCannotSkipTheHeadCheck(t *testing.T) {
 	t.Parallel()
-	runWithControl(t, func(t *testing.T, seed uint64, revertsClocks bool) (*cluster, func()) {
+	requireOneChain(t, func(t *testing.T, seed uint64, revertsClocks bool) (*cluster, func()) {
 		c, holder := startLargeCluster(t, seed, 20*time.Second)
 		faulty, snapshotHeight, snapshotTime := c.findValidator(true), c.head.Height, c.world.Elapsed()
 		revert := takeSnapshots(c.listOthers(holder))
@@ -203,7 +219,7 @@ func (c *cluster) finalizeEmptyBlock(view protocol.View, leader, holder *testVal
 // parent (operator-20). The test signs that chain with the members' keys. The control has only 15 fillers.
 func TestS6ReplayedFillersCannotSkipTheHeadCheck(t *testing.T) {
 	t.Parallel()
-	runWithControl(t, func(t *testing.T, seed uint64, exceedsRunLength bool) (*cluster, func()) {
+	requireOneChain(t, func(t *testing.T, seed uint64, exceedsRunLength bool) (*cluster, func()) {
 		c, holder := startLargeCluster(t, seed, testEpochDuration)
 		abandoned, fillerCount := []*protocol.RootBlock{c.interceptClosingBlock()}, protocol.RootRunLength-1
 		if exceedsRunLength {
