@@ -101,23 +101,23 @@ func (r *Restart) ImportResult(result *PollResult) error {
 // chain is live, each quorum has that many honest members.
 func (c *Chain) GetPartialQuorum() int { return protocol.CountRootForkSeats(c.Committee.Size()) }
 
-// ImportPartialResult reports whether result lowers the view from which IsHeadConfirmed holds. It sets no horizon.
-func (r *Restart) ImportPartialResult(result *PollResult) (isNew bool, err error) {
+// ImportPartialResult lowers the view from which IsHeadConfirmed holds to that of result. It sets no horizon.
+func (r *Restart) ImportPartialResult(result *PollResult) error {
 	chain, subject := r.voter.chain, &result.Subject
 	if isCovered := result.Path.Verify(r.nonce, subject.NonceRoot) == nil; !isCovered || r.IsHeadConfirmed(subject.View) {
-		return false, nil
+		return nil
 	}
 	message := subject.GetMessage(chain.config.Network, false)
 	if err := chain.Committee.VerifyCertificate(chain.config.Signer.BLS(), message, &result.Votes, chain.GetPartialQuorum()); err != nil {
-		return false, fmt.Errorf("partial root poll of view %d: %w", subject.View, err)
+		return fmt.Errorf("partial root poll of view %d: %w", subject.View, err)
 	}
 	r.confirmedView = subject.View
-	return true, nil
+	return nil
 }
 
-// IsHeadConfirmed reports whether the member may sign a poll of view as not blocked.
+// IsHeadConfirmed reports whether a result, or a partial result for view or a lower one, covers the nonce.
 //
-// Its log may be a snapshot, and a faulty peer can replay any prefix of the lost chain, so no block shows that the
+// The log may be a snapshot, and a faulty peer can replay any prefix of the lost chain, so no block shows that the
 // chain runs. A partial result does: its first honest signer had a horizon or an earlier partial result. That signer may
 // hold certificates up to confirmedView, so a lower view stays unconfirmed.
 func (r *Restart) IsHeadConfirmed(view protocol.View) bool {

@@ -54,6 +54,9 @@ type Application interface {
 	ConfirmHead(onResult func(isConfirmed bool))
 	// AwaitHeadCheckers is ConfirmHead through the validators of Engine.ListHeadCheckers. halt is a verified, blocked result.
 	AwaitHeadCheckers(halt *simplex.PollResult, onResult func(isConfirmed bool))
+	// FindLatestPosition asks the validators for later blocks, also while views advance. onResult receives the
+	// highest proved position. A later call replaces an open one.
+	FindLatestPosition(onResult func(simplex.Position))
 	// ReportMissingVote reports that a certificate holds a vote of this validator that its log lacks.
 	ReportMissingVote()
 }

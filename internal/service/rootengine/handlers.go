@@ -139,7 +139,7 @@ func (i *instance) handlePoll(from protocol.ValidatorID, request *simplex.Poll) 
 	return nil
 }
 
-func (i *instance) handlePollResult(from protocol.ValidatorID, result *simplex.PollResult) error {
+func (i *instance) handlePollResult(_ protocol.ValidatorID, result *simplex.PollResult) error {
 	i.postAdvance()
-	return i.recovery.importResult(from, result, i.postAdvance)
+	return i.recovery.importResult(result, i.postAdvance)
 }

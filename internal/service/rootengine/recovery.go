@@ -17,6 +17,14 @@ type recovery struct {
 	nextQueryTime time.Duration
 	// queryView is the current view at the latest attempt.
 	queryView protocol.View
+	// headCheck is nil until a poll vote under the current nonce needs it.
+	headCheck *headCheckResult
+}
+
+// headCheckResult is the outcome of Application.FindLatestPosition.
+type headCheckResult struct {
+	isComplete bool
+	position   simplex.Position
 }
 
 // resetRestart makes the voter abstain until a poll covers a new nonce.
@@ -25,7 +33,7 @@ func (r *recovery) resetRestart() {
 	for index := range nonce {
 		nonce[index] = byte(r.loop.Random().Uint32())
 	}
-	r.restart = simplex.NewRestart(r.voter, nonce)
+	r.restart, r.headCheck = simplex.NewRestart(r.voter, nonce), nil
 }
 
 func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
@@ -57,16 +65,12 @@ func (r *recovery) sendQuery() {
 
 // importResult holds a blocked result until the head checkers confirm this validator's head, because the
 // collector may be faulty. onImport runs after such a result.
-func (r *recovery) importResult(collector protocol.ValidatorID, result *simplex.PollResult, onImport func()) error {
+func (r *recovery) importResult(result *simplex.PollResult, onImport func()) error {
 	if r.restart == nil || r.checkSuspended() {
 		return nil
 	}
 	if !result.IsBlocked && result.Votes.Signers.Count() < r.chain.GetQuorum() {
-		isNew, err := r.restart.ImportPartialResult(result)
-		if isNew && r.chain.IsMember {
-			r.sendPollVote(collector, result.Subject, false)
-		}
-		return err
+		return r.restart.ImportPartialResult(result)
 	}
 	if !result.IsBlocked {
 		return r.restart.ImportResult(result)
@@ -93,18 +97,35 @@ func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.Po
 	if r.checkSuspended() {
 		return
 	}
-	if r.pacemaker.isBlocked() || r.pacemaker.lacksNotarizations() {
-		r.sendPollVote(collector, subject, true)
+	sendVote := func(isBlocked bool) {
+		if vote := r.voter.SignPoll(subject, isBlocked); vote != nil {
+			r.loop.Send(vote, collector)
+		}
 	}
-	if r.restart == nil || r.restart.IsHeadConfirmed(subject.View) {
-		r.sendPollVote(collector, subject, false)
+	if r.pacemaker.isBlocked() || r.pacemaker.lacksNotarizations() {
+		sendVote(true)
+	}
+	if r.hasHorizon() || r.checkHead() {
+		sendVote(false)
 	}
 }
 
-func (r *recovery) sendPollVote(collector protocol.ValidatorID, subject simplex.PollSubject, isBlocked bool) {
-	if vote := r.voter.SignPoll(subject, isBlocked); vote != nil {
-		r.loop.Send(vote, collector)
+// checkHead reports whether a member without a horizon has completed its head check, and has reached the position that it found.
+//
+// The check starts once the views have reached a partial result without a full one. So an ordinary restart costs no check,
+// and a replay to reverted members alone cannot start its timeout. The partial result does not replace the check, because
+// its honest signers may have been partitioned from the lost chain.
+func (r *recovery) checkHead() bool {
+	position := simplex.Position{Epoch: r.chain.Epoch, View: r.chain.GetHighestView()}
+	if !r.restart.IsHeadConfirmed(position.View) {
+		return false
 	}
+	if r.headCheck == nil {
+		check := new(headCheckResult)
+		r.headCheck = check
+		r.application.FindLatestPosition(func(latest simplex.Position) { *check = headCheckResult{true, latest} })
+	}
+	return r.headCheck.isComplete && !position.IsBefore(r.headCheck.position)
 }
 
 func (r *recovery) describeWait() string {

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -29,6 +30,7 @@ func TestS6MembersThatProgressDoNotAttestToBeingBlocked(t *testing.T) {
 	}
 	restarted.start()
 	require.True(t, c.RunUntil(func() bool { return restarted.engine.IsCaughtUp() }, 5*time.Second))
+	require.Zero(t, restarted.headCheckCount)
 }
 
 // The faulty fifth keeps the views advancing and signs no poll, so each result needs a vote of the restarted fifth.
@@ -147,4 +149,29 @@ func TestS6RestartedFifthCatchesUpWhileFillersAreSlow(t *testing.T) {
 	}
 	require.True(t, runRestart(0))
 	require.True(t, runRestart(1500*time.Millisecond))
+}
+
+func TestS6PartialResultMustBeFreshAndHaveAnHonestSigner(t *testing.T) {
+	const view = 5
+	c, nonce := startCluster(t, clusterOptions{memberCount: 10}), protocol.Hash{1}
+	i := c.validators[9].engine.instance
+	signResult := func(nonce protocol.Hash, signerCount int, isBlocked bool) *simplex.PollResult {
+		tree := merkle.NewTree([]protocol.Hash{nonce})
+		subject := simplex.PollSubject{View: view, NonceRoot: tree.Root()}
+		collector := i.core.InvalidVoters.NewCollector(c.bls, i.chain.Committee, subject.GetMessage(c.network, isBlocked))
+		for _, v := range c.validators[:signerCount] {
+			collector.Add(v.id, v.engine.core.Signer.SignRootPoll(0, view, subject.NonceRoot, isBlocked))
+		}
+		votes, _ := collector.Certify(signerCount)
+		return &simplex.PollResult{Subject: subject, Votes: *votes, Path: tree.Prove(0)}
+	}
+	restart := simplex.NewRestart(i.voter, nonce)
+	require.NoError(t, restart.ImportPartialResult(signResult(protocol.Hash{2}, 4, false)))
+	require.Error(t, restart.ImportPartialResult(signResult(nonce, 3, false)))
+	require.Error(t, restart.ImportPartialResult(signResult(nonce, 4, true)))
+	require.False(t, restart.IsHeadConfirmed(view))
+	require.NoError(t, restart.ImportPartialResult(signResult(nonce, 4, false)))
+	require.True(t, restart.IsHeadConfirmed(view))
+	require.False(t, restart.IsHeadConfirmed(view-1))
+	require.False(t, restart.HasHorizon())
 }

@@ -31,10 +31,11 @@ type testValidator struct {
 	// votes holds every statement sent, across restarts.
 	votes map[epochRun][]simplex.Statement
 	// isFaulty exempts the validator's messages from all checks.
-	isFaulty     bool
-	forgedSeed   *crypto.BLSSignature // Goes into each block that the validator builds.
-	isPenalized  bool
-	omitsHeaders bool
+	isFaulty       bool
+	forgedSeed     *crypto.BLSSignature // Goes into each block that the validator builds.
+	isPenalized    bool
+	omitsHeaders   bool
+	headCheckCount int
 	// conflictSigners holds the signers that ReportConflict received.
 	conflictSigners []protocol.ValidatorID
 	// interceptSend replaces Host.Send, and wrapHandler decorates Host.Register.
@@ -195,6 +196,12 @@ func (*testValidator) HasDuplicate() bool { return false }
 func (*testValidator) ConfirmHead(onResult func(bool)) { onResult(true) }
 
 func (*testValidator) AwaitHeadCheckers(_ *simplex.PollResult, onResult func(bool)) { onResult(true) }
+
+// FindLatestPosition takes as long as a check with a silent validator.
+func (v *testValidator) FindLatestPosition(onResult func(simplex.Position)) {
+	v.headCheckCount++
+	v.After(8*testInterval, func() { onResult(v.engine.GetNotarizedPosition()) })
+}
 
 func (*testValidator) ReportMissingVote() {}
 

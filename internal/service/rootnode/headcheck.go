@@ -48,6 +48,8 @@ type headChecker struct {
 	poller *headPoller
 
 	validatorCheck, checkerCheck headCheck
+	// search is the open check of FindLatestPosition, or nil.
+	search *positionSearch
 	// requests holds the members that wait for validatorCheck.
 	requests map[protocol.ValidatorID]pendingRequest
 	// answeredNonces holds the checks that this validator has answered since its position last changed, and before it had caught up.
@@ -86,17 +88,18 @@ func (c *headChecker) ConfirmHead(onResult func(isConfirmed bool)) {
 	c.checkValidators()
 }
 
-func (c *headChecker) checkValidators() {
-	listValidators := func() (validators []protocol.ValidatorID) {
-		state := c.poller.store.head.state
-		for id := range protocol.ValidatorID(len(state.Validators)) {
-			if !rootchain.IsRevoked(state, id) {
-				validators = append(validators, id)
-			}
+func (c *headChecker) listValidators() (validators []protocol.ValidatorID) {
+	state := c.poller.store.head.state
+	for id := range protocol.ValidatorID(len(state.Validators)) {
+		if !rootchain.IsRevoked(state, id) {
+			validators = append(validators, id)
 		}
-		return validators
 	}
-	c.validatorCheck.startCheck(listValidators, c.getCheckRounds(), func(nonce uint64) host.Message { return &headQuery{Nonce: nonce} })
+	return validators
+}
+
+func (c *headChecker) checkValidators() {
+	c.validatorCheck.startCheck(c.listValidators, c.getCheckRounds(), func(nonce uint64) host.Message { return &headQuery{Nonce: nonce} })
 }
 
 // AwaitHeadCheckers implements rootengine.Application.
@@ -163,6 +166,7 @@ func (c *headChecker) handleReport(from protocol.ValidatorID, report *headReport
 	}
 	c.validatorCheck.handleReport(from, report)
 	c.checkerCheck.handleReport(from, report)
+	c.handleSearchReport(from, report)
 	return c.poller.handleReport(from, report)
 }
 

@@ -253,3 +253,59 @@ func TestS6ReplayedFillersCannotSkipTheHeadCheck(t *testing.T) {
 		}
 	})
 }
+
+// Some members keep running in a partition, so they have a horizon but no lost block. Together with one faulty member,
+// they sign a partial result for a replayed prefix. Only the reverted validators can reach the holder.
+func TestS6PartitionedMembersCannotConfirmAReplayedPrefix(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			c, holder := startLargeCluster(t, seed, 30*time.Second)
+			root := c.head.Assignment.Root
+			var quorum []*testValidator
+			for _, id := range root.Members[:protocol.RootQuorum(root.Size())] {
+				quorum = append(quorum, c.validators[id])
+			}
+			partialQuorum := protocol.CountRootForkSeats(root.Size())
+			partitioned, faulty := quorum[:partialQuorum-1], quorum[partialQuorum-1]
+			isPartitioned := func(packet hosttest.Packet) bool {
+				return slices.ContainsFunc(partitioned, func(v *testValidator) bool { return v.id == packet.From || v.id == packet.To })
+			}
+			c.blockPackets(isPartitioned)
+			firstHeight := c.head.Height - 2
+			revert := takeSnapshots(c.listOthers(append(slices.Clone(partitioned), holder)...))
+			c.world.RunFor(20 * time.Second)
+			c.waitUntil("the holder has the head", time.Second, func() bool { return holder.last.State.Height == c.head.Height })
+			revert()
+			c.world.RunFor(5 * time.Second)
+
+			lostHeight := c.head.Height
+			c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+				hasHolder := packet.From == holder.id || packet.To == holder.id
+				switch vote := new(simplex.PollVote); {
+				case packet.From == faulty.id && packet.Kind == simplex.KindPollVote && codec.Decode(packet.Payload, vote) == nil && vote.IsBlocked:
+					vote.IsBlocked, vote.Signature = false, c.NewSigner(faulty.id).SignRootPoll(vote.Subject.Epoch, vote.Subject.View, vote.Subject.NonceRoot, false)
+					c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: packet.To, Kind: packet.Kind, Payload: codec.Encode(vote)})
+					return hosttest.BlockedLink()
+				case packet.From == faulty.id && packet.Kind == simplex.KindPoll,
+					hasHolder && (isPartitioned(packet) || packet.Kind == KindLeaseRenewal || packet.Kind == new(SyncRequest).Kind()):
+					return hosttest.BlockedLink() // No member fetches the holder's blocks by chance.
+				case hasHolder:
+					return hosttest.Link{Delay: 300 * time.Millisecond}
+				}
+				return hosttest.DefaultLink()
+			})
+			c.startValidators(quorum[len(partitioned):]...)
+			for height := firstHeight; height <= lostHeight-3; height++ {
+				c.world.RunFor(testRound)
+				c.replayBlock(height, faulty, quorum)
+			}
+			c.world.RunFor(5 * time.Second)
+			c.world.SetLinkHook(nil)
+			c.startValidators(c.listOthers(append(quorum, holder)...)...)
+			c.waitUntilSynced(30 * time.Second)
+			require.Greater(t, c.head.Height, lostHeight)
+		})
+	}
+}
