@@ -51,7 +51,7 @@ silent or claim a later block, which costs the 2.5 s.
 An independent tester (a model) of restores measured more, as operator-9: with 1 of 10 validators down, 2.5 to 7.0 s, against 0.5 to 1.8 s on b671b9f. By its reading, a member that misses the first poll
 waits for the collector's check and then for its own. The two checks [now overlap](bug-operator-9-sequential-head-checks.md).
 
-Followers [now ask the checkers too](bug-operator-15-next-root-skips-head-check.md).
+Followers [now ask the checkers too](bug-operator-15-next-root-skips-head-check.md). A restarted member runs [a head check](bug-operator-20-abandoned-filler.md#fix) before it attests that the chain runs.
 
 ## What remains, and why
 

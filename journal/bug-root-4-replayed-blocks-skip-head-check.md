@@ -9,7 +9,7 @@
   block leads to a request for its proof, whatever its nonce.
 - **A cheating fifth** could use the first rule to halt the root for good: while a restarted fifth abstains, it signs no poll and only nullify votes. No new block
   is notarized, but views advance, so nobody is blocked. A member therefore also signs as blocked after a run's duration (4 s) of views without a notarization.
-- **Limit.** The first rule fails for members whose clocks are behind by more than their downtime. A holder that answers during the first 1.5 s still prevents the fork.
+- **Replaced.** The first rule failed for members whose clocks were behind by more than their downtime, so [a head check](bug-operator-20-abandoned-filler.md#fix) has replaced it.
 - **Cost.** While over a third of the root is restarted or signs no poll, the restarted members catch up about 0.5 s later, or after those 4 s and a head check.
 - **Tests.** `TestS6ReplayedBlocksCannotSkipTheHeadCheck`; its three cases with an unreachable holder fail without the first rule alone.
   `TestS6RestartedFifthCatchesUpWhileAFifthSignsNoPoll` fails in 5 of 10 cases without the rule on notarizations.
