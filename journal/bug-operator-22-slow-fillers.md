@@ -4,4 +4,4 @@
 - **Symptom.** Two of ten validators restarted across an epoch's end. Two faulty ones withheld their finalize votes, and let one filler be notarized every 2.5 s. The root stayed halted for 37-39 s, against 2 s before.
 - **Cause.** A restarted member waited for 17 new fillers, and the faulty members set their rate.
 - **Fix.** It runs [a head check](bug-operator-20-abandoned-filler.md#fix) instead, and counts no blocks.
-- **Test.** `TestS6RestartedFifthCatchesUpWhileFillersAreSlow` failed before.
+- **Test.** `TestS6RestartedFifthCatchesUpWhileFillersAreSlow` failed before. With the tester's script, the root resumed after 2.0 s (one run).

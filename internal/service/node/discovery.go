@@ -22,6 +22,9 @@ const (
 	maxDownloadTimeout = time.Hour
 	// lookupsPerEpoch shortens discoveryInterval for a validator that awaits its registration.
 	lookupsPerEpoch = 16
+	// startLookupTimeout equals the timeout of a head check with the default RootInterval.
+	startLookupTimeout = 2 * time.Second
+	headPollInterval   = 10 * time.Millisecond
 )
 
 // peerDiscovery looks the registry up as a light client while no root block arrives, because the local registry
@@ -33,7 +36,9 @@ type peerDiscovery struct {
 	onState func(*rootchain.State)
 	// onStatus, if set, receives whether a node claims that its newest root block is older than discoveryInterval.
 	onStatus func(isStalled bool)
-	head     atomic.Pointer[rootchain.State]
+	// onStartLookupEnd, if set, enables runStartLookup and is called after it.
+	onStartLookupEnd func()
+	head             atomic.Pointer[rootchain.State]
 }
 
 // startLookups returns a function that ends the lookups and waits for them.
@@ -47,10 +52,46 @@ func (d *peerDiscovery) startLookups(ctx context.Context, logger *slog.Logger) (
 	}
 }
 
+// runStartLookup asks all URLs concurrently, because the registry of a reverted snapshot may lack every holder of a
+// later block (S6). It returns the highest known epoch.
+func (d *peerDiscovery) runStartLookup(ctx context.Context, logger *slog.Logger) protocol.Epoch {
+	for d.head.Load() == nil {
+		if !realtime.Sleep(ctx, headPollInterval) {
+			return 0
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, startLookupTimeout)
+	defer cancel()
+	headEpoch := d.head.Load().Epoch
+	knownEpoch := headEpoch
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, url := range d.urls {
+		group.Go(func() {
+			state, err := d.fetchLaterState(ctx, url, headEpoch, startLookupTimeout)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				logger.Debug("the registry lookup failed", "url", url, "error", err)
+			} else if state != nil && state.Epoch > max(knownEpoch, d.head.Load().Epoch) {
+				logger.Info("found a newer registry", "url", url, "epoch", state.Epoch, "validator_count", len(state.Validators))
+				knownEpoch = state.Epoch
+				d.onState(state)
+			}
+		})
+	}
+	group.Wait()
+	return knownEpoch
+}
+
 // runLookups asks one URL after the other. A false epoch costs one timeout, which doubles after each pass without
 // a block, so that a slow link gets the time for its download.
 func (d *peerDiscovery) runLookups(ctx context.Context, logger *slog.Logger) {
 	var knownEpoch protocol.Epoch
+	if d.onStartLookupEnd != nil {
+		knownEpoch = d.runStartLookup(ctx, logger)
+		d.onStartLookupEnd()
+	}
 	var stalledHead *rootchain.State
 	for timeout := minDownloadTimeout; len(d.urls) > 0; timeout = min(2*timeout, maxDownloadTimeout) {
 		for _, index := range rand.Perm(len(d.urls)) {

@@ -310,6 +310,10 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 			cores.Root.ObserveLaterEpoch(state)
 		})
 	}
+	if len(n.config.BootstrapURLs) > 0 { // The default URLs are those of founders, not of joiners.
+		cores.Root.SetLookupPending(true) // RootLoop has not started.
+		n.discovery.onStartLookupEnd = func() { config.RootLoop.Post(func() { cores.Root.SetLookupPending(false) }) }
+	}
 	apiConfig := api.Config{
 		QueryLoop:      config.QueryLoop,
 		Query:          cores.Query,

@@ -50,6 +50,8 @@ type headChecker struct {
 	validatorCheck, checkerCheck headCheck
 	// search is the open check of FindLatestPosition, or nil.
 	search *positionSearch
+	// isLookupPending is set by Node.SetLookupPending.
+	isLookupPending bool
 	// requests holds the members that wait for validatorCheck.
 	requests map[protocol.ValidatorID]pendingRequest
 	// answeredNonces holds the checks that this validator has answered since its position last changed, and before it had caught up.
@@ -153,6 +155,9 @@ func (c *headChecker) answerRequest(member protocol.ValidatorID) {
 }
 
 func (c *headChecker) handleQuery(from protocol.ValidatorID, query *headQuery) error {
+	if c.isLookupPending && from == c.poller.self && !query.IsPolling {
+		return nil // Peers still get a report, because this validator may hold later blocks.
+	}
 	if !query.IsPolling && !c.poller.engine.IsCaughtUp() {
 		c.answeredNonces[from] = query.Nonce
 	}

@@ -150,3 +150,20 @@ func TestRollingRestartWithAnAbsentMemberDoesNotHaltTheRoot(t *testing.T) {
 		require.Less(t, longestHalt, 2*time.Second, "seed %d", seed)
 	}
 }
+
+func TestS6HeadCheckWaitsForAPendingLookupUntilItsTimeout(t *testing.T) {
+	t.Parallel()
+	for _, isPending := range []bool{false, true} {
+		c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, time.Minute)))
+		c.world.RunFor(2 * time.Second)
+		c.crashValidators(c.validators...)
+		c.world.RunFor(5 * time.Second)
+		c.startValidators(c.validators...)
+		for _, v := range c.validators {
+			v.node.SetLookupPending(isPending)
+		}
+		startTime, startTimestamp := c.world.Elapsed(), c.world.Now()
+		c.waitUntil("a new block is final", 4*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
+		require.Equal(t, isPending, c.world.Elapsed()-startTime >= headCheckRounds*testRound)
+	}
+}

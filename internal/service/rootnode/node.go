@@ -193,6 +193,10 @@ func (n *Node) ObserveLaterEpoch(state *rootchain.State) {
 	n.follower.laterSources, n.follower.walkIndex = *newSourceList(state, n.self), 0
 }
 
+// SetLookupPending states whether a lookup may still call ObserveLaterEpoch. This validator's checks of all validators
+// wait for it as for a silent validator.
+func (n *Node) SetLookupPending(isPending bool) { n.application.isLookupPending = isPending }
+
 // HasLostVotes reports whether the vote log may lack a vote that can still matter (S6).
 func (n *Node) HasLostVotes() bool { return !n.voteLoss.IsComplete }
 
