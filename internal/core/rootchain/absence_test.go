@@ -230,7 +230,18 @@ func TestS15SeatMinimumBlocksNoReleaseThatLowersTheRootQuorum(t *testing.T) {
 	d.closeEpochsUntil(func() bool { return !d.hasSeat(leaver) })
 	d.IsDown[stopped] = true
 	d.runEpochs(16)
-	knownbug.Expect(t, "members-25", func(t testing.TB) { require.False(t, d.hasSeat(stopped)) })
+	require.False(t, d.hasSeat(stopped))
+}
+
+func TestS15ReleasesBelowTheSeatMinimumMustLowerTheRootQuorum(t *testing.T) {
+	for seatCount, expectedCount := range map[int]int{6: 4, 10: 7, 12: 7} {
+		d := newMembershipDriver(t, seatCount, 1)
+		for id := range protocol.ValidatorID(seatCount - expectedCount + 1) {
+			d.IsDown[id] = true
+			d.runEpochs(12)
+		}
+		require.Equal(t, expectedCount, d.State.Assignment.Root.Size(), "%d seats", seatCount)
+	}
 }
 
 // A validator that sends heartbeats is never released, so only admissions can restore a spare root vote.
@@ -245,4 +256,18 @@ func TestS13FifthThatSendsOnlyHeartbeatsBlocksNoAdmission(t *testing.T) {
 		d.closeEpochWithHeartbeats(faulty, joiner)
 	}
 	require.True(t, d.hasSeat(joiner))
+}
+
+// A release from 48 seats would lower the root quorum from 33 to 32.
+func TestS15ProductionReleasesKeepTheSeatMinimum(t *testing.T) {
+	const seatCount, stopped = 64, 63
+	d := newMembershipDriver(t, seatCount, 1)
+	d.State.Parameters.Development = false
+	for id := range protocol.ValidatorID(seatCount / 4) {
+		d.commitRequest(id, setExit)
+	}
+	d.closeEpochsUntil(func() bool { return d.State.Assignment.Root.Size() == 48 })
+	d.IsDown[stopped] = true
+	d.runEpochs(12)
+	require.True(t, d.hasSeat(stopped))
 }

@@ -86,7 +86,8 @@
 //  1. Remove the banned members.
 //  2. Remove those that requested an exit, while 75% of the genesis seats and the forgery bound remain.
 //  3. Release those that were absent for a whole window, within the same limit. Released validators and those
-//     excluded from the root total at most 10% of the registry.
+//     excluded from the root total at most 10% of the registry. A development network also releases below 75%, one
+//     validator at a time, if that lowers the root's quorum.
 //  4. Admit waiting validators, joiners and returners alike in the order in which they began to wait: at most 1% of the
 //     seats, or one. One without a heartbeat in the last epoch waits if the root would need its vote.
 //

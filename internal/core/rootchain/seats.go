@@ -46,19 +46,27 @@ type cohortChange struct {
 func changeSeats(s *State) {
 	c := newCohortChange(s)
 	c.removeMembers(Exited, c.seatCount, func(id protocol.ValidatorID) bool { return s.Validators[id].Penalty.IsBanned })
-	c.removeMembers(Exited, c.countSpareSeats(), func(id protocol.ValidatorID) bool {
+	c.removeMembers(Exited, countSpareSeats(s, c.seatCount-c.removedCount, len(c.members)), func(id protocol.ValidatorID) bool {
 		return s.Validators[id].Membership.IsExitRequested && CheckExit(s, id) == nil
 	})
-	releaseLimit := countReleasable(c.seatCount-c.removedCount, countAbsentees(s))
-	c.removeMembers(Released, min(c.countSpareSeats(), releaseLimit), func(id protocol.ValidatorID) bool { return isAbsent(s, id) })
+	releaseLimit := countReleasable(s, c.seatCount-c.removedCount, countAbsentees(s))
+	c.removeMembers(Released, releaseLimit, func(id protocol.ValidatorID) bool { return isAbsent(s, id) })
 	c.admitMembers()
 	s.absenteeCount = countAbsentees(s)
 }
 
 // countReleasable returns how many of seatCount validators may be released (S15). Where 10% is less than a seat, it is one
 // at a time, if that lowers the root's quorum: any validators that were a quorum with the released one then remain one.
-func countReleasable(seatCount, absenteeCount int) int {
-	return max(assignment.CountExcludable(seatCount, absenteeCount), protocol.RootQuorum(seatCount)-protocol.RootQuorum(seatCount-1)-absenteeCount)
+// In a development network, minSeatCount does not limit such a release, so releases end at most two seats below it.
+// A production network keeps minSeatCount, which bounds the share of the seats that attackers gain by removals.
+func countReleasable(s *State, seatCount, absenteeCount int) int {
+	quorumDecrease := protocol.RootQuorum(seatCount) - protocol.RootQuorum(seatCount-1)
+	limit := max(assignment.CountExcludable(seatCount, absenteeCount), quorumDecrease-absenteeCount)
+	spareCount := countSpareSeats(s, seatCount, limit)
+	if s.Parameters.Development {
+		return max(spareCount, min(quorumDecrease, limit))
+	}
+	return spareCount
 }
 
 func newCohortChange(s *State) *cohortChange {
@@ -79,10 +87,9 @@ func newCohortChange(s *State) *cohortChange {
 	return c
 }
 
-// countSpareSeats returns how many more members may leave. A production network keeps its forgery bound.
-func (c *cohortChange) countSpareSeats() int {
-	parameters, seatCount := &c.state.Parameters, c.seatCount-c.removedCount
-	spareCount := min(seatCount-c.state.minSeatCount, len(c.members))
+// countSpareSeats returns how many of seatCount validators may leave, up to limit. A production network keeps its forgery bound.
+func countSpareSeats(s *State, seatCount, limit int) int {
+	parameters, spareCount := &s.Parameters, min(seatCount-s.minSeatCount, limit)
 	for count := 0; count < spareCount && !parameters.Development; count++ {
 		if parameters.ComputeCommitteeRisk(seatCount-count-1, protocol.AssumedAttackerShare, protocol.ShardQuorum) > protocol.MaxEpochRisk {
 			return count
