@@ -11,13 +11,23 @@ import (
 // countAbsentees counts the released validators that may be honest and online (S15): those that have had less than a
 // window in which to send a heartbeat, and those that wait for their turn in the queue. One that a limit on seats holds back
 // counts for two windows after its return, because only a release may lift that limit. The others have left.
-func countAbsentees(s *State) (count int) {
+func countAbsentees(s *State) int {
+	count := countReturners(s)
+	for id := range s.Validators {
+		if m := &s.Validators[id].Membership; m.SeatEpoch > 0 && m.Status == Released && s.Epoch < m.SeatEpoch+protocol.Epoch(s.Parameters.WindowEpochs) {
+			count++
+		}
+	}
+	return count
+}
+
+// countReturners counts the absentees that are in the queue.
+func countReturners(s *State) (count int) {
 	window, seats := protocol.Epoch(s.Parameters.WindowEpochs), countSeats(s)
 	for id := range s.Validators {
 		switch m := &s.Validators[id].Membership; {
 		case m.SeatEpoch == 0:
-		case m.Status == Released && s.Epoch < m.SeatEpoch+window,
-			m.Status == Waiting && s.Epoch < m.QueueEpoch+2*window,
+		case m.Status == Waiting && s.Epoch < m.QueueEpoch+2*window,
 			m.Status == Waiting && seats.total < getMaxSeatCount(&s.Parameters) && checkAdmission(s, seats, &s.Validators[id]) == nil:
 			count++
 		}

@@ -219,8 +219,70 @@ func TestS13JoinerThatStopsBesideADeadSeatTakesNoRootQuorum(t *testing.T) {
 			}
 		}
 	}
-	t.Log("haltingStopEpochs:", haltingStopEpochs)
-	knownbug.Expect(t, "members-23", func(t testing.TB) { require.Empty(t, haltingStopEpochs) })
+	require.Empty(t, haltingStopEpochs)
+}
+
+// seatStoppedJoiner stops deadCount founders, and seats a joiner that sends heartbeats until its admission and never votes.
+// It returns the online root members beyond the quorum.
+func seatStoppedJoiner(t *testing.T, seatCount, deadCount int) (spareVoteCount int) {
+	d := newMembershipDriver(t, seatCount, 1)
+	d.runEpochs(3)
+	for id := range protocol.ValidatorID(deadCount) {
+		d.IsDown[id] = true
+	}
+	d.isSeedWithheld = true
+	joiner := d.joinValidator()
+	d.IsDown[joiner] = true
+	for range 16 {
+		if d.closeEpochWithHeartbeats(joiner); d.hasSeat(joiner) {
+			break
+		}
+	}
+	require.True(t, d.hasSeat(joiner))
+	root := d.State.Assignment.Root
+	return len(d.listOnlineMembers(root)) - protocol.RootQuorum(root.Size())
+}
+
+func TestS13ReleasePrecedesAnAdmissionWhoseVoteTheRootWouldNeed(t *testing.T) {
+	for seatCount, deadCount := range map[int]int{5: 1, 8: 2, 10: 3, 11: 3} {
+		require.GreaterOrEqual(t, seatStoppedJoiner(t, seatCount, deadCount), 0, "%d seats", seatCount)
+	}
+}
+
+func TestS13StoppedJoinerTakesNoRootQuorumFromFourOrSevenSeats(t *testing.T) {
+	for seatCount, deadCount := range map[int]int{4: 1, 7: 2} {
+		spareVoteCount := seatStoppedJoiner(t, seatCount, deadCount)
+		knownbug.Expect(t, "members-23", func(t testing.TB) { require.GreaterOrEqual(t, spareVoteCount, 0) })
+	}
+}
+
+// Two of 11 validators alternate their heartbeats, so that one always seems dead and neither is released. A third one is slow.
+func TestS13FifthThatAlternatesHeartbeatsBlocksNoAdmission(t *testing.T) {
+	const slow = 2
+	d := newMembershipDriver(t, 11, 1)
+	d.IsDown[0], d.IsDown[1], d.IsDown[slow] = true, true, true
+	d.runEpochs(3)
+	d.isSeedWithheld = true
+	joiner := d.joinValidator()
+	d.commitAction(d.newHeartbeat(joiner))
+	require.ErrorContains(t, rootchain.CheckAdmission(d.State, joiner), "release of validator 0, until epoch 15 at the latest")
+	for d.State.Epoch < 15 {
+		require.Equal(t, rootchain.Waiting, d.getMembership(joiner).Status)
+		d.closeEpochWithHeartbeats(protocol.ValidatorID(d.State.Epoch%2), slow, joiner)
+	}
+	require.Equal(t, rootchain.Seated, d.getMembership(joiner).Status)
+}
+
+// A waiting returner counts against the limit on releases, so no release can precede its admission.
+func TestS13ReturnerWaitsForNoReleaseThatItPrevents(t *testing.T) {
+	const returner, dead = 0, 1
+	d := newMembershipDriver(t, 6, 1)
+	d.IsDown[returner] = true
+	d.closeEpochsUntil(func() bool { return !d.hasSeat(returner) })
+	d.IsDown[returner], d.IsDown[dead] = false, true
+	d.runEpochs(1)
+	d.closeEpochWithHeartbeats(returner)
+	require.Equal(t, rootchain.Seated, d.getMembership(returner).Status)
 }
 
 func TestS15SeatMinimumBlocksNoReleaseThatLowersTheRootQuorum(t *testing.T) {

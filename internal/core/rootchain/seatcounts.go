@@ -24,10 +24,14 @@ func wasOnline(s *State, id protocol.ValidatorID) bool {
 	return s.Evidence.HasVoteInNewestEpoch(id) || hasRecentHeartbeat(s, &s.Validators[id].Membership)
 }
 
+func (c *seatCounts) isRunning(s *State, id protocol.ValidatorID) bool {
+	return wasOnline(s, id) && !c.hasStopped[id]
+}
+
 // addSeat adds change to each count that includes validator id.
 func (c *seatCounts) addSeat(s *State, id protocol.ValidatorID, change int) {
 	c.total += change
-	isRunning := wasOnline(s, id) && !c.hasStopped[id]
+	isRunning := c.isRunning(s, id)
 	if isRunning {
 		c.running += change
 	}
@@ -64,9 +68,44 @@ func (c *seatCounts) checkRootQuorum() error {
 	return nil
 }
 
-// CheckAdmission returns why the network could not run with a seat for the waiting validator id.
+// CheckAdmission returns why the waiting validator id may not take the next seat.
 func CheckAdmission(s *State, id protocol.ValidatorID) error {
-	return checkAdmission(s, countSeats(s), &s.Validators[id])
+	return checkNextAdmission(s, &s.Validators[id])
+}
+
+// checkNextAdmission is checkAdmission, but orders a release before the admission if the root then needs no vote of validator.
+func checkNextAdmission(s *State, validator *Validator) error {
+	counts := countSeats(s)
+	if err := checkAdmission(s, counts, validator); err != nil {
+		return err
+	}
+	// Faulty validators can seem dead in turns and never be released. So the wait ends when a dead one must have been
+	// released: after a rotation of the cohorts to seat an earlier joiner, a window, and a rotation to release it.
+	deadlineEpoch := validator.Membership.QueueEpoch + protocol.Epoch(s.Parameters.WindowEpochs+2*s.Parameters.CohortCount)
+	isReleaseNeeded := counts.running == protocol.RootQuorum(counts.total) && counts.running < protocol.RootQuorum(counts.total+1)
+	if !isReleaseNeeded || s.Epoch >= deadlineEpoch {
+		return nil
+	}
+	if id, found := findReleaseCandidate(s, &counts); found && countReleasable(s, counts.total, countReturners(s)) > 0 {
+		return fmt.Errorf("the root would need its vote, so it waits for the return or release of validator %d, until epoch %d at the latest", id, deadlineEpoch)
+	}
+	return nil
+}
+
+// findReleaseCandidate returns a seated validator that does not count as running and has no recent heartbeat.
+// It skips stalled committees, which produce none of the samples that a release requires.
+func findReleaseCandidate(s *State, counts *seatCounts) (id protocol.ValidatorID, found bool) {
+	for shard, committee := range s.Assignment.Shards {
+		if s.IsStalled(protocol.ShardID(shard)) {
+			continue
+		}
+		for _, id := range committee.Members {
+			if m := &s.Validators[id].Membership; m.Status == Seated && !counts.isRunning(s, id) && !hasRecentHeartbeat(s, m) {
+				return id, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // checkAdmission takes a heartbeat of the last epoch as proof that validator runs, so that joiners can repair a network without a spare vote.

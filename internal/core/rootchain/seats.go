@@ -134,7 +134,7 @@ func (c *cohortChange) admitMembers() {
 	freeSeatCount := getMaxSeatCount(&c.state.Parameters) - c.seatCount + c.removedCount
 	remainingCount := min(assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting)), freeSeatCount)
 	for _, validator := range waiting {
-		if remainingCount <= 0 || checkAdmission(c.state, countSeats(c.state), validator) != nil {
+		if remainingCount <= 0 || checkNextAdmission(c.state, validator) != nil {
 			continue
 		}
 		remainingCount--
