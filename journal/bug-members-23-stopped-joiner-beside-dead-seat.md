@@ -1,4 +1,4 @@
-# members-23: a stopped joiner is seated beside a dead seat (open)
+# members-23: a stopped joiner is seated beside a dead seat (partly fixed)
 
 Found by an independent tester (a model) of membership, on real processes.
 
@@ -13,7 +13,17 @@ Found by an independent tester (a model) of membership, on real processes.
 No stop then halted the root in the test below, and the package's other S13 and S15 tests passed. But one of 5 validators that sends only heartbeats is never released,
 and blocked the admission of a running joiner. `TestS13FifthThatSendsOnlyHeartbeatsBlocksNoAdmission` fails with that rule.
 
-**Next attempt.** Wait only for a release that will happen. That must allow for a heartbeat just before each release, the limit on absentees, and [members-25](bug-members-25-seat-minimum-blocks-release.md).
-With 3 of 4 or 5 of 7 running, a release does not lower the quorum and one more seat raises it, so the risk would remain there.
+**Fix.** `checkNextAdmission` defers an admission that would raise the root quorum above the running validators, while a seated validator neither votes nor sends heartbeats
+and the limits allow a release. A recent release does not end the wait, because it stops counting after a window. A returner in the queue that exhausts the limit does, because only its admission permits the next release.
 
-**Test.** `TestS13JoinerThatStopsBesideADeadSeatTakesNoRootQuorum` stops the joiner in each of ten epochs, and is expected to fail: seven of them halt the root.
+Two faulty validators can alternate their heartbeats so that one always seems dead. The wait therefore ends a window and two cohort rotations, or 16 epochs, after the joiner entered the queue.
+
+**Cost.** A rule of format 3 changes. A network without a spare root vote can take up to 16 epochs longer to gain one from joiners, and a faulty fifth can cause that delay.
+
+**Tests.** `TestS13JoinerThatStopsBesideADeadSeatTakesNoRootQuorum` and `TestS13ReleasePrecedesAnAdmissionWhoseVoteTheRootWouldNeed` failed before.
+`TestS13FifthThatAlternatesHeartbeatsBlocksNoAdmission` and `TestS13ReturnerWaitsForNoReleaseThatItPrevents` check that the wait ends.
+
+**Still open.** A joiner is seated on its heartbeat where no release is allowed, as with 3 of 4 or 5 of 7 running, where the dead validator has a heartbeat in the last epoch or is in a stalled committee,
+where fewer than a root quorum count as running, and after the 16 epochs. `TestS13StoppedJoinerTakesNoRootQuorumFromFourOrSevenSeats` is expected to fail.
+
+**Next attempt.** With 4 or 7 seats, release and admit in one closing block, which keeps the quorum. Every replacement in such a network would then wait for the release.
