@@ -25,6 +25,7 @@ type fakeLedger struct {
 	isOffline, isPruned bool
 	dropsAnswers        bool
 	lostID              protocol.TransferID
+	unpublishedID       protocol.TransferID // No file of the migration shows its outcome.
 }
 
 func (l *fakeLedger) IsLost(transfer *protocol.Transfer) bool { return transfer.ID == l.lostID }
@@ -32,7 +33,15 @@ func (l *fakeLedger) IsLost(transfer *protocol.Transfer) bool { return transfer.
 func (l *fakeLedger) IsPaidBeforeMigration(_ context.Context, transfer *protocol.Transfer) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.statuses[transfer.ID] == client.StatusCommitted
+	return !l.lacksFiles(transfer) && l.statuses[transfer.ID] == client.StatusCommitted
+}
+
+func (l *fakeLedger) IsExpiryUnconfirmed(_ context.Context, transfer *protocol.Transfer) bool {
+	return l.lacksFiles(transfer)
+}
+
+func (l *fakeLedger) lacksFiles(transfer *protocol.Transfer) bool {
+	return transfer.ID == l.unpublishedID
 }
 
 func (*fakeLedger) GetBalance(context.Context, protocol.Address, ...protocol.Token) (client.Balance, error) {
@@ -59,7 +68,7 @@ func (l *fakeLedger) AwaitOutcome(_ context.Context, transfer *protocol.Transfer
 func (l *fakeLedger) resolveTransfer(transfer *protocol.Transfer, statusIfPending client.Status) (client.Receipt, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isPruned {
+	if l.isPruned || l.lacksFiles(transfer) {
 		return client.Receipt{Status: client.StatusPruned}, client.ErrOutcomeUnknown
 	}
 	if l.statuses[transfer.ID] == client.StatusPending && !l.isOffline {
@@ -105,9 +114,15 @@ func (l *fakeLedger) expirePending() {
 type memoryIndex struct {
 	GroupCounts  GroupCounts
 	OtherRecords []OtherRecord
+	lockErr      error
 }
 
-func (*memoryIndex) RunLocked(_ context.Context, action func() error) error { return action() }
+func (x *memoryIndex) RunLocked(_ context.Context, action func() error) error {
+	if x.lockErr != nil {
+		return x.lockErr
+	}
+	return action()
+}
 
 func (x *memoryIndex) AddRecord() ([]GroupCounts, error) { return []GroupCounts{x.GroupCounts}, nil }
 

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"syscall"
@@ -24,7 +25,7 @@ type OtherRecord struct {
 
 // checkIndex fails if a copy of the record is ahead of it, or if an open row equals a payment in another record.
 // The caller holds the payer's lock.
-func (r *run) checkIndex() error {
+func (r *run) checkIndex(ctx context.Context) error {
 	if err := r.record.visitCountFiles(r.record.checkGroupCount); err != nil {
 		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	}
@@ -36,7 +37,7 @@ func (r *run) checkIndex() error {
 		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	}
 	for _, other := range others {
-		attempts, err := r.readUncheckedAttempts(other)
+		attempts, err := r.readUncheckedAttempts(ctx, other)
 		// The user may discard a finished payout's record, and use its path for something else.
 		if other.IsDistinct && (errors.Is(err, errEmptyRecord) || errors.Is(err, errOtherPayer) || errors.Is(err, syscall.ENOTDIR)) {
 			err = checkFinished(other.GroupCounts)
@@ -53,7 +54,7 @@ func (r *run) checkIndex() error {
 
 // readUncheckedAttempts returns the attempts of other that an open row must not equal, or none if other has no new
 // group since the last call. Of a distinct record, only an unfinished payout counts: the user may have meant to resume it.
-func (r *run) readUncheckedAttempts(other OtherRecord) ([]*attempt, error) {
+func (r *run) readUncheckedAttempts(ctx context.Context, other OtherRecord) ([]*attempt, error) {
 	if count, isChecked := r.checkedGroupCounts[other.Path]; isChecked {
 		if numbers, err := storage.ListNumberedFiles(other.FS, r.record.directory, groupSuffix); err != nil || uint64(len(numbers)) == count {
 			return nil, err
@@ -64,10 +65,12 @@ func (r *run) readUncheckedAttempts(other OtherRecord) ([]*attempt, error) {
 		return nil, err
 	}
 	r.checkedGroupCounts[other.Path] = stored.groupCount
+	attempts := stored.attempts
 	if other.IsDistinct {
-		return stored.listUnfinishedAttempts()
+		attempts, err = stored.listUnfinishedAttempts()
 	}
-	return stored.attempts, nil
+	r.resetUnprovenExpiries(ctx, stored, attempts)
+	return attempts, err
 }
 
 // findEqualOpenRow ignores failed attempts, and those that the run's record has too because one is a copy of the other.

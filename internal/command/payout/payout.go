@@ -26,6 +26,8 @@ type Ledger interface {
 	IsLost(transfer *protocol.Transfer) bool
 	// IsPaidBeforeMigration is wallet.Ledger.IsPaidBeforeMigration.
 	IsPaidBeforeMigration(ctx context.Context, transfer *protocol.Transfer) bool
+	// IsExpiryUnconfirmed is wallet.Ledger.IsExpiryUnconfirmed.
+	IsExpiryUnconfirmed(ctx context.Context, transfer *protocol.Transfer) bool
 	GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error)
 }
 
@@ -121,24 +123,27 @@ func (r *run) loadRecord() error {
 // runIfUnpaid calls action with the payer's lock, unless another record or a copy may have paid an open row.
 func (r *run) runIfUnpaid(ctx context.Context, action func() error) error {
 	r.hasIndexConflict = true
-	return r.runLocked(ctx, func() error {
-		if err := r.checkIndex(); err != nil {
+	hasLocked := false
+	err := r.runLocked(ctx, func() error {
+		hasLocked = true
+		if err := r.checkIndex(ctx); err != nil {
 			return err
 		}
 		r.hasIndexConflict = false
 		return action()
 	})
+	if !hasLocked { // The holder of the lock may be paying the open rows.
+		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+	}
+	return err
 }
 
 // resumeAttempts resolves the transfers of earlier runs. It resends only those that a row still asks for.
 func (r *run) resumeAttempts(ctx context.Context) error {
+	r.resetUnprovenExpiries(ctx, r.record, r.record.attempts)
+	r.matching = matchRows(r.matching.rows, r.record.attempts)
 	if err := r.matching.checkFileName(r.FileName); err != nil && !r.AllowOtherFiles {
 		return err
-	}
-	for _, a := range r.record.attempts {
-		if a.status == client.StatusExpired && (r.record.isExpiryStale(a) || r.Ledger.IsPaidBeforeMigration(ctx, a.transfer)) {
-			a.status = client.StatusUnknown
-		}
 	}
 	unresolved := slices.DeleteFunc(slices.Clone(r.record.attempts), (*attempt).isResolved)
 	if err := r.resolveAttempts(ctx, unresolved); err != nil {
@@ -155,6 +160,30 @@ func (r *run) resumeAttempts(ctx context.Context) error {
 		return err
 	}
 	return r.matching.checkRowsHash(r.record.attempts, r.rowsHash)
+}
+
+// resetUnprovenExpiries makes those attempts of stored unresolved whose expiry may be from a discarded migration.
+func (r *run) resetUnprovenExpiries(ctx context.Context, stored *record, attempts []*attempt) {
+	if !slices.ContainsFunc(attempts, (*attempt).hasFailed) {
+		return
+	}
+	// An earlier release did not store the source of an expiry. That matters only for the order of an open row, and only
+	// in its last group on each network: the next one was signed after the outcome was known, and before the migration.
+	lastGroups := make(map[Order]map[protocol.NetworkID]*group)
+	for _, index := range r.matching.listOpenRows() {
+		lastGroups[r.matching.rows[index].Order] = make(map[protocol.NetworkID]*group)
+	}
+	for _, a := range stored.attempts {
+		if byNetwork := lastGroups[a.getOrder()]; byNetwork != nil {
+			byNetwork[a.transfer.Network] = a.group
+		}
+	}
+	for _, a := range attempts {
+		if a.status == client.StatusExpired && (stored.isExpiryStale(a) || r.Ledger.IsPaidBeforeMigration(ctx, a.transfer) ||
+			lastGroups[a.getOrder()][a.transfer.Network] == a.group && r.Ledger.IsExpiryUnconfirmed(ctx, a.transfer)) {
+			a.status = client.StatusUnknown
+		}
+	}
 }
 
 // expireLostAttempts reports the payments that a migration has lost as unpaid, and ends the run. The record must not be

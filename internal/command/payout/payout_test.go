@@ -323,3 +323,71 @@ func TestExpiryFromAnotherGenesisPermitsNoPaymentUntilThisOneShowsIt(t *testing.
 	require.NoError(t, f.payRows(row))
 	f.requirePayments(row)
 }
+
+// storeLegacyExpiry calls the first attempt expired as an earlier release does, without an expiry file.
+func (f *fixture) storeLegacyExpiry() protocol.TransferID {
+	stored := f.openRecord(f.t)
+	first := stored.attempts[0]
+	first.status, stored.changed[first.group] = client.StatusExpired, true
+	require.NoError(f.t, stored.flushChanges())
+	return first.transfer.ID
+}
+
+func TestExpiryOfAnEarlierReleasePermitsNoPaymentWithoutTheFilesOfTheMove(t *testing.T) {
+	for _, isPaid := range []bool{true, false} {
+		f, row := newFixture(t), newRow(2, 1, 5, "")
+		f.ledger.dropsAnswers, f.ledger.isOffline = isPaid, !isPaid
+		require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+		f.ledger.expirePending()
+		f.ledger.unpublishedID = f.storeLegacyExpiry()
+		f.ledger.dropsAnswers, f.ledger.isOffline, f.Networks = false, false, append(f.Networks, protocol.NetworkID{3})
+		for range 2 {
+			err := f.payRows(row)
+			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+			require.ErrorContains(t, err, "with --new and a new --record")
+		}
+		f.ledger.unpublishedID = protocol.TransferID{}
+		require.NoError(t, f.payRows(row))
+		f.requirePayments(row)
+	}
+}
+
+func TestExpiryWhoseRowWasPaidAgainNeedsNoFilesOfTheMove(t *testing.T) {
+	f, rows := newFixture(t), slices.Repeat([]Row{newRow(2, 1, 5, "")}, 2)
+	f.ledger.isOffline = true
+	require.ErrorIs(t, f.payRows(rows[0]), client.ErrOutcomeUnknown)
+	f.ledger.isOffline = false
+	id := f.storeLegacyExpiry()
+	require.NoError(t, f.payRows(rows[0]))
+	f.ledger.unpublishedID, f.Networks, f.AllowChangedFile = id, append(f.Networks, protocol.NetworkID{3}), true
+	require.NoError(t, f.payRows(rows[0]))
+	require.NoError(t, f.payRows(rows...))
+	f.requirePayments(rows...)
+}
+
+func TestExpiryFromADiscardedMoveInAnotherRecordStopsThePayout(t *testing.T) {
+	for _, hasFiles := range []bool{true, false} {
+		first, second, row := newFixture(t), newFixture(t), newRow(2, 1, 5, "")
+		first.ledger.dropsAnswers = true
+		require.ErrorIs(t, first.payRows(row), client.ErrOutcomeUnknown)
+		if id := first.storeLegacyExpiry(); !hasFiles {
+			first.ledger.unpublishedID = id
+		}
+		first.ledger.dropsAnswers, second.Ledger, second.Networks = false, first.ledger, append(second.Networks, protocol.NetworkID{3})
+		second.OtherRecords = []OtherRecord{{Path: "first", FS: first.filesystem}}
+		require.ErrorIs(t, second.payRows(row), ErrOtherRecord)
+		first.requirePayments(row)
+	}
+}
+
+func TestRunThatLosesTheWaitForTheLockReportsUnknownRowsInItsError(t *testing.T) {
+	f := newFixture(t)
+	f.OnProgress = func(paidCount int) {
+		if paidCount > 0 {
+			f.lockErr = context.Canceled
+		}
+	}
+	report, err := Run(t.Context(), buildRows(groupSize+3), f.Options)
+	require.Equal(t, 3, report.UnknownCount, "the holder of the lock may be paying them")
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+}

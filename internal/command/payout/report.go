@@ -112,7 +112,11 @@ func quoteReference(reference string) string {
 // checkOutcomes names the rows whose outcome is unknown, or else those whose transfer has failed.
 func (m *matching) checkOutcomes() error {
 	if lines, first := m.listLines(statusUnknown); first != nil {
-		return unknownOutcomeError(fmt.Sprintf("%s may or may not be paid; %s", lines, first.describeOutcome()))
+		text := fmt.Sprintf("%s may or may not be paid; %s", lines, first.describeOutcome())
+		if first.status == client.StatusPruned {
+			text += "\nIf no archive or gateway has the outcome, ask the payees, and pay only the unpaid rows from another file, with --new and a new --record"
+		}
+		return unknownOutcomeError(text)
 	}
 	if lines, first := m.listLines(statusUnpaid); first != nil {
 		return fmt.Errorf("%s failed; %s", lines, first.describeOutcome())

@@ -16,6 +16,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// migrationReason is the reason of each failure that a migration's files show. Records of format 2's release hold it too.
+const migrationReason = "the transfer was signed before the network's migration"
+
 // Ledger is a client that also answers for transfers which were signed before a migration.
 type Ledger struct {
 	*client.Client
@@ -30,6 +33,7 @@ type predecessorFiles struct {
 	openArchive      func() (*offlinearchive.Searcher, error)
 	archiveDirectory string
 	histories        *storedHistories // Of a predecessor without an archive, and otherwise nil.
+	isLegacyFormat   bool
 }
 
 func newPredecessorFiles(network *protocol.Genesis, predecessor *protocol.Predecessor, directory string) *predecessorFiles {
@@ -41,6 +45,7 @@ func newPredecessorFiles(network *protocol.Genesis, predecessor *protocol.Predec
 			return offlinearchive.NewSearcher(archive), err
 		}),
 		archiveDirectory: archiveDirectory,
+		isLegacyFormat:   predecessor.Version <= legacy.Format2,
 	}
 	if predecessor.Version == legacy.Format1 {
 		files.histories = newStoredHistories(network, directory)
@@ -130,6 +135,17 @@ func (l *Ledger) IsPaidBeforeMigration(ctx context.Context, transfer *protocol.T
 	return err == nil && status == client.StatusCommitted
 }
 
+// IsExpiryUnconfirmed takes a transfer that a record calls expired. It reports whether an earlier release may have stored
+// that from a discarded migration, which it did not name, while the files of this one do not show the outcome.
+func (l *Ledger) IsExpiryUnconfirmed(ctx context.Context, transfer *protocol.Transfer) bool {
+	predecessor := l.predecessors[transfer.Network]
+	if predecessor == nil || !predecessor.isLegacyFormat {
+		return false
+	}
+	_, err := predecessor.getStatus(ctx, transfer)
+	return err != nil
+}
+
 // SubmitAndWait is client.Client.SubmitAndWait, but never sends a predecessor's transfer.
 func (l *Ledger) SubmitAndWait(ctx context.Context, transfer *protocol.Transfer, until client.Status, after ...protocol.Token) (client.Receipt, error) {
 	if !l.IsPredecessor(transfer.Network) {
@@ -153,7 +169,7 @@ func (l *Ledger) AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) 
 	if err != nil || status == client.StatusCommitted {
 		return receipt, err
 	}
-	receipt.Reason = "the transfer was signed before the network's migration"
+	receipt.Reason = migrationReason
 	return receipt, fmt.Errorf("%s, and is %s", receipt.Reason, receipt.Status)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -88,4 +89,25 @@ func TestExpiryFromAnotherGenesisIsUnknownWithoutTheFilesOfThisOne(t *testing.T)
 
 	require.NoError(t, os.Remove(genesis.GetOutcomesFileName(transfer.Network)))
 	require.ErrorIs(t, checkPaid(genesis.HashOutcomes(nil), 0), ErrNotPaid, "the first genesis needs no file again")
+}
+
+func TestExpiryThatAnEarlierReleaseTookFromAMoveIsUnknownWithoutTheFilesOfThisOne(t *testing.T) {
+	key, transfer := protocol.DeriveDevelopmentKey(0), newTransfer(1)
+	transfer.Payer = key.Public()
+	transfer.Sign(key)
+	newLedger := func(predecessor protocol.Predecessor) *Ledger {
+		predecessor.Network = transfer.Network
+		return NewLedger(nil, &protocol.Genesis{Predecessors: []protocol.Predecessor{predecessor}}, t.TempDir())
+	}
+	ledger := newLedger(protocol.Predecessor{Version: legacy.Format2})
+	checkPaid := func(reason string) error {
+		payment := &Payment{transfer: transfer, result: &Result{IsFinal: true, Status: client.StatusExpired.String(), Reason: reason}}
+		result, err := new(Store).Complete(t.Context(), payment, ledger)
+		require.NoError(t, err)
+		return result.CheckPaid()
+	}
+	require.ErrorIs(t, checkPaid("the transfer was signed before the network's migration"), client.ErrOutcomeUnknown)
+	require.ErrorIs(t, checkPaid(""), ErrNotPaid, "the old network has proved this expiry")
+	require.True(t, ledger.IsExpiryUnconfirmed(t.Context(), transfer))
+	require.False(t, newLedger(protocol.Predecessor{Version: legacy.Format2 + 1}).IsExpiryUnconfirmed(t.Context(), transfer))
 }

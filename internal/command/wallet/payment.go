@@ -2,7 +2,12 @@
 // in a record file before it is sent, so a retry sends the same bytes, which execute at most once (S7).
 package wallet
 
-import "github.com/salvora/salvora/protocol"
+import (
+	"slices"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/protocol"
+)
 
 // Payment is a signed transfer and its record file.
 type Payment struct {
@@ -25,3 +30,12 @@ func (p *Payment) GetPath() string { return p.path }
 func (p *Payment) GetTransfer() *protocol.Transfer { return p.transfer }
 
 func (p *Payment) hasFailed() bool { return p.result != nil && p.result.CheckPaid() != nil }
+
+// isResultStale reports whether the stored result may be from the genesis of a network that is not in networks. A migration
+// from old data calls a paid transfer expired, so that result holds only for its genesis and the successors.
+func (p *Payment) isResultStale(networks []protocol.NetworkID) bool {
+	if p.resultNetwork == nil { // Earlier releases did not store it.
+		return p.result.Status == client.StatusExpired.String() && p.result.Reason == migrationReason
+	}
+	return p.hasFailed() && !slices.Contains(networks, *p.resultNetwork)
+}

@@ -153,9 +153,7 @@ func (s *Store) createRecord(ctx context.Context, signTransfer func() (*protocol
 // Complete sends the transfer of payment until it is settled, has failed, or ctx ends, unless the record has a final
 // result already. Check the Result even if there is an error, which only means that it was not recorded.
 func (s *Store) Complete(ctx context.Context, payment *Payment, ledger *Ledger, after ...protocol.Token) (*Result, error) {
-	// A migration from old data calls a paid transfer expired, so that result holds only for its genesis and the successors.
-	isResultStale := payment.hasFailed() && payment.resultNetwork != nil && !slices.Contains(ledger.Networks, *payment.resultNetwork)
-	if payment.result != nil && !isResultStale {
+	if payment.result != nil && !payment.isResultStale(ledger.Networks) {
 		result := *payment.result
 		if ledger.IsPredecessor(payment.transfer.Network) { // A read would wait for the heights of the stopped network.
 			result.Tokens = nil
