@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -98,6 +99,9 @@ func (f *follower) downloadBlocks(ctx context.Context) download {
 		next.blocks, next.head, err = f.ledger.GetProvenBlocks(downloadCtx, f.shard, f.nextHeight)
 	}
 	if f.isPruned = errors.Is(err, client.ErrPruned); err == nil {
+		if time.Since(f.successTime) >= maxReadyLag { // A pause or an outage can also begin after skipBacklog.
+			next.blocks = slices.Clone(next.blocks[max(len(next.blocks)-maxBacklogBlocks-1, 0):])
+		}
 		f.successTime = startTime
 	} else if !f.isPruned && ctx.Err() == nil {
 		f.config.Logger.Warn("download failed", "shard", f.shard, "error", err)

@@ -3,6 +3,8 @@ package gateway
 import (
 	"errors"
 	"log/slog"
+	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +14,8 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -41,4 +45,22 @@ func TestFeedGapDownloadsContinueWhileTheStoreIsBlocked(t *testing.T) {
 		return nil
 	})
 	require.ErrorIs(t, err, errDiskFull)
+}
+
+func TestDownloadThatAnOutageHasDelayedLeavesOldBlocksToTheBackfiller(t *testing.T) {
+	t.Parallel()
+	var network *apitest.Network
+	runOutage := sync.OnceFunc(func() { network.Do(func(simulation *querytest.Network) { simulation.RunRounds(2 * maxBacklogBlocks) }) })
+	network = apitest.NewNetwork(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == salvorav1connect.LedgerServiceGetFinalBlocksProcedure {
+				runOutage()
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}})
+	ledger := apitest.NewClient(t, client.Options{Genesis: network.Genesis, AcceptFrozen: true})
+	f := &follower{config: &Config{Genesis: network.Genesis, Logger: slog.New(slog.DiscardHandler)}, ledger: ledger, nextHeight: 1}
+	next := f.downloadBlocks(t.Context())
+	require.Equal(t, next.head.Header.Height-maxBacklogBlocks, next.blocks[0].Header.Height)
 }
