@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,9 +25,9 @@ const (
 	maxRootLag = 4
 )
 
-// NewRelay returns GetBalance, GetHeads and GetEpochTransitions for a proxy of LedgerService. It passes on a node's
-// answer only if that is not older than what the client has verified, and after storeRootHeight has accepted its root height.
-// Its GetGenesis returns the client's own genesis.
+// NewRelay returns GetBalance, GetHeads, GetFinalBlocks and GetEpochTransitions for a proxy of LedgerService, which must have
+// validated the requests. It passes on a node's answer only if that is not older than what the client has verified, and after
+// storeRootHeight has accepted its root height. Its GetGenesis and GetNetworkStatus agree with the client's own genesis.
 func (c *Client) NewRelay(storeRootHeight func(protocol.RootHeight) error) salvorav1connect.LedgerServiceHandler {
 	return relay{client: c, storeRootHeight: storeRootHeight, getGenesisJSON: sync.OnceValues(c.genesis.Marshal)}
 }
@@ -105,6 +106,41 @@ func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest)
 	return response, err
 }
 
+// GetNetworkStatus checks the fields that the genesis sets. The others have no proof.
+func (r relay) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNetworkStatusRequest) (response *salvorav1.GetNetworkStatusResponse, err error) {
+	network, fee := r.client.network.String(), r.client.genesis.Parameters.Fee.String()
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
+		if response, err = node.getService().GetNetworkStatus(ctx, request); err == nil && (response.GetNetworkId() != network || response.GetFee() != fee) {
+			err = fmt.Errorf("network_id is %q and fee is %q, expected %s and %s", response.GetNetworkId(), response.GetFee(), network, fee)
+		}
+		return err
+	})
+	return response, err
+}
+
+// GetFinalBlocks verifies the head. A page's blocks are proved only by all later pages, so the caller must verify them.
+func (r relay) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFinalBlocksRequest) (response *salvorav1.GetFinalBlocksResponse, err error) {
+	minHeight := r.client.GetMinRootHeight()
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
+		if response, err = node.getService().GetFinalBlocks(ctx, request); err != nil {
+			return err
+		}
+		proof, err := r.client.verifier.decodeHeader(ctx, node, response.GetHead().GetProof())
+		if err != nil {
+			return err
+		}
+		if uint32(proof.Header.Shard) != request.GetShard() || !proof.IsHead() {
+			return fmt.Errorf("%w: header is not the head of shard %d", protocol.ErrInvalidProof, request.GetShard())
+		}
+		if len(response.GetBlocks()) == 0 && request.GetFromHeight() <= uint64(proof.Header.Height) {
+			return fmt.Errorf("no block at height %d, although height %d is final", request.GetFromHeight(), proof.Header.Height)
+		}
+		response.Head.Shard, response.Head.Height = request.GetShard(), uint64(proof.Header.Height)
+		return r.acceptProof(node, proof, minHeight)
+	}, connect.CodeNotFound)
+	return response, err
+}
+
 func (r relay) GetEpochTransitions(
 	ctx context.Context, request *salvorav1.GetEpochTransitionsRequest,
 ) (response *salvorav1.GetEpochTransitionsResponse, err error) {
@@ -125,8 +161,9 @@ func (r relay) acceptProof(node *endpoint, proof *protocol.HeaderProof, minHeigh
 	return r.storeRootHeight(proof.Root.Header.Height)
 }
 
-// runRead moves on to other nodes while they fail, lag, are unavailable or refuse the read for load. Their other errors go to the caller.
-func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint) error) error {
+// runRead moves on to other nodes while they fail, lag, are unavailable or refuse the read for load. The request is valid, so
+// any other error of a node is its failure, unless it has one of finalCodes.
+func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint) error, finalCodes ...connect.Code) error {
 	var node *endpoint
 	for attempt, startTime := 1, time.Now(); ; attempt++ {
 		node = r.client.directory.selectAny(node, time.Now())
@@ -136,8 +173,8 @@ func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint)
 		if err == nil {
 			return nil
 		}
-		if connect.IsWireError(err) {
-			code := connect.CodeOf(err)
+		code := connect.CodeOf(err)
+		if connect.IsWireError(err) && (code == connect.CodeResourceExhausted || code == connect.CodeUnavailable || slices.Contains(finalCodes, code)) {
 			isRetryable := code == connect.CodeResourceExhausted || code == connect.CodeUnavailable && r.client.directory.canRetryUnavailable(startTime)
 			if !isRetryable || attempt >= maxRefusals {
 				return err

@@ -20,11 +20,16 @@ const maxTransitions = 16
 // headsTimeout bounds the wait for min_root_height.
 const headsTimeout = time.Second
 
-func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (*salvorav1.GetBalanceResponse, error) {
+func parseBalanceRequest(request *salvorav1.GetBalanceRequest, shardCount int) (protocol.Address, []protocol.Token, time.Duration, error) {
 	address, addressErr := protocol.ParseAddress(request.GetAddress())
-	after, tokenErr := parseTokens(request.GetAfter(), len(s.Genesis.Shards))
+	after, tokenErr := parseTokens(request.GetAfter(), shardCount)
 	timeout, timeoutErr := parseTimeout(request.GetTimeoutMs())
-	if err := cmp.Or(addressErr, tokenErr, timeoutErr); err != nil {
+	return address, after, timeout, cmp.Or(addressErr, tokenErr, timeoutErr)
+}
+
+func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (*salvorav1.GetBalanceResponse, error) {
+	address, after, timeout, err := parseBalanceRequest(request, len(s.Genesis.Shards))
+	if err != nil {
 		return nil, newInvalidArgument(err)
 	}
 	balance, err := callLoop(ctx, s.QueryLoop, func(done func(*query.ProvenBalance, error)) {
@@ -106,11 +111,15 @@ func (s *service) GetStateChunk(ctx context.Context, request *salvorav1.GetState
 	return &salvorav1.GetStateChunkResponse{Chunk: chunk}, err
 }
 
-func (s *service) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFinalBlocksRequest) (*salvorav1.GetFinalBlocksResponse, error) {
-	shard, err := parseShard(request.GetShard(), len(s.Genesis.Shards))
+func parseBlocksRequest(request *salvorav1.GetFinalBlocksRequest, shardCount int) (protocol.ShardID, error) {
 	if request.GetFromHeight() == 0 {
-		err = errors.New("from_height is 0, expected at least 1: the genesis header has no block")
+		return 0, errors.New("from_height is 0, expected at least 1: the genesis header has no block")
 	}
+	return parseShard(request.GetShard(), shardCount)
+}
+
+func (s *service) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFinalBlocksRequest) (*salvorav1.GetFinalBlocksResponse, error) {
+	shard, err := parseBlocksRequest(request, len(s.Genesis.Shards))
 	if err != nil {
 		return nil, newInvalidArgument(err)
 	}

@@ -43,6 +43,20 @@ type statusProxy struct {
 	shardCount int
 }
 
+func (p *statusProxy) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (*salvorav1.GetBalanceResponse, error) {
+	if _, _, _, err := parseBalanceRequest(request, p.shardCount); err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	return p.LedgerServiceHandler.GetBalance(ctx, request)
+}
+
+func (p *statusProxy) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFinalBlocksRequest) (*salvorav1.GetFinalBlocksResponse, error) {
+	if _, err := parseBlocksRequest(request, p.shardCount); err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	return p.LedgerServiceHandler.GetFinalBlocks(ctx, request)
+}
+
 func (p *statusProxy) Submit(ctx context.Context, request *salvorav1.SubmitRequest) (*salvorav1.SubmitResponse, error) {
 	parsed, err := parseTransferRequest(request, request.GetAfter(), p.shardCount)
 	if err != nil {

@@ -29,6 +29,8 @@ func newLedgerProxy(ledger *client.Client, store *paymentstore.Store, shardCount
 		salvorav1connect.LedgerServiceGetBalanceProcedure,
 		salvorav1connect.LedgerServiceGetHeadsProcedure,
 		salvorav1connect.LedgerServiceGetEpochTransitionsProcedure,
+		salvorav1connect.LedgerServiceGetNetworkStatusProcedure,
+		salvorav1connect.LedgerServiceGetFinalBlocksProcedure,
 	} {
 		mux.HandleFunc(procedure, func(writer http.ResponseWriter, request *http.Request) {
 			host, _, _ := net.SplitHostPort(request.RemoteAddr)

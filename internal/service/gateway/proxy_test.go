@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -94,8 +95,18 @@ func TestRestartedGatewayPassesOnNoBalanceFromBeforeItsLastAnswer(t *testing.T) 
 	f.requireBalanceIsBehind()
 }
 
+// serveWithAnyEpochState lets GetEpochState, which a gateway forwards unchanged, succeed in the first epoch.
+func serveWithAnyEpochState(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+	if request.URL.Path == salvorav1connect.LedgerServiceGetEpochStateProcedure {
+		next = connect.NewUnaryHandlerSimple(request.URL.Path, func(context.Context, *salvorav1.GetEpochStateRequest) (*salvorav1.GetEpochStateResponse, error) {
+			return new(salvorav1.GetEpochStateResponse), nil
+		})
+	}
+	next.ServeHTTP(writer, request)
+}
+
 func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
-	for _, procedure := range []string{salvorav1connect.LedgerServiceGetNetworkStatusProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
+	for _, procedure := range []string{salvorav1connect.LedgerServiceGetEpochStateProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
 		t.Run(procedure, func(t *testing.T) {
 			var pausedID atomic.Pointer[protocol.ValidatorID]
 			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
@@ -107,7 +118,7 @@ func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
 						<-request.Context().Done()
 						return
 					}
-					next.ServeHTTP(writer, request)
+					serveWithAnyEpochState(writer, request, next)
 				})
 			}})
 			f.startGateway()
@@ -119,7 +130,7 @@ func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
 }
 
 func TestForwardedCallLeavesAnUnavailableValidator(t *testing.T) {
-	for _, procedure := range []string{salvorav1connect.LedgerServiceGetNetworkStatusProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
+	for _, procedure := range []string{salvorav1connect.LedgerServiceGetEpochStateProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
 		t.Run(procedure, func(t *testing.T) {
 			var unavailableID atomic.Pointer[protocol.ValidatorID]
 			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
@@ -128,7 +139,7 @@ func TestForwardedCallLeavesAnUnavailableValidator(t *testing.T) {
 						_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("unavailable")))
 						return
 					}
-					next.ServeHTTP(writer, request)
+					serveWithAnyEpochState(writer, request, next)
 				})
 			}})
 			f.startGateway()
@@ -176,10 +187,10 @@ func TestForwardedCallHasThePasswordAndNoUpgrade(t *testing.T) {
 	var header atomic.Pointer[http.Header]
 	f := newFixture(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == salvorav1connect.LedgerServiceGetNetworkStatusProcedure && request.Header.Get("X-Forwarded-For") != "" {
+			if request.URL.Path == salvorav1connect.LedgerServiceGetEpochStateProcedure && request.Header.Get("X-Forwarded-For") != "" {
 				header.Store(new(request.Header.Clone()))
 			}
-			next.ServeHTTP(writer, request)
+			serveWithAnyEpochState(writer, request, next)
 		})
 	}})
 	upstream, err := url.Parse(f.network.GetURL(0))
@@ -187,7 +198,7 @@ func TestForwardedCallHasThePasswordAndNoUpgrade(t *testing.T) {
 	upstream.User = url.UserPassword("a", "b")
 	f.upstreamURLs = []string{upstream.String()}
 	f.startGateway()
-	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.url+salvorav1connect.LedgerServiceGetNetworkStatusProcedure, strings.NewReader("{}"))
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.url+salvorav1connect.LedgerServiceGetEpochStateProcedure, strings.NewReader("{}"))
 	require.NoError(t, err)
 	request.Header = http.Header{"Content-Type": {"application/json"}, "Connection": {"Upgrade"}, "Upgrade": {"h2c"}}
 	response, err := http.DefaultClient.Do(request)
@@ -248,7 +259,7 @@ func TestForwardedGRPCCallLeavesAValidatorThatRefusesIt(t *testing.T) {
 							_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(code, errors.New("refused")))
 							return
 						}
-						next.ServeHTTP(writer, request)
+						serveWithAnyEpochState(writer, request, next)
 					})
 				}})
 				f.startGateway()
@@ -256,7 +267,7 @@ func TestForwardedGRPCCallLeavesAValidatorThatRefusesIt(t *testing.T) {
 				transport := &http.Transport{Protocols: new(http.Protocols)}
 				transport.Protocols.SetUnencryptedHTTP2(true)
 				defer transport.CloseIdleConnections()
-				_, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url, option).GetNetworkStatus(f.ctx, &salvorav1.GetNetworkStatusRequest{})
+				_, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url, option).GetEpochState(f.ctx, &salvorav1.GetEpochStateRequest{})
 				require.True(t, hasRefused.Load())
 				if code == connect.CodeInvalidArgument {
 					require.EqualError(t, err, "invalid_argument: refused")
