@@ -1,20 +1,25 @@
 # Untried leads in the fixes of format 3
 
-Independent testers (models) and the fixes' authors read these in the code, or saw them once or twice. None has been examined further. [leads-root.md](leads-root.md) has those of the root chain.
+Independent testers (models) and the fixes' authors read these in the code, or saw them once or twice. None in the first table has been examined further. [leads-root.md](leads-root.md) has those of the root chain.
 
 | Part | Lead |
 |---|---|
-| Payouts | A payout that was terminated while it waited for the lock once counted 303 unsent rows as `unknown`, with exit code 1. |
-| Payouts | An expiry that an earlier release has stored can pay twice after a repeated move, if the new move's files are missing ([operator-11](bug-operator-11-stale-expiry-without-files.md)). |
-| Gateway | `GetHistory` directly after `Submit` could lag, as balances did in history-13. |
-| Gateway | A hung disk holds back the answers of `Submit`, because their root height is synced first. |
-| Gateway | A paused gateway could store very long block proofs. |
 | TypeScript | `typescript-feed-falls-behind.py` needs most of a core for its feed. On a saturated machine the feed got 3-9 s of CPU time, and fell behind in 6 of 6 runs. |
 | Audits | A failed pin request is not repeated, and only served chunks renew a pin. That can restart a download. |
-| Reads | With 6 of 8 validators down, `balance` once timed out despite `--accept-frozen`. Probably no member of that shard ran. |
 | Membership | In two runs on busy cores, founders' exits were not shown as complete within 120 s. |
 | Membership | Without `bootstrap_urls`, `validator status` timed out once all founders had left, although its own node ran. |
 | Archive | An exited validator that still ran twice answered `unavailable` for a block that others served. |
 | Leaders | A flood of transfers with distinct ids got a leader with 0.15 cores voted out in one run. One block can also verify much of the queue if a flood has one admissible transfer in each batch. |
 | Leaders | A censor could use the exemption for transfers that were inadmissible in the last 6 blocks. |
 | Trust | After restarts beside false key dealers, some honest validators had a trust of 9,500. |
+
+## Examined: payouts, the gateway and reads
+
+| Lead | Result |
+|---|---|
+| A payout that was terminated while it waited for the lock counted unsent rows as `unknown`, with exit code 1. | The count is right, because the lock's holder may be paying those rows. The exit code was wrong, and is now 3, as after the wait at the start. `TestRunThatLosesTheWaitForTheLockReportsUnknownRowsInItsError` failed before. |
+| An expiry that an earlier release has stored can pay twice. | Reproduced and [fixed](bug-operator-11-stale-expiry-without-files.md). |
+| `GetHistory` directly after `Submit` could lag. | It does not. The verified status raises the root height that the history's heads must have, so the answer has the payment or is `behind`. `TestHistoryAfterAStatusOfTheGatewayNeverLacksThatPayment` passed without a change. |
+| A hung disk holds back the answers of `Submit`. | By the code it does; this was not run. It stays: an answer before the sync would allow [an older balance](bug-history-13-balance-before-a-forwarded-status.md) after a restart. The transfer is still sent, and any other node gives its status. The merchants' page says so. |
+| A paused gateway could store very long block proofs. | Reproduced. The follower applied its bound of 64 blocks before a download, which retries for two minutes. It now applies it afterwards too. `TestDownloadThatAnOutageHasDelayedLeavesOldBlocksToTheBackfiller` failed before. |
+| With 6 of 8 validators down, `balance` timed out despite `--accept-frozen`. | Only if no member of the account's shard runs, so that no running node has its state: 5 of 5 such reads failed. All 85 reads of a shard with a survivor succeeded (9 clusters of real processes). |
