@@ -13,7 +13,7 @@ Found by an independent tester (a model) of membership, on real processes.
 No stop then halted the root in the test below, and the package's other S13 and S15 tests passed. But one of 5 validators that sends only heartbeats is never released,
 and blocked the admission of a running joiner. `TestS13FifthThatSendsOnlyHeartbeatsBlocksNoAdmission` fails with that rule.
 
-**Fix.** `checkNextAdmission` defers an admission that would raise the root quorum above the running validators, while a seated validator neither votes nor sends heartbeats
+**Fix.** `checkPendingRelease` defers an admission that would raise the root quorum above the running validators, while a seated validator neither votes nor sends heartbeats
 and the limits allow a release. A recent release does not end the wait, because it stops counting after a window. A returner in the queue that exhausts the limit does, because only its admission permits the next release.
 
 Two faulty validators can alternate their heartbeats so that one always seems dead. The wait therefore ends a window and two cohort rotations, or 16 epochs, after the joiner entered the queue.
@@ -23,7 +23,27 @@ Two faulty validators can alternate their heartbeats so that one always seems de
 **Tests.** `TestS13JoinerThatStopsBesideADeadSeatTakesNoRootQuorum` and `TestS13ReleasePrecedesAnAdmissionWhoseVoteTheRootWouldNeed` failed before.
 `TestS13FifthThatAlternatesHeartbeatsBlocksNoAdmission` and `TestS13ReturnerWaitsForNoReleaseThatItPrevents` check that the wait ends.
 
-**Still open.** A joiner is seated on its heartbeat where no release is allowed, as with 3 of 4 or 5 of 7 running, where the dead validator has a heartbeat in the last epoch or is in a stalled committee,
-where fewer than a root quorum count as running, and after the 16 epochs. `TestS13StoppedJoinerTakesNoRootQuorumFromFourOrSevenSeats` is expected to fail.
+## Four or seven seats
 
-**Next attempt.** With 4 or 7 seats, release and admit in one closing block, which keeps the quorum. Every replacement in such a network would then wait for the release.
+**Symptom.** With 3 of 4 or 5 of 7 running, a joiner that stopped after its admission still halted the root.
+
+**Cause.** A release alone would not lower the quorum, so it followed the admission, and the root needed the joiner in between.
+
+**Fix.** The joiner waits there too, and `releaseReplacedMember` releases the absent validator in the block that admits it. The limits are those of a release after the admission.
+The seats, the quorum and the cohort keep their sizes, so the cap on a cohort does not apply. With that cap, `TestS15NetworkOfUnderTenSeatsReplacesEveryDeadFounder` failed.
+
+**Cost.** A rule of format 3 changes. Such a joiner gets its seat 9-12 epochs after the failure. Its earlier seat gave the root no spare vote.
+
+**Tests.** `TestS13StoppedJoinerTakesNoRootQuorumFromFourOrSevenSeats` and `TestS13JoinerReplacesADeadFounderInOneClosingBlock` failed before.
+
+## Failed attempt to remove the deadline
+
+The joiner waited only for validators that had been silent ever since it entered the queue. A heartbeat removes a validator from that set for good, so the wait needs no deadline.
+But a validator that fails during the wait is then ignored, and the root lost its quorum in `TestS13JoinerWaitsForTheReleaseOfAValidatorThatDiedAfterItsJoin`, among other tests.
+Until its window ends, such a failure looks like a faulty validator's pause between heartbeats. So a rule that waits for every failure needs a bound, and the deadline stays.
+
+## Still open
+
+A joiner is seated on its heartbeat where returners exhaust the limit on releases, where the validator that does not vote has a heartbeat in the last epoch or is in a stalled committee,
+where fewer than a root quorum count as running, and after the 16 epochs. No release is certain to follow in those cases, so a longer wait could block every admission.
+`TestS13StoppedJoinerBesideAValidatorThatSendsOnlyHeartbeatsTakesNoRootQuorum` is expected to fail.

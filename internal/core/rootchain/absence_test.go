@@ -251,9 +251,51 @@ func TestS13ReleasePrecedesAnAdmissionWhoseVoteTheRootWouldNeed(t *testing.T) {
 
 func TestS13StoppedJoinerTakesNoRootQuorumFromFourOrSevenSeats(t *testing.T) {
 	for seatCount, deadCount := range map[int]int{4: 1, 7: 2} {
-		spareVoteCount := seatStoppedJoiner(t, seatCount, deadCount)
-		knownbug.Expect(t, "members-23", func(t testing.TB) { require.GreaterOrEqual(t, spareVoteCount, 0) })
+		require.GreaterOrEqual(t, seatStoppedJoiner(t, seatCount, deadCount), 0, "%d seats", seatCount)
 	}
+}
+
+// Each founder is in another cohort. The root has 4 seats in every epoch, and only a running joiner replaces the dead founder.
+func TestS13JoinerReplacesADeadFounderInOneClosingBlock(t *testing.T) {
+	for dead := range protocol.ValidatorID(4) {
+		for _, isJoinerRunning := range []bool{true, false} {
+			d := newMembershipDriver(t, 4, 1)
+			d.IsDown[dead] = true
+			d.runEpochs(2)
+			joiner := d.joinValidator()
+			d.IsDown[joiner] = !isJoinerRunning
+			for range 14 {
+				if isJoinerRunning {
+					d.closeEpochWithHeartbeats(joiner)
+				} else {
+					d.closeEpoch()
+				}
+				require.Equal(t, 4, d.State.Assignment.Root.Size())
+			}
+			require.Equal(t, isJoinerRunning, d.hasSeat(joiner))
+			require.Equal(t, !isJoinerRunning, d.hasSeat(dead))
+		}
+	}
+}
+
+// A validator that sends only heartbeats is never released, so the joiner is seated without a release.
+func TestS13StoppedJoinerBesideAValidatorThatSendsOnlyHeartbeatsTakesNoRootQuorum(t *testing.T) {
+	const faulty = 1
+	d := newMembershipDriver(t, 5, 1)
+	d.IsDown[faulty] = true
+	d.runEpochs(2)
+	d.isSeedWithheld = true
+	joiner := d.joinValidator()
+	d.IsDown[joiner] = true
+	for range 6 {
+		if d.closeEpochWithHeartbeats(faulty, joiner); d.hasSeat(joiner) {
+			break
+		}
+	}
+	root := d.State.Assignment.Root
+	knownbug.Expect(t, "members-23", func(t testing.TB) {
+		require.GreaterOrEqual(t, len(d.listOnlineMembers(root)), protocol.RootQuorum(root.Size()))
+	})
 }
 
 // Two of 11 validators alternate their heartbeats, so that one always seems dead and neither is released. A third one is slow.
@@ -271,6 +313,23 @@ func TestS13FifthThatAlternatesHeartbeatsBlocksNoAdmission(t *testing.T) {
 		d.closeEpochWithHeartbeats(protocol.ValidatorID(d.State.Epoch%2), slow, joiner)
 	}
 	require.Equal(t, rootchain.Seated, d.getMembership(joiner).Status)
+}
+
+// The first joiner votes for an epoch and then dies, while the second is in the queue.
+func TestS13JoinerWaitsForTheReleaseOfAValidatorThatDiedAfterItsJoin(t *testing.T) {
+	d := newMembershipDriver(t, 4, 1)
+	d.runEpochs(3)
+	d.isSeedWithheld = true
+	first, second := d.joinValidator(), d.joinValidator()
+	for !d.hasSeat(first) {
+		d.closeEpochWithHeartbeats(first, second)
+	}
+	d.isSeedWithheld = true
+	d.runFor(20 * time.Second)
+	d.IsDown[first], d.IsDown[second] = true, true
+	d.runFor(20 * time.Second)
+	d.closeEpochWithHeartbeats(second)
+	d.requireRootQuorum(3)
 }
 
 // A waiting returner counts against the limit on releases, so no release can precede its admission.

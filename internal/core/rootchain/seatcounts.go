@@ -1,6 +1,7 @@
 package rootchain
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/salvora/salvora/protocol"
@@ -70,15 +71,12 @@ func (c *seatCounts) checkRootQuorum() error {
 
 // CheckAdmission returns why the waiting validator id may not take the next seat.
 func CheckAdmission(s *State, id protocol.ValidatorID) error {
-	return checkNextAdmission(s, &s.Validators[id])
+	counts := countSeats(s)
+	return cmp.Or(checkAdmission(s, counts, &s.Validators[id]), checkPendingRelease(s, counts, &s.Validators[id]))
 }
 
-// checkNextAdmission is checkAdmission, but orders a release before the admission if the root then needs no vote of validator.
-func checkNextAdmission(s *State, validator *Validator) error {
-	counts := countSeats(s)
-	if err := checkAdmission(s, counts, validator); err != nil {
-		return err
-	}
+// checkPendingRelease returns an error if validator must wait for a release, after which the root does not need its vote.
+func checkPendingRelease(s *State, counts seatCounts, validator *Validator) error {
 	// Faulty validators can seem dead in turns and never be released. So the wait ends when a dead one must have been
 	// released: after a rotation of the cohorts to seat an earlier joiner, a window, and a rotation to release it.
 	deadlineEpoch := validator.Membership.QueueEpoch + protocol.Epoch(s.Parameters.WindowEpochs+2*s.Parameters.CohortCount)
@@ -86,7 +84,7 @@ func checkNextAdmission(s *State, validator *Validator) error {
 	if !isReleaseNeeded || s.Epoch >= deadlineEpoch {
 		return nil
 	}
-	if id, found := findReleaseCandidate(s, &counts); found && countReleasable(s, counts.total, countReturners(s)) > 0 {
+	if id, found := findReleaseCandidate(s, &counts); found && countReleasable(s, counts.total+1, countReturners(s)) > 0 {
 		return fmt.Errorf("the root would need its vote, so it waits for the return or release of validator %d, until epoch %d at the latest", id, deadlineEpoch)
 	}
 	return nil
