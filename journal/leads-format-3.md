@@ -7,7 +7,6 @@ Independent testers (models) and the fixes' authors read these in the code, or s
 | TypeScript | `typescript-feed-falls-behind.py` needs most of a core for its feed. On a saturated machine the feed got 3-9 s of CPU time, and fell behind in 6 of 6 runs. |
 | Audits | A failed pin request is not repeated, and only served chunks renew a pin. That can restart a download. |
 | Membership | In two runs on busy cores, founders' exits were not shown as complete within 120 s. |
-| Membership | Without `bootstrap_urls`, `validator status` timed out once all founders had left, although its own node ran. |
 | Archive | An exited validator that still ran twice answered `unavailable` for a block that others served. |
 | Leaders | A flood of transfers with distinct ids got a leader with 0.15 cores voted out in one run. One block can also verify much of the queue if a flood has one admissible transfer in each batch. |
 | Leaders | A censor could use the exemption for transfers that were inadmissible in the last 6 blocks. |

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"net"
+	"net/url"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -39,11 +42,37 @@ func Open(configPath string, progress io.Writer) (*Operator, error) {
 	if err := errors.Join(genesisErr, keyErr); err != nil {
 		return nil, err
 	}
+	config.BootstrapURLs = listEntryURLs(config, genesis)
 	ledgerClient, err := config.NewClient(genesis)
 	if err != nil {
 		return nil, err
 	}
 	return &Operator{config: config, keys: secrets, client: ledgerClient, progress: progress}, nil
+}
+
+// listEntryURLs returns bootstrap_urls, or else the API URLs of the founders and of this validator, which may outlast them.
+func listEntryURLs(config *node.Config, genesis *protocol.Genesis) (urls []string) {
+	if len(config.BootstrapURLs) > 0 {
+		return config.BootstrapURLs
+	}
+	for _, info := range genesis.Validators {
+		// A genesis may hold an empty or malformed URL, which client.New refuses as an option.
+		if parsed, err := url.Parse(info.APIURL); err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https") {
+			urls = append(urls, info.APIURL)
+		}
+	}
+	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
+	// The published URL may be unreachable from behind its NAT, but a TLS certificate is valid only for that name.
+	if hostName, port, err := net.SplitHostPort(config.APIListenAddress); err == nil && port != "0" && config.TLSCertificateFile == "" {
+		if hostName == "" || net.ParseIP(hostName).IsUnspecified() {
+			hostName = "localhost"
+		}
+		return append(urls, (&url.URL{Scheme: "http", Host: net.JoinHostPort(hostName, port)}).String())
+	}
+	if config.APIURL != nil && *config.APIURL != "" {
+		return append(urls, *config.APIURL)
+	}
+	return urls
 }
 
 // Close closes the connections.
@@ -134,7 +163,14 @@ func (o *Operator) payBond(ctx context.Context, parameters *protocol.Parameters)
 }
 
 func (o *Operator) awaitStatus(ctx context.Context, isDone func(*rootchain.State) (bool, error)) (*Status, error) {
-	state, err := o.client.AwaitEpochState(ctx, isDone)
+	hasState := false
+	state, err := o.client.AwaitEpochState(ctx, func(state *rootchain.State) (bool, error) {
+		hasState = true
+		return isDone(state)
+	})
+	if !hasState && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return nil, fmt.Errorf("%w; if those nodes have left the network, set bootstrap_urls to the API URLs of current validators", err)
+	}
 	if err != nil {
 		return nil, err
 	}
