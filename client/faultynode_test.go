@@ -140,6 +140,13 @@ func TestPasswordIsSentButNotInErrors(t *testing.T) {
 }
 
 func TestFeedReconnectsAfterAProxyAnswers404(t *testing.T) {
+	t.Run("before the first page", func(t *testing.T) { requireReconnectAfter404(t, 1) })
+	t.Run("after the first page", func(t *testing.T) { requireReconnectAfter404(t, 2) })
+}
+
+// requireReconnectAfter404 answers 404 to call failedCallNumber of WatchPayments, and to each GetHistory.
+func requireReconnectAfter404(t *testing.T, failedCallNumber int64) {
+	t.Helper()
 	f := newFixture(t, querytest.Options{})
 	const procedure = salvorav1connect.GatewayServiceWatchPaymentsProcedure
 	feed := connect.NewServerStreamHandlerSimple(procedure,
@@ -149,12 +156,13 @@ func TestFeedReconnectsAfterAProxyAnswers404(t *testing.T) {
 		})
 	var callCount atomic.Int64
 	f.overrides.Store(procedure, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if callCount.Add(1) == 2 {
+		if callCount.Add(1) == failedCallNumber {
 			http.NotFound(writer, request)
 		} else {
 			feed.ServeHTTP(writer, request)
 		}
 	}))
+	f.overrides.Store(salvorav1connect.GatewayServiceGetHistoryProcedure, http.NotFoundHandler())
 	gateway, err := f.newEntryClient(0).NewGateway(f.GetURL(0), time.Minute)
 	require.NoError(t, err)
 	errReconnected := errors.New("reconnected")

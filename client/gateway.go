@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -33,13 +32,11 @@ func (e *GapError) Unwrap() error { return ErrPruned }
 // Gateway reads histories and feeds from one gateway. It verifies each event, so the gateway cannot invent,
 // alter or repeat one. It can omit one. Gateway is safe for concurrent use.
 type Gateway struct {
-	client  *Client
-	node    *endpoint
-	service salvorav1connect.GatewayServiceClient
-	timeout time.Duration
-	// hasAnswered is set once the URL has served GatewayService.
-	hasAnswered atomic.Bool
-	histories   openHistories
+	client    *Client
+	node      *endpoint
+	service   salvorav1connect.GatewayServiceClient
+	timeout   time.Duration
+	histories openHistories
 }
 
 // NewGateway returns access to the gateway at url. Its calls retry until they have had no answer for timeout.
@@ -144,7 +141,6 @@ func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, c
 				return err
 			}
 			silence.timer.Stop()
-			g.hasAnswered.Store(true)
 			cursor, callbackErr = page.Cursor, onPage(page)
 			if callbackErr != nil {
 				return nil
@@ -174,11 +170,10 @@ func (g *Gateway) retryCall(ctx context.Context, call func(ctx context.Context, 
 	for attempt := 0; ; attempt++ {
 		err := call(withProgressCallback(ctx, silence.recordProgress), silence)
 		if err == nil {
-			g.hasAnswered.Store(true)
 			return nil
 		}
 		silence.recordFailure()
-		if err := g.findPermanentError(ctx, err); err != nil {
+		if err := g.findPermanentError(err); err != nil {
 			return err
 		}
 		if cause == "" || ctx.Err() == nil {
@@ -190,8 +185,8 @@ func (g *Gateway) retryCall(ctx context.Context, call func(ctx context.Context, 
 	}
 }
 
-// findPermanentError returns the error for the caller, or nil if a retry may succeed.
-func (g *Gateway) findPermanentError(ctx context.Context, err error) error {
+// findPermanentError returns the error for the caller, or nil if a retry may succeed, as after a reverse proxy's 404.
+func (g *Gateway) findPermanentError(err error) error {
 	if errors.Is(err, errFollowEpochs) { // The gateway passes on what a validator sent.
 		return nil
 	}
@@ -206,22 +201,7 @@ func (g *Gateway) findPermanentError(ctx context.Context, err error) error {
 	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument:
 		return errors.New(g.node.describeError(err))
-	case connect.CodeUnimplemented:
-		return g.checkService(ctx)
 	default:
 		return nil
 	}
-}
-
-// checkService fails if the URL is that of a validator. A reverse proxy also answers 404 while its backend restarts,
-// but it does so for every path.
-func (g *Gateway) checkService(ctx context.Context) error {
-	if g.hasAnswered.Load() {
-		return nil
-	}
-	_, ledgerErr := g.node.getService().GetNetworkStatus(ctx, &salvorav1.GetNetworkStatusRequest{})
-	if _, err := g.service.GetHistory(ctx, &salvorav1.GetHistoryRequest{}); ledgerErr == nil && connect.CodeOf(err) == connect.CodeUnimplemented {
-		return fmt.Errorf("%s is not a gateway", g.node.url)
-	}
-	return nil
 }

@@ -29,6 +29,6 @@ Found by an independent tester (a model). A proxy's 404 ended them, and 100 paym
 
 **Cause.** 404 meant a validator's URL, and each block's certificate was verified again.
 
-**Fix.** 404 is final only if the URL serves the ledger API and has never served a feed. Certificates are cached.
+**Fix.** Both feeds retry a 404. The first rule for recognizing a validator was wrong ([lead-7](bug-lead-7-repeated-404-ends-feed.md)). Certificates are cached.
 
 **Test.** `TestFeedReconnectsAfterAProxyAnswers404` fails on b671b9f, and "a root certificate is verified once for all of its blocks" without the cache. `faultyproxy.test.js` also answers 404 to both feeds.

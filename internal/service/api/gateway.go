@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -38,5 +39,11 @@ func WriteUnavailable(writer http.ResponseWriter, request *http.Request, cause e
 // writeOversized refuses a call with a code that no client retries.
 func writeOversized(writer http.ResponseWriter, request *http.Request, maxBytes int64) {
 	err := newInvalidArgument(fmt.Errorf("the request exceeds the limit of %d bytes", maxBytes))
+	_ = connect.NewErrorWriter().Write(writer, request, err) // Fails only if the client has gone.
+}
+
+// refuseGatewayCall is a validator's answer to GatewayService. Clients retry a 404, which a reverse proxy also sends.
+func refuseGatewayCall(writer http.ResponseWriter, request *http.Request) {
+	err := newInvalidArgument(errors.New("this node is not a gateway, but a validator; read histories and feeds from a gateway's URL"))
 	_ = connect.NewErrorWriter().Write(writer, request, err) // Fails only if the client has gone.
 }

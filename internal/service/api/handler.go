@@ -74,6 +74,7 @@ func NewHandler(config Config) http.Handler {
 	_, handler := salvorav1connect.NewLedgerServiceHandler(s, newHandlerOptions())
 	mux := newLedgerMux(handler)
 	AddArchiveRoute(mux, len(config.Genesis.Shards), s.fetchSegment)
+	mux.HandleFunc("/"+salvorav1connect.GatewayServiceName+"/", refuseGatewayCall)
 	mux.HandleFunc("GET /ready", s.serveReady)
 	return mux
 }

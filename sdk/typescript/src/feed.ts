@@ -106,7 +106,7 @@ async function* streamPages(options: FeedOptions): AsyncGenerator<PaymentPage, v
       }
     } catch (error) {
       if (options.signal?.aborted) return;
-      await feed.assertTransient(error);
+      feed.assertTransient(error);
       options.onRetry?.(error as Error);
     }
   }
@@ -118,7 +118,6 @@ class Feed {
   private readonly address: string;
   private readonly signal?: AbortSignal;
   private cursor: string;
-  private hasAnswered = false;
   private onProgress?: () => void;
 
   constructor({ url, address, checkpoint, cursor, signal }: FeedOptions) {
@@ -147,7 +146,6 @@ class Feed {
       restartTimer();
       for await (const response of this.connection.gateway.watchPayments({ address: this.address, cursor: this.cursor }, { signal })) {
         stopTimer();
-        this.hasAnswered = true;
         yield response;
         restartTimer();
       }
@@ -170,10 +168,10 @@ class Feed {
     return { events: transfers.events, payouts: payouts.events, cursor: this.cursor, checkpoint: this.light.getOldestCheckpoint() };
   }
 
-  async assertTransient(error: unknown): Promise<void> {
+  /** A 404 is transient, because a reverse proxy sends it while its backend restarts. */
+  assertTransient(error: unknown): void {
     if (error instanceof BehindError) return;
     if (!(error instanceof ConnectError) || error.code === Code.InvalidArgument) throw error;
-    if (error.code === Code.Unimplemented && !this.hasAnswered && (await this.isValidatorURL())) throw error;
     const [gap] = error.findDetails(GapSchema);
     if (gap && this.isOwnStart(gap.start) && new FeedCursor(this.cursor).isSuccessor(gap.resumeCursor)) throw new GapError(gap.resumeCursor);
   }
@@ -181,14 +179,6 @@ class Feed {
   /** The response to another read would skip events, although each of its proofs is valid. */
   private isOwnStart(start?: PageStart): boolean {
     return start?.address === this.address && start.cursor === this.cursor;
-  }
-
-  /** A reverse proxy also answers 404 while its backend restarts, but it does so for every path. */
-  private async isValidatorURL(): Promise<boolean> {
-    const options = { signal: this.signal, timeoutMs: SILENCE_TIMEOUT_MS };
-    const getCode = (error: unknown) => ConnectError.from(error).code;
-    const status = await this.connection.ledger.getNetworkStatus({}, options).catch(() => undefined);
-    return status !== undefined && (await this.connection.gateway.getHistory({}, options).catch(getCode)) === Code.Unimplemented;
   }
 
   /** firstIndex is the cursor index of a message with index 0. The caller must verify the returned proofs. */

@@ -20,7 +20,7 @@ const FEE = 100n;
 const ACCOUNT_PRICE = 1000n;
 const OPENING_BALANCE = 1_000_000n;
 
-const { directory, gatewayURL: url, runCommand } = await startNetwork("--fee", `${FEE}`, "--account-price", `${ACCOUNT_PRICE}`);
+const { directory, gatewayURL: url, runCommand, listValidators } = await startNetwork("--fee", `${FEE}`, "--account-price", `${ACCOUNT_PRICE}`);
 const runJSONCommand = (/** @type {string[]} */ ...command) => /** @type {unknown} */ (JSON.parse(runCommand(...command)));
 const checkpoint = /** @type {import("salvora").Checkpoint} */ (runJSONCommand("checkpoint", "--dir", "net"));
 runCommand("key", "development", "--index", "0", "--out", "payer.json");
@@ -45,6 +45,24 @@ test("a null cursor from an empty store starts at the genesis", async () => {
   const feed = watchPayments({ url, address: payer.address, checkpoint, cursor: null, signal: AbortSignal.timeout(60_000) });
   for await (const { events } of feed) if (events.length > 0) return assert.equal(events[0]?.sent, 1007n);
   assert.fail("the feed has no event");
+});
+
+test("a feed outlasts 404 responses before its first page", async (context) => {
+  const sendRequest = globalThis.fetch;
+  let retryCount = 0;
+  /** @type {typeof fetch} */
+  const failGatewayRequest = (input, options) =>
+    retryCount === 0 && new Request(input).url.includes("GatewayService") ? Promise.resolve(new Response(null, { status: 404 })) : sendRequest(input, options);
+  context.mock.method(globalThis, "fetch", failGatewayRequest);
+  const feed = watchPayments({ url, address: payer.address, checkpoint, signal: AbortSignal.timeout(60_000), onRetry: () => retryCount++ });
+  assert.equal((await feed.next()).done, false);
+  assert.notEqual(retryCount, 0);
+  await feed.return();
+});
+
+test("a feed from a validator's URL fails with the cause", async () => {
+  const feed = watchPayments({ url: String(listValidators()[0]?.api_url), address: payer.address, checkpoint, signal: AbortSignal.timeout(60_000) });
+  await assert.rejects(feed.next(), /is not a gateway/);
 });
 
 test("a validator's payouts sum to its balance", async () => {
