@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/retry"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -115,7 +116,7 @@ func (d *stateDownload) run(ctx context.Context) error {
 	}
 	for _, node := range targets[1:] {
 		go func() {
-			if _, err := d.requestChunk(ctx, node, 0); err == nil {
+			if d.pinState(ctx, node) {
 				addSource(node)
 			}
 		}()
@@ -143,6 +144,16 @@ func (d *stateDownload) run(ctx context.Context) error {
 		})
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx)) // The loop stops early when ctx ends.
+}
+
+// pinState reports whether node has served chunk 0 within maxRefusals attempts.
+func (d *stateDownload) pinState(ctx context.Context, node *endpoint) bool {
+	for attempt := 1; ; attempt++ {
+		_, err := d.requestChunk(ctx, node, 0)
+		if err == nil || attempt == maxRefusals || !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
+			return err == nil
+		}
+	}
 }
 
 // fetchFirstChunk alternates between fetchChunk and a search for a holder that does not know that its state is final.

@@ -111,3 +111,43 @@ func TestDownloadWithoutActiveMembersSurvivesTheLossOfOneEntryNode(t *testing.T)
 	require.NoError(t, err)
 	require.Positive(t, sum)
 }
+
+func TestDownloadRepeatsARefusedPinRequest(t *testing.T) {
+	var refusedNodes sync.Map
+	pinnedNodes := make(chan protocol.ValidatorID, 1024)
+	network := apitest.NewNetwork(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == salvorav1connect.LedgerServiceGetStateChunkProcedure {
+				if _, hasRefused := refusedNodes.LoadOrStore(id, true); !hasRefused {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				pinnedNodes <- id
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}})
+	options := client.Options{Genesis: network.Genesis, DisableDirect: true}
+	for id := range protocol.ValidatorID(4) {
+		options.URLs = append(options.URLs, network.GetURL(id))
+	}
+	network.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = true })
+	c := apitest.NewClient(t, options)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	heads, err := c.GetHeads(ctx)
+	require.NoError(t, err)
+	heads.Headers = heads.Headers[:1]
+	isPinned := make(map[protocol.ValidatorID]bool)
+	require.NoError(t, c.DownloadState(ctx, heads, func(protocol.ShardID, *client.StateChunk) error {
+		for len(isPinned) < len(options.URLs)-1 { // After its refusal, the request to the first node may move to another.
+			select {
+			case id := <-pinnedNodes:
+				isPinned[id] = true
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	}))
+}
