@@ -15,7 +15,7 @@ A look-up asks holders and replacements, the seated ones first, and [includes th
 **Cost.** Each exit, release or ban moves that validator's share once, as a replaced disk does: about 4 GB at 1,500 transfers/s in a
 committee of 100 (computed). A cheater has to give up its seat to cause that. One that is a replacement and copies nothing costs one copy, as a cheating holder does.
 
-**Limit.** operator-13 stays open for holders that all stop before the copy ends. Several replacements share the holders' upload rate.
+**Limit.** Several replacements share the holders' upload rate.
 
 | Rejected | Reason |
 |---|---|

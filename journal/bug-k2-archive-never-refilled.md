@@ -12,7 +12,7 @@ long as each copy took. A padded proof is accepted only after repeated failures.
 blocks, within `max_archive_mib`. That is rare at 20% of the reachable validators, and about one poll in six at 40% (estimated).
 They cannot make it store a false block. [A later fix](bug-load-3-false-holder-sets.md) replaced that poll.
 
-**Limits.** Readiness does not wait for the copy. A share is taken over only [after all its holders have left](bug-operator-13-exits-lose-archive.md).
+**Limits.** Readiness does not wait for the copy. A share is taken over [when its holder leaves](bug-operator-13-exits-lose-archive.md).
 
 **Tests.** `TestHistorySurvivesTheReplacementOfEachDisk`. `replace-each-disk.py` runs 8 processes with 4 s epochs, slot moves, two kills of all
 validators and each disk replaced in turn; a new gateway then had every block.

@@ -1,24 +1,33 @@
-# operator-13: Orderly exits removed the only copies of archived blocks (partly fixed)
+# operator-13: Orderly exits removed the only copies of archived blocks
 
 Found by an independent tester (a model) of the operator's tools.
 
 **Symptom.** Four joiners replaced four founders, each of which ran through its last epoch. A payment of four minutes before then had no proof: `pruned`.
 
-**Cause.** Nobody took over the share of a holder that exits. A small network has few holders for each block.
+| Cause | Fix |
+|---|---|
+| Nobody took over the share of a holder that exits. | Later holders [replace it](bug-history-14-orphaned-archive-has-one-copy.md), and copy its blocks like any gap. |
+| At 0.5 MB/s the copy can outlast the last epoch, and the operator could not see that. | The exited validator asks the seated holders of each of its blocks until most confirm a durable copy. Until then, `validator status` has `archive_wait`. |
+| Peers refused it when its bond lock ended, even during the copy. | Until that confirmation it sends a heartbeat in each epoch, and the lock lasts for a window after the last one. The root accepts those for 24 hours. This is a rule of format 3. |
 
-**Fix.** Once every holder of an epoch's blocks has lost its seat or requested its exit, the shard's next holders of whom one stays
-hold those blocks too. They copy them like any gap, and a look-up asks them first. Every validator derives that from the root state.
-Cheaters can cause such a copy only if they are all the holders.
-That often left one copy, so [history-14](bug-history-14-orphaned-archive-has-one-copy.md) changed the rule to the second alternative below.
+**Cheaters.** A minority of a block's seated holders can neither end nor prolong the wait. A relay can forge a response, so an outbound-only holder
+must confirm through most of its relays. A faulty or stopped half of one set can delay the bond by up to a day and a window, unless the operator stops the validator.
+An exited cheater can keep its connections for that long, with its bond still at stake.
 
-**Result.** The tester's script now gets the proof (one run).
+**Result.** Four founders with 46 MB each exited from a network with 2 s epochs, on real processes (one run each). Before the last two fixes,
+172 of 849 blocks were lost although each founder ran until its bond returned. With them, all four joiners held all 845, and the bonds returned.
 
-**Limit.** The copy starts at the shard's next checkpoint, so it can have only the last holder's last epoch, and a holder uploads 0.5 MB/s.
-That is at most 0.9 GB in a production epoch (computed). The manual tells the last holders of a larger share to run for longer.
+**Cost.** A copy that takes over 5 epochs delays the bond by its remainder. A `Request` has 8 more bytes.
+
+**Limits.** A validator that is stopped despite `archive_wait`, or is down for the rest of its lock, is a lost holder like a failed disk.
+A holder also confirms the blocks that its `max_archive_mib` excludes.
 
 | Rejected | Reason |
 |---|---|
-| Hold back an exit until the copy is confirmed | The root cannot check a copy, so a cheater could confirm a false one or block the exit. |
-| Replace each holder that exits | In a large network each exit would move gigabytes, for blocks with 15 other copies. |
+| The root holds back an exit until the copiers confirm | The root cannot check a copy, so a cheater could block the exit. Here only the owner's own heartbeats delay its bond. |
+| A higher upload rate after the exit | It only moves the limit, and a slow link still misses it. |
+| Peers accept every exited validator for 24 hours | It would have no bond at stake. |
 
-**Tests.** `TestHistorySurvivesTheExitOfAllItsHolders` failed without the fix. Its case with exhausted uploads is expected to fail.
+**Tests.** `TestHistorySurvivesTheExitOfAllItsHolders` failed without the first fix. Its expected failure, which stopped the holders after one epoch of exhausted uploads, is
+replaced by `TestHandoverOutlastsExhaustedUploads`, which stops each as soon as it reports completion. That test fails if no confirmation is required, and
+`TestS16HeartbeatsOfAnExitedValidatorDelayItsRevocation` fails with the old lock.

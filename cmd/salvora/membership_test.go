@@ -126,6 +126,7 @@ func TestS13OutboundOnlyValidatorJoinsEarnsAndExitsUnderLoad(t *testing.T) {
 	state = n.awaitEpoch(func(s *rootchain.State) bool { return s.Validators[id].Membership.Bond == 0 })
 	_, hasSeat := state.Assignment.FindShard(id)
 	require.False(t, hasSeat)
+	require.FileExists(t, filepath.Join(directory, "joiner", "data", "archive", "handed-over"))
 
 	require.NoError(t, load.Wait())
 	require.NoError(t, collection.Wait())

@@ -178,5 +178,5 @@ func (o *Operator) awaitStatus(ctx context.Context, isDone func(*rootchain.State
 	if err != nil {
 		return nil, err
 	}
-	return newStatus(state, o.keys.Identity.Public(), balance.Amount), nil
+	return newStatus(state, o.keys.Identity.Public(), balance.Amount, o.config.DataDirectory), nil
 }

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -32,12 +35,13 @@ type Registration struct {
 	IsExitRequested bool                 `json:"exit_requested"`
 	ExitWait        string               `json:"exit_wait,omitempty"`      // Why the network still needs the seat.
 	AdmissionWait   string               `json:"admission_wait,omitempty"` // Why the network cannot seat it yet.
+	ArchiveWait     string               `json:"archive_wait,omitempty"`   // Why it must keep running after its exit.
 	// The bond returns at the first epoch start that has reached both UnlockEpoch and UnlockTime.
 	UnlockEpoch protocol.Epoch `json:"unlock_epoch,omitzero"`
 	UnlockTime  time.Time      `json:"unlock_time,omitzero"`
 }
 
-func newStatus(state *rootchain.State, identity protocol.Address, balance protocol.Amount) *Status {
+func newStatus(state *rootchain.State, identity protocol.Address, balance protocol.Amount, dataDirectory string) *Status {
 	status := &Status{Identity: identity, Epoch: state.Epoch, Status: "unregistered", Balance: balance}
 	id, isRegistered := state.FindIdentity(identity)
 	if !isRegistered {
@@ -60,6 +64,9 @@ func newStatus(state *rootchain.State, identity protocol.Address, balance protoc
 		status.UnlockTime = time.UnixMilli(int64(m.GetUnlockTime(&state.Parameters))).UTC()
 		if !state.HasBondLockEnded(m) {
 			status.UnlockEpoch = max(status.UnlockEpoch, state.Epoch+1)
+			if _, err := os.Stat(dataDirectory); err != nil || !archive.IsHandedOver(storage.NewUnlockedDirectory(dataDirectory), identity) {
+				status.ArchiveWait = fmt.Sprintf("%s has no record that other validators have copied its archived blocks", dataDirectory)
+			}
 		}
 	}
 	return status
@@ -79,8 +86,13 @@ func (s *Status) WriteText(writer io.Writer) error {
 	case s.IsBanned:
 		fmt.Fprintln(buffer, "It is banned, and its bond is forfeited")
 	case s.UnlockEpoch > s.Epoch:
-		if s.Epoch <= s.SeatEpoch {
+		switch {
+		case s.ArchiveWait != "":
+			fmt.Fprintf(buffer, "Keep it running until it logs %q, because %s\n", archive.LogHandedOver, s.ArchiveWait)
+		case s.Epoch <= s.SeatEpoch:
 			fmt.Fprintf(buffer, "Keep it running through epoch %d\n", s.SeatEpoch)
+		default:
+			fmt.Fprintln(buffer, "No other validator needs its archived blocks")
 		}
 		fmt.Fprintf(buffer, "The bond returns to its account no sooner than epoch %d and %s\n", s.UnlockEpoch, s.UnlockTime.Format(time.RFC3339))
 	case s.ExitWait != "":

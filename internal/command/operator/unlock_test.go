@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -15,6 +17,27 @@ func TestStatusReportsABondThatStaysLockedAfterShortEpochs(t *testing.T) {
 	state := &rootchain.State{Validators: []rootchain.Validator{{Membership: rootchain.Membership{Status: rootchain.Exited, SeatEpoch: 1, Bond: 100}}}}
 	state.Epoch, state.Parameters = 20, protocol.Parameters{CohortCount: 4, WindowEpochs: 8, EpochDuration: 30 * time.Minute}
 	var text strings.Builder
-	require.NoError(t, newStatus(state, protocol.Address{}, 0).WriteText(&text))
+	require.NoError(t, newStatus(state, protocol.Address{}, 0, t.TempDir()).WriteText(&text))
 	require.Contains(t, text.String(), "no sooner than epoch 21 and 1970-01-01T02:30:00Z")
+}
+
+func TestExitIsCompleteOnlyAfterTheHandoverOfTheArchive(t *testing.T) {
+	state := &rootchain.State{Validators: []rootchain.Validator{{Membership: rootchain.Membership{Status: rootchain.Exited, SeatEpoch: 1, Bond: 100}}}}
+	state.Epoch = 3
+	var identity protocol.Address
+	requireText := func(dataDirectory, expected string) {
+		var text strings.Builder
+		require.NoError(t, newStatus(state, identity, 0, dataDirectory).WriteText(&text))
+		require.Contains(t, text.String(), expected)
+	}
+	directory := t.TempDir()
+	data := storage.NewUnlockedDirectory(directory)
+	requireText(filepath.Join(directory, "missing"), "Keep it running until")
+	requireText(directory, "No other validator needs")
+	require.NoError(t, storage.WriteFile(data, "archive/segments/0-1-1-1-1-1.segment", []byte{1}))
+	requireText(directory, "Keep it running until")
+	require.NoError(t, storage.WriteFile(data, "archive/handed-over", []byte("another identity")))
+	requireText(directory, "Keep it running until")
+	require.NoError(t, storage.WriteFile(data, "archive/handed-over", identity[:]))
+	requireText(directory, "No other validator needs")
 }

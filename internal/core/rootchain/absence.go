@@ -53,7 +53,8 @@ func isAbsent(s *State, id protocol.ValidatorID) bool {
 }
 
 // IsHeartbeatDue reports whether validator id has been released or, without a heartbeat in this epoch, waits for a seat, is
-// halfway to a release, or has missed the latest sample. The root records no other heartbeats, which bounds their rate.
+// halfway to a release, has missed the latest sample, or may extend its bond lock. The root records no other heartbeats,
+// which bounds their rate.
 func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
 	validator, err := findValidator(s, id)
 	if err != nil || validator.Penalty.IsBanned {
@@ -61,10 +62,15 @@ func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
 	}
 	m := &validator.Membership
 	if isRecorded := m.HeartbeatTime > 0 && m.HeartbeatEpoch == s.Epoch; isRecorded || m.Status != Seated {
-		return m.Status == Released || m.Status == Waiting && !isRecorded
+		return m.Status == Released || !isRecorded && (m.Status == Waiting || canExtendBondLock(s, m))
 	}
 	return 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
 		slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return slices.Contains(record.Absent, id) })
+}
+
+// canExtendBondLock reports whether m has exited, and may hold blocks that have not expired. An ended lock never resumes.
+func canExtendBondLock(s *State, m *Membership) bool {
+	return m.Status == Exited && s.Epoch > m.SeatEpoch && !s.HasBondLockEnded(m) && s.Timestamp.Sub(m.ExitTime) < protocol.HistoryDuration
 }
 
 // HeartbeatAction keeps the seat and the trust of a validator that is only slow, or queues a released one again (S15).

@@ -106,6 +106,7 @@
 // The root refuses a banned validator's operations at once, and peers refuse its connections once its seat has
 // ended. After a requested exit, both wait until the bond is unlocked. Connections also stay open until every shard
 // has a final block of an epoch without that seat, because the validator may hold data that its successors lack.
+// For a day after its exit, a validator can extend its own bond lock with heartbeats, while others copy its archive.
 //
 // Exits and releases can raise the outbound-only share above half. Nobody can then become outbound-only until it
 // falls.

@@ -81,9 +81,10 @@ func (m *Membership) Code(c *codec.Codec) {
 }
 
 // GetUnlockEpoch returns the first epoch at whose start an Exited validator can get its bond back. The lock
-// outlasts a rotation plus the window (S13), and so every proof of misbehavior.
+// outlasts a rotation plus the window (S13), and so every proof of misbehavior. It also lasts for a window after the
+// validator's last heartbeat, with which it keeps its connections while others copy its archived blocks.
 func (m *Membership) GetUnlockEpoch(parameters *protocol.Parameters) protocol.Epoch {
-	return m.SeatEpoch + protocol.Epoch(parameters.CohortCount+parameters.WindowEpochs+1)
+	return max(m.SeatEpoch+protocol.Epoch(parameters.CohortCount+1), m.HeartbeatEpoch) + protocol.Epoch(parameters.WindowEpochs)
 }
 
 // GetUnlockTime returns the first time at which an Exited validator can get its bond back: after a rotation

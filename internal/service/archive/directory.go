@@ -275,6 +275,12 @@ func (d *directory) listReplacements(sets holderSets) (replacements []protocol.V
 	return replacements
 }
 
+// listSeatedHolders returns the seated holders and replacements of the set that covers query, which must be known.
+func (d *directory) listSeatedHolders(query protocol.SegmentQuery) []protocol.ValidatorID {
+	sets := d.sets[query.Shard][d.findSuccessor(query)-1:]
+	return slices.DeleteFunc(slices.Concat(sets[0].holders, d.listReplacements(sets)), func(id protocol.ValidatorID) bool { return !isSeated(d.root, id) })
+}
+
 // listHolders returns the validators that may answer query, the more likely ones first and otherwise at random.
 func (d *directory) listHolders(query protocol.SegmentQuery) []protocol.ValidatorID {
 	var seated, unseated []protocol.ValidatorID

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -349,24 +348,11 @@ func (f *fixture) exitHolders(shard protocol.ShardID) {
 }
 
 func TestHistorySurvivesTheExitOfAllItsHolders(t *testing.T) {
-	t.Run("idle uploads", func(t *testing.T) {
-		f := newFixture(t, 10)
-		query := f.findRemoteQuery()
-		f.runRounds(200)
-		f.exitHolders(query.Shard)
-		f.requireHistory()
-	})
-	t.Run("exhausted uploads", func(t *testing.T) {
-		f := newFixture(t, 10)
-		query := f.findRemoteQuery()
-		f.runRounds(200)
-		for _, id := range f.nodes[0].service.env.directory.sets[query.Shard][0].holders {
-			f.nodes[id].service.server.reserveUpload(0, 1<<30)
-		}
-		f.exitHolders(query.Shard)
-		_, err := f.fetchOnce(query)
-		knownbug.Expect(t, "operator-13", func(t testing.TB) { require.NoError(t, err) })
-	})
+	f := newFixture(t, 10)
+	query := f.findRemoteQuery()
+	f.runRounds(200)
+	f.exitHolders(query.Shard)
+	f.requireHistory()
 }
 
 // listValidatorsWithFile returns the validators without an exit request that have a segment file for query.

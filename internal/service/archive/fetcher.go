@@ -161,10 +161,7 @@ func (r *fetcher) addCandidates(f *fetch, holders []protocol.ValidatorID) {
 		case isReachable(r.root, holder):
 			byRank[0] = append(byRank[0], candidate{holder, holder})
 		default:
-			relays := selectRelays(r.root, holder)
-			if slices.Contains(relays, r.Self) {
-				relays = []protocol.ValidatorID{holder}
-			}
+			relays := r.listFirstHops(holder)
 			for rank, index := range r.Loop.Random().Perm(len(relays)) {
 				byRank[rank] = append(byRank[rank], candidate{holder, relays[index]})
 			}

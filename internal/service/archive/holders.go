@@ -57,3 +57,13 @@ func drawPeers(root *rootchain.State, random *rand.Rand, count int) (ids []proto
 func selectRelays(root *rootchain.State, holder protocol.ValidatorID) []protocol.ValidatorID {
 	return drawPeers(root, rand.New(rand.NewPCG(uint64(holder), 0)), relayCount)
 }
+
+// listFirstHops returns holder if this validator can send to it directly, and otherwise its relays.
+func (e *environment) listFirstHops(holder protocol.ValidatorID) []protocol.ValidatorID {
+	if !isReachable(e.root, holder) {
+		if relays := selectRelays(e.root, holder); !slices.Contains(relays, e.Self) {
+			return relays
+		}
+	}
+	return []protocol.ValidatorID{holder}
+}

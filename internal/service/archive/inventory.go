@@ -11,6 +11,8 @@ import (
 type shardInventory struct {
 	// missing holds the heights that no intact file has yet, future ones included.
 	missing heightSet
+	// archived is the result of store.listArchivedHeights.
+	archived heightSet
 	// checkpointHeight is that of the shard's newest checkpoint when missing was computed.
 	checkpointHeight protocol.Height
 }
@@ -26,8 +28,9 @@ func (e *environment) updateInventory(shard protocol.ShardID) {
 	if e.root == nil {
 		return
 	}
-	missing := e.directory.listOwnHeights(shard, e.retentionTime).subtractSet(e.store.listArchivedHeights(shard, e.retentionTime))
-	e.inventories[shard] = shardInventory{missing, getCheckpointHeight(e.root, shard)}
+	archived := e.store.listArchivedHeights(shard, e.retentionTime)
+	missing := e.directory.listOwnHeights(shard, e.retentionTime).subtractSet(archived)
+	e.inventories[shard] = shardInventory{missing, archived, getCheckpointHeight(e.root, shard)}
 	retained := append(slices.Clone(missing), heightRange{e.root.GetHead(shard).Height + 1, unboundedHeight})
 	for index := range retained {
 		retained[index].first--

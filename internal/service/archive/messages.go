@@ -31,6 +31,9 @@ func (e *Envelope) Code(c *codec.Codec) {
 type Request struct {
 	Envelope Envelope
 	Query    protocol.SegmentQuery
+	// LastHeight, if positive, asks only whether the holder needs no copy of the blocks from Query.Height to LastHeight.
+	// The answer is ResultArchived or none.
+	LastHeight protocol.Height
 }
 
 // Kind implements host.Message.
@@ -40,6 +43,7 @@ func (*Request) Kind() host.Kind { return kindRequest }
 func (r *Request) Code(c *codec.Codec) {
 	r.Envelope.Code(c)
 	r.Query.Code(c)
+	codec.Uint(c, &r.LastHeight)
 }
 
 // Result is the meaning of a Response.
@@ -53,6 +57,7 @@ const (
 	ResultSending
 	ResultSegment
 	ResultPending
+	ResultArchived
 )
 
 // maxReferrals bounds Response.Holders.
@@ -72,7 +77,7 @@ func (*Response) Kind() host.Kind { return kindResponse }
 // Code implements codec.Value.
 func (r *Response) Code(c *codec.Codec) {
 	r.Envelope.Code(c)
-	codec.Enum(c, &r.Result, ResultPending)
+	codec.Enum(c, &r.Result, ResultArchived)
 	codec.UintList(c, &r.Holders, maxReferrals)
 	c.Bytes(&r.Segment, protocol.MaxMessageSize)
 }

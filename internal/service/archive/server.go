@@ -47,6 +47,8 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *Request) erro
 	switch envelope := request.Envelope; {
 	case int(request.Query.Shard) >= s.Parameters.ShardCount:
 		return fmt.Errorf("request for shard %d of %d", request.Query.Shard, s.Parameters.ShardCount)
+	case envelope.Holder == s.Self && request.LastHeight > 0:
+		s.confirmRange(from, request)
 	case envelope.Holder == s.Self:
 		s.serveRequest(from, request)
 	case envelope.Requester != from:
@@ -56,6 +58,14 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *Request) erro
 		s.Loop.Send(request, envelope.Holder)
 	}
 	return nil
+}
+
+// confirmRange answers only while this validator has a seat, so that its own handover covers the confirmed blocks.
+func (s *server) confirmRange(from protocol.ValidatorID, request *Request) {
+	archived, found := s.inventories[request.Query.Shard].archived.findRange(request.Query.Height)
+	if found && archived.last >= request.LastHeight && isSeated(s.root, s.Self) {
+		s.Loop.Send(&Response{Envelope: request.Envelope, Result: ResultArchived}, from)
+	}
 }
 
 func (s *server) serveRequest(from protocol.ValidatorID, request *Request) {

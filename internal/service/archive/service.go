@@ -9,6 +9,8 @@
 // the shard's block store before they are final, and a holder's block store keeps each until its segment is durable.
 // The recorder writes the blocks as they become final. The refiller closes every gap that remains, whether from a
 // restart, a handover, lag, a failed write, damage or a new disk.
+//
+// Later holders replace one that exits, and copy its blocks. It stays connected until they have confirmed their copies.
 package archive
 
 import (
@@ -77,6 +79,7 @@ type Service struct {
 	server        *server
 	refiller      *refiller
 	directorySync *directorySync
+	handover      *handover
 	clock         retentionClock
 	// isComplete is false from the start, and from a skipped epoch, until LogComplete is logged.
 	isComplete bool
@@ -99,6 +102,7 @@ func New(config Config) (_ *Service, err error) {
 	s := &Service{env: env, recorder: newRecorder(env), directorySync: &directorySync{environment: env}, clock: newRetentionClock(config.Loop)}
 	s.fetcher = newFetcher(env, s.recorder)
 	s.refiller = &refiller{environment: env, recorder: s.recorder, fetcher: s.fetcher, directorySync: s.directorySync}
+	s.handover = newHandover(env, s.directorySync)
 	s.server = newServer(env, s.recorder, s.refiller)
 	host.Handle(config.Loop, s.server.handleRequest)
 	host.Handle(config.Loop, s.handleResponse)
@@ -133,6 +137,7 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 	env.directory.saveSets(root.Timestamp, env.retentionTime)
 	env.store.pruneSegments(env.retentionTime)
 	s.recorder.observeRoot(update)
+	s.handover.runRound()
 	if !s.directorySync.isProgressing() {
 		s.refiller.startNextAttempt()
 	}
@@ -144,6 +149,10 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 		env.Loop.Logger().Info(LogComplete, "segments", len(env.store.files), "pruned_blocks", blockCount, "has_unknown_epochs", s.directorySync.cancelTimer != nil)
 	}
 }
+
+// IsHandoverPending reports whether this validator has exited, and has blocks that their seated holders have not
+// confirmed. It is safe for concurrent use.
+func (s *Service) IsHandoverPending() bool { return s.handover.isPending.Load() }
 
 // ObserveFinal takes the headers of the final states of the open shards, in order. block is nil after a snapshot.
 func (s *Service) ObserveFinal(header *protocol.ShardHeader, block *protocol.ShardBlock) {
@@ -163,10 +172,13 @@ func (s *Service) FetchSegment(caller Caller, query protocol.SegmentQuery, done 
 }
 
 func (s *Service) handleResponse(_ protocol.ValidatorID, response *Response) error {
-	if response.Envelope.Requester == s.env.Self {
-		s.fetcher.handleResponse(response)
-	} else {
+	switch {
+	case response.Envelope.Requester != s.env.Self:
 		s.server.relayResponse(response)
+	case response.Result == ResultArchived:
+		s.handover.handleConfirmation(response.Envelope)
+	default:
+		s.fetcher.handleResponse(response)
 	}
 	return nil
 }

@@ -81,6 +81,17 @@ func (s *store) listArchivedHeights(shard protocol.ShardID, retentionTime protoc
 	return newHeightSet(ranges)
 }
 
+// listStoredHeights returns the heights of shard in the intact files that start within protocol.HistoryDuration.
+func (s *store) listStoredHeights(shard protocol.ShardID, retentionTime protocol.Timestamp) heightSet {
+	var ranges []heightRange
+	for _, file := range s.files {
+		if file.Shard == shard && !file.isDamaged && retentionTime.Sub(file.FirstTime) <= protocol.HistoryDuration {
+			ranges = append(ranges, heightRange{file.FirstHeight, file.LastHeight})
+		}
+	}
+	return newHeightSet(ranges)
+}
+
 // writeSegments stores segments durably and in order, up to the first failure.
 func (s *store) writeSegments(segments []*protocol.Segment, done func()) {
 	if s.writes = append(s.writes, segmentWrite{segments, done}); len(s.writes) == 1 {

@@ -36,6 +36,8 @@ type heartbeatService struct {
 	self         protocol.ValidatorID
 	signer       *voting.Signer
 	submitAction func(rootchain.Action) error
+	// isHandoverPending is archive.Service.IsHandoverPending.
+	isHandoverPending func() bool
 
 	root              atomic.Pointer[rootchain.State] // Nil until the root node has started.
 	rootProgressTime  atomic.Int64                    // The Elapsed at which the root loop last ran a call of this service.
@@ -43,8 +45,10 @@ type heartbeatService struct {
 	nextSponsorHeight protocol.RootHeight             // Used on the root loop.
 }
 
-func startHeartbeatService(config *Config, signer *voting.Signer, submitAction func(rootchain.Action) error) *heartbeatService {
-	s := &heartbeatService{loop: cmp.Or(config.HeartbeatLoop, config.RootLoop), self: config.ID, signer: signer, submitAction: submitAction}
+func startHeartbeatService(config *Config, signer *voting.Signer, submitAction func(rootchain.Action) error, isHandoverPending func() bool) *heartbeatService {
+	s := &heartbeatService{
+		loop: cmp.Or(config.HeartbeatLoop, config.RootLoop), self: config.ID, signer: signer, submitAction: submitAction, isHandoverPending: isHandoverPending,
+	}
 	host.Handle(config.RootLoop, s.handleHeartbeat)
 	interval := config.Genesis.Parameters.ShortEpochDuration / heartbeatsPerEpoch
 	host.Repeat(s.loop, interval, s.sendHeartbeat)
@@ -83,13 +87,15 @@ func listSponsors(root *rootchain.State, sender protocol.ValidatorID) []protocol
 	return group
 }
 
-// sendHeartbeat assumes that a heartbeat is due if the root state is too old to tell.
+// sendHeartbeat assumes that a heartbeat is due if the root state is too old to tell. After an exit a heartbeat
+// delays the bond, so only a pending handover of the archive causes one.
 func (s *heartbeatService) sendHeartbeat() {
 	root, now := s.root.Load(), s.loop.Now()
 	if root == nil || int(s.self) >= len(root.Validators) || s.isRootLoopHung(&root.Parameters) {
 		return
 	}
-	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
+	isDue := rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch
+	if isDue && (root.Validators[s.self].Membership.Status != rootchain.Exited || s.isHandoverPending()) {
 		s.replaceOldestSponsor(root)
 		heartbeat := s.signer.SignHeartbeat(max(now, root.Validators[s.self].Membership.HeartbeatTime+1))
 		s.loop.Send(&heartbeatMessage{heartbeat}, s.sponsors...)

@@ -1,0 +1,163 @@
+package archive
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// LogHandedOver is logged once an exited validator may stop.
+	LogHandedOver = "the archive is handed over"
+	// logHandoverWait is logged in each epoch until LogHandedOver.
+	logHandoverWait = "other validators are copying the archive; keep this one running"
+	// handoverPath is the file that holds the validator's identity after LogHandedOver.
+	handoverPath = DirectoryName + "/handed-over"
+	// maxCheckedRanges bounds the ranges for which one round requests confirmations.
+	maxCheckedRanges = 4
+)
+
+// IsHandedOver reports whether the exited validator with identity has no block in data that others still need.
+// It is false if data is unreadable.
+func IsHandedOver(data storage.FS, identity protocol.Address) bool {
+	names, err := data.List(segmentDirectory)
+	return err == nil && len(names) == 0 || hasHandoverFile(data, identity)
+}
+
+func hasHandoverFile(data storage.FS, identity protocol.Address) bool {
+	stored, err := storage.ReadFile(data, handoverPath)
+	return err == nil && bytes.Equal(stored, identity[:])
+}
+
+// confirmationKey selects a range of blocks, one of their holders, and one path to it.
+type confirmationKey struct {
+	blocks gap
+	path   candidate
+}
+
+// handover runs after this validator's exit, until most seated holders of each of its blocks have confirmed a durable
+// copy. So a faulty minority of them can neither end nor prolong it. Each of them runs it after its own exit.
+type handover struct {
+	*environment
+	directorySync *directorySync
+	// isPending is read by other loops.
+	isPending             atomic.Bool
+	isWriting, isComplete bool
+	confirmedHeights      []heightSet // By shard.
+	// envelopes and isConfirmed describe the requests of the latest round. A repeated request keeps its Envelope.
+	envelopes     map[confirmationKey]Envelope
+	isConfirmed   map[Envelope]bool
+	nextRoundTime time.Duration
+	loggedEpoch   protocol.Epoch
+	// storedIdentity is the content of handoverPath at the start.
+	storedIdentity []byte
+}
+
+func newHandover(env *environment, directorySync *directorySync) *handover {
+	h := &handover{environment: env, directorySync: directorySync, confirmedHeights: make([]heightSet, env.Parameters.ShardCount)}
+	h.storedIdentity, _ = storage.ReadFile(env.FS, handoverPath) // Without the file, the handover runs again.
+	return h
+}
+
+// runRound follows each root state. It starts an epoch after the seat has ended, when the last blocks are written.
+func (h *handover) runRound() {
+	if h.isComplete || h.isWriting || int(h.Self) >= len(h.root.Validators) || h.Loop.Elapsed() < h.nextRoundTime {
+		return
+	}
+	entry := &h.root.Validators[h.Self]
+	if entry.Membership.Status != rootchain.Exited || entry.Penalty.IsBanned || h.root.Epoch <= entry.Membership.SeatEpoch {
+		return
+	}
+	h.nextRoundTime = h.Loop.Elapsed() + h.Parameters.RootInterval
+	ranges := h.listUnconfirmedRanges()
+	if len(ranges) == 0 && !h.directorySync.isProgressing() || bytes.Equal(h.storedIdentity, entry.Identity[:]) {
+		h.recordCompletion(entry.Identity)
+		return
+	}
+	h.isPending.Store(true)
+	envelopes, isConfirmed := h.envelopes, h.isConfirmed
+	h.envelopes, h.isConfirmed = make(map[confirmationKey]Envelope), make(map[Envelope]bool)
+	requestConfirmation := func(key confirmationKey) bool {
+		envelope, isRepeated := envelopes[key]
+		if !isRepeated {
+			envelope = Envelope{ID: h.Loop.Random().Uint64(), Requester: h.Self, Holder: key.path.holder}
+		}
+		if h.envelopes[key], h.isConfirmed[envelope] = envelope, isConfirmed[envelope]; !isConfirmed[envelope] {
+			query := protocol.SegmentQuery{Shard: key.blocks.shard, Height: key.blocks.first}
+			h.Loop.Send(&Request{Envelope: envelope, Query: query, LastHeight: key.blocks.last}, key.path.firstHop)
+		}
+		return isConfirmed[envelope]
+	}
+	for _, blocks := range ranges {
+		h.checkRange(blocks, requestConfirmation)
+	}
+}
+
+// checkRange records blocks as confirmed if requestConfirmation holds for most paths to most of their seated holders.
+// One path does not suffice, because a relay can forge a response.
+func (h *handover) checkRange(blocks gap, requestConfirmation func(confirmationKey) bool) {
+	holders := h.directory.listSeatedHolders(protocol.SegmentQuery{Shard: blocks.shard, Height: blocks.first})
+	awaited := slices.DeleteFunc(slices.Clone(holders), func(holder protocol.ValidatorID) bool {
+		firstHops, confirmationCount := h.listFirstHops(holder), 0
+		for _, firstHop := range firstHops {
+			if requestConfirmation(confirmationKey{blocks, candidate{holder, firstHop}}) {
+				confirmationCount++
+			}
+		}
+		return 2*confirmationCount > len(firstHops)
+	})
+	if 2*len(awaited) < len(holders) {
+		h.confirmedHeights[blocks.shard] = newHeightSet(append(slices.Clone(h.confirmedHeights[blocks.shard]), blocks.heightRange))
+	} else if h.loggedEpoch < h.root.Epoch {
+		h.loggedEpoch = h.root.Epoch
+		h.Loop.Logger().Info(logHandoverWait, "shard", blocks.shard, "first_height", blocks.first, "last_height", blocks.last, "awaited_validators", awaited)
+	}
+}
+
+// listUnconfirmedRanges returns up to maxCheckedRanges ranges of stored blocks, each within one holderSet. It omits
+// the blocks whose set is unknown, because nobody copies those.
+func (h *handover) listUnconfirmedRanges() (ranges []gap) {
+	for index, sets := range h.directory.sets {
+		shard := protocol.ShardID(index)
+		for _, rest := range h.store.listStoredHeights(shard, h.retentionTime).subtractSet(h.confirmedHeights[shard]) {
+			for rest.first <= rest.last && len(ranges) < maxCheckedRanges {
+				heights, query := rest, protocol.SegmentQuery{Shard: shard, Height: rest.first}
+				successor := h.directory.findSuccessor(query)
+				if successor < len(sets) {
+					heights.last = min(heights.last, sets[successor].headHeight)
+				}
+				if successor > 0 && h.directory.knowsHolders(query, h.retentionTime) {
+					ranges = append(ranges, gap{shard, heights})
+				}
+				rest.first = heights.last + 1
+			}
+		}
+	}
+	return ranges
+}
+
+// recordCompletion writes handoverPath. The next round repeats a failed write.
+func (h *handover) recordCompletion(identity protocol.Address) {
+	h.isPending.Store(false)
+	h.isWriting = true
+	var err error
+	h.Loop.RunBackground(func() { err = storage.WriteFile(h.FS, handoverPath, identity[:]) }, func() {
+		if h.isWriting, h.isComplete = false, err == nil; h.isComplete {
+			h.Loop.Logger().Info(LogHandedOver)
+		} else {
+			h.Loop.Logger().Warn("could not record the handover of the archive", "error", err)
+		}
+	})
+}
+
+// handleConfirmation takes the Envelope of a ResultArchived.
+func (h *handover) handleConfirmation(envelope Envelope) {
+	if _, isOpen := h.isConfirmed[envelope]; isOpen {
+		h.isConfirmed[envelope] = true
+	}
+}
