@@ -18,6 +18,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+var errUnregistered = errors.New("not the identity of another registered validator")
+
 // newCertificate returns a self-signed certificate that only carries the identity key.
 func newCertificate(identity *crypto.SigningKey) (tls.Certificate, error) {
 	key := identity.Standard()
@@ -61,6 +63,9 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 			if remote, err = t.identifyPeer(state.PeerCertificates[0]); err == nil && dialed != nil && remote != dialed {
 				return fmt.Errorf("peer is validator %d, expected validator %d", remote.id, dialed.id)
 			}
+			if errors.Is(err, errUnregistered) && dialed == nil && len(t.getProbes()) > 0 {
+				return nil
+			}
 			return err
 		},
 	}
@@ -79,7 +84,17 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 		_ = s.Close()
 		return explainRefusal(err, t.config.Network, offeredProtocols)
 	}
-	remote.addConnection(s, stream, protocol.Address(stream.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)))
+	identity := protocol.Address(stream.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey))
+	switch {
+	case remote != nil:
+		remote.addConnection(s, stream, identity)
+	case t.probedPeers.TryAcquire(1):
+		s.byteLimit = maxProbeBytes
+		t.goroutines.Go(func() { t.probePeer(s, stream, identity) })
+	default:
+		_ = s.Close()
+		return fmt.Errorf("peer key %s is %w, and %d such peers are connected", identity, errUnregistered, maxProbedPeers)
+	}
 	return nil
 }
 
@@ -93,7 +108,7 @@ func (t *Transport) identifyPeer(certificate *x509.Certificate) (*peer, error) {
 			return p, nil
 		}
 	}
-	return nil, fmt.Errorf("peer key %s is not the identity of another registered validator", protocol.Address(key))
+	return nil, fmt.Errorf("peer key %s is %w", protocol.Address(key), errUnregistered)
 }
 
 // logHandshakeError warns about failed authentication, which suggests a wrong configuration.

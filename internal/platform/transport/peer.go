@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
@@ -47,6 +48,7 @@ type peer struct {
 	isDialing   bool
 	nextDialAt  time.Duration
 	backoff     time.Duration
+	openProbes  map[host.Kind]host.Message // the requests that an unregistered peer may still answer
 }
 
 func (p *peer) send(frame []byte) {
@@ -138,7 +140,7 @@ func (p *peer) addConnection(s *socket, stream *tls.Conn, identity protocol.Addr
 		_ = s.Close()
 		return
 	}
-	s.isEstablished = true
+	s.isEstablished = p.id != UnregisteredID
 	isDialed := s.peer.Swap(p) != nil
 	c := &connection{peer: p, identity: identity, socket: s, stream: stream, isDialed: isDialed, establishedAt: t.getElapsed()}
 	c.ctx, c.cancel = context.WithCancel(t.ctx)

@@ -178,7 +178,7 @@ func (c *connection) readMessage(header frameHeader) error {
 	}
 	payload, err := c.readPayload(header)
 	route := t.routes[header.kind].Load()
-	if err != nil || route == nil {
+	if err != nil || route == nil || c.peer.id == UnregisteredID && !c.peer.admitProbeResponse(header) {
 		return err
 	}
 	c.isReaderBlocked.Store(true)

@@ -71,6 +71,10 @@ type Transport struct {
 	warnings       *rate.Limiter
 	writeBuffers   sync.Pool
 
+	probes      atomic.Pointer[map[host.Kind]host.Message] // see SetProbes
+	probedPeers *semaphore.Weighted
+	probeBytes  *rate.Limiter
+
 	mutex  sync.Mutex
 	peers  map[protocol.ValidatorID]*peer // at most one for each registry entry
 	groups map[string][]protocol.ValidatorID
@@ -104,11 +108,14 @@ func New(config Config) (*Transport, error) {
 		redials:        semaphore.NewWeighted(maxRefusedRedials),
 		warnings:       rate.NewLimiter(1, 20),
 		writeBuffers:   sync.Pool{New: func() any { return new(writeBuffers) }},
+		probedPeers:    semaphore.NewWeighted(maxProbedPeers),
+		probeBytes:     rate.NewLimiter(probeBytesPerSecond, maxProbeBytes),
 		peers:          make(map[protocol.ValidatorID]*peer),
 		groups:         make(map[string][]protocol.ValidatorID),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.registry.Store(&registry{})
+	t.SetProbes(nil)
 	return t, nil
 }
 

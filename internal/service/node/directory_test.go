@@ -4,9 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -35,4 +38,19 @@ func TestFounderWhoseAddressKindHasChangedNeedsPeerAddress(t *testing.T) {
 	require.ErrorContains(t, loadDirectory(), "set peer_address")
 	config.PeerAddress = &config.PeerListenAddress
 	require.NoError(t, loadDirectory())
+}
+
+func TestJoinerStopsIfALaterRegistryLacksItsID(t *testing.T) {
+	newState := func(validatorCount int, height protocol.RootHeight) *rootchain.State {
+		state := rootchaintest.NewNetwork(1, validatorCount, protocol.DefaultParameters(validatorCount, 1, time.Minute)).NewGenesisState()
+		state.Height = height
+		return state
+	}
+	ctx, cancel := context.WithCancelCause(t.Context())
+	n := &node{identity: &Identity{ID: 4, Keys: keys.GenerateValidator()}, peers: new(peerDirectory), loops: &loopGroup{cancel: cancel}}
+	n.peers.updateFrom(newState(5, 10))
+	n.updatePeers(newState(4, 9))
+	require.NoError(t, context.Cause(ctx), "a state from before the join")
+	n.updatePeers(newState(4, 11))
+	require.ErrorContains(t, context.Cause(ctx), "the registry of root height 11 lacks ID 4")
 }

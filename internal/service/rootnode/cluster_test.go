@@ -55,6 +55,7 @@ type testValidator struct {
 	node        *Node
 	last        *rootchain.Update
 	wait        string
+	probes      map[host.Kind]host.Message
 	peerAddress string // Empty unless the validator has moved.
 	isRestored  bool   // The validator has no permission for a first start.
 	lockID      uint64
@@ -139,7 +140,8 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 			OnAddressHint: func(id protocol.ValidatorID, peerAddress string) {
 				v.process.SetDialable(id, peerAddress != "" && peerAddress == c.validators[id].peerAddress)
 			},
-			OnWait: func(description string) { v.wait = description },
+			OnProbes: func(requests map[host.Kind]host.Message) { v.probes = requests },
+			OnWait:   func(description string) { v.wait = description },
 			OnUpdate: func(update *rootchain.Update) {
 				c.checkUpdate(v, update, startHeight)
 				shards.observeState(update.State)

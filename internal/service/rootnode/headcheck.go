@@ -52,6 +52,8 @@ type headChecker struct {
 	search *positionSearch
 	// isLookupPending is set by Node.SetLookupPending.
 	isLookupPending bool
+	// joinerDeadline is set by awaitJoiners.
+	joinerDeadline time.Duration
 	// requests holds the members that wait for validatorCheck.
 	requests map[protocol.ValidatorID]pendingRequest
 	// answeredNonces holds the checks that this validator has answered since its position last changed, and before it had caught up.
@@ -155,7 +157,7 @@ func (c *headChecker) answerRequest(member protocol.ValidatorID) {
 }
 
 func (c *headChecker) handleQuery(from protocol.ValidatorID, query *headQuery) error {
-	if c.isLookupPending && from == c.poller.self && !query.IsPolling {
+	if (c.isLookupPending || c.poller.loop.Elapsed() < c.joinerDeadline) && from == c.poller.self && !query.IsPolling {
 		return nil // Peers still get a report, because this validator may hold later blocks.
 	}
 	if !query.IsPolling && !c.poller.engine.IsCaughtUp() {

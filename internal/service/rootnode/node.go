@@ -34,6 +34,8 @@ type Config struct {
 	PeerAddress string
 	// OnAddressHint, if set, receives an address to dial if the registered one of validator id fails. "" withdraws it.
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
+	// OnProbes, if set, regularly receives the requests for peers that the registry lacks, by the kind of their responses.
+	OnProbes func(requests map[host.Kind]host.Message)
 	// IsFirstStartPermitted lets the validator help to start the chain from genesis (S6).
 	IsFirstStartPermitted bool
 	// HasUnusedKeys states that no earlier process has signed a vote with the keys of Signer (S6).
@@ -65,6 +67,7 @@ type Node struct {
 	stalls       *stallReporter
 	returnGuard  *returnGuard
 	hints        *hintExchange
+	onProbes     func(map[host.Kind]host.Message)
 
 	syncedHeight            protocol.RootHeight
 	isVerificationScheduled bool
@@ -79,7 +82,7 @@ func New(config Config) (*Node, error) {
 	}
 	state, headers := store.head.state, newHeaderCache(bls)
 	n := &Node{
-		loop: loop, self: self, signer: config.Signer, store: store,
+		loop: loop, self: self, signer: config.Signer, store: store, onProbes: config.OnProbes,
 		server:   newServer(loop, self, store),
 		follower: newFollower(loop, self, store),
 	}
@@ -140,6 +143,8 @@ func (n *Node) Start() {
 	n.observeHead()
 	n.follower.observeProgress()
 	n.importer.isStarted = true
+	n.application.awaitJoiners()
+	n.updateProbes()
 	host.Repeat(n.loop, leaseInterval, func() {
 		n.returnGuard.checkPause()
 		n.application.renewLease()
@@ -147,9 +152,16 @@ func (n *Node) Start() {
 		n.headPoller.runTick()
 		n.voteLoss.updateMarker()
 		n.stalls.checkProgress()
+		n.updateProbes()
 		n.hints.runTick(n.application.HasDuplicate())
 		n.checkpointer.saveIfDue()
 	})
+}
+
+func (n *Node) updateProbes() {
+	if n.onProbes != nil {
+		n.onProbes(n.headPoller.listProbes())
+	}
 }
 
 // Submit sends items to the root leaders until a final block includes them or makes them obsolete.

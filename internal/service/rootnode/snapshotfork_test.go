@@ -2,6 +2,7 @@ package rootnode
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -18,33 +19,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// runWithControl expects a fork with the trigger, and all invariants without it. prepareRevert returns a cluster
+// requireOneChain expects all invariants with and without the trigger. prepareRevert returns a cluster
 // with reverted disks, and a function that restarts its validators.
-func runWithControl(t *testing.T, prepareRevert func(t *testing.T, seed uint64, hasTrigger bool) (c *cluster, restartValidators func())) {
-	for seed := range uint64(3) {
-		t.Run(fmt.Sprintf("seed %d, control", seed), func(t *testing.T) {
-			t.Parallel()
-			c, restartValidators := prepareRevert(t, seed, false)
-			restartValidators()
-			c.waitUntilSynced(30 * time.Second)
-		})
-		t.Run(fmt.Sprintf("seed %d, trigger", seed), func(t *testing.T) {
-			t.Parallel()
-			c, restartValidators := prepareRevert(t, seed, true)
-			lostHeight, forkHeight := c.head.Height, protocol.RootHeight(0)
-			c.interceptUpdate = func(update *rootchain.Update) {
-				if state := update.State; forkHeight == 0 && state.BlockHash != c.updates[state.Height].State.BlockHash {
-					forkHeight = state.Height
-				}
-			}
-			restartValidators()
-			c.world.RunUntil(func() bool { return forkHeight != 0 || c.head.Height > lostHeight }, 30*time.Second)
-			knownbug.Expect(t, "K1", func(t testing.TB) { require.Zero(t, forkHeight, "height with two final blocks") })
-		})
-	}
-}
-
-// requireOneChain expects all invariants with and without the trigger. prepareRevert is as in runWithControl.
 func requireOneChain(t *testing.T, prepareRevert func(t *testing.T, seed uint64, hasTrigger bool) (c *cluster, restartValidators func())) {
 	for seed := range uint64(3) {
 		for _, hasTrigger := range []bool{false, true} {
@@ -74,10 +50,28 @@ func (c *cluster) startJoiner(info protocol.ValidatorInfo) *testValidator {
 	return joiner
 }
 
-// The only holder of the lost blocks joins after the snapshots (operator-19). In the control, it joins before them.
-func TestS6RevertedQuorumContinuesTheChainOfAJoiner(t *testing.T) {
-	t.Parallel()
-	runWithControl(t, func(t *testing.T, seed uint64, joinsAfterSnapshot bool) (*cluster, func()) {
+// probeUnregisteredPeers drops the messages of a sender that the recipient's registry lacks, and probes it as the transport does.
+// Its first dial arrives after dialDelay.
+func (c *cluster) probeUnregisteredPeers(dialDelay time.Duration) {
+	dialTime, nextProbeTimes := c.world.Elapsed()+dialDelay, map[protocol.ValidatorID]time.Duration{}
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		v := c.validators[packet.To]
+		if int(packet.From) < len(v.node.store.head.state.Validators) || v.probes[packet.Kind] != nil {
+			return false
+		}
+		if now := c.world.Elapsed(); now >= max(dialTime, nextProbeTimes[v.id]) {
+			nextProbeTimes[v.id] = now + time.Second
+			for _, kind := range slices.Sorted(maps.Keys(v.probes)) {
+				c.world.DeliverPacket(hosttest.Packet{From: v.id, To: packet.From, Kind: v.probes[kind].Kind(), Payload: codec.Encode(v.probes[kind])})
+			}
+		}
+		return true
+	})
+}
+
+// prepareRevertWithJoiner makes a joiner the only holder of the lost blocks (operator-19).
+func prepareRevertWithJoiner(downtime, dialDelay time.Duration) func(*testing.T, uint64, bool) (*cluster, func()) {
+	return func(t *testing.T, seed uint64, joinsAfterSnapshot bool) (*cluster, func()) {
 		parameters := protocol.DefaultParameters(testValidatorCount, 2, time.Minute)
 		parameters.RootSize, parameters.Bond = testRootSize, 0
 		network := rootchaintest.NewNetwork(seed, testValidatorCount+1, parameters)
@@ -94,13 +88,35 @@ func TestS6RevertedQuorumContinuesTheChainOfAJoiner(t *testing.T) {
 		c.world.RunFor(2 * time.Second)
 		c.waitUntil("the holder has the head", time.Second, func() bool { return holder.last.State.Height == c.head.Height })
 		revert()
-		c.world.RunFor(5 * time.Second)
-		// Unlike the simulated network, the transport accepts only registered peers as validators.
-		c.blockPackets(func(packet hosttest.Packet) bool {
-			return int(packet.From) >= len(c.validators[packet.To].node.store.head.state.Validators)
-		})
+		c.world.RunFor(downtime)
+		c.probeUnregisteredPeers(dialDelay)
 		return c, func() { c.startValidators(founders...) }
-	})
+	}
+}
+
+func TestS6RevertedQuorumContinuesTheChainOfAJoiner(t *testing.T) {
+	t.Parallel()
+	requireOneChain(t, prepareRevertWithJoiner(5*time.Second, 0))
+}
+
+func TestS6RevertedQuorumWaitsForTheDialOfAJoiner(t *testing.T) {
+	t.Parallel()
+	requireOneChain(t, prepareRevertWithJoiner(10*time.Second, time.Second))
+}
+
+// The snapshots are younger than minJoinDuration.
+func TestS6QuickRevertWaitsForTheDialOfAJoiner(t *testing.T) {
+	t.Parallel()
+	c, restartValidators := prepareRevertWithJoiner(time.Second, time.Second)(t, 1, true)
+	lostHeight, forkHeight := c.head.Height, protocol.RootHeight(0)
+	c.interceptUpdate = func(update *rootchain.Update) {
+		if state := update.State; forkHeight == 0 && state.BlockHash != c.updates[state.Height].State.BlockHash {
+			forkHeight = state.Height
+		}
+	}
+	restartValidators()
+	c.world.RunUntil(func() bool { return forkHeight != 0 || c.head.Height > lostHeight }, 30*time.Second)
+	knownbug.Expect(t, "K1", func(t testing.TB) { require.Zero(t, forkHeight, "height with two final blocks") })
 }
 
 // startLargeCluster returns early in epoch 1. The network is so large that a member rarely asks the holder for blocks by chance.

@@ -50,6 +50,8 @@ type Config struct {
 	OnUpdate func(*rootchain.Update)
 	// OnAddressHint is that of rootnode.Config.
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
+	// OnProbes is that of rootnode.Config.
+	OnProbes func(requests map[host.Kind]host.Message)
 	// OnFinal, if set, receives each final shard state on ShardLoop.
 	OnFinal func(*ledger.Execution)
 }
@@ -101,6 +103,7 @@ func New(config Config) (*Validator, error) {
 		DirectoryID:           config.DirectoryID,
 		PeerAddress:           config.Addresses.ApplyTo(protocol.ValidatorInfo{}).PeerAddress,
 		OnAddressHint:         config.OnAddressHint,
+		OnProbes:              config.OnProbes,
 		OnWait:                func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() {
