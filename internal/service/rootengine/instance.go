@@ -108,6 +108,10 @@ func (i *instance) advance() {
 	if i.isStopped() {
 		return
 	}
+	if i.pacemaker.delayRun() {
+		i.fetcher.scheduleRequests()
+		return
+	}
 	i.proposer.proposeBlock()
 	i.voteToNotarize()
 	i.postDueVotes()

@@ -9,6 +9,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+const (
+	// blocksPerDoubling is the number of unfinalized blocks that doubles the delay before a run.
+	blocksPerDoubling = 128
+	maxDoublings      = 28
+)
+
 // pacemaker decides by the local clock when a view has timed out (L3).
 type pacemaker struct {
 	*epochState
@@ -87,6 +93,25 @@ func (p *pacemaker) recordResignation(from protocol.ValidatorID, view protocol.V
 		p.resignedRuns[run] = true
 	}
 	return nil
+}
+
+// delayRun reports whether the current run must not begin yet, and then postpones its timeout.
+//
+// A faulty fifth can get blocks notarized but not finalized while another fifth is offline. The proof of the first one lists
+// all others, and at most protocol.MaxProofDescendants fit. A limit on their number would be permanent, because restarted
+// members can finalize only a new block. So the delay grows exponentially, and their number with the logarithm of the time.
+func (p *pacemaker) delayRun() bool {
+	height := p.chain.GetNotarizedHeader().Height
+	blockCount := min(uint64(height-min(height, p.overload.finalHeight)), uint64(p.chain.NotarizedView-p.chain.FinalizedView))
+	if blockCount < blocksPerDoubling || p.view%protocol.RootRunLength != 1 {
+		return false
+	}
+	startTime := p.notarizationTime + p.parameters.RootInterval<<min(blockCount/blocksPerDoubling, maxDoublings)
+	if p.timer.hasPassed(startTime) {
+		return false
+	}
+	p.dueTime = min(startTime, p.loop.Elapsed()+p.parameters.RootInterval) // A finalization can end the delay early.
+	return true
 }
 
 // checkTimeout reports whether the view has timed out, and sets its timer otherwise.

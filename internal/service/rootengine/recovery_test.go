@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -63,9 +62,14 @@ func TestS6RestartedFifthCatchesUpWhileAFifthSignsNoPoll(t *testing.T) {
 // startClusterWithFillers stops a fifth before the closing block, while another fifth signs no poll and no finalize vote.
 // That one helps to notarize a filler only minInterval after the previous notarization.
 func startClusterWithFillers(t *testing.T, minInterval time.Duration) *cluster {
-	const epochBlocks = 8
-	c := startCluster(t, clusterOptions{memberCount: 10, epochBlocks: epochBlocks})
-	require.True(t, c.RunUntil(func() bool { return c.getHeight() >= epochBlocks-2 }, 5*time.Second))
+	return startClusterWithoutFinality(t, minInterval, clusterOptions{memberCount: 10, epochBlocks: 8})
+}
+
+// startClusterWithoutFinality applies the faults of startClusterWithFillers before height 8.
+func startClusterWithoutFinality(t *testing.T, minInterval time.Duration, options clusterOptions) *cluster {
+	const haltHeight = 8
+	c := startCluster(t, options)
+	require.True(t, c.RunUntil(func() bool { return c.getHeight() >= haltHeight-2 }, 5*time.Second))
 	for _, v := range c.validators[8:] {
 		v.isFaulty = true
 		v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
@@ -95,7 +99,7 @@ func startClusterWithFillers(t *testing.T, minInterval time.Duration) *cluster {
 		v.node.Crash()
 	}
 	c.RunFor(4 * time.Second)
-	require.Less(t, c.getHeight(), protocol.RootHeight(epochBlocks))
+	require.Less(t, c.getHeight(), protocol.RootHeight(haltHeight))
 	return c
 }
 
@@ -106,8 +110,7 @@ func TestS6RestartedFifthCatchesUpWhileOnlyFillersAreNotarized(t *testing.T) {
 	c.requireProgress(4, 15*time.Second)
 }
 
-// The closing block's proof holds every filler, and at most protocol.MaxProofDescendants fit.
-func TestUnboundedGrowthOfFillers(t *testing.T) {
+func TestFillersFollowTheRounds(t *testing.T) {
 	const duration = 20 * time.Second
 	c := startClusterWithFillers(t, 0)
 	chain := c.validators[2].engine.instance.chain
@@ -115,9 +118,26 @@ func TestUnboundedGrowthOfFillers(t *testing.T) {
 	c.RunFor(duration)
 	fillerCount := int(chain.GetNotarizedHeader().Height - startHeight)
 	require.LessOrEqual(t, fillerCount, int(duration/testInterval)+1)
-	knownbug.Expect(t, "operator-16", func(t testing.TB) {
-		require.Less(t, fillerCount*int(24*time.Hour/duration), protocol.MaxProofDescendants, "fillers in a day")
-	})
+}
+
+// The proof of the first unfinalized block holds all others.
+func TestUnfinalizedBlocksFitInAProofAfterALongHalt(t *testing.T) {
+	const duration, doublingsInAYear = 3 * time.Minute, 18
+	for name, options := range map[string]clusterOptions{"fillers": {memberCount: 10, epochBlocks: 8}, "ordinary blocks": {memberCount: 10}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithoutFinality(t, 0, options)
+			chain := c.validators[2].engine.instance.chain
+			c.RunFor(duration)
+			firstHeight := chain.GetNotarizedHeader().Height
+			c.RunFor(duration)
+			growth := int(chain.GetNotarizedHeader().Height - firstHeight)
+			require.Less(t, growth, 2*blocksPerDoubling, "blocks in the second half")
+			require.Less(t, int(firstHeight)+doublingsInAYear*growth, protocol.MaxProofDescendants)
+			c.startStopped()
+			c.requireProgress(4, duration/3)
+		})
+	}
 }
 
 // A lost chain may have abandoned the closing block of a logged filler.
