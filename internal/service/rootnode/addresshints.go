@@ -114,10 +114,32 @@ func (e *hintExchange) runTick(hasDuplicate bool) {
 	}
 }
 
+func (e *hintExchange) signOwnHint(timestamp protocol.Timestamp) {
+	e.own = &addressHint{e.signer.ID(), e.signer.GetIdentity(), e.peerAddress, timestamp, e.signer.SignAddressHint(e.peerAddress, timestamp)}
+}
+
+// supersedeHint takes a hint with this validator's ID. An earlier process may have signed it with a clock that was ahead of this one's.
+func (e *hintExchange) supersedeHint(hint *addressHint) error {
+	if e.own == nil || hint.Identity != e.own.Identity || hint.PeerAddress == e.peerAddress || hint.Timestamp < e.own.Timestamp {
+		return nil
+	}
+	err := e.verifyHint(hint)
+	if err == nil {
+		e.signOwnHint(hint.Timestamp + 1)
+	}
+	return err
+}
+
+func (e *hintExchange) verifyHint(hint *addressHint) error {
+	if !crypto.VerifySignature(hint.Identity, e.store.head.state.Network.AddressHintMessage(hint.PeerAddress, hint.Timestamp), hint.Signature) {
+		return fmt.Errorf("address hint of validator %d: %w", hint.ID, protocol.ErrInvalidSignature)
+	}
+	return nil
+}
+
 func (e *hintExchange) announceAddress() {
 	if e.own == nil {
-		now := e.loop.Now()
-		e.own = &addressHint{e.signer.ID(), e.signer.GetIdentity(), e.peerAddress, now, e.signer.SignAddressHint(e.peerAddress, now)}
+		e.signOwnHint(e.loop.Now())
 	}
 	var peers []protocol.ValidatorID
 	for range announcementCount {
@@ -147,8 +169,12 @@ func (e *hintExchange) handleQuery(from protocol.ValidatorID, query *hintQuery) 
 	if e.answered[from] {
 		return nil
 	}
-	if e.answered[from] = true; len(e.sample) > 0 {
-		e.loop.Send(&hintResponse{e.sample}, from)
+	hints := e.sample
+	if stored, isStored := e.hints[from]; isStored && query.Own != nil && stored.PeerAddress != query.Own.PeerAddress { // For supersedeHint.
+		hints = append([]*addressHint{stored.addressHint}, hints[:min(len(hints), maxResponseHints-1)]...)
+	}
+	if e.answered[from] = true; len(hints) > 0 {
+		e.loop.Send(&hintResponse{hints}, from)
 	}
 	if query.Own == nil || !e.isStalled() {
 		return nil
@@ -172,7 +198,10 @@ func (e *hintExchange) handleResponse(from protocol.ValidatorID, response *hintR
 // importHint ignores an unknown identity, because the sender may have another epoch's registry.
 func (e *hintExchange) importHint(hint *addressHint) error {
 	state := e.store.head.state
-	if hint.ID == e.signer.ID() || int(hint.ID) >= len(state.Validators) {
+	if hint.ID == e.signer.ID() {
+		return e.supersedeHint(hint)
+	}
+	if int(hint.ID) >= len(state.Validators) {
 		return nil
 	}
 	entry := &state.Validators[hint.ID]
@@ -182,8 +211,8 @@ func (e *hintExchange) importHint(hint *addressHint) error {
 	if err := (&protocol.ValidatorInfo{PeerAddress: hint.PeerAddress}).CheckAddresses(); err != nil {
 		return fmt.Errorf("address hint of validator %d: %w", hint.ID, err)
 	}
-	if !crypto.VerifySignature(hint.Identity, state.Network.AddressHintMessage(hint.PeerAddress, hint.Timestamp), hint.Signature) {
-		return fmt.Errorf("address hint of validator %d: %w", hint.ID, protocol.ErrInvalidSignature)
+	if err := e.verifyHint(hint); err != nil {
+		return err
 	}
 	e.hints[hint.ID] = storedHint{hint, entry.PeerAddress}
 	e.onHint(hint.ID, hint.PeerAddress)

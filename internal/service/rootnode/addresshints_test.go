@@ -154,14 +154,28 @@ func TestRootResumesAfterEveryValidatorHasMoved(t *testing.T) {
 	c.waitUntilSynced(30 * time.Second)
 }
 
+// The validator first announces a wrong address, with a clock that is an hour ahead.
 func TestAddressHintFromTheFutureBlocksNoCorrection(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	exchange, signer := c.validators[0].node.hints, c.NewSigner(1)
-	importHint := func(peerAddress string, timestamp protocol.Timestamp) {
-		require.NoError(t, exchange.importHint(&addressHint{1, signer.GetIdentity(), peerAddress, timestamp, signer.SignAddressHint(peerAddress, timestamp)}))
+	peer, moved := c.validators[0], c.validators[1]
+	c.crashValidators(c.validators[2:]...)
+	announceAddress := func(peerAddress string, clockOffset time.Duration) *addressHint {
+		c.moveValidators([]protocol.ValidatorID{moved.id})
+		moved.peerAddress = peerAddress
+		c.startValidators(moved)
+		moved.process.SetClockOffset(clockOffset)
+		c.waitUntil("the peer has "+peerAddress, 5*time.Second, func() bool {
+			hint, isStored := peer.node.hints.hints[moved.id]
+			return isStored && hint.PeerAddress == peerAddress
+		})
+		return peer.node.hints.hints[moved.id].addressHint
 	}
-	importHint("wrong.invalid:1", c.world.Now().Add(time.Hour))
-	importHint("right.invalid:1", c.world.Now())
-	knownbug.Expect(t, "operator-21", func(t testing.TB) { require.Equal(t, "right.invalid:1", exchange.hints[1].PeerAddress) })
+	wrong := announceAddress("wrong.invalid:1", time.Hour)
+	right := announceAddress("right.invalid:1", 0)
+	require.NoError(t, peer.node.hints.importHint(wrong))
+	require.Equal(t, right, peer.node.hints.hints[moved.id].addressHint, "after a replay")
+	wrong.Timestamp = right.Timestamp + 1
+	require.ErrorIs(t, moved.node.hints.importHint(wrong), protocol.ErrInvalidSignature)
+	require.Equal(t, right, moved.node.hints.own, "after a forgery")
 }
