@@ -1,9 +1,22 @@
-# operator-16: fillers can exceed the size of a proof (open)
+# operator-16: fillers can exceed the size of a proof
 
 - **Found by** an independent tester (a model) of the root, which counted 31,201 views in 52 s.
 - **Symptom.** A fifth withholds only its finalize votes while another fifth is offline. Blocks are notarized and never final, and a proof holds at most 16,384 descendants.
   The tester reached about 11,000, and the root resumed. A halt at the limit is inferred from the code.
 - **Cause.** Rounds follow the timestamps, and a filler has about that of the closing block. So fillers had no pacing, and nothing bounds their number.
-- **Partial fix.** From 16 blocks above the final one, an honest leader proposes one filler per round. The limit is then 68 minutes away (computed), or less with faulty leaders, which need not wait.
+- **First fix.** From 16 blocks above the final one, an honest leader proposes one filler per round. The limit is then 68 minutes away (computed), or less with faulty leaders, which need not wait.
 - **Rejected on paper.** Notarizing nothing at the limit halts the root for good: restarted members abstain in the views of all existing blocks, so none of those can become final.
-- **Test.** `TestUnboundedGrowthOfFillers` counted 357 fillers in 20 s before, and allows 81. Its bound for a day is expected to fail.
+- **The same mistake elsewhere.** An epoch closes only after its seed, which needs final blocks. So ordinary blocks can accumulate too.
+- **Second fix.** From 128 unfinalized blocks on, a member waits before it proposes, votes or times out in the first view of a run. The wait counts from the last notarization, starts at two rounds,
+  and doubles with each 128 blocks. A finalization ends it. A year then adds under 4,000 blocks (computed). No rule of validity changes, so safety is unaffected.
+- **A cheating fifth** cannot skip the wait, because each quorum has honest members. Nor can it cause the wait while a quorum of honest members runs, unless it leads 8 runs in a row.
+- **Cost.** Restarted members abstain for about two runs, each of which can wait. The table has one simulated run for each cell, with 10 members.
+
+| Halt | Fillers | Resumes after | Ordinary blocks | Resumes after |
+|---|---|---|---|---|
+| 1 minute | 202 | 8 s | 236 | 5 s |
+| 10 minutes | 549 | 20 s | 753 | 26 s |
+| 1 hour | 875 | 67 s | 1,114 | 246 s |
+
+**Tests.** `TestFillersFollowTheRounds` counted 357 fillers in 20 s before the first fix, and allows 81. Its expected failure extrapolated those 20 s linearly to a day.
+`TestUnfinalizedBlocksFitInAProofAfterALongHalt` replaces that part, and also requires the root to resume. Before the second fix it counted 720 blocks in minutes 3 to 6; it allows 255.
