@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -21,7 +22,9 @@ func (n *network) checkEpochMarkers(dataDirectories []string, exported *export.L
 	}
 	end := simplex.Position{Epoch: *exported.Epoch, View: exported.View}
 	for _, dataDirectory := range dataDirectories {
-		for _, directory := range []string{filepath.Join(dataDirectory, ".."), filepath.Join(dataDirectory, "..", "keys")} {
+		// Formats 1 and 2 have no directory for the markers.
+		for _, subdirectory := range []string{".", "keys", rootnode.MarkerDirectoryName, filepath.Join("keys", rootnode.MarkerDirectoryName)} {
+			directory := filepath.Join(dataDirectory, "..", subdirectory)
 			names, _ := fs.Glob(os.DirFS(directory), fmt.Sprintf("%x-*.epoch", n.id[:8])) // The pattern is valid.
 			for _, name := range names {
 				path := filepath.Join(directory, name)

@@ -21,7 +21,11 @@ import (
 
 // writeEpochMarker writes the file of format 2 for an epoch alone, and that of format 3 if views follow.
 func writeEpochMarker(t *testing.T, directory string, network protocol.NetworkID, epoch protocol.Epoch, views ...byte) {
-	keyDirectory := storage.NewUnlockedDirectory(filepath.Join(directory, "validators/0/keys"))
+	path := filepath.Join(directory, "validators/0/keys")
+	if len(views) > 0 {
+		path = filepath.Join(path, "epoch-markers")
+	}
+	keyDirectory := storage.NewUnlockedDirectory(path)
 	data := append(binary.AppendUvarint([]byte{byte(2 + min(len(views), 1))}, uint64(epoch)), views...)
 	require.NoError(t, storage.WriteFile(keyDirectory, fmt.Sprintf("%x-0.epoch", network[:8]), data))
 }

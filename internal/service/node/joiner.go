@@ -1,11 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,7 +23,7 @@ const unassignedID = protocol.ValidatorID(protocol.MaxValidators)
 // startJoinerReports runs a rootnode.JoinerReporter on its own transport until stop is called, and sets the callbacks of
 // discovery that update it.
 func startJoinerReports(ctx context.Context, config *Config, identity *Identity, data storage.FS, discovery *peerDiscovery, logger *slog.Logger) (stop func(), err error) {
-	keyFS := newMarkerDirectory(cmp.Or(config.EpochMarkerDirectory, filepath.Dir(config.KeyFile)))
+	keyFS := newMarkerDirectory(config)
 	reporter, err := rootnode.NewJoinerReporter(identity.Network, identity.Keys.Identity, data, keyFS)
 	if reporter == nil {
 		return func() {}, err

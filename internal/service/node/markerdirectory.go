@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"path/filepath"
 
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -13,7 +14,8 @@ type markerDirectory struct {
 	path string
 }
 
-func newMarkerDirectory(path string) rootnode.IdentifyingFS {
+func newMarkerDirectory(config *Config) rootnode.IdentifyingFS {
+	path := cmp.Or(config.EpochMarkerDirectory, filepath.Join(filepath.Dir(config.KeyFile), rootnode.MarkerDirectoryName))
 	return markerDirectory{storage.NewUnlockedDirectory(path), path}
 }
 

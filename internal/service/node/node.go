@@ -3,7 +3,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -278,7 +277,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		// Backpressure on routed reads would also stall the consensus messages on their connection.
 		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow),
 		FS:        directory,
-		KeyFS:     newMarkerDirectory(cmp.Or(n.config.EpochMarkerDirectory, filepath.Dir(n.config.KeyFile))),
+		KeyFS:     newMarkerDirectory(n.config),
 		Genesis:   n.identity.Genesis,
 		ID:        n.identity.ID,
 		Keys:      n.identity.Keys,

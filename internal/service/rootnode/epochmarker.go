@@ -64,6 +64,10 @@ func (r *epochRecord) Code(c *codec.Codec) {
 
 const markerSuffix = ".epoch"
 
+// MarkerDirectoryName is the default for Config.KeyFS, beside the key file. Each write changes the marker's directory, and GNU tar
+// fails if a directory changes while it reads anything below it. So this one holds nothing else.
+const MarkerDirectoryName = "epoch-markers"
+
 func getMarkerPrefix(network protocol.NetworkID) string { return fmt.Sprintf("%x-", network[:8]) }
 
 func loadEpochMarker(config *Config) *epochMarker {

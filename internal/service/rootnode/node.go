@@ -22,7 +22,7 @@ const verificationsPerRound = 4
 type Config struct {
 	Loop    host.Host
 	FS      storage.FS
-	KeyFS   storage.FS       // The directory of the key file, which outlives FS.
+	KeyFS   storage.FS       // The directory of the epoch marker, which outlives FS.
 	Genesis *rootchain.State // At height 0.
 	Signer  *voting.Signer
 	// OnUpdate receives the recovered state and then each final block, on Loop. Heights jump after a
