@@ -16,3 +16,13 @@
 | Rejected | Why |
 |---|---|
 | Moved members skip each other | A moved validator looks like an absent holder of a later block. |
+
+## What remains: every validator moves at once
+
+No process then knows a working address of another, so no message arrives, whatever the protocol. `TestRootResumesAfterEveryValidatorHasMoved` is an expected failure, and resumes once
+one old address is forwarded. A fix needs an address from an operator. Neither way to supply one was built:
+
+| Option | Why not |
+|---|---|
+| A configuration key with peer addresses | It is a new interface, and needs an operator's action as forwarding does. |
+| Hints through `bootstrap_urls` | The API has no call for them. The URL's host alone gives neither the peer port nor the identity to expect. |
