@@ -20,25 +20,29 @@ type relayedTransfer struct {
 	isDone bool
 }
 
-// relayedBatch is the state of one RelayBatch call.
+func newRelayedTransfer(signed *protocol.Transfer) relayedTransfer {
+	return relayedTransfer{signed: signed, result: receipt.Result{Status: StatusUnknown}}
+}
+
+// relayedBatch is the state of one call of RelayBatch or RelayStream.
 type relayedBatch struct {
 	relay     relay
 	options   *salvorav1.SubmitStreamRequest
 	transfers map[protocol.Hash]relayedTransfer // By body hash.
-	send      func(*salvorav1.SubmitStreamResponse, []protocol.Hash)
 }
 
-// RelayBatch submits transfers with the other fields of options. They must be distinct and fit in one SubmitBatch call.
-// send gets each verified message, and the body hashes of the transfers whose wait for an outcome it ends.
-// After a node's failure, the transfers that have not had their last event go to another node.
+// RelayBatch submits transfers with the other fields of options. They must fit in one SubmitBatch call.
+// send gets each verified message. After a node's failure, the transfers that have not had their last event go to another node.
 func (s StatusRelay) RelayBatch(
 	ctx context.Context, transfers []*protocol.Transfer, options *salvorav1.SubmitStreamRequest,
-	send func(*salvorav1.SubmitStreamResponse, []protocol.Hash),
+	send func(*salvorav1.SubmitStreamResponse),
 ) error {
-	b := &relayedBatch{relay: s.relay, options: options, send: send, transfers: make(map[protocol.Hash]relayedTransfer)}
-	hashes := protocol.ComputeBodyHashes(transfers)
-	for index, hash := range hashes {
-		b.transfers[hash] = relayedTransfer{signed: transfers[index], result: receipt.Result{Status: StatusUnknown}}
+	b := &relayedBatch{relay: s.relay, options: options, transfers: make(map[protocol.Hash]relayedTransfer)}
+	var hashes []protocol.Hash
+	for index, hash := range protocol.ComputeBodyHashes(transfers) {
+		if _, isDuplicate := b.transfers[hash]; !isDuplicate {
+			b.transfers[hash], hashes = newRelayedTransfer(transfers[index]), append(hashes, hash)
+		}
 	}
 	return s.relay.runRead(ctx, func(ctx context.Context, node *endpoint) error {
 		// Committed transfers get their own call: their repeated outcomes are dropped, and the paths of one message share siblings.
@@ -52,16 +56,16 @@ func (s StatusRelay) RelayBatch(
 				undecided = append(undecided, hash)
 			}
 		}
-		err := b.runCall(ctx, node, undecided)
+		err := b.runCall(ctx, node, undecided, send)
 		if err == nil {
-			err = b.runCall(ctx, node, committed)
+			err = b.runCall(ctx, node, committed, send)
 		}
 		return convertToNodeFailure(err)
 	})
 }
 
 // runCall fails unless node gives each transfer in hashes its last event.
-func (b *relayedBatch) runCall(ctx context.Context, node *endpoint, hashes []protocol.Hash) error {
+func (b *relayedBatch) runCall(ctx context.Context, node *endpoint, hashes []protocol.Hash, send func(*salvorav1.SubmitStreamResponse)) error {
 	if len(hashes) == 0 {
 		return nil
 	}
@@ -71,7 +75,11 @@ func (b *relayedBatch) runCall(ctx context.Context, node *endpoint, hashes []pro
 	}
 	var positions receipt.SettledPositions
 	err := callSubmitBatch(ctx, node, request, func(ctx context.Context, message *salvorav1.SubmitStreamResponse) error {
-		return b.relayMessage(ctx, node, message, &positions)
+		verified, _, err := b.verifyMessage(ctx, node, message, &positions)
+		if verified != nil {
+			send(verified)
+		}
+		return err
 	})
 	for _, hash := range hashes {
 		if !b.transfers[hash].isDone {
@@ -81,22 +89,24 @@ func (b *relayedBatch) runCall(ctx context.Context, node *endpoint, hashes []pro
 	return nil
 }
 
-// relayMessage sends message and updates the transfers only if all of it is valid.
-func (b *relayedBatch) relayMessage(ctx context.Context, node *endpoint, message *salvorav1.SubmitStreamResponse, positions *receipt.SettledPositions) error {
+// verifyMessage updates the transfers only if all of message is valid. It returns the message for the caller, if any, and
+// the body hashes of the transfers that have their last event in it.
+func (b *relayedBatch) verifyMessage(
+	ctx context.Context, node *endpoint, message *salvorav1.SubmitStreamResponse, positions *receipt.SettledPositions,
+) (_ *salvorav1.SubmitStreamResponse, doneHashes []protocol.Hash, _ error) {
 	heads, rootHeight, err := b.relay.client.verifySettledHeads(ctx, node, message.GetHeads(), positions)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	final, events, err := b.relay.client.decodeReport(ctx, node, message, !b.options.GetEndAtCommit())
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if final != nil {
 		rootHeight = max(rootHeight, final.Root.Header.Height)
 	}
 	verified := &salvorav1.SubmitStreamResponse{HeaderProof: message.GetHeaderProof(), Heads: heads}
 	updates, hasDroppedPath := make(map[protocol.Hash]relayedTransfer), false
-	var resolved []protocol.Hash
 	for index, claim := range message.GetEvents() {
 		event := &events[index]
 		transfer, isKnown := updates[event.BodyHash]
@@ -110,25 +120,25 @@ func (b *relayedBatch) relayMessage(ctx context.Context, node *endpoint, message
 			continue
 		}
 		if hasDroppedPath && event.IsPathVerified {
-			return fmt.Errorf("%w: an outcome path depends on that of an unexpected event", protocol.ErrInvalidProof)
+			return nil, nil, fmt.Errorf("%w: an outcome path depends on that of an unexpected event", protocol.ErrInvalidProof)
 		}
 		if err := b.applyEvent(&transfer, claim, event, final, positions); err != nil {
-			return err
+			return nil, nil, err
 		}
 		updates[event.BodyHash], verified.Events = transfer, append(verified.Events, claim)
-		if !wasCommitted && event.Status != StatusPending {
-			resolved = append(resolved, event.BodyHash)
+		if transfer.isDone {
+			doneHashes = append(doneHashes, event.BodyHash)
 		}
 	}
 	if rootHeight > 0 {
 		if err := b.relay.storeRootHeight(rootHeight); err != nil {
-			return err
+			return nil, nil, err
 		}
 	}
-	if maps.Copy(b.transfers, updates); len(updates)+len(heads) > 0 {
-		b.send(verified, resolved)
+	if maps.Copy(b.transfers, updates); len(updates)+len(heads) == 0 {
+		return nil, nil, nil
 	}
-	return nil
+	return verified, doneHashes, nil
 }
 
 // applyEvent verifies claim, whose decoding is event, and updates transfer. It replaces the plain fields of a final claim.

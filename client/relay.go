@@ -183,9 +183,13 @@ func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint)
 			r.client.directory.penalize(node, conditionSlow, time.Now())
 		}
 		if attempt == maxRelayAttempts || !realtime.Sleep(ctx, computeRetryDelay(attempt-1)) {
-			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("unavailable: %s", node.describeError(err)))
+			return newUnavailableError(node, err)
 		}
 	}
+}
+
+func newUnavailableError(node *endpoint, cause error) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("unavailable: %s", node.describeError(cause)))
 }
 
 // canRetryUnavailable reports whether a proxy may ask another node after `unavailable`. A late one has used up the

@@ -24,6 +24,11 @@ func (c *Client) NewStatusRelay(storeRootHeight func(protocol.RootHeight) error)
 	return StatusRelay{relay{client: c, storeRootHeight: storeRootHeight}}
 }
 
+// GetShard is Client.GetShard.
+func (s StatusRelay) GetShard(address protocol.Address) protocol.ShardID {
+	return s.relay.client.GetShard(address)
+}
+
 // FetchStatus returns the verified answer of call, a Submit or AwaitStatus of transfer that a node may hold for timeout.
 func (s StatusRelay) FetchStatus(
 	ctx context.Context, transfer *protocol.Transfer, timeout time.Duration, checksSignature bool,

@@ -208,7 +208,13 @@ func TestGatewayGivesTheProvenStatusDespiteALyingValidator(t *testing.T) {
 				} else if method == "Submit" || method == "AwaitStatus" {
 					expected = expected[1:]
 				}
-				actual, err := f.collectStatuses(method, f.network.NewTransfer(f.network.GetAccount(1, 0), f.network.GetAccount(0, 0), amount))
+				transfer := f.network.NewTransfer(f.network.GetAccount(1, 0), f.network.GetAccount(0, 0), amount)
+				actual, err := f.collectStatuses(method, transfer)
+				if method == "SubmitStream" && testCase.lie != (lie{}) { // A stream has one validator, and the next stream another.
+					require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+					require.Subset(t, expected[:len(expected)-1], actual)
+					actual, err = f.collectStatuses(method, transfer)
+				}
 				require.NoError(t, err)
 				require.Equal(t, expected, actual)
 				require.NotNil(t, liar.id.Load())
@@ -251,7 +257,7 @@ func TestGatewayPassesOnNoForgedGenesis(t *testing.T) {
 	require.JSONEq(t, string(expected), response.GetGenesisJson())
 }
 
-func TestGatewaySplitsAStreamMessageThatExceedsOneBatch(t *testing.T) {
+func TestGatewayRelaysAStreamMessageThatExceedsOneBatch(t *testing.T) {
 	const transferCount = 1000
 	liar := &lyingValidator{lie: lie{omitsHeads: true}}
 	f := newFixture(t, apitest.Options{WrapHandler: liar.wrapHandler})
@@ -261,6 +267,8 @@ func TestGatewaySplitsAStreamMessageThatExceedsOneBatch(t *testing.T) {
 	for index := range transfers {
 		transfers[index] = f.network.NewTransfer(f.network.GetAccount(protocol.ShardID(index%2), 1), f.network.GetAccount(0, 0), 1)
 	}
+	_, err := f.collectStatuses("SubmitStream", transfers[0], transfers[1:]...)
+	require.ErrorContains(t, err, "no head of shard 0 settles the credit")
 	statuses, err := f.collectStatuses("SubmitStream", transfers[0], transfers[1:]...)
 	require.NoError(t, err)
 	counts := make(map[salvorav1.Status]int)

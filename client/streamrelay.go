@@ -1,0 +1,194 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+var errStreamComplete = errors.New("each transfer of the stream has had its last event")
+
+// relayedStream is the state of one RelayStream call.
+type relayedStream struct {
+	node      *endpoint
+	call      *connect.BidiStreamForClientSimple[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]
+	reserve   func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent)
+	responses chan *salvorav1.SubmitStreamResponse
+
+	mutex           sync.Mutex
+	batch           relayedBatch             // It has the transfers that await their last event.
+	releases        map[protocol.Hash]func() // Of those transfers.
+	isRequestClosed bool
+}
+
+// RelayStream passes the messages of receive, each with its decoded transfers, to one node's SubmitStream until io.EOF, and
+// the verified answers to send. It fails as unavailable after a false answer. reserve returns either the function that
+// frees a transfer's memory quota, or the event that refuses it. A call of receive may outlast RelayStream, but none of send.
+func (s StatusRelay) RelayStream(
+	ctx context.Context, receive func() (*salvorav1.SubmitStreamRequest, []*protocol.Transfer, error),
+	reserve func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent), send func(*salvorav1.SubmitStreamResponse) error,
+) (err error) {
+	directory := s.relay.client.directory
+	stream := &relayedStream{
+		node: directory.selectAny(nil, time.Now()), reserve: reserve, responses: make(chan *salvorav1.SubmitStreamResponse),
+		batch: relayedBatch{relay: s.relay, transfers: make(map[protocol.Hash]relayedTransfer)}, releases: make(map[protocol.Hash]func()),
+	}
+	defer stream.releaseTransfers()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	ctx, stopWatch := directory.watchLiveness(ctx, stream.node)
+	defer stopWatch()
+	if stream.call, err = stream.node.getService().SubmitStream(ctx); err != nil {
+		return stream.reportFailure(ctx, err)
+	}
+	// The transport notices the end of ctx only once its read of the request has ended.
+	context.AfterFunc(ctx, func() { _ = stream.call.CloseRequest() })
+	go func() {
+		if err := stream.forwardRequests(ctx, receive); err != nil {
+			cancel(err)
+		}
+	}()
+	go func() {
+		cancel(stream.verifyResponses(ctx))
+		_ = stream.call.CloseResponse()
+	}()
+	for err == nil {
+		select {
+		case response := <-stream.responses:
+			err = send(response)
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	if errors.Is(err, errStreamComplete) {
+		return nil
+	} else if errors.Is(err, errUnresponsive) {
+		return newUnavailableError(stream.node, err)
+	}
+	return err
+}
+
+func (s *relayedStream) releaseTransfers() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for hash := range s.releases {
+		s.removeTransfer(hash)
+	}
+}
+
+// removeTransfer requires the mutex.
+func (s *relayedStream) removeTransfer(hash protocol.Hash) {
+	s.releases[hash]()
+	delete(s.releases, hash)
+	delete(s.batch.transfers, hash)
+}
+
+func (s *relayedStream) queueResponse(ctx context.Context, response *salvorav1.SubmitStreamResponse) {
+	select {
+	case s.responses <- response:
+	case <-ctx.Done():
+	}
+}
+
+// forwardRequests returns only errors of receive. verifyResponses gets those of the node.
+func (s *relayedStream) forwardRequests(ctx context.Context, receive func() (*salvorav1.SubmitStreamRequest, []*protocol.Transfer, error)) error {
+	for isOpen := true; isOpen; {
+		request, transfers, err := receive()
+		if errors.Is(err, io.EOF) {
+			s.mutex.Lock()
+			s.isRequestClosed = true
+			s.mutex.Unlock()
+			_ = s.call.CloseRequest()
+			break
+		} else if err != nil {
+			return err
+		}
+		forwarded, refusals := s.addTransfers(ctx, request, transfers)
+		if isOpen = s.call.Send(forwarded) == nil; len(refusals) > 0 { // Even an empty message keeps the stream open.
+			s.queueResponse(ctx, &salvorav1.SubmitStreamResponse{Events: refusals})
+		}
+	}
+	return nil
+}
+
+// addTransfers returns the message for the node, without refused transfers and those that await their last event.
+func (s *relayedStream) addTransfers(
+	ctx context.Context, request *salvorav1.SubmitStreamRequest, transfers []*protocol.Transfer,
+) (forwarded *salvorav1.SubmitStreamRequest, refusals []*salvorav1.TransferEvent) {
+	hashes := protocol.ComputeBodyHashes(transfers)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.batch.options == nil {
+		s.batch.options = &salvorav1.SubmitStreamRequest{EndAtCommit: request.GetEndAtCommit()}
+	}
+	forwarded = &salvorav1.SubmitStreamRequest{After: request.GetAfter(), EndAtCommit: request.GetEndAtCommit(), ReportPending: request.GetReportPending()}
+	for index, hash := range hashes {
+		if s.releases[hash] != nil || ctx.Err() != nil { // releaseTransfers may have run.
+			continue
+		}
+		release, refusal := s.reserve(transfers[index])
+		if refusal != nil {
+			refusals = append(refusals, refusal)
+			continue
+		}
+		s.batch.transfers[hash], s.releases[hash] = newRelayedTransfer(transfers[index]), release
+		forwarded.Transfers = append(forwarded.Transfers, request.GetTransfers()[index])
+	}
+	return forwarded, refusals
+}
+
+// verifyResponses returns errStreamComplete after the last event, or the error for the caller.
+func (s *relayedStream) verifyResponses(ctx context.Context) error {
+	var positions receipt.SettledPositions
+	for hasAnswered := false; ; hasAnswered = true {
+		message, err := s.call.Receive()
+		if err != nil {
+			return s.convertReceiveError(ctx, err, hasAnswered)
+		}
+		s.mutex.Lock()
+		verified, doneHashes, err := s.batch.verifyMessage(ctx, s.node, message, &positions)
+		for _, hash := range doneHashes {
+			s.removeTransfer(hash)
+		}
+		s.mutex.Unlock()
+		if err != nil {
+			return s.reportFailure(ctx, err)
+		}
+		if verified != nil {
+			s.queueResponse(ctx, verified)
+		}
+	}
+}
+
+func (s *relayedStream) convertReceiveError(ctx context.Context, err error, hasAnswered bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case errors.Is(err, io.EOF) && s.isRequestClosed && len(s.releases) == 0:
+		return errStreamComplete
+	case errors.Is(err, io.EOF):
+		return s.reportFailure(ctx, fmt.Errorf("the stream ended early, with %d transfers before their last event", len(s.releases)))
+	case connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeResourceExhausted:
+		return err
+	case hasAnswered: // The caller can cause this by reading slowly, so it must not count against the node.
+		return newUnavailableError(s.node, err)
+	}
+	return s.reportFailure(ctx, err)
+}
+
+// reportFailure makes the caller's next stream prefer another node.
+func (s *relayedStream) reportFailure(ctx context.Context, cause error) error {
+	if ctx.Err() == nil {
+		s.batch.relay.client.directory.penalize(s.node, conditionSlow, time.Now())
+	}
+	return newUnavailableError(s.node, cause)
+}

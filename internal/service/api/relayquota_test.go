@@ -1,0 +1,19 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRelayQuotaLeavesCapacityForOtherClientsAndShards(t *testing.T) {
+	quota := newRelayQuota(200, 2)
+	releases := []func(){quota.reserveBytes("a", 0, 50)}
+	require.Nil(t, quota.reserveBytes("a", 0, 1))
+	require.Nil(t, quota.reserveBytes("b", 0, 26))
+	for _, release := range append(releases, quota.reserveBytes("b", 0, 25), quota.reserveBytes("a", 1, 50)) {
+		require.NotNil(t, release)
+		release()
+	}
+	require.Equal(t, newRelayQuota(200, 2), quota)
+}

@@ -1,0 +1,144 @@
+package gateway_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// stalledValidator answers only transfers with a reference, as refused, and counts the calls that carry transfers.
+type stalledValidator struct {
+	salvorav1connect.UnimplementedLedgerServiceHandler
+	callCount, openCallCount atomic.Int64
+}
+
+func (v *stalledValidator) wrapHandler(_ protocol.ValidatorID, next http.Handler) http.Handler {
+	_, handler := salvorav1connect.NewLedgerServiceHandler(v)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.Contains(request.URL.Path, "/Submit") {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		v.callCount.Add(1)
+		v.openCallCount.Add(1)
+		defer v.openCallCount.Add(-1)
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+func refuseReferencedTransfers(request *salvorav1.SubmitStreamRequest, send func(*salvorav1.SubmitStreamResponse) error) {
+	for _, data := range request.GetTransfers() {
+		if transfer := new(protocol.Transfer); codec.Decode(data, transfer) == nil && len(transfer.Reference) > 0 {
+			hash := transfer.BodyHash()
+			_ = send(&salvorav1.SubmitStreamResponse{Events: []*salvorav1.TransferEvent{{BodyHash: hash[:], Status: salvorav1.Status_STATUS_REFUSED}}})
+		}
+	}
+}
+
+func (*stalledValidator) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
+	refuseReferencedTransfers(request, stream.Send)
+	<-ctx.Done()
+	return nil
+}
+
+func (*stalledValidator) SubmitStream(_ context.Context, stream *connect.BidiStream[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]) error {
+	for request, err := stream.Receive(); err == nil; request, err = stream.Receive() {
+		refuseReferencedTransfers(request, stream.Send)
+	}
+	return nil
+}
+
+type testStream struct {
+	*connect.BidiStreamForClientSimple[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]
+	fixture   *fixture
+	cancel    func()
+	sentCount int
+}
+
+func (f *fixture) openStream() *testStream {
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	ctx, cancel := context.WithCancel(f.ctx)
+	f.t.Cleanup(transport.CloseIdleConnections)
+	call, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url).SubmitStream(ctx)
+	require.NoError(f.t, err)
+	context.AfterFunc(ctx, func() { _ = call.CloseRequest() })
+	return &testStream{BidiStreamForClientSimple: call, fixture: f, cancel: cancel}
+}
+
+// sendStalled sends messageCount messages, each with a new unsigned transfer from shard 0.
+func (s *testStream) sendStalled(messageCount, paymentCount int) {
+	transfer := s.newTransfer(0, paymentCount)
+	for range messageCount {
+		s.sentCount++
+		transfer.ValidUntil = protocol.Timestamp(s.sentCount)
+		require.NoError(s.fixture.t, s.Send(&salvorav1.SubmitStreamRequest{Transfers: [][]byte{codec.Encode(transfer)}}))
+	}
+}
+
+func (s *testStream) newTransfer(shard protocol.ShardID, paymentCount int) *protocol.Transfer {
+	payments := slices.Repeat([]protocol.Payment{{Payee: s.fixture.merchant, Amount: 1}}, paymentCount)
+	return &protocol.Transfer{Payer: s.fixture.network.GetAccount(shard, 0).Public(), Payments: payments}
+}
+
+// fetchStatus sends a transfer with a reference, always the same for equal arguments, and returns the status of its event.
+func (s *testStream) fetchStatus(shard protocol.ShardID, paymentCount int) salvorav1.Status {
+	transfer := s.newTransfer(shard, paymentCount)
+	transfer.Reference = []byte("answered")
+	require.NoError(s.fixture.t, s.Send(&salvorav1.SubmitStreamRequest{Transfers: [][]byte{codec.Encode(transfer)}}))
+	for hash := transfer.BodyHash(); ; {
+		message, err := s.Receive()
+		require.NoError(s.fixture.t, err)
+		if event := message.GetEvents()[0]; protocol.Hash(event.GetBodyHash()) == hash {
+			return event.GetStatus()
+		}
+	}
+}
+
+func TestGatewayStreamIsOneRequestAndContinuesBesideStalledTransfers(t *testing.T) {
+	var validator stalledValidator
+	f := newFixture(t, apitest.Options{WrapHandler: validator.wrapHandler})
+	f.startGateway()
+	stream := f.openStream()
+	stream.sendStalled(2000, 1)
+	for range 2 {
+		require.Equal(t, salvorav1.Status_STATUS_REFUSED, stream.fetchStatus(0, 1))
+	}
+	require.EqualValues(t, 1, validator.callCount.Load())
+
+	require.NoError(t, stream.CloseRequest())
+	_, err := stream.Receive()
+	require.NotErrorIs(t, err, io.EOF)
+	require.ErrorContains(t, err, "2000 transfers before their last event")
+}
+
+func TestGatewayBoundsTheUnresolvedTransfersOfAllStreamsOfAClient(t *testing.T) {
+	var validator stalledValidator
+	f := newFixture(t, apitest.Options{WrapHandler: validator.wrapHandler})
+	f.startGateway()
+	first, second := f.openStream(), f.openStream()
+	first.sendStalled(2700, protocol.MaxPayees)
+	require.Equal(t, salvorav1.Status_STATUS_BUSY, first.fetchStatus(0, protocol.MaxPayees))
+	require.Equal(t, salvorav1.Status_STATUS_BUSY, second.fetchStatus(0, protocol.MaxPayees))
+	require.Equal(t, salvorav1.Status_STATUS_REFUSED, second.fetchStatus(1, protocol.MaxPayees))
+
+	first.cancel()
+	for second.fetchStatus(0, protocol.MaxPayees) == salvorav1.Status_STATUS_BUSY {
+		require.NoError(t, f.ctx.Err())
+	}
+	require.Eventually(t, func() bool { return validator.openCallCount.Load() == 1 }, testTimeout, time.Millisecond)
+}
