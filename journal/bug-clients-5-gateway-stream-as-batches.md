@@ -1,6 +1,6 @@
-# clients-5 to clients-8: a gateway relayed each stream message as a call
+# clients-5 to clients-9: a gateway relayed each stream message as a call
 
-**Found by** an independent tester (a model) of clients' records, on real processes. The first fix of [operator-23](bug-operator-23-gateway-forwards-forged-status.md) caused all four, so no release had them.
+**Found by** an independent tester (a model) of clients' records, on real processes. The first fix of [operator-23](bug-operator-23-gateway-forwards-forged-status.md) caused all five, so no release had them.
 
 | Id | Symptom | After the fix (one run) |
 |---|---|---|
@@ -8,6 +8,7 @@
 | clients-6 | 800 messages a second exceeded a validator's request limit, ended the stream, and made other callers `busy` | All 12,000 committed, and no read was refused |
 | clients-7 | With one committee stalled, 7,950 of 12,000 payments of the others expired | All settled within 0.4 s |
 | clients-8 | One client's 120 slow streams took over 4 GiB | 815 MiB |
+| clients-9 | A message with 1,024 long tokens exceeded the size limit of a call, and ended the stream | The stream ended normally |
 
 **Cause.** Each message became a `SubmitBatch` call, so that it could move to another validator. The only limit was on the open calls of one stream, and it stopped the reader.
 

@@ -26,12 +26,13 @@ Known from the journal. It showed from a newer checkpoint, and after a move (`re
 
 That release has no archive, so a payment that it had pruned was `unknown` before the move too. Its blocks survive only in a gateway's store,
 and for the last epochs in the validators' logs. `pay` and payouts now read both from `predecessors/` beside the genesis, as `ledger history` does.
-A transfer counts only in a block that the new genesis continues. Absence gives `expired` only if the files hold every block up to the network's last
-root block. `TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove` failed before. The first such outcome reads the whole old store, and none has a proof.
+A transfer counts only in a block that the new genesis continues. Absence gives `expired` only if the files reach the network's last
+root block, and the times of the blocks beside each gap put that gap outside the 120 s before `valid_until`. At first any gap, such as a gateway's retention leaves, gave `unknown`.
+`TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove` and `TestOnlyMissingBlocksOfItsValidityPeriodLeaveATransferOfFormat1Unknown` failed before. The first such outcome reads the whole old store, and none has a proof.
 
 **What remains.** A payer without those files gets `unknown`, which is no wrong answer. Once every copy of the block is deleted, no fix is possible: the state has
-only balances, and a paid transfer leaves the same ones as an equal transfer with another id. An unpaid one also stays `unknown` if a block outside its
-validity period is missing, because a history does not keep the times of its gaps. `TestPaymentOfFormat1WithoutItsBlockGetsItsOutcome` is expected to fail.
+only balances, and a paid transfer leaves the same ones as an equal transfer with another id.
+`TestPaymentOfFormat1WithoutItsBlockGetsItsOutcome` is expected to fail.
 
 ## Cost
 

@@ -67,7 +67,19 @@ func (g *Genesis) readStoredRanges(db *pebble.DB, shard protocol.ShardID) ([]pay
 	ranges := readList(r, func(r *reader) paymentstore.BlockRange {
 		return paymentstore.BlockRange{Shard: shard, FirstHeight: protocol.Height(r.readUint()), LastHeight: protocol.Height(r.readUint())}
 	})
+	for index, stored := range ranges {
+		ranges[index].MinTime, ranges[index].MaxTime = readStoredTime(db, shard, stored.FirstHeight), readStoredTime(db, shard, stored.LastHeight)
+	}
 	return ranges, r.err
+}
+
+// readStoredTime returns 0 if the block is unreadable.
+func readStoredTime(db *pebble.DB, shard protocol.ShardID, height protocol.Height) protocol.Timestamp {
+	header, err := readStoredHeader(db, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16([]byte{'b'}, uint16(shard)), uint64(height)))
+	if err != nil {
+		return 0
+	}
+	return protocol.Timestamp(header.timestamp)
 }
 
 func appendGroupEvents(events []paymentstore.Event, db *pebble.DB, group *pebble.Iterator, address protocol.Address) ([]paymentstore.Event, error) {

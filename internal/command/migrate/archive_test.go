@@ -1,12 +1,15 @@
 package migrate_test
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
@@ -312,5 +315,36 @@ func TestTruncatedTransitionsStopNoMoveAndLoseNoSegment(t *testing.T) {
 		for _, archived := range transfers {
 			require.Equal(t, archived.status, getOutcome(t, ledger, archived.Transfer))
 		}
+	}
+}
+
+func TestOnlyMissingBlocksOfItsValidityPeriodLeaveATransferOfFormat1Unknown(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "load")
+	network := convertCluster(t, directory, migrate.Changes{})
+	old := &network.Predecessors[0]
+	old.Watermark = network.Timestamp // As if the network had pruned every outcome.
+	for _, path := range listPaths(t, directory, "predecessors/*/validators/*/data/shards") {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	readHistory := func() *migrate.History {
+		history, err := migrate.ReadPredecessorHistory(t.Context(), network, directory, old.Network, protocol.DeriveDevelopmentKey(0).Public())
+		require.NoError(t, err)
+		return history
+	}
+	lost := readHistory().Events[0]
+	// The gateway's record of stored heights then ends before the block of lost.
+	db, err := pebble.Open(listPaths(t, directory, "predecessors/*/gateway")[0], nil)
+	require.NoError(t, err)
+	key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16([]byte{'c'}, uint16(lost.Shard)), 0)
+	require.NoError(t, db.Set(key, binary.AppendUvarint(slices.Concat([]byte{1}, old.Network[:], []byte{1, 1}), uint64(lost.Offset.GetHeight()-1)), nil))
+	require.NoError(t, db.Close())
+	gaps := readHistory().MissingRanges
+	require.Len(t, gaps, 1)
+	require.NotZero(t, gaps[0].MinTime)
+
+	ledger := wallet.NewLedger(nil, network, directory)
+	for validUntil, expected := range map[protocol.Timestamp]client.Status{lost.Timestamp: client.StatusPruned, gaps[0].MinTime - 1: client.StatusExpired} {
+		require.Equal(t, expected, getOutcome(t, ledger, signUnsentTransfer(old.Network, 0, validUntil)))
 	}
 }

@@ -90,7 +90,10 @@ func ReadHistory(ctx context.Context, files HistorySource, address protocol.Addr
 	storedRanges := slices.Clone(ranges)
 	addBlock := func(block *protocol.ShardBlock) {
 		events = append(events, paymentstore.ListEvents(block, address)...)
-		ranges = append(ranges, paymentstore.BlockRange{Shard: block.Header.Shard, FirstHeight: block.Header.Height, LastHeight: block.Header.Height})
+		header := &block.Header
+		ranges = append(ranges, paymentstore.BlockRange{
+			Shard: header.Shard, FirstHeight: header.Height, LastHeight: header.Height, MinTime: header.Timestamp, MaxTime: header.Timestamp,
+		})
 	}
 	history := &History{Network: source.id, Prices: source.GetPrices()}
 	if len(files.DataDirectories) > 0 {
@@ -176,17 +179,21 @@ func (n *network) visitArchivedBlocks(ctx context.Context, files HistorySource, 
 	}, visit)
 }
 
-// listMissingRanges returns the heights before and between ranges, which may overlap.
+// listMissingRanges returns the heights before and between ranges, which may overlap. A shard's block times never
+// decrease, so the adjacent blocks bound theirs.
 func listMissingRanges(ranges []paymentstore.BlockRange) (missing []paymentstore.BlockRange) {
 	slices.SortFunc(ranges, func(a, b paymentstore.BlockRange) int {
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.FirstHeight, b.FirstHeight))
 	})
-	lastHeights := make(map[protocol.ShardID]protocol.Height)
+	highest := make(map[protocol.ShardID]paymentstore.BlockRange)
 	for _, r := range ranges {
-		if next := lastHeights[r.Shard] + 1; next < r.FirstHeight {
-			missing = append(missing, paymentstore.BlockRange{Shard: r.Shard, FirstHeight: next, LastHeight: r.FirstHeight - 1})
+		previous := highest[r.Shard]
+		if next := previous.LastHeight + 1; next < r.FirstHeight {
+			missing = append(missing, paymentstore.BlockRange{Shard: r.Shard, FirstHeight: next, LastHeight: r.FirstHeight - 1, MinTime: previous.MaxTime, MaxTime: r.MinTime})
 		}
-		lastHeights[r.Shard] = max(lastHeights[r.Shard], r.LastHeight)
+		if r.LastHeight > previous.LastHeight {
+			highest[r.Shard] = r
+		}
 	}
 	return missing
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -28,7 +30,16 @@ type storedHistories struct {
 type payerHistory struct {
 	statuses map[protocol.Hash]client.Status // By body hash.
 	usedIDs  map[protocol.TransferID]bool
-	gapErr   error // Nil if no transfer is missing.
+	gapErr   error // Nil if gaps lists all missing blocks.
+	gaps     []paymentstore.BlockRange
+}
+
+// checkComplete fails if transfer may be in a missing block.
+func (h *payerHistory) checkComplete(transfer *protocol.Transfer) error {
+	if slices.ContainsFunc(h.gaps, func(gap paymentstore.BlockRange) bool { return gap.MayHoldTransfer(transfer.ValidUntil) }) {
+		return errors.New("blocks of its validity period are missing")
+	}
+	return h.gapErr
 }
 
 func newStoredHistories(successor *protocol.Genesis, clusterDirectory string) *storedHistories {
@@ -43,12 +54,13 @@ func (s *storedHistories) getStatus(ctx context.Context, transfer *protocol.Tran
 		s.byPayer[transfer.Payer] = s.readHistory(ctx, transfer.Network, transfer.Payer)
 	}
 	history := s.byPayer[transfer.Payer]
+	gapErr := history.checkComplete(transfer)
 	switch status, isExecuted := history.statuses[transfer.BodyHash()]; {
 	case isExecuted:
 		return status, nil
-	case history.gapErr != nil:
+	case gapErr != nil:
 		return client.StatusPruned, fmt.Errorf(`%w, and %s does not show it: %w; "salvora ledger history" shows it from a gateway's old store if it was paid`,
-			errNoArchive, cluster.GetPredecessorDirectory(s.clusterDirectory, transfer.Network), history.gapErr)
+			errNoArchive, cluster.GetPredecessorDirectory(s.clusterDirectory, transfer.Network), gapErr)
 	case history.usedIDs[transfer.ID]:
 		return client.StatusConflict, nil
 	}
@@ -60,8 +72,8 @@ func (s *storedHistories) readHistory(ctx context.Context, network protocol.Netw
 	if err != nil {
 		return &payerHistory{gapErr: err}
 	}
-	history := &payerHistory{statuses: make(map[protocol.Hash]client.Status), usedIDs: make(map[protocol.TransferID]bool)}
-	if len(stored.ShardHeights) == 0 || stored.RootHeight < stored.LastRootHeight || len(stored.MissingRanges) > 0 {
+	history := &payerHistory{statuses: make(map[protocol.Hash]client.Status), usedIDs: make(map[protocol.TransferID]bool), gaps: stored.MissingRanges}
+	if len(stored.ShardHeights) == 0 || stored.RootHeight < stored.LastRootHeight {
 		history.gapErr = errors.New("blocks are missing")
 	}
 	for _, event := range stored.Events {

@@ -12,6 +12,13 @@ type BlockRange struct {
 	Shard       protocol.ShardID `json:"shard"`
 	FirstHeight protocol.Height  `json:"first_height"`
 	LastHeight  protocol.Height  `json:"last_height"`
+	// MinTime and MaxTime bound the times of the blocks, and are 0 if unknown. Those of stored blocks are exact.
+	MinTime, MaxTime protocol.Timestamp `json:"-"`
+}
+
+// MayHoldTransfer reports whether a block of the range can have executed a transfer with validUntil.
+func (r BlockRange) MayHoldTransfer(validUntil protocol.Timestamp) bool {
+	return r.MinTime <= validUntil && (r.MaxTime == 0 || validUntil <= r.MaxTime.Add(protocol.MaxValidity))
 }
 
 // ReadHistory returns all stored events of address, without proofs, and the ranges of stored blocks, from the
@@ -35,7 +42,7 @@ func ReadHistory(directory string, network protocol.NetworkID, shardCount int, a
 			return nil, nil, err
 		}
 		for _, heights := range stored.ranges {
-			ranges = append(ranges, BlockRange{shard, heights.first, heights.last})
+			ranges = append(ranges, BlockRange{Shard: shard, FirstHeight: heights.first, LastHeight: heights.last})
 		}
 	}
 	progress, err := s.GetProgress()
