@@ -146,6 +146,9 @@ func (b *relayedBatch) applyEvent(
 	transfer *relayedTransfer, claim *salvorav1.TransferEvent, event *retry.Event, final *protocol.HeaderProof, positions *receipt.SettledPositions,
 ) (err error) {
 	status := claim.GetStatus()
+	if status == salvorav1.Status_STATUS_SETTLED && transfer.result.Status != StatusCommitted {
+		return fmt.Errorf("the node called transfer %s settled before its committed event", transfer.signed.ID)
+	}
 	transfer.isDone = status != salvorav1.Status_STATUS_PENDING && (status != salvorav1.Status_STATUS_COMMITTED || b.options.GetEndAtCommit())
 	if event.Proof == nil {
 		claim.TransferProof = nil

@@ -277,3 +277,13 @@ func TestGatewayRelaysAStreamMessageThatExceedsOneBatch(t *testing.T) {
 	}
 	require.Equal(t, map[salvorav1.Status]int{salvorav1.Status_STATUS_COMMITTED: transferCount, salvorav1.Status_STATUS_SETTLED: transferCount}, counts)
 }
+
+func TestGatewayPassesOnNoSettledEventInsteadOfACommittedOne(t *testing.T) {
+	liar := &lyingValidator{lie: lie{status: salvorav1.Status_STATUS_SETTLED}}
+	f := newFixture(t, apitest.Options{WrapHandler: liar.wrapHandler})
+	f.upstreamURLs = []string{f.network.GetURL(0), f.network.GetURL(1)}
+	f.startGateway()
+	statuses, err := f.collectStatuses("SubmitBatch", f.network.NewTransfer(f.network.GetAccount(0, 0), f.network.GetAccount(0, 1), 5))
+	require.NoError(t, err)
+	require.Equal(t, []salvorav1.Status{salvorav1.Status_STATUS_COMMITTED, salvorav1.Status_STATUS_SETTLED}, statuses)
+}
