@@ -82,6 +82,8 @@ type environment struct {
 	application Application
 	timeout     timeoutEstimator
 	overload    overloadDetector
+	// voteRefillTime is when a whole maxVoteBurst is available again.
+	voteRefillTime time.Duration
 }
 
 // getRetryInterval returns the retransmission interval. It does not back off, which bounds the time to

@@ -41,7 +41,7 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 
 	i := &instance{epochState: state, heartbeats: newHeartbeatMonitor(state), votes: &voteSender{epochState: state}}
 	timer := deadlineTimer{state: state, onExpiry: i.advance}
-	i.pacemaker = &pacemaker{epochState: state, heartbeats: i.heartbeats, timer: timer, resignedRuns: map[uint64]bool{}}
+	i.pacemaker = &pacemaker{epochState: state, heartbeats: i.heartbeats, timer: timer, voteTimer: timer, resignedRuns: map[uint64]bool{}}
 	i.proposer = &proposer{epochState: state, pacemaker: i.pacemaker, timer: timer}
 	i.omissions = &omissionDetector{
 		epochState: state, reports: map[protocol.ValidatorID]*simplex.Omission{}, arrivalTimes: map[protocol.View]time.Duration{},
@@ -159,11 +159,16 @@ func (i *instance) updateView() {
 
 // voteToNotarize checks the proposal's body after the vote, and after the messages that are already queued.
 func (i *instance) voteToNotarize() {
-	if i.application.IsPenalized(i.getLeader()) {
+	proposal := i.chain.GetProposal()
+	isOrdinary := proposal != nil && proposal.Header.Kind == protocol.RootOrdinary
+	if i.application.IsPenalized(i.getLeader()) || isOrdinary && i.pacemaker.delayVote() {
 		return
 	}
 	startTime := i.loop.Elapsed()
 	if vote := i.voter.Notarize(i.loop.Now()); vote != nil {
+		if isOrdinary {
+			i.pacemaker.recordVote()
+		}
 		i.votes.notarizeVote = vote
 		i.votes.sendFinalizeVotes()
 		i.votes.sendVote(vote)

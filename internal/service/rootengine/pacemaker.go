@@ -13,6 +13,8 @@ const (
 	// blocksPerDoubling is the number of unfinalized blocks that doubles the delay before a run.
 	blocksPerDoubling = 128
 	maxDoublings      = 28
+	// maxVoteBurst is the number of notarize votes for ordinary blocks that a member sends without a wait.
+	maxVoteBurst = 6
 )
 
 // pacemaker decides by the local clock when a view has timed out (L3).
@@ -27,6 +29,7 @@ type pacemaker struct {
 	// notarizedView was the chain's at the latest entry into a view. It last changed at notarizationTime.
 	notarizedView    protocol.View
 	notarizationTime time.Duration
+	voteTimer        deadlineTimer
 	viewTiming
 }
 
@@ -112,6 +115,19 @@ func (p *pacemaker) delayRun() bool {
 	}
 	p.dueTime = min(startTime, p.loop.Elapsed()+p.parameters.RootInterval) // A finalization can end the delay early.
 	return true
+}
+
+// getVoteInterval is shorter than a round, so that a member which has caught up regains its burst.
+func (p *pacemaker) getVoteInterval() time.Duration { return p.parameters.RootInterval * 9 / 10 }
+
+// delayVote reports whether a notarize vote for an ordinary block must wait. An honest leader proposes one per round. A faster one
+// would make every validator assume that it returns from a pause, and suspend itself.
+func (p *pacemaker) delayVote() bool {
+	return !p.voteTimer.hasPassed(p.voteRefillTime - (maxVoteBurst-1)*p.getVoteInterval())
+}
+
+func (p *pacemaker) recordVote() {
+	p.voteRefillTime = max(p.voteRefillTime, p.loop.Elapsed()) + p.getVoteInterval()
 }
 
 // checkTimeout reports whether the view has timed out, and sets its timer otherwise.

@@ -130,11 +130,12 @@ func TestFastBlocksOfAFaultyLeaderSuspendNoMember(t *testing.T) {
 	}
 	c.waitUntil("the first run ends", 10*time.Second, func() bool { return getView() >= runEnd })
 	firstRound, isSuspended := parameters.GetNextRoundStart(c.head.Timestamp), false
-	for range 1000 {
+	for range 2500 {
 		timestamp := firstRound.Add(time.Duration(min(getView()-runEnd+1, 14))*testRound - 5*time.Millisecond)
 		fast.process.SetClockOffset(timestamp.Sub(c.world.Now()))
 		c.world.RunFor(time.Millisecond)
 		isSuspended = isSuspended || honest.node.application.own.IsReturning
 	}
-	knownbug.Expect(t, "cheaters-10", func(t testing.TB) { require.False(t, isSuspended) })
+	require.GreaterOrEqual(t, getView(), runEnd+14)
+	require.False(t, isSuspended)
 }
