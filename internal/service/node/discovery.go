@@ -145,7 +145,11 @@ func (d *peerDiscovery) awaitIdentity(ctx context.Context, identity protocol.Add
 // fetchLaterState returns the verified state of the epoch that url claims, or nil unless that follows knownEpoch.
 // It reads the status, because a validator of a halted network may prove no heads.
 func (d *peerDiscovery) fetchLaterState(ctx context.Context, url string, knownEpoch protocol.Epoch, timeout time.Duration) (*rootchain.State, error) {
-	ledgerClient, err := client.New(client.Options{Genesis: d.genesis, URLs: []string{url}, DisableDirect: true, AcceptFrozen: true})
+	options := client.Options{Genesis: d.genesis, URLs: []string{url}, DisableDirect: true, AcceptFrozen: true}
+	if head := d.head.Load(); head != nil {
+		options.Checkpoint = &client.Checkpoint{Network: head.Network, Epoch: head.Epoch, Committee: *head.Assignment.Root}
+	}
+	ledgerClient, err := client.New(options)
 	if err != nil {
 		return nil, err
 	}

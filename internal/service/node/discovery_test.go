@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,9 +16,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestLookupEndsIfANodeClaimsAFalseEpoch(t *testing.T) {
-	t.Parallel()
-	mux := http.NewServeMux()
+// startLookupServer returns the URL of a node that claims epoch 1000.
+func startLookupServer(t *testing.T, mux *http.ServeMux) string {
 	const statusPath = "/salvora.v1.LedgerService/GetNetworkStatus"
 	mux.Handle(statusPath, connect.NewUnaryHandlerSimple(statusPath,
 		func(context.Context, *salvorav1.GetNetworkStatusRequest) (*salvorav1.GetNetworkStatusResponse, error) {
@@ -29,10 +29,40 @@ func TestLookupEndsIfANodeClaimsAFalseEpoch(t *testing.T) {
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
-	defer server.Close()
+	t.Cleanup(server.Close)
+	return server.URL
+}
 
+func TestLookupEndsIfANodeClaimsAFalseEpoch(t *testing.T) {
+	t.Parallel()
 	discovery := peerDiscovery{genesis: rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, time.Minute)).Genesis}
-	state, err := discovery.fetchLaterState(t.Context(), server.URL, 0, 100*time.Millisecond)
+	state, err := discovery.fetchLaterState(t.Context(), startLookupServer(t, http.NewServeMux()), 0, 100*time.Millisecond)
 	require.ErrorContains(t, err, "state of epoch 1000")
 	require.Nil(t, state)
+}
+
+func TestLookupVerifiesNoTransitionBeforeTheHeadEpoch(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	const statePath, transitionsPath = "/salvora.v1.LedgerService/GetEpochState", "/salvora.v1.LedgerService/GetEpochTransitions"
+	var firstEpoch atomic.Uint64
+	mux := http.NewServeMux()
+	mux.Handle(statePath, connect.NewUnaryHandlerSimple(statePath,
+		func(context.Context, *salvorav1.GetEpochStateRequest) (*salvorav1.GetEpochStateResponse, error) {
+			return new(salvorav1.GetEpochStateResponse), nil
+		}))
+	mux.Handle(transitionsPath, connect.NewUnaryHandlerSimple(transitionsPath,
+		func(_ context.Context, request *salvorav1.GetEpochTransitionsRequest) (*salvorav1.GetEpochTransitionsResponse, error) {
+			firstEpoch.Store(request.GetFromEpoch())
+			cancel()
+			return new(salvorav1.GetEpochTransitionsResponse), nil
+		}))
+	network := rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, time.Minute))
+	discovery, head := peerDiscovery{genesis: network.Genesis}, network.NewGenesisState()
+	head.Epoch = 999
+	discovery.head.Store(head)
+	_, err := discovery.fetchLaterState(ctx, startLookupServer(t, mux), head.Epoch, time.Minute)
+	require.Error(t, err)
+	require.EqualValues(t, head.Epoch, firstEpoch.Load())
 }
