@@ -7,4 +7,4 @@
   A cheater can only replay the validator's own hints, each of which causes at most one signature.
 - **Rejected on paper.** If a hint that its validator delivers replaced any other, a relayed copy of the old one would replace it again.
 - **Cost.** The correction takes one more announcement, or 1 s.
-- **Test.** `TestAddressHintFromTheFutureBlocksNoCorrection` failed before. It called `importHint` with two hints, and now runs the exchange between two validators.
+- **Test.** `TestAddressHintFromTheFutureBlocksNoCorrection` failed before. It called `importHint` with two hints, and now runs the exchange between two validators. With the tester's script, a payment settled after 6 s (one run).
