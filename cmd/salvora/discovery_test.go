@@ -142,3 +142,19 @@ func TestNewJoinerCompletesARootQuorumAtItsFirstStart(t *testing.T) {
 	}, 90*time.Second, 100*time.Millisecond, "the root finalizes no new block")
 	require.NoFileExists(t, filepath.Join(filepath.Dir(joinerConfig), "data", "unused-keys"))
 }
+
+func TestMigrateRemovesAValidatorThatJoined(t *testing.T) {
+	t.Parallel()
+	n := startOpenNetwork(t, 8)
+	n.joinValidator()
+	joinerID := len(n.Validators)
+	state := n.awaitEpoch(func(state *rootchain.State) bool {
+		return len(state.Validators) > joinerID && state.Validators[joinerID].Membership.Status == rootchain.Seated
+	})
+	clitest.RunCommand(t, "cluster", "down", "--dir", n.Directory)
+	for _, isMigrationExpected := range []bool{true, false} {
+		result := clitest.RunJSONCommand[struct{ Migrated bool }](t,
+			"migrate", "--dir", n.Directory, "--remove-validator", state.Validators[joinerID].Identity.String())
+		require.Equal(t, isMigrationExpected, result.Migrated)
+	}
+}

@@ -29,10 +29,15 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	}
 	defer replacement.Close()
 	old, err := openNetwork(filepath.Join(directory, genesis.FileName))
-	if err != nil || old.isUpToDate(exported, changes) {
+	if err != nil {
 		return replacement.WasInterrupted, err
 	}
 	dataDirectories := cluster.ListDataDirectories(directory, len(old.founders))
+	if old.isUpToDate(exported, changes) {
+		if hasSeat, err := old.hasAnySeat(changes.RemovedValidators, dataDirectories); err != nil || !hasSeat {
+			return replacement.WasInterrupted, err
+		}
+	}
 	unlock, err := lockDirectories(dataDirectories)
 	defer unlock()
 	if err != nil {
@@ -96,6 +101,19 @@ func (n *network) isUpToDate(exported *export.Ledger, changes Changes) bool {
 	isRemoved := func(v protocol.ValidatorInfo) bool { return slices.Contains(changes.RemovedValidators, v.Identity) }
 	return reflect.DeepEqual(changes.applyTo(shape), shape) && !slices.ContainsFunc(n.founders, isRemoved) &&
 		(changes.GenesisTime.IsZero() || protocol.NewTimestamp(changes.GenesisTime) == n.current.Timestamp)
+}
+
+// hasAnySeat reports whether the last root state seats one of identities, which may have joined after the genesis.
+// n must have the current format.
+func (n *network) hasAnySeat(identities []protocol.Address, dataDirectories []string) (bool, error) {
+	if len(identities) == 0 {
+		return false, nil
+	}
+	root, err := currentReader{n.current}.readRootState(dataDirectories)
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(listRegistry(root), func(v export.Validator) bool { return v.IsSeated && slices.Contains(identities, v.Identity) }), nil
 }
 
 // checkExport refuses the export of another network, or one after which this network has run.
