@@ -49,25 +49,36 @@ func (g *Genesis) Validate() error {
 
 // CheckGenesisSeats returns why a new network with parameters cannot start with the seated validators.
 func CheckGenesisSeats(parameters Parameters, validators []ValidatorInfo) error {
-	return checkSeats(parameters, validators, MinProductionValidators)
+	reachableCount := countReachable(validators)
+	return cmp.Or(parameters.ValidateFor(len(validators)), CheckOutboundOnlyShare(len(validators)-reachableCount, reachableCount),
+		checkSeatRisk(parameters, len(validators), MinProductionValidators))
 }
 
-// CheckSuccessorSeats is CheckGenesisSeats without MinProductionValidators. Exits and lost keys can leave a stopped
-// network with fewer, and a migration cannot add any.
+// CheckSuccessorSeats is CheckGenesisSeats without MinProductionValidators, and accepts any outbound-only share with a peer
+// address for each committee. Exits, releases, bans and lost keys can take a network beyond both limits, and a migration adds no validator.
 func CheckSuccessorSeats(parameters Parameters, validators []ValidatorInfo) error {
-	return checkSeats(parameters, validators, 0)
+	if err := parameters.ValidateFor(len(validators)); err != nil {
+		return err
+	}
+	reachableCount := countReachable(validators)
+	if reachableCount < parameters.ShardCount && CheckOutboundOnlyShare(len(validators)-reachableCount, reachableCount) != nil {
+		return fmt.Errorf("%d validators would have a peer address, expected at least one for each of the %d committees", reachableCount, parameters.ShardCount)
+	}
+	return checkSeatRisk(parameters, len(validators), 0)
 }
 
-func checkSeats(parameters Parameters, validators []ValidatorInfo, minProductionCount int) error {
-	validatorCount, outboundOnlyCount := len(validators), 0
+func countReachable(validators []ValidatorInfo) (count int) {
 	for _, validator := range validators {
-		if validator.PeerAddress == "" {
-			outboundOnlyCount++
+		if validator.PeerAddress != "" {
+			count++
 		}
 	}
-	err := cmp.Or(parameters.ValidateFor(validatorCount), CheckOutboundOnlyShare(outboundOnlyCount, validatorCount-outboundOnlyCount))
-	if err != nil || parameters.Development {
-		return err
+	return count
+}
+
+func checkSeatRisk(parameters Parameters, validatorCount, minProductionCount int) error {
+	if parameters.Development {
+		return nil
 	}
 	if validatorCount < minProductionCount {
 		return fmt.Errorf("%w: %d validators, expected at least %d; add validators or mark the network as a development network",

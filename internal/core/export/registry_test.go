@@ -41,7 +41,7 @@ func TestReleasedValidatorGetsASeatWhereTheGenesisNeedsItsPeerAddress(t *testing
 			registry[id].PeerAddress = "host:1"
 		}
 	}
-	l := &Ledger{Manifest: Manifest{Shape: genesis.Shape{CommitteeCount: 1}, IsDevelopment: true}}
+	l := &Ledger{Manifest: Manifest{Shape: genesis.Shape{CommitteeCount: 2}, IsDevelopment: true}}
 	l.settleRegistry(registry)
 	require.NoError(t, protocol.CheckGenesisSeats(l.GetParameters(), l.Validators))
 	require.Equal(t, []protocol.ValidatorInfo{registry[4].ValidatorInfo}, l.Membership.Released)
@@ -59,4 +59,21 @@ func TestReleasedValidatorsGetNoSeatsWhereTheSeatedOnesSuffice(t *testing.T) {
 	require.NoError(t, protocol.CheckSuccessorSeats(l.GetParameters(), l.Validators))
 	require.Len(t, l.Membership.Released, len(registry)-seatedCount, "they may be dead, and would hold over a third of the seats")
 	require.Len(t, l.Validators, seatedCount)
+}
+
+// Of 4 seated validators, 3 are outbound-only. The 2 released ones may be dead, and would hold a third of the seats.
+func TestSuccessorKeepsTheOutboundOnlyShareOfItsPredecessor(t *testing.T) {
+	registry := make([]Validator, 6)
+	for id := range registry {
+		registry[id] = Validator{ValidatorInfo: protocol.ValidatorInfo{Identity: protocol.Address{byte(id)}}, IsSeated: id < 4, IsReleased: id >= 4}
+		if id >= 3 {
+			registry[id].PeerAddress = "host:1"
+		}
+	}
+	l := &Ledger{Manifest: Manifest{Shape: genesis.Shape{CommitteeCount: 1}, IsDevelopment: true}}
+	l.settleRegistry(registry)
+	require.Len(t, l.Validators, 4)
+	require.NoError(t, protocol.CheckSuccessorSeats(l.GetParameters(), l.Validators))
+	require.ErrorContains(t, protocol.CheckGenesisSeats(l.GetParameters(), l.Validators), "expected at most half")
+	require.ErrorContains(t, protocol.CheckSuccessorSeats(l.GetParameters(), l.Validators[:3]), "0 validators would have a peer address")
 }
