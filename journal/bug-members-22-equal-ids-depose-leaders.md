@@ -18,8 +18,8 @@ Dropping equal ids on arrival misses a payer that can pay only one fee.
 **Test.** `TestL4ReplacementsSkipTheBacklogOfAPayerInTheBlock` fails without the fix. The tester's script counted 2 such terms before the fix (one run),
 and none after it (three runs). The script of cheaters-8 still passes (one run).
 
-**Leads (read, not run).** One block can still verify much of the queue if a flood mixes inadmissible transfers with one admissible transfer for each
-batch, or if the block's own credits exclude every transfer of the flooding payer.
+**Limits.** One block can still verify much of the queue if a flood mixes inadmissible transfers with one admissible transfer for each
+batch ([load-7](bug-load-7-inadmissible-flood-deposes-leaders.md)), or if the block's own credits exclude every transfer of the flooding payer (read, not run).
 
 **Distinct ids.** The tester also saw such terms in 1 of 2 runs with distinct ids, where each body executes and pays a fee. This fix does not address
 that load. Three runs after it had no such term; in one, 5 members voted that a leader was `slow`.

@@ -26,4 +26,8 @@ A holder that always answers `busy`, or forges a consistent segment with a false
 For `busy` no rule can do better. Suppose that only one honest holder still has the block, and that cheaters flood it. The requester then gets the same
 answers: one `busy`, and denials from all others. A rule that reports `pruned` for these answers invites the merchant to skip payments that can be read, which was cheaters-7.
 
+Counting a lasting `busy` or a false certificate as a denial would not help either, because the cheater can stay silent instead. The requester then sees
+exactly what it sees while the last honest holder restarts, for which `TestBlockThatAHolderMayHaveIsNotPruned` requires `unavailable`.
+So any rule that ends this wait also reports `pruned` for a block that exists. The wait loses nothing: the block is gone, and the error names the holder.
+
 `TestLostBlockIsPrunedDespiteOneHolderThatClaimsToBeBusy` is expected to fail. Such a holder also [delays `the archive is complete`](leads-storage.md).

@@ -5,11 +5,7 @@ Independent testers (models) and the fixes' authors read these in the code, or s
 | Part | Lead |
 |---|---|
 | TypeScript | `typescript-feed-falls-behind.py` needs most of a core for its feed. On a saturated machine the feed got 3-9 s of CPU time, and fell behind in 6 of 6 runs. |
-| Audits | A failed pin request is not repeated, and only served chunks renew a pin. That can restart a download. |
 | Membership | In two runs on busy cores, founders' exits were not shown as complete within 120 s. |
-| Archive | An exited validator that still ran twice answered `unavailable` for a block that others served. |
-| Leaders | A flood of transfers with distinct ids got a leader with 0.15 cores voted out in one run. One block can also verify much of the queue if a flood has one admissible transfer in each batch. |
-| Leaders | A censor could use the exemption for transfers that were inadmissible in the last 6 blocks. |
 | Trust | After restarts beside false key dealers, some honest validators had a trust of 9,500. |
 
 ## Examined: payouts, the gateway and reads
@@ -22,3 +18,14 @@ Independent testers (models) and the fixes' authors read these in the code, or s
 | A hung disk holds back the answers of `Submit`. | By the code it does; this was not run. It stays: an answer before the sync would allow [an older balance](bug-history-13-balance-before-a-forwarded-status.md) after a restart. The transfer is still sent, and any other node gives its status. The merchants' page says so. |
 | A paused gateway could store very long block proofs. | Reproduced. The follower applied its bound of 64 blocks before a download, which retries for two minutes. It now applies it afterwards too. `TestDownloadThatAnOutageHasDelayedLeavesOldBlocksToTheBackfiller` failed before. |
 | With 6 of 8 validators down, `balance` timed out despite `--accept-frozen`. | Only if no member of the account's shard runs, so that no running node has its state: 5 of 5 such reads failed. All 85 reads of a shard with a survivor succeeded (9 clusters of real processes). |
+
+## Examined: audits, the archive and shard leaders
+
+| Lead | Result |
+|---|---|
+| A failed pin request is not repeated. | Reproduced in a test, and [fixed](bug-download-single-pin.md). It does not explain the [wiped validator without chunks](leads-storage.md#a-wiped-validator-without-chunks): validators download through state sync, which shares no code with pins and repeats every request. |
+| Only served chunks renew a pin. | True, and unchanged. A download uses its pinned nodes in rotation. One that pauses for a minute, or for 3 s at a node without a free pin, can lose them and starts again, with no wrong answer (read, not run). |
+| An exited validator that still ran answered `unavailable` for a block that others served. | Reproduced in one run, only after its bond lock: it served all 8 reads between its exit and then, and none of the 4 later ones. Peers refuse it by design from then on, and its `/ready` fails within seconds. |
+| A flood of transfers with distinct ids got a leader with 0.15 cores voted out. | Not repeated in one more run. |
+| One block can verify much of the queue if a flood has one admissible transfer in each batch. | Reproduced; [load-7](bug-load-7-inadmissible-flood-deposes-leaders.md) is open. |
+| A censor could use the exemption for transfers that were inadmissible in the last 6 blocks. | Only while the transfer keeps becoming inadmissible. The exemption ends after 5 blocks (`TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock`), and staging credits for a funded payer gives none (`TestL3TransferThatAwaitsCreditsIsNotPassedOver`). For a funded payment to an existing payee, the leader needs a slot move or real load that fills a rate or credit limit (read, not run). [That cost is known](bug-ledger-10-honest-refusals-cost-trust.md). |
