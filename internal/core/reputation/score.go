@@ -176,24 +176,31 @@ func (w Window) HasVoteInNewestEpoch(id protocol.ValidatorID) bool {
 }
 
 // ComputeScores returns the scores of the validator IDs below validatorCount. A validator that too
-// few leaders measured gets the median capacity of the others.
+// few leaders measured gets the median capacity of those with minMeasuringLeaders. One leader's measurement
+// counts only up to that median, which is 0 without any such validator.
 func (w Window) ComputeScores(validatorCount int) []Score {
 	scores := make([]Score, validatorCount)
 	capacities := make([]Capacity, 0, validatorCount)
-	var unmeasuredIDs []int
+	var unmeasuredIDs, singleLeaderIDs []int
 	for id := range scores {
 		evidence := w.GetEvidence(protocol.ValidatorID(id))
 		capacity, isMeasured := evidence.ComputeCapacity()
 		scores[id] = Score{evidence.ComputeTrust(), capacity}
-		if isMeasured {
+		switch {
+		case len(evidence.Measurements) >= minMeasuringLeaders:
 			capacities = append(capacities, capacity)
-		} else {
+		case isMeasured:
+			singleLeaderIDs = append(singleLeaderIDs, id)
+		default:
 			unmeasuredIDs = append(unmeasuredIDs, id)
 		}
 	}
 	median := ComputeMedian(capacities)
 	for _, id := range unmeasuredIDs {
 		scores[id].Capacity = median
+	}
+	for _, id := range singleLeaderIDs {
+		scores[id].Capacity = min(scores[id].Capacity, median)
 	}
 	return scores
 }

@@ -13,3 +13,20 @@ func TestL2OneLeaderMeasuresOnlyAValidatorThatMissesEverySample(t *testing.T) {
 		require.Equal(t, isExpected, isMeasured, "%+v", counts)
 	}
 }
+
+func TestL2OneLeaderDoesNotSetTheDefaultCapacity(t *testing.T) {
+	tally := NewTally(3)
+	for id, rate := range []Capacity{1, 1, 8192} { // Only validator 2 votes.
+		tally.records[id].Counts = Counts{Samples: 8, Votes: uint32(id / 2)}
+		tally.records[id].addMeasurement(Measurement{Leader: 3, Rate: rate})
+	}
+	listCapacities := func() (capacities []Capacity) {
+		for _, score := range (Window{epochs: []*Tally{tally}}).ComputeScores(4) {
+			capacities = append(capacities, score.Capacity)
+		}
+		return capacities
+	}
+	require.Equal(t, []Capacity{0, 0, 0, 0}, listCapacities())
+	tally.records[2].addMeasurement(Measurement{Leader: 4, Rate: 8192})
+	require.Equal(t, []Capacity{1, 1, 8192, 8192}, listCapacities())
+}

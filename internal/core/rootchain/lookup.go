@@ -41,7 +41,7 @@ func (s *State) GetWorkShare(id protocol.ValidatorID) reputation.Trust {
 // ExplainCapacity names the source of the capacity of validator id.
 func (s *State) ExplainCapacity(id protocol.ValidatorID) string {
 	evidence := s.Evidence.GetEvidence(id)
-	if _, isMeasured := evidence.ComputeCapacity(); isMeasured {
+	if capacity, isMeasured := evidence.ComputeCapacity(); isMeasured && capacity == s.Validators[id].Capacity {
 		return fmt.Sprintf("the median of %d leaders' measurements", len(evidence.Measurements))
 	}
 	return "the network's median, because too few leaders have measured it"
