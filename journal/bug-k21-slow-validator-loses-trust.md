@@ -39,6 +39,8 @@ So no rule that scores a stopped validator as now can keep this one above 8,000.
 
 Neither passes the script. The second would also undo the fixes of members-3 and N43 and hide a hung peer for a minute, so both were dropped.
 
+**Longer epochs do not help.** With the same limit and 30 s epochs, trust fell in every epoch from the third, to 0, and the seat was lost (one run).
+
 **Cost.** A validator whose root loop hangs [is released](bug-members-3-hung-disk-keeps-seat.md) four epochs later than a stopped one.
 
 **Tests.** `TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust` fails without the fix. `TestS15ValidatorWithoutCPUTimeForSeveralEpochsKeepsItsTrust` is expected to fail.

@@ -35,6 +35,7 @@ The seats, the quorum and the cohort keep their sizes, so the cap on a cohort do
 **Cost.** A rule of format 3 changes. Such a joiner gets its seat 9-12 epochs after the failure. Its earlier seat gave the root no spare vote.
 
 **Tests.** `TestS13StoppedJoinerTakesNoRootQuorumFromFourOrSevenSeats` and `TestS13JoinerReplacesADeadFounderInOneClosingBlock` failed before.
+On real processes, killing the joiner at its admission halted 3 of 4 founders before this fix, and not after it (one run each). The tester's script passes.
 
 ## Failed attempt to remove the deadline
 

@@ -15,4 +15,4 @@ A root of 48 seats also tolerates 15 absent members, so one dead seat does not b
 **Cost.** A rule of format 3 changes. A production network at its minimum still keeps a dead validator until a joiner is seated.
 
 **Tests.** `TestS15SeatMinimumBlocksNoReleaseThatLowersTheRootQuorum` and `TestS15ReleasesBelowTheSeatMinimumMustLowerTheRootQuorum` failed before.
-`TestS15ProductionReleasesKeepTheSeatMinimum` checks the unchanged production limit.
+`TestS15ProductionReleasesKeepTheSeatMinimum` checks the unchanged production limit. The tester's script passed two runs of two.

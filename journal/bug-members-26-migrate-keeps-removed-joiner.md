@@ -11,3 +11,4 @@ Found by an independent tester (a model) of membership, on real processes.
 **Cost.** One more read of the root chain.
 
 **Test.** `TestMigrateRemovesAValidatorThatJoined` failed before.
+The tester's script passes (one run).

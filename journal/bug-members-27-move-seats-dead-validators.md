@@ -11,3 +11,4 @@ Found by an independent tester (a model) of membership, on real processes.
 **Cost.** As in the old network, a committee is more often dealt no reachable member, and stalls until it rotates. The import accepts a higher `--committees` that makes this likelier.
 
 **Tests.** `TestSuccessorKeepsTheOutboundOnlyShareOfItsPredecessor` failed before. `TestReleasedValidatorGetsASeatWhereTheGenesisNeedsItsPeerAddress` now has two committees, because one no longer needs that seat.
+The tester's script passes (one run).

@@ -12,3 +12,4 @@ so that a dead validator does not rank above the running ones.
 **Cost.** A rule of format 3 changes.
 
 **Test.** `TestL2OneLeaderDoesNotSetTheDefaultCapacity` failed before.
+The tester's script passes (one run).

@@ -5,8 +5,6 @@ Independent testers (models) and the fixes' authors read these in the code, or s
 | Part | Lead |
 |---|---|
 | TypeScript | `typescript-feed-falls-behind.py` needs most of a core for its feed. On a saturated machine the feed got 3-9 s of CPU time, and fell behind in 6 of 6 runs. |
-| Membership | In two runs on busy cores, founders' exits were not shown as complete within 120 s. |
-| Trust | After restarts beside false key dealers, some honest validators had a trust of 9,500. |
 
 ## Examined: payouts, the gateway and reads
 
@@ -29,3 +27,14 @@ Independent testers (models) and the fixes' authors read these in the code, or s
 | A flood of transfers with distinct ids got a leader with 0.15 cores voted out. | Not repeated in one more run. |
 | One block can verify much of the queue if a flood has one admissible transfer in each batch. | Reproduced; [load-7](bug-load-7-inadmissible-flood-deposes-leaders.md) is open. |
 | A censor could use the exemption for transfers that were inadmissible in the last 6 blocks. | Only while the transfer keeps becoming inadmissible. The exemption ends after 5 blocks (`TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock`), and staging credits for a funded payer gives none (`TestL3TransferThatAwaitsCreditsIsNotPassedOver`). For a funded payment to an existing payee, the leader needs a slot move or real load that fills a rate or credit limit (read, not run). [That cost is known](bug-ledger-10-honest-refusals-cost-trust.md). |
+
+## Examined: membership and trust
+
+All runs used real processes.
+
+| Lead | Result |
+|---|---|
+| `validator status` timed out once all founders had left. | Reproduced and [fixed](bug-lead-7-status-after-founders-left.md). |
+| On busy cores, founders' exits were not shown as complete within 120 s. | Not reproduced: 3 networks shared 4 cores with 12 busy loops, and each showed its 3 exits within 22 s. Two known causes fit: slow voters defer exits ([members-13](bug-members-13-blocked-exits.md)), and once all founders are revoked, a founder's `status` needs `bootstrap_urls`. |
+| After restarts, some honest validators had a trust of 9,500. | With 3 s epochs and no cheater, 2 of 18 restarts gave about 9,700: one missed sample of a restarted validator was not excused. A vote excuses misses only if its sample closes in the same epoch, and a sample stays open for 6 s. With 10 s epochs, none of 26 restarts cost trust. Unchanged: the default epoch is 30 s, and such a trust is still in the top tier. |
+| `--remove-validator` could fail at the minimum of seats. | It does not. After two exits from 8, a move removed two more, and the new network paid and passed an audit. An import with fewer validators than committees is refused, and succeeds with a lower `--committees`. [members-26](bug-members-26-migrate-keeps-removed-joiner.md) and [members-27](bug-members-27-move-seats-dead-validators.md) were other faults of that flag. |
