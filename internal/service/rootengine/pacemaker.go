@@ -13,8 +13,8 @@ const (
 	// blocksPerDoubling is the number of unfinalized blocks that doubles the delay before a run.
 	blocksPerDoubling = 128
 	maxDoublings      = 28
-	// maxVoteBurst is the number of notarize votes for ordinary blocks that a member sends without a wait.
-	maxVoteBurst = 6
+	// maxVoteBurst is how far the notarize votes for ordinary blocks may be ahead of one per getVoteInterval.
+	maxVoteBurst = 1125 * time.Millisecond
 )
 
 // pacemaker decides by the local clock when a view has timed out (L3).
@@ -123,7 +123,7 @@ func (p *pacemaker) getVoteInterval() time.Duration { return p.parameters.RootIn
 // delayVote reports whether a notarize vote for an ordinary block must wait. An honest leader proposes one per round. A faster one
 // would make every validator assume that it returns from a pause, and suspend itself.
 func (p *pacemaker) delayVote() bool {
-	return !p.voteTimer.hasPassed(p.voteRefillTime - (maxVoteBurst-1)*p.getVoteInterval())
+	return !p.voteTimer.hasPassed(p.voteRefillTime - maxVoteBurst)
 }
 
 func (p *pacemaker) recordVote() {

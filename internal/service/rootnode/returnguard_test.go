@@ -139,3 +139,42 @@ func TestFastBlocksOfAFaultyLeaderSuspendNoMember(t *testing.T) {
 	require.GreaterOrEqual(t, getView(), runEnd+14)
 	require.False(t, isSuspended)
 }
+
+// runFastLeaders applies the fault above with runCount fast runs in a row, and reports whether an honest member suspends itself.
+func runFastLeaders(t *testing.T, round time.Duration, runCount uint64) (isSuspended bool) {
+	const memberCount = 35
+	parameters := protocol.DefaultParameters(memberCount, 1, time.Minute)
+	parameters.RootSize, parameters.RootInterval, parameters.RootTimeout = memberCount, round, 4*round
+	c := startClusterOf(t, 3, rootchaintest.NewNetwork(3, memberCount, parameters))
+	run := c.updates[c.head.Height].Proof.Header.View.GetRun()
+	var faulty []*testValidator
+	for offset := range runCount + 1 {
+		faulty = append(faulty, c.validators[c.head.Assignment.GetRootLeader(run+offset)])
+		faulty[offset].process.SetClockOffset(-1500 * time.Millisecond)
+	}
+	honest, runEnd := c.listOthers(faulty...)[0], protocol.View(run*protocol.RootRunLength)
+	getView := func() protocol.View { return honest.node.engine.GetNotarizedPosition().View }
+	c.waitUntil("the first run ends", 10*time.Second, func() bool { return getView() >= runEnd })
+	firstRound := parameters.GetNextRoundStart(c.head.Timestamp)
+	c.waitUntil("the fast runs end", time.Minute, func() bool {
+		for _, v := range faulty[1:] {
+			blockCount := v.node.engine.GetLoggedPosition().View + 1 - runEnd
+			v.process.SetClockOffset(firstRound.Add(time.Duration(blockCount)*round - 5*time.Millisecond).Sub(c.world.Now()))
+		}
+		isSuspended = honest.node.application.own.IsReturning
+		return isSuspended || getView() >= runEnd+protocol.View(runCount*protocol.RootRunLength)
+	})
+	return isSuspended
+}
+
+func TestFastBlocksWithLongRoundsSuspendNoMember(t *testing.T) {
+	t.Parallel()
+	require.False(t, runFastLeaders(t, 2*testRound, 1))
+}
+
+func TestFastBlocksOfConsecutiveLeadersSuspendNoMember(t *testing.T) {
+	t.Parallel()
+	require.False(t, runFastLeaders(t, testRound, 2))
+	isSuspended := runFastLeaders(t, testRound, 6)
+	knownbug.Expect(t, "cheaters-10", func(t testing.TB) { require.False(t, isSuspended) })
+}
