@@ -16,6 +16,8 @@ An exited cheater can keep its connections for that long, with its bond still at
 
 **Result.** Four founders with 46 MB each exited from a network with 2 s epochs, on real processes (one run each). Before the last two fixes,
 172 of 849 blocks were lost although each founder ran until its bond returned. With them, all four joiners held all 845, and the bonds returned.
+In one run, 12 seats in 2 committees, half of them outbound-only, turned over twice through exits, deaths and bans. Every handover ended within 17 epochs,
+and every bond and reward was accounted for.
 
 **Cost.** A copy that takes over 5 epochs delays the bond by its remainder. A `Request` has 8 more bytes.
 
