@@ -114,6 +114,9 @@ func (b *relayedBatch) verifyMessage(
 			transfer, isKnown = b.transfers[event.BodyHash]
 		}
 		wasCommitted := transfer.result.Status == StatusCommitted
+		if wasCommitted && event.Status >= receipt.StatusBusy && event.Status <= receipt.StatusInvalid { // This node will not report the settlement.
+			event.Status, claim = StatusUnknown, &salvorav1.TransferEvent{BodyHash: event.BodyHash[:], Status: salvorav1.Status_STATUS_UNKNOWN, Reason: claim.GetReason()}
+		}
 		canFollowCommit := event.Status == StatusSettled || event.Status == StatusUnknown
 		if !isKnown || transfer.isDone || wasCommitted && !canFollowCommit {
 			hasDroppedPath = hasDroppedPath || event.IsPathVerified

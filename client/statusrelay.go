@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,11 +18,14 @@ import (
 
 // StatusRelay gets the statuses of transfers for a proxy of LedgerService, which must have validated the requests.
 // It verifies each final status, and asks another node after a false one.
-type StatusRelay struct{ relay relay }
+type StatusRelay struct {
+	relay            relay
+	failedStreamNode *atomic.Pointer[endpoint] // The node that last ended a stream with an error.
+}
 
 // NewStatusRelay returns a StatusRelay that passes on a proof only after storeRootHeight has accepted its root height.
 func (c *Client) NewStatusRelay(storeRootHeight func(protocol.RootHeight) error) StatusRelay {
-	return StatusRelay{relay{client: c, storeRootHeight: storeRootHeight}}
+	return StatusRelay{relay{client: c, storeRootHeight: storeRootHeight}, new(atomic.Pointer[endpoint])}
 }
 
 // GetShard is Client.GetShard.

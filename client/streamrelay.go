@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -39,7 +41,7 @@ func (s StatusRelay) RelayStream(
 ) (err error) {
 	directory := s.relay.client.directory
 	stream := &relayedStream{
-		node: directory.selectAny(nil, time.Now()), reserve: reserve, responses: make(chan *salvorav1.SubmitStreamResponse),
+		node: directory.selectStreamNode(s.failedStreamNode.Load(), time.Now()), reserve: reserve, responses: make(chan *salvorav1.SubmitStreamResponse),
 		batch: relayedBatch{relay: s.relay, transfers: make(map[protocol.Hash]relayedTransfer)}, releases: make(map[protocol.Hash]func()),
 	}
 	defer stream.releaseTransfers()
@@ -58,7 +60,11 @@ func (s StatusRelay) RelayStream(
 		}
 	}()
 	go func() {
-		cancel(stream.verifyResponses(ctx))
+		err := stream.verifyResponses(ctx)
+		if !errors.Is(err, errStreamComplete) && ctx.Err() == nil {
+			s.failedStreamNode.Store(stream.node)
+		}
+		cancel(err)
 		_ = stream.call.CloseResponse()
 	}()
 	for err == nil {
@@ -75,6 +81,18 @@ func (s StatusRelay) RelayStream(
 		return newUnavailableError(stream.node, err)
 	}
 	return err
+}
+
+// selectStreamNode is selectAny, but prefers a node other than avoided. It does not change the entry node of other calls
+// for that, because a caller can make an honest node end its stream.
+func (d *directory) selectStreamNode(avoided *endpoint, now time.Time) *endpoint {
+	if node := d.selectAny(nil, now); node != avoided {
+		return node
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	entries := pool{d.entries.endpoints, rand.IntN(len(d.entries.endpoints) + 1)}
+	return cmp.Or(entries.find(avoided, conditionHealthy, now), avoided)
 }
 
 func (s *relayedStream) releaseTransfers() {

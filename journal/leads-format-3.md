@@ -38,3 +38,5 @@ All runs used real processes.
 | On busy cores, founders' exits were not shown as complete within 120 s. | Not reproduced: 3 networks shared 4 cores with 12 busy loops, and each showed its 3 exits within 22 s. Two known causes fit: slow voters defer exits ([members-13](bug-members-13-blocked-exits.md)), and once all founders are revoked, a founder's `status` needs `bootstrap_urls`. |
 | After restarts, some honest validators had a trust of 9,500. | With 3 s epochs and no cheater, 2 of 18 restarts gave about 9,700: one missed sample of a restarted validator was not excused. A vote excuses misses only if its sample closes in the same epoch, and a sample stays open for 6 s. With 10 s epochs, none of 26 restarts cost trust. Unchanged: the default epoch is 30 s, and such a trust is still in the top tier. |
 | `--remove-validator` could fail at the minimum of seats. | It does not. After two exits from 8, a move removed two more, and the new network paid and passed an audit. An import with fewer validators than committees is refused, and succeeds with a lower `--committees`. [members-26](bug-members-26-migrate-keeps-removed-joiner.md) and [members-27](bug-members-27-move-seats-dead-validators.md) were other faults of that flag. |
+| A cheater that ends each stream with `resource_exhausted` could keep all streams of a gateway with `--url`. | Reproduced. The next stream now avoids the validator that last ended one with an error. `TestStreamEndsWhenTheValidatorEndsIt` failed before. |
+| A gateway's batch once used all eight attempts after `committed`. | Reproduced with validators that refuse the resent transfer, which the gateway took for a missing event. It now reports the settlement as `unknown`. `TestCommittedTransferEndsAsUnknownIfTheNextValidatorRefusesIt` failed before. Whether the one observed case had this cause is unknown. |

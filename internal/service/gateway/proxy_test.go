@@ -208,7 +208,7 @@ func TestForwardedCallHasThePasswordAndNoUpgrade(t *testing.T) {
 	require.Empty(t, header.Load().Get("Upgrade"))
 }
 
-func TestStreamEndsWhenTheValidatorEndsIt(t *testing.T) {
+func TestStreamEndsAfterAMalformedMessage(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	f.startGateway()
 	transport := &http.Transport{Protocols: new(http.Protocols)}

@@ -142,3 +142,54 @@ func TestGatewayBoundsTheUnresolvedTransfersOfAllStreamsOfAClient(t *testing.T) 
 	}
 	require.Eventually(t, func() bool { return validator.openCallCount.Load() == 1 }, testTimeout, time.Millisecond)
 }
+
+func TestStreamEndsWhenTheValidatorEndsIt(t *testing.T) {
+	for _, code := range []connect.Code{connect.CodeResourceExhausted, connect.CodeUnavailable} {
+		t.Run(code.String(), func(t *testing.T) {
+			const procedure = salvorav1connect.LedgerServiceSubmitStreamProcedure
+			ending := connect.NewBidiStreamHandler(procedure, func(_ context.Context, stream *connect.BidiStream[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]) error {
+				return connect.NewError(code, stream.Send(new(salvorav1.SubmitStreamResponse)))
+			})
+			var faultyID atomic.Pointer[protocol.ValidatorID]
+			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+				next = new(stalledValidator).wrapHandler(id, next)
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if request.URL.Path == procedure && (faultyID.CompareAndSwap(nil, &id) || *faultyID.Load() == id) {
+						ending.ServeHTTP(writer, request)
+						return
+					}
+					next.ServeHTTP(writer, request)
+				})
+			}})
+			f.upstreamURLs = []string{f.network.GetURL(0), f.network.GetURL(1)}
+			f.startGateway()
+			_, err := f.openStream().Receive() // The caller's side stays open.
+			require.Equal(t, code, connect.CodeOf(err))
+			require.Equal(t, salvorav1.Status_STATUS_REFUSED, f.openStream().fetchStatus(0, 1), "the next stream has the other validator")
+		})
+	}
+}
+
+func TestCommittedTransferEndsAsUnknownIfTheNextValidatorRefusesIt(t *testing.T) {
+	const procedure = salvorav1connect.LedgerServiceSubmitBatchProcedure
+	refusing := connect.NewServerStreamHandlerSimple(procedure,
+		func(_ context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
+			refuseReferencedTransfers(request, stream.Send)
+			return nil
+		})
+	liar := &lyingValidator{lie: lie{omitsHeads: true}}
+	f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == procedure && liar.id.Load() != nil {
+				refusing.ServeHTTP(writer, request)
+				return
+			}
+			liar.wrapHandler(id, next).ServeHTTP(writer, request)
+		})
+	}})
+	f.startGateway()
+	transfer := f.network.NewTransfer(f.network.GetAccount(1, 0), f.network.GetAccount(0, 0), 5, func(transfer *protocol.Transfer) { transfer.Reference = []byte("a") })
+	statuses, err := f.collectStatuses("SubmitBatch", transfer)
+	require.NoError(t, err)
+	require.Equal(t, []salvorav1.Status{salvorav1.Status_STATUS_COMMITTED, salvorav1.Status_STATUS_UNKNOWN}, statuses)
+}
