@@ -4,6 +4,7 @@ Independent testers (models) and the fixes' authors read these in the code, or s
 
 | Part | Lead |
 |---|---|
+| Gateway | A shard's gaps take turns, so one whose download hangs can delay the others, and the histories that wait for them, by two minutes at each retry. |
 | TypeScript | `typescript-feed-falls-behind.py` needs most of a core for its feed. On a saturated machine the feed got 3-9 s of CPU time, and fell behind in 6 of 6 runs. |
 
 ## Examined: payouts, the gateway and reads
@@ -16,6 +17,8 @@ Independent testers (models) and the fixes' authors read these in the code, or s
 | A hung disk holds back the answers of `Submit`. | By the code it does; this was not run. It stays: an answer before the sync would allow [an older balance](bug-history-13-balance-before-a-forwarded-status.md) after a restart. The transfer is still sent, and any other node gives its status. The merchants' page says so. |
 | A paused gateway could store very long block proofs. | Reproduced. The follower applied its bound of 64 blocks before a download, which retries for two minutes. It now applies it afterwards too. `TestDownloadThatAnOutageHasDelayedLeavesOldBlocksToTheBackfiller` failed before. |
 | With 6 of 8 validators down, `balance` timed out despite `--accept-frozen`. | Only if no member of the account's shard runs, so that no running node has its state: 5 of 5 such reads failed. All 85 reads of a shard with a survivor succeeded (9 clusters of real processes). |
+| A cheater that ends each stream with `resource_exhausted` could keep all streams of a gateway with `--url`. | Reproduced. The next stream now avoids the validator that last ended one with an error. `TestStreamEndsWhenTheValidatorEndsIt` failed before. |
+| A gateway's batch once used all eight attempts after `committed`. | Reproduced with validators that refuse the resent transfer, which the gateway took for a missing event. It now reports the settlement as `unknown`. `TestCommittedTransferEndsAsUnknownIfTheNextValidatorRefusesIt` failed before. Whether the one observed case had this cause is unknown. |
 
 ## Examined: audits, the archive and shard leaders
 
@@ -38,5 +41,3 @@ All runs used real processes.
 | On busy cores, founders' exits were not shown as complete within 120 s. | Not reproduced: 3 networks shared 4 cores with 12 busy loops, and each showed its 3 exits within 22 s. Two known causes fit: slow voters defer exits ([members-13](bug-members-13-blocked-exits.md)), and once all founders are revoked, a founder's `status` needs `bootstrap_urls`. |
 | After restarts, some honest validators had a trust of 9,500. | With 3 s epochs and no cheater, 2 of 18 restarts gave about 9,700: one missed sample of a restarted validator was not excused. A vote excuses misses only if its sample closes in the same epoch, and a sample stays open for 6 s. With 10 s epochs, none of 26 restarts cost trust. Unchanged: the default epoch is 30 s, and such a trust is still in the top tier. |
 | `--remove-validator` could fail at the minimum of seats. | It does not. After two exits from 8, a move removed two more, and the new network paid and passed an audit. An import with fewer validators than committees is refused, and succeeds with a lower `--committees`. [members-26](bug-members-26-migrate-keeps-removed-joiner.md) and [members-27](bug-members-27-move-seats-dead-validators.md) were other faults of that flag. |
-| A cheater that ends each stream with `resource_exhausted` could keep all streams of a gateway with `--url`. | Reproduced. The next stream now avoids the validator that last ended one with an error. `TestStreamEndsWhenTheValidatorEndsIt` failed before. |
-| A gateway's batch once used all eight attempts after `committed`. | Reproduced with validators that refuse the resent transfer, which the gateway took for a missing event. It now reports the settlement as `unknown`. `TestCommittedTransferEndsAsUnknownIfTheNextValidatorRefusesIt` failed before. Whether the one observed case had this cause is unknown. |
