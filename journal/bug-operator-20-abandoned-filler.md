@@ -37,3 +37,5 @@ while views advance dials every validator, and waits up to 2 s. Up to a third of
 - `TestS6ReplayToRevertedClocksCannotSkipTheHeadCheck` forked before.
 - `TestS6LoggedFillerDoesNotShowThatTheChainRuns` called the removed function, and now checks the member's votes.
 - `TestS6PartialResultMustBeFreshAndHaveAnHonestSigner` covers the nonce, the threshold and the view.
+- `TestS6MemberBelowTheFoundPositionSignsNoPollAsUnblocked` fails without the third step.
+- The tester's script keeps one chain, but is no evidence for this fix: by the tester's runs, it forks on 4183001 and already passes on 57d7a2e, which has the failed first fix.

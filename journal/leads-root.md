@@ -24,3 +24,4 @@ Independent testers (models) raised these from reading the code.
 | A snapshot that reverts the clock too defeats the rule on timestamps | Possible: the limit in `bug-root-4-replayed-blocks-skip-head-check.md`. |
 | Faulty pollers use up a target's relayed reports | Possible: the cost in `bug-cheaters-9-relayed-query-flood.md`. |
 | Replayed leases delay a wiped validator by a minute | Possible: the cost in `bug-limits-4-original-gets-no-report.md`. |
+| With epochs of 2 s and a fifth that signs no polls and reports false heads, a tester twice saw restarted members unready for over 40 s, against 28 s before [their head check](bug-operator-20-abandoned-filler.md#fix) | Possible: the false reports make that check last 2 s, and each epoch starts it again. |

@@ -195,3 +195,19 @@ func TestS6PartialResultMustBeFreshAndHaveAnHonestSigner(t *testing.T) {
 	require.False(t, restart.IsHeadConfirmed(view-1))
 	require.False(t, restart.HasHorizon())
 }
+
+// The restarted members need their own poll votes. Without the later position, they resume within the same 15 s.
+func TestS6MemberBelowTheFoundPositionSignsNoPollAsUnblocked(t *testing.T) {
+	c := startClusterWithFillers(t, 0)
+	for _, v := range c.validators[:2] {
+		v.laterPosition = simplex.Position{Epoch: 1}
+		v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+			vote, isVote := message.(*simplex.PollVote)
+			require.False(t, isVote && !vote.IsBlocked)
+			v.Host.Send(message, peers...)
+		}
+	}
+	c.startStopped()
+	c.RunFor(15 * time.Second)
+	require.Equal(t, 1, c.validators[0].headCheckCount)
+}

@@ -1,6 +1,7 @@
 package rootengine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -36,6 +37,7 @@ type testValidator struct {
 	isPenalized    bool
 	omitsHeaders   bool
 	headCheckCount int
+	laterPosition  simplex.Position // Unless zero, the result of FindLatestPosition.
 	// conflictSigners holds the signers that ReportConflict received.
 	conflictSigners []protocol.ValidatorID
 	// interceptSend replaces Host.Send, and wrapHandler decorates Host.Register.
@@ -200,7 +202,7 @@ func (*testValidator) AwaitHeadCheckers(_ *simplex.PollResult, onResult func(boo
 // FindLatestPosition takes as long as a check with a silent validator.
 func (v *testValidator) FindLatestPosition(onResult func(simplex.Position)) {
 	v.headCheckCount++
-	v.After(8*testInterval, func() { onResult(v.engine.GetNotarizedPosition()) })
+	v.After(8*testInterval, func() { onResult(cmp.Or(v.laterPosition, v.engine.GetNotarizedPosition())) })
 }
 
 func (*testValidator) ReportMissingVote() {}
