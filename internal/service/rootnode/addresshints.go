@@ -37,7 +37,7 @@ func (h *addressHint) Code(c *codec.Codec) {
 	c.Fixed(h.Signature[:])
 }
 
-// hintQuery asks for a hintResponse. Own is nil unless the sender has moved.
+// hintQuery asks for a hintResponse. Own is nil unless the sender has moved, or returns a later hint than the recipient's.
 type hintQuery struct{ Own *addressHint }
 
 // Kind implements host.Message.
@@ -77,14 +77,16 @@ type hintExchange struct {
 	sample []*addressHint
 	// queried holds the peers that may send a response, and answered those that have sent a query in this tick.
 	queried, answered map[protocol.ValidatorID]bool
-	walkIndex         int
+	// announced holds the peers whose query in this tick has held a hint.
+	announced map[protocol.ValidatorID]bool
+	walkIndex int
 }
 
 func newHintExchange(config *Config, store *store, isStalled func() bool) *hintExchange {
 	e := &hintExchange{
 		loop: config.Loop, signer: config.Signer, store: store, peerAddress: config.PeerAddress, onHint: config.OnAddressHint, isStalled: isStalled,
 		hints: map[protocol.ValidatorID]storedHint{}, queried: map[protocol.ValidatorID]bool{}, answered: map[protocol.ValidatorID]bool{},
-		walkIndex: int(config.Signer.ID()),
+		announced: map[protocol.ValidatorID]bool{}, walkIndex: int(config.Signer.ID()),
 	}
 	if e.onHint == nil {
 		e.onHint = func(protocol.ValidatorID, string) {}
@@ -98,6 +100,7 @@ func newHintExchange(config *Config, store *store, isStalled func() bool) *hintE
 func (e *hintExchange) runTick(hasDuplicate bool) {
 	registry, self := e.store.head.state.Validators, e.signer.ID()
 	clear(e.answered)
+	clear(e.announced)
 	e.sample = nil
 	for _, id := range slices.Sorted(maps.Keys(e.hints)) {
 		if hint := e.hints[id]; hint.Identity == registry[id].Identity && hint.registeredAddress == registry[id].PeerAddress {
@@ -166,17 +169,15 @@ func (e *hintExchange) sendQuery(peer protocol.ValidatorID, own *addressHint) {
 }
 
 func (e *hintExchange) handleQuery(from protocol.ValidatorID, query *hintQuery) error {
-	if e.answered[from] {
-		return nil
-	}
-	hints := e.sample
-	if stored, isStored := e.hints[from]; isStored && query.Own != nil && stored.PeerAddress != query.Own.PeerAddress { // For supersedeHint.
+	hints, isAnnouncement := e.sample, query.Own != nil && !e.announced[from]
+	if stored, isStored := e.hints[from]; isStored && isAnnouncement && stored.PeerAddress != query.Own.PeerAddress { // For supersedeHint.
 		hints = append([]*addressHint{stored.addressHint}, hints[:min(len(hints), maxResponseHints-1)]...)
 	}
-	if e.answered[from] = true; len(hints) > 0 {
+	if len(hints) > 0 && (!e.answered[from] || isAnnouncement) {
 		e.loop.Send(&hintResponse{hints}, from)
 	}
-	if query.Own == nil || !e.isStalled() {
+	e.answered[from], e.announced[from] = true, e.announced[from] || isAnnouncement
+	if !isAnnouncement || !e.isStalled() {
 		return nil
 	}
 	return e.importHint(query.Own)
@@ -187,12 +188,21 @@ func (e *hintExchange) handleResponse(from protocol.ValidatorID, response *hintR
 		return nil
 	}
 	delete(e.queried, from)
+	// The later hint may be the wrong one. Its signer cannot query an outbound-only validator, but sees it at the sender.
+	if index := slices.IndexFunc(response.Hints, e.hasLaterAddress); index >= 0 {
+		e.loop.Send(&hintQuery{e.hints[response.Hints[index].ID].addressHint}, from)
+	}
 	for _, hint := range response.Hints {
 		if err := e.importHint(hint); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (e *hintExchange) hasLaterAddress(hint *addressHint) bool {
+	stored, isStored := e.hints[hint.ID]
+	return isStored && stored.Timestamp > hint.Timestamp && stored.PeerAddress != hint.PeerAddress
 }
 
 // importHint ignores an unknown identity, because the sender may have another epoch's registry.

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -178,4 +179,34 @@ func TestAddressHintFromTheFutureBlocksNoCorrection(t *testing.T) {
 	wrong.Timestamp = right.Timestamp + 1
 	require.ErrorIs(t, moved.node.hints.importHint(wrong), protocol.ErrInvalidSignature)
 	require.Equal(t, right, moved.node.hints.own, "after a forgery")
+}
+
+func (c *cluster) signAddressHint(id protocol.ValidatorID, peerAddress string, timestamp protocol.Timestamp) *addressHint {
+	signer := c.NewSigner(id)
+	return &addressHint{id, signer.GetIdentity(), peerAddress, timestamp, signer.SignAddressHint(peerAddress, timestamp)}
+}
+
+func TestHintRequestDisplacesNoAnnouncement(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.crashValidators(c.validators[1:]...)
+	c.world.RunFor(3 * time.Second)
+	exchange := c.validators[0].node.hints
+	for _, hint := range []*addressHint{nil, c.signAddressHint(1, "first.invalid:1", 1), c.signAddressHint(1, "over-quota.invalid:1", 2)} {
+		require.NoError(t, exchange.handleQuery(1, &hintQuery{hint}))
+	}
+	require.Len(t, exchange.hints, 1)
+	require.Equal(t, "first.invalid:1", exchange.hints[1].PeerAddress)
+}
+
+func TestAddressHintFromTheFutureIsCorrectedAtAHolderThatItsSignerCannotReach(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	moved, holder := c.validators[1], c.validators[2]
+	c.crashValidators(c.validators[3:]...)
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.From != 0 && packet.To != 0 })
+	require.NoError(t, holder.node.hints.importHint(c.signAddressHint(moved.id, "wrong.invalid:1", c.world.Now().Add(time.Hour))))
+	c.moveValidators([]protocol.ValidatorID{moved.id})
+	c.startValidators(moved)
+	c.waitUntil("the holder has the right address", 30*time.Second, func() bool { return holder.node.hints.hints[moved.id].PeerAddress == moved.peerAddress })
 }
