@@ -204,7 +204,9 @@ func TestAddressHintFromTheFutureIsCorrectedAtAHolderThatItsSignerCannotReach(t 
 	c := startCluster(t, 1)
 	moved, holder := c.validators[1], c.validators[2]
 	c.crashValidators(c.validators[3:]...)
-	c.blockPackets(func(packet hosttest.Packet) bool { return packet.From != 0 && packet.To != 0 })
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		return packet.From != 0 && packet.To != 0 || packet.To == holder.id && packet.Kind == kindHintQuery
+	})
 	require.NoError(t, holder.node.hints.importHint(c.signAddressHint(moved.id, "wrong.invalid:1", c.world.Now().Add(time.Hour))))
 	c.moveValidators([]protocol.ValidatorID{moved.id})
 	c.startValidators(moved)
