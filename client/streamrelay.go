@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ type relayedStream struct {
 	mutex           sync.Mutex
 	batch           relayedBatch             // It has the transfers that await their last event.
 	releases        map[protocol.Hash]func() // Of those transfers.
+	peakCount       int                      // Of their number, since the maps were allocated.
 	isRequestClosed bool
 }
 
@@ -98,16 +100,22 @@ func (d *directory) selectStreamNode(avoided *endpoint, now time.Time) *endpoint
 func (s *relayedStream) releaseTransfers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for hash := range s.releases {
-		s.removeTransfer(hash)
+	for _, release := range s.releases {
+		release()
 	}
+	clear(s.releases)
+	clear(s.batch.transfers)
 }
 
 // removeTransfer requires the mutex.
 func (s *relayedStream) removeTransfer(hash protocol.Hash) {
+	s.peakCount = max(s.peakCount, len(s.releases))
 	s.releases[hash]()
 	delete(s.releases, hash)
 	delete(s.batch.transfers, hash)
+	if len(s.releases) < s.peakCount/2 { // A map never shrinks, and the quota covers only its current entries.
+		s.releases, s.batch.transfers, s.peakCount = maps.Collect(maps.All(s.releases)), maps.Collect(maps.All(s.batch.transfers)), 0
+	}
 }
 
 func (s *relayedStream) queueResponse(ctx context.Context, response *salvorav1.SubmitStreamResponse) {

@@ -15,6 +15,9 @@
 **Fix.** A stream is again one stream to one validator, and the gateway verifies its messages in order. All batches and streams share one memory limit, with a part for each shard and
 a share of that for each client. A transfer beyond it is `busy`, so the reader never waits for another transfer.
 
+**clients-13.** Another independent tester (a model) found that an idle stream then kept 30 MiB outside that limit, because its maps never shrank: 60 streams took 1.85 GiB.
+They are now reallocated at half of their peak size. `TestRelayedStreamFreesTheMemoryOfFinishedTransfers` failed before.
+
 **Cost.** After a false answer or a validator's failure, the stream ends with `unavailable` and its caller resends, as after a failure on b671b9f. `Submit` and `SubmitBatch` still move to another validator.
 A validator that stays silent about a transfer of a stream is not detected.
 

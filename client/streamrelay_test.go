@@ -1,0 +1,32 @@
+package client
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestRelayedStreamFreesTheMemoryOfFinishedTransfers(t *testing.T) {
+	const transferCount = 1 << 18
+	measureHeap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	getHash := func(index int) protocol.Hash { return protocol.Hash{byte(index), byte(index >> 8), byte(index >> 16)} }
+	stream := &relayedStream{batch: relayedBatch{transfers: make(map[protocol.Hash]relayedTransfer)}, releases: make(map[protocol.Hash]func())}
+	startBytes := measureHeap()
+	for index := range transferCount {
+		stream.batch.transfers[getHash(index)], stream.releases[getHash(index)] = relayedTransfer{}, func() {}
+	}
+	for index := range transferCount - 1 {
+		stream.removeTransfer(getHash(index))
+	}
+	require.Less(t, measureHeap()-startBytes, int64(8<<20))
+	require.Contains(t, stream.batch.transfers, getHash(transferCount-1))
+	require.Contains(t, stream.releases, getHash(transferCount-1))
+}
