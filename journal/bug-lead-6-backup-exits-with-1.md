@@ -15,6 +15,6 @@ The documented command ran in a loop for 45 s per cell, with GNU tar 1.34, four 
 | Before the fix | 3 of 8,220 | 43 of 195 |
 | After it | 0 of 6,137 | 0 of 174 |
 
-**What remains.** The interval is short but not empty, so the manual says to repeat the command. Only `data/` is excluded from the backup, and a marker inside it could not show that it is old.
+**What remains.** The interval is short but not empty, so the manual says to repeat the command. An independent tester (a model) saw exit code 1 in 1 of 1,000 backups after the fix. Only `data/` is excluded from the backup, and a marker inside it could not show that it is old.
 
 **Rejected.** Writing the marker in place would keep the directory unchanged, but a new file for each write is how a validator detects a restore in place. Rarer writes would widen the rollback that it cannot detect.

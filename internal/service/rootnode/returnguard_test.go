@@ -141,7 +141,7 @@ func TestFastBlocksOfAFaultyLeaderSuspendNoMember(t *testing.T) {
 }
 
 // runFastLeaders applies the fault above with runCount fast runs in a row, and reports whether an honest member suspends itself.
-func runFastLeaders(t *testing.T, round time.Duration, runCount uint64) (isSuspended bool) {
+func runFastLeaders(t *testing.T, round, clockLag time.Duration, runCount uint64) (isSuspended bool) {
 	const memberCount = 35
 	parameters := protocol.DefaultParameters(memberCount, 1, time.Minute)
 	parameters.RootSize, parameters.RootInterval, parameters.RootTimeout = memberCount, round, 4*round
@@ -150,12 +150,12 @@ func runFastLeaders(t *testing.T, round time.Duration, runCount uint64) (isSuspe
 	var faulty []*testValidator
 	for offset := range runCount + 1 {
 		faulty = append(faulty, c.validators[c.head.Assignment.GetRootLeader(run+offset)])
-		faulty[offset].process.SetClockOffset(-1500 * time.Millisecond)
+		faulty[offset].process.SetClockOffset(-clockLag)
 	}
 	honest, runEnd := c.listOthers(faulty...)[0], protocol.View(run*protocol.RootRunLength)
 	getView := func() protocol.View { return honest.node.engine.GetNotarizedPosition().View }
-	c.waitUntil("the first run ends", 10*time.Second, func() bool { return getView() >= runEnd })
-	firstRound := parameters.GetNextRoundStart(c.head.Timestamp)
+	c.waitUntil("the first run ends", 40*round, func() bool { return getView() >= runEnd })
+	firstRound, firstHeight := parameters.GetNextRoundStart(c.head.Timestamp), c.head.Height
 	c.waitUntil("the fast runs end", time.Minute, func() bool {
 		for _, v := range faulty[1:] {
 			blockCount := v.node.engine.GetLoggedPosition().View + 1 - runEnd
@@ -164,17 +164,24 @@ func runFastLeaders(t *testing.T, round time.Duration, runCount uint64) (isSuspe
 		isSuspended = honest.node.application.own.IsReturning
 		return isSuspended || getView() >= runEnd+protocol.View(runCount*protocol.RootRunLength)
 	})
+	require.True(t, isSuspended || c.head.Height >= firstHeight+protocol.RootRunLength/2, "the members nullified the fast runs")
 	return isSuspended
 }
 
 func TestFastBlocksWithLongRoundsSuspendNoMember(t *testing.T) {
 	t.Parallel()
-	require.False(t, runFastLeaders(t, 2*testRound, 1))
+	require.False(t, runFastLeaders(t, 2*testRound, 1500*time.Millisecond, 1))
 }
 
 func TestFastBlocksOfConsecutiveLeadersSuspendNoMember(t *testing.T) {
 	t.Parallel()
-	require.False(t, runFastLeaders(t, testRound, 2))
-	isSuspended := runFastLeaders(t, testRound, 6)
+	require.False(t, runFastLeaders(t, testRound, 1500*time.Millisecond, 2))
+	isSuspended := runFastLeaders(t, testRound, 1500*time.Millisecond, 6)
 	knownbug.Expect(t, "cheaters-10", func(t testing.TB) { require.False(t, isSuspended) })
+}
+
+func TestFastBlocksWithRoundsOfOneSecondSuspendNoMember(t *testing.T) {
+	t.Parallel()
+	isSuspended := runFastLeaders(t, time.Second, 500*time.Millisecond, 1)
+	knownbug.Expect(t, "cheaters-11", func(t testing.TB) { require.False(t, isSuspended) })
 }
