@@ -4,14 +4,19 @@ import (
 	"context"
 	"encoding/csv"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -390,4 +395,49 @@ func TestRunThatLosesTheWaitForTheLockReportsUnknownRowsInItsError(t *testing.T)
 	report, err := Run(t.Context(), buildRows(groupSize+3), f.Options)
 	require.Equal(t, 3, report.UnknownCount, "the holder of the lock may be paying them")
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+}
+
+func TestExpiryThatAnEarlierNetworkProvedNeedsNoFilesOfTheMove(t *testing.T) {
+	for _, name := range []string{"own record", "other record", "written after the move"} {
+		t.Run(name, func(t *testing.T) {
+			f, row, directory := newFixture(t), newRow(2, 1, 5, ""), t.TempDir()
+			f.ledger.isOffline = true
+			require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+			f.ledger.expirePending()
+			f.ledger.unpublishedID, f.ledger.migrationTime = f.storeLegacyExpiry(), time.Unix(2, 0)
+			g := f.openRecord(t).attempts[0].group
+			f.ledger.isOffline, f.Networks, f.Record = false, append(f.Networks, protocol.NetworkID{3}), storage.NewUnlockedDirectory(directory)
+			require.NoError(t, storage.WriteFile(f.Record, g.path, codec.Encode(g)))
+			if name == "written after the move" {
+				require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+				f.requirePayments()
+				return
+			}
+			require.NoError(t, os.Chtimes(filepath.Join(directory, g.path), time.Time{}, time.Unix(1, 0)))
+			payer := f
+			if name == "other record" {
+				payer = newFixture(t)
+				payer.Ledger, payer.Networks, payer.OtherRecords = f.ledger, f.Networks, []OtherRecord{{Path: "first", FS: f.Record}}
+			} else {
+				f.BeforeSigning = func() error { return context.Canceled }
+				require.ErrorIs(t, f.payRows(row), context.Canceled)
+				f.BeforeSigning = func() error { return nil }
+				require.NoError(t, storage.WriteFile(f.Record, g.path, codec.Encode(g))) // The first run has stored the source.
+			}
+			for range 2 {
+				require.NoError(t, payer.payRows(row))
+			}
+			f.requirePayments(row)
+		})
+	}
+}
+
+func TestCopiedExpiryOfAnEarlierReleaseNeedsNoFilesOfTheMove(t *testing.T) {
+	f, row := newFixture(t), newRow(2, 1, 5, "")
+	f.ledger.isOffline = true
+	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+	f.ledger.expirePending()
+	f.ledger.unpublishedID = f.storeLegacyExpiry() // The fixture's file system has no modification times.
+	f.ledger.isOffline, f.Networks = false, append(f.Networks, protocol.NetworkID{3})
+	knownbug.Expect(t, "K8", func(t testing.TB) { require.NoError(t, f.payRows(row)) })
 }
