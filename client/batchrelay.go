@@ -20,36 +20,82 @@ type relayedTransfer struct {
 	isDone bool
 }
 
-func newRelayedTransfer(signed *protocol.Transfer) relayedTransfer {
-	return relayedTransfer{signed: signed, result: receipt.Result{Status: StatusUnknown}}
-}
-
 // relayedBatch is the state of one call of RelayBatch or RelayStream.
 type relayedBatch struct {
-	relay     relay
-	options   *salvorav1.SubmitStreamRequest
-	transfers map[protocol.Hash]relayedTransfer // By body hash.
+	relay    relay
+	selector *relaySelector
+	options  *salvorav1.SubmitStreamRequest
+	reserve  func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent)
+
+	transfers map[protocol.Hash]relayedTransfer // Those that await their last event, by body hash.
+	releases  map[protocol.Hash]func()          // Of transfers.
+	peakCount int                               // Of transfers, since the maps were allocated.
 }
 
-// RelayBatch submits transfers with the other fields of options. They must fit in one SubmitBatch call.
+func newRelayedBatch(s StatusRelay, reserve func(*protocol.Transfer) (func(), *salvorav1.TransferEvent)) relayedBatch {
+	return relayedBatch{
+		relay: s.relay, selector: s.selector, reserve: reserve,
+		transfers: make(map[protocol.Hash]relayedTransfer), releases: make(map[protocol.Hash]func()),
+	}
+}
+
+// addTransfer takes a hash that the batch does not have.
+func (b *relayedBatch) addTransfer(hash protocol.Hash, signed *protocol.Transfer) (refusal *salvorav1.TransferEvent) {
+	release, refusal := b.reserve(signed)
+	if refusal == nil {
+		b.transfers[hash], b.releases[hash] = relayedTransfer{signed: signed, result: receipt.Result{Status: StatusUnknown}}, release
+	}
+	return refusal
+}
+
+func (b *relayedBatch) removeTransfer(hash protocol.Hash) {
+	b.peakCount = max(b.peakCount, len(b.releases))
+	b.releases[hash]()
+	delete(b.releases, hash)
+	delete(b.transfers, hash)
+	if len(b.releases) < b.peakCount/2 { // A map never shrinks, and the quota covers only its current entries.
+		b.releases, b.transfers, b.peakCount = maps.Collect(maps.All(b.releases)), maps.Collect(maps.All(b.transfers)), 0
+	}
+}
+
+func (b *relayedBatch) releaseTransfers() {
+	for _, release := range b.releases {
+		release()
+	}
+	clear(b.releases)
+	clear(b.transfers)
+}
+
+// RelayBatch submits transfers with the other fields of options. They must fit in one SubmitBatch call. reserve is as in RelayStream.
 // send gets each verified message. After a node's failure, the transfers that have not had their last event go to another node.
 func (s StatusRelay) RelayBatch(
 	ctx context.Context, transfers []*protocol.Transfer, options *salvorav1.SubmitStreamRequest,
-	send func(*salvorav1.SubmitStreamResponse),
+	reserve func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent), send func(*salvorav1.SubmitStreamResponse),
 ) error {
-	b := &relayedBatch{relay: s.relay, options: options, transfers: make(map[protocol.Hash]relayedTransfer)}
+	b := newRelayedBatch(s, reserve)
+	b.options = options
+	defer b.releaseTransfers()
 	var hashes []protocol.Hash
+	var refusals []*salvorav1.TransferEvent
 	for index, hash := range protocol.ComputeBodyHashes(transfers) {
-		if _, isDuplicate := b.transfers[hash]; !isDuplicate {
-			b.transfers[hash], hashes = newRelayedTransfer(transfers[index]), append(hashes, hash)
+		if b.releases[hash] != nil {
+			continue
+		}
+		if refusal := b.addTransfer(hash, transfers[index]); refusal != nil {
+			refusals = append(refusals, refusal)
+		} else {
+			hashes = append(hashes, hash)
 		}
 	}
-	return s.relay.runRead(ctx, func(ctx context.Context, node *endpoint) error {
+	if len(refusals) > 0 {
+		send(&salvorav1.SubmitStreamResponse{Events: refusals})
+	}
+	return s.relay.runCallFrom(ctx, s.selector.selectNode(true, hashes...), func(ctx context.Context, node *endpoint) error {
 		// Committed transfers get their own call: their repeated outcomes are dropped, and the paths of one message share siblings.
 		var undecided, committed []protocol.Hash
 		for _, hash := range hashes {
-			switch transfer := b.transfers[hash]; {
-			case transfer.isDone:
+			switch transfer, isOpen := b.transfers[hash]; {
+			case !isOpen:
 			case transfer.result.Status == StatusCommitted:
 				committed = append(committed, hash)
 			default:
@@ -75,32 +121,33 @@ func (b *relayedBatch) runCall(ctx context.Context, node *endpoint, hashes []pro
 	}
 	var positions receipt.SettledPositions
 	err := callSubmitBatch(ctx, node, request, func(ctx context.Context, message *salvorav1.SubmitStreamResponse) error {
-		verified, _, err := b.verifyMessage(ctx, node, message, &positions)
+		request.Transfers = nil // The request has been sent, and the call can last long.
+		verified, err := b.verifyMessage(ctx, node, message, &positions)
 		if verified != nil {
 			send(verified)
 		}
 		return err
 	})
 	for _, hash := range hashes {
-		if !b.transfers[hash].isDone {
+		if b.releases[hash] != nil {
+			b.selector.avoidNode(node)
 			return cmp.Or(err, fmt.Errorf("the call ended before the last event of the transfer with body hash %s", hash))
 		}
 	}
 	return nil
 }
 
-// verifyMessage updates the transfers only if all of message is valid. It returns the message for the caller, if any, and
-// the body hashes of the transfers that have their last event in it.
+// verifyMessage updates the transfers only if all of message is valid. It returns the message for the caller, if any.
 func (b *relayedBatch) verifyMessage(
 	ctx context.Context, node *endpoint, message *salvorav1.SubmitStreamResponse, positions *receipt.SettledPositions,
-) (_ *salvorav1.SubmitStreamResponse, doneHashes []protocol.Hash, _ error) {
+) (*salvorav1.SubmitStreamResponse, error) {
 	heads, rootHeight, err := b.relay.client.verifySettledHeads(ctx, node, message.GetHeads(), positions)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	final, events, err := b.relay.client.decodeReport(ctx, node, message, !b.options.GetEndAtCommit())
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if final != nil {
 		rootHeight = max(rootHeight, final.Root.Header.Height)
@@ -123,25 +170,30 @@ func (b *relayedBatch) verifyMessage(
 			continue
 		}
 		if hasDroppedPath && event.IsPathVerified {
-			return nil, nil, fmt.Errorf("%w: an outcome path depends on that of an unexpected event", protocol.ErrInvalidProof)
+			return nil, fmt.Errorf("%w: an outcome path depends on that of an unexpected event", protocol.ErrInvalidProof)
 		}
 		if err := b.applyEvent(&transfer, claim, event, final, positions); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		updates[event.BodyHash], verified.Events = transfer, append(verified.Events, claim)
-		if transfer.isDone {
-			doneHashes = append(doneHashes, event.BodyHash)
+		if isDeclined(claim.GetStatus()) {
+			b.selector.avoidNode(node)
 		}
 	}
 	if rootHeight > 0 {
 		if err := b.relay.storeRootHeight(rootHeight); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	if maps.Copy(b.transfers, updates); len(updates)+len(heads) == 0 {
-		return nil, nil, nil
+	for hash, transfer := range updates {
+		if b.transfers[hash] = transfer; transfer.isDone {
+			b.removeTransfer(hash)
+		}
 	}
-	return verified, doneHashes, nil
+	if len(updates)+len(heads) == 0 {
+		return nil, nil
+	}
+	return verified, nil
 }
 
 // applyEvent verifies claim, whose decoding is event, and updates transfer. It replaces the plain fields of a final claim.

@@ -164,9 +164,19 @@ func (r relay) acceptProof(node *endpoint, proof *protocol.HeaderProof, minHeigh
 // runRead moves on to other nodes while they fail, lag, are unavailable or refuse the read for load. The request is valid, so
 // any other error of a node is its failure, unless it has one of finalCodes.
 func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint) error, finalCodes ...connect.Code) error {
-	var node *endpoint
+	return r.runCallFrom(ctx, r.client.directory.selectAny(nil, time.Now()), func(attemptCtx context.Context, node *endpoint) error {
+		startTime := time.Now()
+		err := run(attemptCtx, node)
+		if err != nil && ctx.Err() != nil && time.Since(startTime) >= r.client.directory.answerTimeout/2 {
+			r.client.directory.selectEntry(node, time.Now()) // The caller has timed out, and its retry must get another entry node.
+		}
+		return err
+	}, finalCodes...)
+}
+
+// runCallFrom is the loop of runRead. Its first attempt goes to node.
+func (r relay) runCallFrom(ctx context.Context, node *endpoint, run func(context.Context, *endpoint) error, finalCodes ...connect.Code) error {
 	for attempt, startTime := 1, time.Now(); ; attempt++ {
-		node = r.client.directory.selectAny(node, time.Now())
 		attemptCtx, stopWatch := r.client.directory.watchLiveness(ctx, node)
 		err := run(attemptCtx, node)
 		stopWatch()
@@ -185,6 +195,7 @@ func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint)
 		if attempt == maxRelayAttempts || !realtime.Sleep(ctx, computeRetryDelay(attempt-1)) {
 			return newUnavailableError(node, err)
 		}
+		node = r.client.directory.selectAny(node, time.Now())
 	}
 }
 

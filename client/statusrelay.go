@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,13 +18,13 @@ import (
 // StatusRelay gets the statuses of transfers for a proxy of LedgerService, which must have validated the requests.
 // It verifies each final status, and asks another node after a false one.
 type StatusRelay struct {
-	relay            relay
-	failedStreamNode *atomic.Pointer[endpoint] // The node that last ended a stream with an error.
+	relay    relay
+	selector *relaySelector
 }
 
 // NewStatusRelay returns a StatusRelay that passes on a proof only after storeRootHeight has accepted its root height.
 func (c *Client) NewStatusRelay(storeRootHeight func(protocol.RootHeight) error) StatusRelay {
-	return StatusRelay{relay{client: c, storeRootHeight: storeRootHeight}, new(atomic.Pointer[endpoint])}
+	return StatusRelay{relay{client: c, storeRootHeight: storeRootHeight}, &relaySelector{directory: c.directory}}
 }
 
 // GetShard is Client.GetShard.
@@ -43,7 +42,7 @@ func (s StatusRelay) FetchStatus(
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	var signatureErr error
-	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) error {
+	err = r.runCallFrom(ctx, s.selector.selectNode(checksSignature, transfer.BodyHash()), func(ctx context.Context, node *endpoint) error {
 		callCtx, cancel := context.WithTimeout(ctx, timeout+max(connectionTimeout, r.client.directory.answerTimeout))
 		defer cancel()
 		claim, err := call(callCtx, node.getService())
@@ -54,6 +53,9 @@ func (s StatusRelay) FetchStatus(
 		}
 		if err == nil {
 			status, err = r.verifyStatus(ctx, node, transfer, claim)
+		}
+		if err != nil || isDeclined(status.GetStatus()) {
+			s.selector.avoidNode(node)
 		}
 		return convertToNodeFailure(err)
 	})
@@ -75,6 +77,11 @@ func convertToNodeFailure(err error) error {
 // isNonFinal reports whether status says nothing about a transfer's outcome.
 func isNonFinal(status salvorav1.Status) bool {
 	return status >= salvorav1.Status_STATUS_UNKNOWN && status <= salvorav1.Status_STATUS_REFUSED
+}
+
+// isDeclined reports whether status says that the node has neither an outcome nor the transfer.
+func isDeclined(status salvorav1.Status) bool {
+	return isNonFinal(status) && status != salvorav1.Status_STATUS_PENDING
 }
 
 // verifyStatus returns claim with only the plain fields that its proofs show.

@@ -1,13 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -24,13 +21,10 @@ var errStreamComplete = errors.New("each transfer of the stream has had its last
 type relayedStream struct {
 	node      *endpoint
 	call      *connect.BidiStreamForClientSimple[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]
-	reserve   func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent)
 	responses chan *salvorav1.SubmitStreamResponse
 
 	mutex           sync.Mutex
-	batch           relayedBatch             // It has the transfers that await their last event.
-	releases        map[protocol.Hash]func() // Of those transfers.
-	peakCount       int                      // Of their number, since the maps were allocated.
+	batch           relayedBatch
 	isRequestClosed bool
 }
 
@@ -42,10 +36,7 @@ func (s StatusRelay) RelayStream(
 	reserve func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent), send func(*salvorav1.SubmitStreamResponse) error,
 ) (err error) {
 	directory := s.relay.client.directory
-	stream := &relayedStream{
-		node: directory.selectStreamNode(s.failedStreamNode.Load(), time.Now()), reserve: reserve, responses: make(chan *salvorav1.SubmitStreamResponse),
-		batch: relayedBatch{relay: s.relay, transfers: make(map[protocol.Hash]relayedTransfer)}, releases: make(map[protocol.Hash]func()),
-	}
+	stream := &relayedStream{node: s.selector.selectNode(true), batch: newRelayedBatch(s, reserve), responses: make(chan *salvorav1.SubmitStreamResponse)}
 	defer stream.releaseTransfers()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -64,7 +55,7 @@ func (s StatusRelay) RelayStream(
 	go func() {
 		err := stream.verifyResponses(ctx)
 		if !errors.Is(err, errStreamComplete) && ctx.Err() == nil {
-			s.failedStreamNode.Store(stream.node)
+			s.selector.avoidNode(stream.node)
 		}
 		cancel(err)
 		_ = stream.call.CloseResponse()
@@ -85,37 +76,13 @@ func (s StatusRelay) RelayStream(
 	return err
 }
 
-// selectStreamNode is selectAny, but prefers a node other than avoided. It does not change the entry node of other calls
-// for that, because a caller can make an honest node end its stream.
-func (d *directory) selectStreamNode(avoided *endpoint, now time.Time) *endpoint {
-	if node := d.selectAny(nil, now); node != avoided {
-		return node
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	entries := pool{d.entries.endpoints, rand.IntN(len(d.entries.endpoints) + 1)}
-	return cmp.Or(entries.find(avoided, conditionHealthy, now), avoided)
-}
-
 func (s *relayedStream) releaseTransfers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, release := range s.releases {
-		release()
+	if len(s.batch.releases) > 0 {
+		s.batch.selector.avoidNode(s.node)
 	}
-	clear(s.releases)
-	clear(s.batch.transfers)
-}
-
-// removeTransfer requires the mutex.
-func (s *relayedStream) removeTransfer(hash protocol.Hash) {
-	s.peakCount = max(s.peakCount, len(s.releases))
-	s.releases[hash]()
-	delete(s.releases, hash)
-	delete(s.batch.transfers, hash)
-	if len(s.releases) < s.peakCount/2 { // A map never shrinks, and the quota covers only its current entries.
-		s.releases, s.batch.transfers, s.peakCount = maps.Collect(maps.All(s.releases)), maps.Collect(maps.All(s.batch.transfers)), 0
-	}
+	s.batch.releaseTransfers()
 }
 
 func (s *relayedStream) queueResponse(ctx context.Context, response *salvorav1.SubmitStreamResponse) {
@@ -158,16 +125,14 @@ func (s *relayedStream) addTransfers(
 	}
 	forwarded = &salvorav1.SubmitStreamRequest{After: request.GetAfter(), EndAtCommit: request.GetEndAtCommit(), ReportPending: request.GetReportPending()}
 	for index, hash := range hashes {
-		if s.releases[hash] != nil || ctx.Err() != nil { // releaseTransfers may have run.
+		if s.batch.releases[hash] != nil || ctx.Err() != nil { // releaseTransfers may have run.
 			continue
 		}
-		release, refusal := s.reserve(transfers[index])
-		if refusal != nil {
+		if refusal := s.batch.addTransfer(hash, transfers[index]); refusal != nil {
 			refusals = append(refusals, refusal)
-			continue
+		} else {
+			forwarded.Transfers = append(forwarded.Transfers, request.GetTransfers()[index])
 		}
-		s.batch.transfers[hash], s.releases[hash] = newRelayedTransfer(transfers[index]), release
-		forwarded.Transfers = append(forwarded.Transfers, request.GetTransfers()[index])
 	}
 	return forwarded, refusals
 }
@@ -181,10 +146,7 @@ func (s *relayedStream) verifyResponses(ctx context.Context) error {
 			return s.convertReceiveError(ctx, err, hasAnswered)
 		}
 		s.mutex.Lock()
-		verified, doneHashes, err := s.batch.verifyMessage(ctx, s.node, message, &positions)
-		for _, hash := range doneHashes {
-			s.removeTransfer(hash)
-		}
+		verified, err := s.batch.verifyMessage(ctx, s.node, message, &positions)
 		s.mutex.Unlock()
 		if err != nil {
 			return s.reportFailure(ctx, err)
@@ -199,10 +161,10 @@ func (s *relayedStream) convertReceiveError(ctx context.Context, err error, hasA
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
-	case errors.Is(err, io.EOF) && s.isRequestClosed && len(s.releases) == 0:
+	case errors.Is(err, io.EOF) && s.isRequestClosed && len(s.batch.releases) == 0:
 		return errStreamComplete
 	case errors.Is(err, io.EOF):
-		return s.reportFailure(ctx, fmt.Errorf("the stream ended early, with %d transfers before their last event", len(s.releases)))
+		return s.reportFailure(ctx, fmt.Errorf("the stream ended early, with %d transfers before their last event", len(s.batch.releases)))
 	case connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeResourceExhausted:
 		return err
 	case hasAnswered: // The caller can cause this by reading slowly, so it must not count against the node.

@@ -18,15 +18,15 @@ func TestRelayedStreamFreesTheMemoryOfFinishedTransfers(t *testing.T) {
 		return int64(stats.HeapAlloc)
 	}
 	getHash := func(index int) protocol.Hash { return protocol.Hash{byte(index), byte(index >> 8), byte(index >> 16)} }
-	stream := &relayedStream{batch: relayedBatch{transfers: make(map[protocol.Hash]relayedTransfer)}, releases: make(map[protocol.Hash]func())}
+	stream := newRelayedBatch(StatusRelay{}, nil)
 	startBytes := measureHeap()
 	for index := range transferCount {
-		stream.batch.transfers[getHash(index)], stream.releases[getHash(index)] = relayedTransfer{}, func() {}
+		stream.transfers[getHash(index)], stream.releases[getHash(index)] = relayedTransfer{}, func() {}
 	}
 	for index := range transferCount - 1 {
 		stream.removeTransfer(getHash(index))
 	}
 	require.Less(t, measureHeap()-startBytes, int64(8<<20))
-	require.Contains(t, stream.batch.transfers, getHash(transferCount-1))
+	require.Contains(t, stream.transfers, getHash(transferCount-1))
 	require.Contains(t, stream.releases, getHash(transferCount-1))
 }

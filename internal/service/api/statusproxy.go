@@ -16,7 +16,7 @@ type StatusRelay interface {
 	FetchStatus(ctx context.Context, transfer *protocol.Transfer, timeout time.Duration, checksSignature bool,
 		call func(context.Context, salvorav1connect.LedgerServiceClient) (*salvorav1.TransferStatus, error)) (*salvorav1.TransferStatus, error)
 	RelayBatch(ctx context.Context, transfers []*protocol.Transfer, options *salvorav1.SubmitStreamRequest,
-		send func(*salvorav1.SubmitStreamResponse)) error
+		reserve func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent), send func(*salvorav1.SubmitStreamResponse)) error
 	RelayStream(ctx context.Context, receive func() (*salvorav1.SubmitStreamRequest, []*protocol.Transfer, error),
 		reserve func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent), send func(*salvorav1.SubmitStreamResponse) error) error
 	GetShard(address protocol.Address) protocol.ShardID
@@ -95,17 +95,6 @@ func (p *statusProxy) SubmitBatch(ctx context.Context, request *salvorav1.Submit
 	if err != nil {
 		return err
 	}
-	var admitted []*protocol.Transfer
-	var refusals []*salvorav1.TransferEvent
-	for _, transfer := range transfers {
-		release, refusal := p.reserveTransfer(ctx, transfer)
-		if refusal != nil {
-			refusals = append(refusals, refusal)
-			continue
-		}
-		defer release()
-		admitted = append(admitted, transfer)
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	send := func(response *salvorav1.SubmitStreamResponse) {
@@ -113,10 +102,11 @@ func (p *statusProxy) SubmitBatch(ctx context.Context, request *salvorav1.Submit
 			cancel()
 		}
 	}
-	if request.Transfers = nil; len(refusals) > 0 {
-		send(&salvorav1.SubmitStreamResponse{Events: refusals})
+	reserve := func(transfer *protocol.Transfer) (func(), *salvorav1.TransferEvent) {
+		return p.reserveTransfer(ctx, transfer)
 	}
-	return p.relay.RelayBatch(ctx, admitted, request, send)
+	request.Transfers = nil
+	return p.relay.RelayBatch(ctx, transfers, request, reserve, send)
 }
 
 // reserveTransfer returns either the function that frees the quota of transfer, or the event that refuses it.

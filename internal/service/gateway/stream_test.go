@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
@@ -192,4 +193,105 @@ func TestCommittedTransferEndsAsUnknownIfTheNextValidatorRefusesIt(t *testing.T)
 	statuses, err := f.collectStatuses("SubmitBatch", transfer)
 	require.NoError(t, err)
 	require.Equal(t, []salvorav1.Status{salvorav1.Status_STATUS_COMMITTED, salvorav1.Status_STATUS_UNKNOWN}, statuses)
+}
+
+func TestStalledTransferHoldsNoQuotaOfTheOthersInItsBatch(t *testing.T) {
+	f := newFixture(t, apitest.Options{WrapHandler: new(stalledValidator).wrapHandler})
+	f.startGateway()
+	source := &testStream{fixture: f}
+	request, answered := &salvorav1.SubmitStreamRequest{Transfers: [][]byte{codec.Encode(source.newTransfer(0, 1))}}, source.newTransfer(1, protocol.MaxPayees)
+	const answeredCount = 12
+	for index := range answeredCount {
+		answered.Reference = []byte{byte(index)}
+		request.Transfers = append(request.Transfers, codec.Encode(answered))
+	}
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	for range 2700 / answeredCount {
+		call, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url).SubmitBatch(ctx, request)
+		require.NoError(t, err)
+		for range answeredCount {
+			require.True(t, call.Receive(), call.Err())
+			require.Equal(t, salvorav1.Status_STATUS_REFUSED, call.Msg().GetEvents()[0].GetStatus())
+		}
+	}
+}
+
+func (*stalledValidator) Submit(context.Context, *salvorav1.SubmitRequest) (*salvorav1.SubmitResponse, error) {
+	return &salvorav1.SubmitResponse{Result: &salvorav1.TransferStatus{Status: salvorav1.Status_STATUS_REFUSED}}, nil
+}
+
+func TestResentTransferAvoidsTheValidatorThatGaveItNoOutcome(t *testing.T) {
+	for _, name := range []string{"Submit", "SubmitStream", "silent SubmitStream"} {
+		t.Run(name, func(t *testing.T) {
+			var faulty stalledValidator
+			var faultyID atomic.Pointer[protocol.ValidatorID]
+			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if request.Header.Get("X-Forwarded-For") != "" && (faultyID.CompareAndSwap(nil, &id) || *faultyID.Load() == id) {
+						faulty.wrapHandler(id, next).ServeHTTP(writer, request)
+						return
+					}
+					next.ServeHTTP(writer, request)
+				})
+			}})
+			f.upstreamURLs = []string{f.network.GetURL(0), f.network.GetURL(1)}
+			f.startGateway()
+			transfer := f.network.NewTransfer(f.network.GetAccount(1, 0), f.network.GetAccount(0, 0), 5, func(transfer *protocol.Transfer) { transfer.Reference = []byte("a") })
+			method, isSilent := strings.CutPrefix(name, "silent ")
+			if isSilent {
+				stream := f.openStream()
+				stream.sendStalled(1, 1)
+				require.NoError(t, stream.Send(&salvorav1.SubmitStreamRequest{After: []string{"x"}})) // The caller ends the stream.
+				_, err := stream.Receive()
+				require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+			} else {
+				statuses, err := f.collectStatuses(method, transfer)
+				require.NoError(t, err)
+				require.Equal(t, []salvorav1.Status{salvorav1.Status_STATUS_REFUSED}, statuses)
+			}
+			statuses, err := f.collectStatuses(method, transfer)
+			require.NoError(t, err)
+			require.Contains(t, statuses, salvorav1.Status_STATUS_SETTLED)
+		})
+	}
+}
+
+func TestPayerSettlesDespiteAFaultyFirstURLOfItsGateway(t *testing.T) {
+	type handlerWrapper func(protocol.ValidatorID, http.Handler) http.Handler
+	for name, wrapFaulty := range map[string]handlerWrapper{
+		"refuses":            new(stalledValidator).wrapHandler,
+		"forges a rejection": (&lyingValidator{lie: lie{status: salvorav1.Status_STATUS_REJECTED}}).wrapHandler,
+		"answers no relayed call": func(protocol.ValidatorID, http.Handler) http.Handler {
+			return http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+				<-request.Context().Done()
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var faultyCallCount atomic.Int64
+			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if id != 0 || request.Header.Get("X-Forwarded-For") == "" {
+						next.ServeHTTP(writer, request)
+						return
+					}
+					faultyCallCount.Add(1)
+					wrapFaulty(id, next).ServeHTTP(writer, request)
+				})
+			}})
+			f.upstreamURLs = []string{f.network.GetURL(0), f.network.GetURL(1)}
+			f.startGateway()
+			payer, err := client.New(client.Options{Genesis: f.network.Genesis, URLs: []string{f.url}, DisableDirect: true})
+			require.NoError(t, err)
+			defer payer.Close()
+			transfer := f.network.NewTransfer(f.network.GetAccount(1, 0), f.network.GetAccount(0, 0), 5, func(transfer *protocol.Transfer) { transfer.Reference = []byte("a") })
+			_, err = payer.SubmitAndWait(f.ctx, transfer, client.StatusSettled)
+			require.NoError(t, err)
+			require.Positive(t, faultyCallCount.Load())
+		})
+	}
 }
