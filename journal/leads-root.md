@@ -25,6 +25,6 @@ Independent testers (models) raised these from reading the code.
 | Faulty pollers use up a target's relayed reports | Possible: the cost in `bug-cheaters-9-relayed-query-flood.md`. |
 | Replayed leases delay a wiped validator by a minute | Possible: the cost in `bug-limits-4-original-gets-no-report.md`. |
 | With epochs of 2 s and a fifth that signs no polls and reports false heads, a tester twice saw restarted members unready for over 40 s, against 28 s before [their head check](bug-operator-20-abandoned-filler.md#fix) | Possible: the false reports make that check last 2 s, and each epoch starts it again. |
-| A tester saw memory rise by 110 MB when 680 blocks became final at once | Each block's proof lists all later ones, so their total size is quadratic. [A longer halt](bug-operator-16-fillers-exceed-proof-limit.md) needs more. |
+| A tester saw memory rise by 110 MB when 680 blocks became final at once | [Fixed](bug-root-7-quadratic-proof-memory.md). |
 | Probes of unregistered peers can name an old epoch | Possible for a second, because they are updated once per tick. |
 | An unregistered peer sends forged blocks | They are verified as those of any peer. This was not run on real processes. |

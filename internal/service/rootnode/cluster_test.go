@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -45,6 +46,8 @@ type cluster struct {
 	submitTimes map[protocol.Hash]protocol.Timestamp
 	// interceptUpdate, if set, replaces the checks of each Update.
 	interceptUpdate func(*rootchain.Update)
+	// isFinalizationWithheld drops the finalize votes of all validators.
+	isFinalizationWithheld bool
 }
 
 type testValidator struct {
@@ -87,10 +90,22 @@ func (f identifyingFS) GetFileID(name string) uint64 { return f.ids[name] }
 
 type interceptingHost struct {
 	host.Host
+	cluster   *cluster
 	validator *testValidator
 }
 
 func (h interceptingHost) Send(message host.Message, peers ...protocol.ValidatorID) {
+	isWithheld := func(vote *simplex.Vote) bool {
+		return h.cluster.isFinalizationWithheld && vote.Statement.Kind == protocol.RootFinalize
+	}
+	switch m := message.(type) {
+	case *simplex.Status:
+		m.Votes = slices.DeleteFunc(m.Votes, isWithheld)
+	case *simplex.Vote:
+		if isWithheld(m) {
+			return
+		}
+	}
 	if kind := message.Kind(); kind != kindSyncResponse && kind != kindBlockShare || h.validator.interceptResponse == nil {
 		h.Host.Send(message, peers...)
 		return
@@ -127,7 +142,7 @@ func startClusterOf(t *testing.T, seed uint64, network *rootchaintest.Network) *
 func (c *cluster) startValidators(validators ...*testValidator) {
 	for _, v := range validators {
 		v.process, v.last = c.world.StartNode(v.id), nil
-		loop, startHeight := interceptingHost{v.process.NewLoop(), v}, c.head.Height
+		loop, startHeight := interceptingHost{v.process.NewLoop(), c, v}, c.head.Height
 		shards := &shardDriver{cluster: c, validator: v, loop: loop, proposed: map[protocol.BlockReference]bool{}}
 		var err error
 		v.node, err = New(Config{

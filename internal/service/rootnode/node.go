@@ -69,6 +69,7 @@ type Node struct {
 	hints        *hintExchange
 	onProbes     func(map[host.Kind]host.Message)
 
+	descendants             descendantBuffer
 	syncedHeight            protocol.RootHeight
 	isVerificationScheduled bool
 }
@@ -230,6 +231,7 @@ func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submissio
 // commitBlock announces a block before it is durable here, since a quorum's votes already are (S5).
 // A member of either epoch must fsync a closing block, because the next instance prunes the vote log.
 func (n *Node) commitBlock(next finalState) bool {
+	next.block = n.descendants.internDescendants(next.block)
 	n.server.pushBlock(next.block)
 	n.announceState(next)
 	parent := n.store.head.state
