@@ -1,4 +1,4 @@
-# K14: `kill-all` resumed after 7.7 s (open, not reproduced)
+# K14: `kill-all` resumed after 7.7 s (open)
 
 **Known** from one published run of the scenario on several machines. Its limit is 5 s. The scenario passed on one machine of 28 cores.
 
@@ -19,3 +19,19 @@ The unchanged scenario later passed on one machine of 32 cores, with 3.2 s and n
 
 **Simulation.** `TestEveryShardResumesAfterAllValidatorsAreKilled` applies the scenario's faults and limit to 21 validators, at a random point of an epoch. It passes. In 200 seeds, the slowest shard resumed
 after 0.8-4.2 s, and within 1.3 s in 169 of them. The test keeps the first 16. It models no CPU or disk time, so it does not explain the 7.7 s.
+
+## With wide-area delays
+
+The same simulation misses the limit on slower links (60 seeds each, epochs of 6 s):
+
+| Round trip | Median | Slowest | Seeds with 5 s or more |
+|---|---|---|---|
+| 50-100 ms | 1.75 s | 5.5 s | 2 |
+| 100-200 ms | 2.75 s | 6.0 s | 5 |
+| 150-300 ms | 4.0 s | 7.0 s | 17 |
+
+The slowest seed of each row was traced. In all three, an epoch closed within 2 s of the restart, and the next root's first blocks took 2-3 s. In two, a shard's first new term then ended
+without a block. The published kill also fell at a change of epochs, but nothing shows that its cause was the same.
+
+`TestEveryShardResumesAfterAllValidatorsAreKilledOnAWideAreaNetwork` keeps the second row's slowest seed as an expected failure.
+No fix was tried: the waits of a restarted root protect against a second chain, and this bug costs only time.

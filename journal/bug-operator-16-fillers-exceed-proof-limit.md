@@ -20,3 +20,5 @@
 
 **Tests.** `TestFillersFollowTheRounds` counted 357 fillers in 20 s before the first fix, and allows 81. Its expected failure extrapolated those 20 s linearly to a day.
 `TestUnfinalizedBlocksFitInAProofAfterALongHalt` replaces that part, and also requires the root to resume. Before the second fix it counted 720 blocks in minutes 3 to 6; it allows 255.
+Its expected failure shows the remaining cost: after 6 minutes, all honest members have new final blocks within 16 and 30 s, against a limit of 12 s. After halts of under 20 s they need 4-8 s.
+Without the wait they needed 30-34 s, so removing it would not fix this (all simulated).

@@ -40,3 +40,4 @@ The tester's script then saw no halt in 18 restarts.
 ## What remains
 
 A restarted quorum still waits 2.5 s for an absent validator. That is the price of the fix for K1: the absent one may be a distant holder of later blocks.
+`TestRestartedQuorumResumesWithoutWaitingForAnAbsentMember` is expected to fail: the root resumes after 2.8 s against a limit of 2 s, which it meets if nobody is absent.

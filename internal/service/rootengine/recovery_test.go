@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -135,7 +136,11 @@ func TestUnfinalizedBlocksFitInAProofAfterALongHalt(t *testing.T) {
 			require.Less(t, growth, 2*blocksPerDoubling, "blocks in the second half")
 			require.Less(t, int(firstHeight)+doublingsInAYear*growth, protocol.MaxProofDescendants)
 			c.startStopped()
+			startTime := c.Elapsed()
 			c.requireProgress(4, duration/3)
+			// After a short halt, the root resumes within about two runs.
+			resumeTime := c.Elapsed() - startTime
+			knownbug.Expect(t, "operator-16", func(t testing.TB) { require.Less(t, resumeTime, 3*runDuration) })
 		})
 	}
 }

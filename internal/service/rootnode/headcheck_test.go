@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -130,6 +131,26 @@ func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The limit is the longest halt without head checks, rounded up.
+func TestRestartedQuorumResumesWithoutWaitingForAnAbsentMember(t *testing.T) {
+	t.Parallel()
+	const resumeLimit = 2 * time.Second
+	measureHalt := func(isAbsent bool) time.Duration {
+		c, absent := startClusterWithAbsentChecker(t, 0)
+		c.crashValidators(c.listOthers(absent)...)
+		c.world.RunFor(4 * time.Second)
+		if c.startValidators(c.listOthers(absent)...); !isAbsent {
+			c.startValidators(absent)
+		}
+		startTime, startTimestamp := c.world.Elapsed(), c.world.Now()
+		c.waitUntil("a new block is final", 30*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
+		return c.world.Elapsed() - startTime
+	}
+	require.Less(t, measureHalt(false), resumeLimit)
+	haltDuration := measureHalt(true)
+	knownbug.Expect(t, "operator-9", func(t testing.TB) { require.Less(t, haltDuration, resumeLimit) })
 }
 
 // A restarted member catches up before its abstention ends, so readiness must wait for both.
