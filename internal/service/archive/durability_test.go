@@ -161,7 +161,7 @@ func TestOneCallerDoesNotStarveTheOthers(t *testing.T) {
 	node := f.nodes[0]
 	host.Repeat(node.loop, time.Millisecond, func() {
 		endTime := node.loop.Elapsed() + 10*time.Millisecond
-		node.service.FetchSegment(Caller{"flooder", func() bool { return node.loop.Elapsed() > endTime }}, query, func([]byte, error) {})
+		node.service.FetchSegment(Caller{ID: "flooder", HasLeft: func() bool { return node.loop.Elapsed() > endTime }}, query, func([]byte, error) {})
 	})
 	f.world.RunFor(5 * time.Second)
 	for range 10 {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -203,4 +204,66 @@ func TestHolderThatClaimsPrunedBlocksIsNamedAndHidesNoOtherBlock(t *testing.T) {
 			knownbug.Expect(t, "merchant-6", func(t testing.TB) { require.True(t, f.nodes[0].service.isComplete) })
 		})
 	}
+}
+
+// editSegments makes validator id apply edit to each segment that it sends.
+func (f *fixture) editSegments(id protocol.ValidatorID, edit func(*protocol.Segment)) {
+	f.nodes[id].editMessage = func(message host.Message) {
+		if response, isResponse := message.(*Response); isResponse && response.Result == ResultSegment {
+			segment := new(protocol.Segment)
+			require.NoError(f.t, codec.Decode(response.Segment, segment))
+			edit(segment)
+			response.Segment = codec.Encode(segment)
+		}
+	}
+}
+
+// unseatOtherHolders returns the only validator with the block of query that keeps its seat, and so is asked first.
+func (f *fixture) unseatOtherHolders(query protocol.SegmentQuery) protocol.ValidatorID {
+	seated := f.nodes[0].service.env.directory.sets[query.Shard][0].holders[0]
+	for _, id := range f.listValidatorsWithFile(query) {
+		if id != seated {
+			f.endSeats(id)
+		}
+	}
+	return seated
+}
+
+func TestFetchReachesExitedHoldersAfterAnInvalidRootProof(t *testing.T) {
+	f := newFixture(t, 20)
+	query := f.findRemoteQuery()
+	cheater := f.unseatOtherHolders(query)
+	for _, edit := range []func(*protocol.Segment){
+		func(segment *protocol.Segment) { segment.Proof.Final.Root.Header.View++ },
+		func(segment *protocol.Segment) { segment.Proof.Final.Root.Header.Epoch += 1000 },
+	} {
+		f.editSegments(cheater, edit)
+		data, err := f.fetchOnce(query)
+		require.NoError(t, err)
+		segment, err := decodeAnswer(query, data)
+		require.NoError(t, err)
+		require.NoError(t, f.verifyRootProof(&segment.Proof.Final.Root))
+	}
+}
+
+func TestBlockWithAnUnknownRootCommitteeIsNotPruned(t *testing.T) {
+	f := newFixture(t, 10)
+	query := f.findRemoteQuery()
+	f.nodes[0].service.env.VerifyRootProof = func(*protocol.RootProof) error { return errors.New("the root committee is unknown") }
+	_, err := f.fetchOnce(query)
+	require.ErrorIs(t, err, ErrUnavailable)
+}
+
+func TestCopyReachesExitedHoldersAfterAnUnstorableSegment(t *testing.T) {
+	f := newFixture(t, 20)
+	query := f.findRemoteQuery()
+	query.Height = 3
+	f.editSegments(f.unseatOtherHolders(query), func(segment *protocol.Segment) {
+		segment.Parent, segment.Blocks = nil, segment.Blocks[query.Height-min(query.Height, segment.Blocks[0].Header.Height):]
+	})
+	node := f.nodes[0]
+	require.Nil(t, node.service.env.store.findFile(query))
+	node.loop.Post(func() { node.service.refiller.refillGap(gap{query.Shard, heightRange{query.Height, query.Height}}) })
+	f.world.RunFor(fetchTimeout)
+	require.NotNil(t, node.service.env.store.findFile(query))
 }

@@ -31,6 +31,8 @@ type Caller struct {
 	ID string
 	// HasLeft, if set, reports whether the result is no longer needed.
 	HasLeft func() bool
+	// isUsable, if set, selects the valid segments of peers that end a fetch. It runs off the loop.
+	isUsable func(*protocol.Segment) bool
 }
 
 // fetcher finds segments for this validator's clients.
@@ -249,18 +251,26 @@ func (r *fetcher) handleResponse(response *Response) {
 	}
 }
 
-// checkSegment ends the fetch with the segment of response, or takes an inconsistent one for ResultMissing, which its
-// sender could have answered too. It leaves the root proof to the caller: this validator may not know that epoch.
+// checkSegment ends the fetch with the segment of response, or takes it for a result that its sender could have
+// answered too: ResultMissing if it is inconsistent, and ResultPending if it is unusable or its root proof fails, as a
+// valid one does whose epoch this validator does not know yet.
 func (r *fetcher) checkSegment(a *attempt, response *Response) {
 	a.hasSegment, a.answerTime = true, a.deadline
-	var err error
-	r.Loop.RunBackground(func() { _, err = decodeAnswer(a.query, response.Segment) }, func() {
+	result := ResultSegment
+	r.Loop.RunBackground(func() {
+		switch segment, err := decodeAnswer(a.query, response.Segment); {
+		case err != nil:
+			result = ResultMissing
+		case a.caller.isUsable != nil && !a.caller.isUsable(segment), r.VerifyRootProof(&segment.Proof.Final.Root) != nil:
+			result = ResultPending
+		}
+	}, func() {
 		switch a.hasSegment = false; {
 		case r.attempts[response.Envelope] != a:
-		case err == nil:
+		case result == ResultSegment:
 			r.finishFetch(a.fetch, response.Segment, nil)
 		default:
-			r.handleResponse(&Response{Envelope: response.Envelope, Result: ResultMissing})
+			r.handleResponse(&Response{Envelope: response.Envelope, Result: result})
 		}
 	})
 }

@@ -123,7 +123,8 @@ func (r *refiller) refillGap(target gap) {
 	randomHeight := target.first + protocol.Height(r.Loop.Random().Uint64N(uint64(target.countBlocks())))
 	endHeight := target.last - deniedCount%target.countBlocks()
 	height := [probeCount]protocol.Height{endHeight, target.first, randomHeight}[failureCount%probeCount]
-	r.downloadSegment(target.shard, height, func(segment *protocol.Segment, err error) {
+	isUsable := func(segment *protocol.Segment) bool { return isStorable(segment, failureCount) }
+	r.downloadSegment(target.shard, height, isUsable, func(segment *protocol.Segment, err error) {
 		switch isDenied := errors.Is(err, ErrNotFound); {
 		case isDenied && height == endHeight:
 			firstHeight := max(target.first, r.directory.findFirstHeight(target.shard, height))
@@ -169,9 +170,9 @@ func trimSegment(segment *protocol.Segment, heights heightRange) *protocol.Segme
 }
 
 // downloadSegment calls done with a verified segment that has the block at height, or with nil and an error.
-func (r *refiller) downloadSegment(shard protocol.ShardID, height protocol.Height, done func(*protocol.Segment, error)) {
+func (r *refiller) downloadSegment(shard protocol.ShardID, height protocol.Height, isUsable func(*protocol.Segment) bool, done func(*protocol.Segment, error)) {
 	query := protocol.SegmentQuery{Shard: shard, Height: height}
-	r.fetcher.startFetch(Caller{ID: "refiller"}, query, func(data []byte, err error) {
+	r.fetcher.startFetch(Caller{ID: "refiller", isUsable: isUsable}, query, func(data []byte, err error) {
 		var segment *protocol.Segment
 		r.Loop.RunBackground(func() {
 			if err == nil {
@@ -199,7 +200,7 @@ func (r *refiller) verifySegment(query protocol.SegmentQuery, data []byte) (*pro
 
 // rebuildSegment calls done with the last blocks of target from the block store, or with nil.
 func (r *refiller) rebuildSegment(target gap, done func(*protocol.Segment)) {
-	r.downloadSegment(target.shard, target.last+1, func(successor *protocol.Segment, _ error) {
+	r.downloadSegment(target.shard, target.last+1, nil, func(successor *protocol.Segment, _ error) {
 		if successor == nil {
 			done(nil)
 			return

@@ -1,7 +1,6 @@
 package querytest
 
 import (
-	"errors"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
@@ -81,7 +80,7 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 		ReadAncestors: func(_ *protocol.ShardHeader, _, _ int, done func(*protocol.ShardHeader, []*protocol.ShardBlock)) {
 			done(nil, nil)
 		},
-		VerifyRootProof: func(*protocol.RootProof) error { return errors.ErrUnsupported }, // The node refills nothing.
+		VerifyRootProof: func(*protocol.RootProof) error { return nil }, // Clients under test must reject forged proofs themselves.
 	})
 	host.Handle(n.Loop, n.handleForward)
 	n.observeRoot(network.Chain.Updates[0])
