@@ -24,6 +24,7 @@ const (
 	messageLease
 	messageHeadReport
 	messageAddressHint
+	messageArchiveConfirmation
 )
 
 // RootVoteKind is the statement that a root member signs.
@@ -135,6 +136,11 @@ func (n NetworkID) HeadReportMessage(poller ValidatorID, nonce uint64, epoch Epo
 		codec.Uint(c, &epoch)
 		codec.Uint(c, &view)
 	})
+}
+
+// ArchiveConfirmationMessage returns what a holder signs to confirm a copy of the blocks that an encoded request selects.
+func (n NetworkID) ArchiveConfirmationMessage(request []byte) []byte {
+	return n.encodeMessage(messageArchiveConfirmation, func(c *codec.Codec) { c.Fixed(request) })
 }
 
 // AddressHintMessage returns what a validator signs to announce a peer address that the registry lacks.

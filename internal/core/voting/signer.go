@@ -64,6 +64,11 @@ func (s *Signer) SignAddressHint(peerAddress string, timestamp protocol.Timestam
 	return s.identityKey.Sign(s.network.AddressHintMessage(peerAddress, timestamp))
 }
 
+// SignArchiveConfirmation signs the answer to an encoded request for the confirmation of archived blocks.
+func (s *Signer) SignArchiveConfirmation(request []byte) [64]byte {
+	return s.identityKey.Sign(s.network.ArchiveConfirmationMessage(request))
+}
+
 // SignShardProposal signs the proposal of a shard block.
 func (s *Signer) SignShardProposal(block protocol.BlockReference) [64]byte {
 	return s.identityKey.Sign(s.network.ShardProposalMessage(block))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
@@ -48,6 +49,7 @@ type testNode struct {
 	loop     host.Host
 	service  *Service
 	fs       *storagetest.MemoryFS
+	signer   *voting.Signer
 	maxBytes uint64
 	isLying  bool
 	// isForging makes the node serve segments whose root proof has an invalid certificate.
@@ -106,8 +108,9 @@ func newFixture(t *testing.T, validatorCount int) *fixture {
 	require.NoError(t, err)
 	signers := &rootchaintest.Network{Genesis: development.Genesis, BLS: cryptotest.NewFastBLS()}
 	f := &fixture{t: t, world: hosttest.NewWorld(1)}
-	for _, secrets := range development.Keys {
-		signers.VotingKeys, f.nodes = append(signers.VotingKeys, secrets.Voting), append(f.nodes, &testNode{fs: storagetest.NewMemoryFS()})
+	for id, secrets := range development.Keys {
+		signer := voting.NewSigner(signers.BLS, development.Genesis.NetworkID(), protocol.ValidatorID(id), secrets.Identity, secrets.Voting)
+		signers.VotingKeys, f.nodes = append(signers.VotingKeys, secrets.Voting), append(f.nodes, &testNode{fs: storagetest.NewMemoryFS(), signer: signer})
 	}
 	f.chain = rootchaintest.NewChain(signers)
 	f.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
@@ -144,7 +147,8 @@ func (f *fixture) startNode(id int) {
 			}
 			done(parent, blocks[first-1:child.Height-1])
 		},
-		VerifyRootProof: f.verifyRootProof,
+		VerifyRootProof:  f.verifyRootProof,
+		SignConfirmation: node.signer.SignArchiveConfirmation,
 	})
 	require.NoError(f.t, err)
 }
@@ -357,7 +361,8 @@ func TestLargeRunIsSplitIntoVerifiableSegments(t *testing.T) {
 func FuzzRequest(f *testing.F) { codectest.Fuzz(f, &Request{Query: protocol.SegmentQuery{Height: 1}}) }
 
 func FuzzResponse(f *testing.F) {
-	codectest.Fuzz(f, &Response{Result: ResultSegment, Holders: []protocol.ValidatorID{1}, Segment: []byte{1}})
+	codectest.Fuzz(f, &Response{Result: ResultSegment, Holders: []protocol.ValidatorID{1}, Segment: []byte{1}},
+		&Response{Result: ResultArchived, Signature: [64]byte{1}})
 }
 
 func FuzzHolderResponse(f *testing.F) {

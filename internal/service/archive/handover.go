@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -15,7 +17,7 @@ const (
 	// LogHandedOver is logged once an exited validator may stop.
 	LogHandedOver = "the archive is handed over"
 	// logHandoverWait is logged in each epoch until LogHandedOver.
-	logHandoverWait = "other validators are copying the archive; keep this one running"
+	logHandoverWait = "other validators are copying the archive; keep this one running. Each awaited validator must run, and have space within its max_archive_mib"
 	// handoverPath is the file that holds the validator's identity after LogHandedOver.
 	handoverPath = DirectoryName + "/handed-over"
 	// maxCheckedRanges bounds the ranges for which one round requests confirmations.
@@ -34,10 +36,16 @@ func hasHandoverFile(data storage.FS, identity protocol.Address) bool {
 	return err == nil && bytes.Equal(stored, identity[:])
 }
 
-// confirmationKey selects a range of blocks, one of their holders, and one path to it.
+// confirmationKey selects a range of blocks and one of their holders.
 type confirmationKey struct {
 	blocks gap
-	path   candidate
+	holder protocol.ValidatorID
+}
+
+// confirmationRequest is sent in each round until its holder has signed it.
+type confirmationRequest struct {
+	Request
+	isConfirmed bool
 }
 
 // handover runs after this validator's exit, until most seated holders of each of its blocks have confirmed a durable
@@ -49,9 +57,8 @@ type handover struct {
 	isPending             atomic.Bool
 	isWriting, isComplete bool
 	confirmedHeights      []heightSet // By shard.
-	// envelopes and isConfirmed describe the requests of the latest round. A repeated request keeps its Envelope.
-	envelopes     map[confirmationKey]Envelope
-	isConfirmed   map[Envelope]bool
+	// requests holds those of the latest round.
+	requests      map[confirmationKey]*confirmationRequest
 	nextRoundTime time.Duration
 	loggedEpoch   protocol.Epoch
 	// storedIdentity is the content of handoverPath at the start.
@@ -80,36 +87,32 @@ func (h *handover) runRound() {
 		return
 	}
 	h.isPending.Store(true)
-	envelopes, isConfirmed := h.envelopes, h.isConfirmed
-	h.envelopes, h.isConfirmed = make(map[confirmationKey]Envelope), make(map[Envelope]bool)
+	previousRequests := h.requests
+	h.requests = make(map[confirmationKey]*confirmationRequest)
 	requestConfirmation := func(key confirmationKey) bool {
-		envelope, isRepeated := envelopes[key]
-		if !isRepeated {
-			envelope = Envelope{ID: h.Loop.Random().Uint64(), Requester: h.Self, Holder: key.path.holder}
+		request := previousRequests[key]
+		if request == nil {
+			request = &confirmationRequest{Request: Request{
+				Envelope:   Envelope{ID: h.Loop.Random().Uint64(), Requester: h.Self, Holder: key.holder},
+				Query:      protocol.SegmentQuery{Shard: key.blocks.shard, Height: key.blocks.first},
+				LastHeight: key.blocks.last,
+			}}
 		}
-		if h.envelopes[key], h.isConfirmed[envelope] = envelope, isConfirmed[envelope]; !isConfirmed[envelope] {
-			query := protocol.SegmentQuery{Shard: key.blocks.shard, Height: key.blocks.first}
-			h.Loop.Send(&Request{Envelope: envelope, Query: query, LastHeight: key.blocks.last}, key.path.firstHop)
+		if h.requests[key] = request; !request.isConfirmed {
+			h.Loop.Send(&request.Request, h.listFirstHops(key.holder)...)
 		}
-		return isConfirmed[envelope]
+		return request.isConfirmed
 	}
 	for _, blocks := range ranges {
 		h.checkRange(blocks, requestConfirmation)
 	}
 }
 
-// checkRange records blocks as confirmed if requestConfirmation holds for most paths to most of their seated holders.
-// One path does not suffice, because a relay can forge a response.
+// checkRange records blocks as confirmed if requestConfirmation holds for most of their seated holders.
 func (h *handover) checkRange(blocks gap, requestConfirmation func(confirmationKey) bool) {
 	holders := h.directory.listSeatedHolders(protocol.SegmentQuery{Shard: blocks.shard, Height: blocks.first})
 	awaited := slices.DeleteFunc(slices.Clone(holders), func(holder protocol.ValidatorID) bool {
-		firstHops, confirmationCount := h.listFirstHops(holder), 0
-		for _, firstHop := range firstHops {
-			if requestConfirmation(confirmationKey{blocks, candidate{holder, firstHop}}) {
-				confirmationCount++
-			}
-		}
-		return 2*confirmationCount > len(firstHops)
+		return requestConfirmation(confirmationKey{blocks, holder})
 	})
 	if 2*len(awaited) < len(holders) {
 		h.confirmedHeights[blocks.shard] = newHeightSet(append(slices.Clone(h.confirmedHeights[blocks.shard]), blocks.heightRange))
@@ -155,9 +158,12 @@ func (h *handover) recordCompletion(identity protocol.Address) {
 	})
 }
 
-// handleConfirmation takes the Envelope of a ResultArchived.
-func (h *handover) handleConfirmation(envelope Envelope) {
-	if _, isOpen := h.isConfirmed[envelope]; isOpen {
-		h.isConfirmed[envelope] = true
+// handleConfirmation takes a ResultArchived. An invalid signature is no error, because an honest relay passes one on.
+func (h *handover) handleConfirmation(response *Response) {
+	for key, request := range h.requests {
+		if request.Envelope == response.Envelope && !request.isConfirmed {
+			message := h.root.Network.ArchiveConfirmationMessage(codec.Encode(&request.Request))
+			request.isConfirmed = crypto.VerifySignature(h.root.Validators[key.holder].Identity, message, response.Signature)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -94,12 +95,61 @@ func TestFalseConfirmationsOfOneHolderAndRelayDoNotEndAHandover(t *testing.T) {
 		for _, id := range holders {
 			handover := f.nodes[id].service.handover
 			require.False(t, handover.isComplete)
-			for key, envelope := range handover.envelopes {
-				if key.path.firstHop == 0 {
-					handover.handleConfirmation(envelope)
+			for key, request := range handover.requests {
+				if !slices.Contains(handover.listFirstHops(key.holder), 0) {
+					continue
 				}
+				sendConfirmation := func(signer protocol.ValidatorID, signed Request) {
+					signature := f.nodes[signer].signer.SignArchiveConfirmation(codec.Encode(&signed))
+					handover.handleConfirmation(&Response{Envelope: request.Envelope, Result: ResultArchived, Signature: signature})
+				}
+				sendConfirmation(0, request.Request)
+				// A relay can obtain the holder's signature of another range, or keep that of an earlier request.
+				otherRange, otherID := request.Request, request.Request
+				otherRange.Query.Height++
+				otherID.Envelope.ID++
+				sendConfirmation(key.holder, otherRange)
+				sendConfirmation(key.holder, otherID)
 			}
 		}
 	}
 	require.True(t, f.nodes[holders[0]].service.IsHandoverPending())
+}
+
+func TestHoldersAtTheirByteLimitDoNotConfirmAHandover(t *testing.T) {
+	f := newFixture(t, 10)
+	f.allowsDirectResponses = true
+	query := f.findRemoteQuery()
+	f.runRounds(200)
+	leavers := f.nodes[0].service.env.directory.listSeatedHolders(query)
+	setOtherLimits := func(maxBytes uint64) {
+		for id, node := range f.nodes {
+			if !slices.Contains(leavers, protocol.ValidatorID(id)) {
+				node.maxBytes = maxBytes
+				f.cutPower(id)
+			}
+		}
+	}
+	setOtherLimits(4 << 10)
+	f.runRounds(1500)
+	f.endSeats(leavers...)
+	f.runRounds(600)
+	require.Empty(t, f.listValidatorsWithFile(query))
+	for _, id := range leavers {
+		require.False(t, f.nodes[id].service.handover.confirmedHeights[query.Shard].hasHeight(query.Height))
+		require.False(t, IsHandedOver(f.nodes[id].fs, f.chain.State.Validators[id].Identity))
+	}
+	setOtherLimits(0)
+	f.stopAfterHandover(leavers...)
+	require.Greater(t, len(f.listValidatorsWithFile(query)), len(leavers)/2)
+}
+
+func TestStoppedRelaysDoNotProlongAHandover(t *testing.T) {
+	f := newFixture(t, 10)
+	f.allowsDirectResponses = true
+	f.runRounds(300)
+	f.endSeats(0, 1) // Validator 1 is outbound-only. 4 relays remain.
+	f.nodes[2].Crash()
+	f.nodes[4].Crash()
+	f.stopAfterHandover(0, 1)
 }

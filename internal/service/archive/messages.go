@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"crypto/ed25519"
+
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -31,7 +33,7 @@ func (e *Envelope) Code(c *codec.Codec) {
 type Request struct {
 	Envelope Envelope
 	Query    protocol.SegmentQuery
-	// LastHeight, if positive, asks only whether the holder needs no copy of the blocks from Query.Height to LastHeight.
+	// LastHeight, if positive, asks only whether the holder has a copy of the blocks from Query.Height to LastHeight.
 	// The answer is ResultArchived or none.
 	LastHeight protocol.Height
 }
@@ -69,6 +71,8 @@ type Response struct {
 	Result   Result
 	Holders  []protocol.ValidatorID // With ResultMissing and ResultPending.
 	Segment  []byte                 // With ResultSegment.
+	// Signature is part of a ResultArchived only. The holder signs the whole Request, so a relay cannot change it.
+	Signature [ed25519.SignatureSize]byte
 }
 
 // Kind implements host.Message.
@@ -80,6 +84,9 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Enum(c, &r.Result, ResultArchived)
 	codec.UintList(c, &r.Holders, maxReferrals)
 	c.Bytes(&r.Segment, protocol.MaxMessageSize)
+	if r.Result == ResultArchived {
+		c.Fixed(r.Signature[:])
+	}
 }
 
 // HolderRequest asks for the holder sets of all shards in a range of epochs, which includes both ends.

@@ -15,6 +15,8 @@ const (
 	maxBurst = time.Second
 	// maxRelayedRequests bounds the requests whose responses a relay passes back.
 	maxRelayedRequests = 256
+	// confirmationBytes is the upload that a signed confirmation counts as.
+	confirmationBytes = 256
 )
 
 // server answers and relays the requests of peers.
@@ -61,10 +63,13 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *Request) erro
 }
 
 // confirmRange answers only while this validator has a seat, so that its own handover covers the confirmed blocks.
+// It confirms no block that Config.MaxBytes excludes.
 func (s *server) confirmRange(from protocol.ValidatorID, request *Request) {
-	archived, found := s.inventories[request.Query.Shard].archived.findRange(request.Query.Height)
-	if found && archived.last >= request.LastHeight && isSeated(s.root, s.Self) {
-		s.Loop.Send(&Response{Envelope: request.Envelope, Result: ResultArchived}, from)
+	query := request.Query
+	archived, found := s.inventories[query.Shard].archived.findRange(query.Height)
+	hasCopy := found && archived.last >= request.LastHeight && query.Height > s.store.prunedHeights[query.Shard]
+	if hasCopy && isSeated(s.root, s.Self) && s.reserveUpload(from, confirmationBytes) {
+		s.Loop.Send(&Response{Envelope: request.Envelope, Result: ResultArchived, Signature: s.SignConfirmation(codec.Encode(request))}, from)
 	}
 }
 

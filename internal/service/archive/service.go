@@ -14,6 +14,7 @@
 package archive
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 
@@ -58,6 +59,8 @@ type Config struct {
 	ReadAncestors func(child *protocol.ShardHeader, maxCount, maxBytes int, done func(parent *protocol.ShardHeader, blocks []*protocol.ShardBlock))
 	// VerifyRootProof checks a proof against the root committee of its epoch. It runs off the loop.
 	VerifyRootProof func(*protocol.RootProof) error
+	// SignConfirmation is voting.Signer.SignArchiveConfirmation.
+	SignConfirmation func(request []byte) [ed25519.SignatureSize]byte
 }
 
 // environment is what the parts of a Service share.
@@ -159,7 +162,7 @@ func (s *Service) ObserveFinal(header *protocol.ShardHeader, block *protocol.Sha
 	s.recorder.observeFinal(header, block)
 }
 
-// FetchSegment calls done once, unless caller has left, with an encoded protocol.Segment whose root proof is unverified,
+// FetchSegment calls done once, unless caller has left, with an encoded protocol.Segment,
 // ErrNotFound or ErrUnavailable. The shard of query must exist.
 func (s *Service) FetchSegment(caller Caller, query protocol.SegmentQuery, done func([]byte, error)) {
 	wasPending := s.refiller.isPending(query)
@@ -176,7 +179,7 @@ func (s *Service) handleResponse(_ protocol.ValidatorID, response *Response) err
 	case response.Envelope.Requester != s.env.Self:
 		s.server.relayResponse(response)
 	case response.Result == ResultArchived:
-		s.handover.handleConfirmation(response.Envelope)
+		s.handover.handleConfirmation(response)
 	default:
 		s.fetcher.handleResponse(response)
 	}

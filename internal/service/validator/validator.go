@@ -79,7 +79,7 @@ func New(config Config) (*Validator, error) {
 		Loop: config.RootLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
 	})
 	var err error
-	v.Archive, err = archive.New(v.buildArchiveConfig(&config, ledgerConfig))
+	v.Archive, err = archive.New(v.buildArchiveConfig(&config, ledgerConfig, signer))
 	if err != nil {
 		return nil, err
 	}
@@ -143,9 +143,10 @@ func (v *Validator) buildQueryConfig(config *Config, ledgerConfig *ledger.Config
 }
 
 // buildArchiveConfig posts each call of the archive to the shard loop.
-func (v *Validator) buildArchiveConfig(config *Config, ledgerConfig *ledger.Config) archive.Config {
+func (v *Validator) buildArchiveConfig(config *Config, ledgerConfig *ledger.Config, signer *voting.Signer) archive.Config {
 	return archive.Config{
 		Loop: config.QueryLoop, FS: config.FS, Self: config.ID, Parameters: ledgerConfig.Parameters, MaxBytes: config.MaxArchiveBytes,
+		SignConfirmation: signer.SignArchiveConfirmation,
 		RetainBlocks: func(id protocol.ShardID, isRetained func(protocol.Height) bool, maxBytes uint64) {
 			config.ShardLoop.Post(func() { v.Shards.RetainBlocks(id, isRetained, maxBytes) })
 		},
