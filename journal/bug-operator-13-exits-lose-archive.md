@@ -8,28 +8,27 @@ Found by an independent tester (a model) of the operator's tools.
 |---|---|
 | Nobody took over the share of a holder that exits. | Later holders [replace it](bug-history-14-orphaned-archive-has-one-copy.md), and copy its blocks like any gap. |
 | At 0.5 MB/s the copy can outlast the last epoch, and the operator could not see that. | The exited validator asks the seated holders of each of its blocks until most confirm a durable copy. Until then, `validator status` has `archive_wait`. |
-| Peers refused it when its bond lock ended, even during the copy. | Until that confirmation it sends a heartbeat in each epoch, and the lock lasts for a window after the last one. The root accepts those for 24 hours. This is a rule of format 3. |
+| Peers refused it when its bond lock ended, even during the copy. | Peers accept a former seat holder for 24 hours. The first fix extended the lock with heartbeats, and was [undone](bug-members-33-replayed-heartbeats.md). |
 
 **Cheaters.** A minority of a block's seated holders can neither end nor prolong the wait. A relay can forge a response, so an outbound-only holder
-must confirm through most of its relays. A faulty or stopped half of one set can delay the bond by up to a day and a window, unless the operator stops the validator.
-An exited cheater can keep its connections for that long, with its bond still at stake.
+must confirm through most of its relays. A faulty or stopped half of one set can prolong the wait to a day.
 
 **Result.** Four founders with 46 MB each exited from a network with 2 s epochs, on real processes (one run each). Before the last two fixes,
 172 of 849 blocks were lost although each founder ran until its bond returned. With them, all four joiners held all 845, and the bonds returned.
 In one run, 12 seats in 2 committees, half of them outbound-only, turned over twice through exits, deaths and bans. Every handover ended within 17 epochs,
 and every bond and reward was accounted for.
 
-**Cost.** A copy that takes over 5 epochs delays the bond by its remainder. A `Request` has 8 more bytes.
+**Cost.** A `Request` has 8 more bytes.
 
-**Limits.** A validator that is stopped despite `archive_wait`, or is down for the rest of its lock, is a lost holder like a failed disk.
+**Limits.** A validator that is stopped despite `archive_wait` is a lost holder like a failed disk.
 A holder also confirms the blocks that its `max_archive_mib` excludes.
 
 | Rejected | Reason |
 |---|---|
-| The root holds back an exit until the copiers confirm | The root cannot check a copy, so a cheater could block the exit. Here only the owner's own heartbeats delay its bond. |
+| The root holds back an exit until the copiers confirm | The root cannot check a copy, so a cheater could block the exit. |
 | A higher upload rate after the exit | It only moves the limit, and a slow link still misses it. |
-| Peers accept every exited validator for 24 hours | It would have no bond at stake. |
+| Peers accept every exited validator for 24 hours | Joins and exits without a seat would multiply the connections that one bond buys. |
 
 **Tests.** `TestHistorySurvivesTheExitOfAllItsHolders` failed without the first fix. Its expected failure, which stopped the holders after one epoch of exhausted uploads, is
 replaced by `TestHandoverOutlastsExhaustedUploads`, which stops each as soon as it reports completion. That test fails if no confirmation is required, and
-`TestS16HeartbeatsOfAnExitedValidatorDelayItsRevocation` fails with the old lock.
+`TestS16PeersAcceptAnExitedValidatorUntilItsArchiveExpires` fails if the connections end with the lock.

@@ -65,7 +65,7 @@ the look-up moved to a later set, and omitted validators that had copied the blo
 With the fix of [history-14](bug-history-14-orphaned-archive-has-one-copy.md), an exit removes nobody from the list. `TestLookupIncludesExitedCopiers`
 failed without it. In `TestExitedCopierSuppliesTheLastCopy`, all holders refill from an exited copier. It was not run on real processes.
 
-Two limits remain (read, not run). Peers refuse an exited validator once its bond lock ends (`IsRevoked`), which it now [delays until its blocks are copied](bug-operator-13-exits-lose-archive.md).
+Two limits remain (read, not run). Peers refuse an exited validator a day after its seat ends (`IsConnectionRefused`), which bounds [the copy of its blocks](bug-operator-13-exits-lose-archive.md).
 A look-up asks unseated validators last, waits 0.4 s for each stopped one and ends after 15 s, so dozens of stopped ones can hide a running one from it.
 
 ## A wiped validator without chunks

@@ -11,7 +11,7 @@ import (
 // names no epoch or root height, so a validator can sign one however far it lags.
 type Heartbeat struct {
 	Validator ValidatorID
-	Timestamp Timestamp // Compared only with that of the validator's last recorded heartbeat.
+	Timestamp Timestamp // Must be recent, and follow that of the validator's last recorded heartbeat.
 	Signature [64]byte  // By the identity key of Validator.
 }
 

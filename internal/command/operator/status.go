@@ -64,6 +64,8 @@ func newStatus(state *rootchain.State, identity protocol.Address, balance protoc
 		status.UnlockTime = time.UnixMilli(int64(m.GetUnlockTime(&state.Parameters))).UTC()
 		if !state.HasBondLockEnded(m) {
 			status.UnlockEpoch = max(status.UnlockEpoch, state.Epoch+1)
+		}
+		if !rootchain.IsConnectionRefused(state, id) {
 			if _, err := os.Stat(dataDirectory); err != nil || !archive.IsHandedOver(storage.NewUnlockedDirectory(dataDirectory), identity) {
 				status.ArchiveWait = fmt.Sprintf("%s has no record that other validators have copied its archived blocks", dataDirectory)
 			}
@@ -85,7 +87,7 @@ func (s *Status) WriteText(writer io.Writer) error {
 	switch {
 	case s.IsBanned:
 		fmt.Fprintln(buffer, "It is banned, and its bond is forfeited")
-	case s.UnlockEpoch > s.Epoch:
+	case s.UnlockEpoch > s.Epoch || s.ArchiveWait != "":
 		switch {
 		case s.ArchiveWait != "":
 			fmt.Fprintf(buffer, "Keep it running until it logs %q, because %s\n", archive.LogHandedOver, s.ArchiveWait)
@@ -94,7 +96,9 @@ func (s *Status) WriteText(writer io.Writer) error {
 		default:
 			fmt.Fprintln(buffer, "No other validator needs its archived blocks")
 		}
-		fmt.Fprintf(buffer, "The bond returns to its account no sooner than epoch %d and %s\n", s.UnlockEpoch, s.UnlockTime.Format(time.RFC3339))
+		if s.UnlockEpoch > s.Epoch {
+			fmt.Fprintf(buffer, "The bond returns to its account no sooner than epoch %d and %s\n", s.UnlockEpoch, s.UnlockTime.Format(time.RFC3339))
+		}
 	case s.ExitWait != "":
 		fmt.Fprintf(buffer, "Its exit waits for a joiner with a peer address, because %s; keep it running\n", s.ExitWait)
 	case s.AdmissionWait != "":

@@ -41,3 +41,16 @@ func TestExitIsCompleteOnlyAfterTheHandoverOfTheArchive(t *testing.T) {
 	require.NoError(t, storage.WriteFile(data, "archive/handed-over", identity[:]))
 	requireText(directory, "No other validator needs")
 }
+
+func TestStatusReportsAHandoverThatOutlastsTheBondLock(t *testing.T) {
+	state := &rootchain.State{Validators: []rootchain.Validator{{Membership: rootchain.Membership{Status: rootchain.Exited, SeatEpoch: 1, SeatEndTime: 1}}}}
+	state.Epoch, state.Timestamp = 20, 2
+	directory := t.TempDir()
+	require.NoError(t, storage.WriteFile(storage.NewUnlockedDirectory(directory), "archive/segments/0-1-1-1-1-1.segment", []byte{1}))
+	var text strings.Builder
+	require.NoError(t, newStatus(state, protocol.Address{}, 0, directory).WriteText(&text))
+	require.Contains(t, text.String(), "Keep it running until")
+	require.NotContains(t, text.String(), "The bond returns")
+	state.Timestamp = state.Timestamp.Add(protocol.HistoryDuration)
+	require.Empty(t, newStatus(state, protocol.Address{}, 0, directory).ArchiveWait)
+}

@@ -3,6 +3,7 @@ package rootchain
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
@@ -53,8 +54,7 @@ func isAbsent(s *State, id protocol.ValidatorID) bool {
 }
 
 // IsHeartbeatDue reports whether validator id has been released or, without a heartbeat in this epoch, waits for a seat, is
-// halfway to a release, has missed the latest sample, or may extend its bond lock. The root records no other heartbeats,
-// which bounds their rate.
+// halfway to a release, or has missed the latest sample. The root records no other heartbeats, which bounds their rate.
 func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
 	validator, err := findValidator(s, id)
 	if err != nil || validator.Penalty.IsBanned {
@@ -62,15 +62,10 @@ func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
 	}
 	m := &validator.Membership
 	if isRecorded := m.HeartbeatTime > 0 && m.HeartbeatEpoch == s.Epoch; isRecorded || m.Status != Seated {
-		return m.Status == Released || !isRecorded && (m.Status == Waiting || canExtendBondLock(s, m))
+		return m.Status == Released || m.Status == Waiting && !isRecorded
 	}
 	return 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
 		slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return slices.Contains(record.Absent, id) })
-}
-
-// canExtendBondLock reports whether m has exited, and may hold blocks that have not expired. An ended lock never resumes.
-func canExtendBondLock(s *State, m *Membership) bool {
-	return m.Status == Exited && s.Epoch > m.SeatEpoch && !s.HasBondLockEnded(m) && s.Timestamp.Sub(m.ExitTime) < protocol.HistoryDuration
 }
 
 // HeartbeatAction keeps the seat and the trust of a validator that is only slow, or queues a released one again (S15).
@@ -84,6 +79,11 @@ func (a *HeartbeatAction) checkState(s *State, _ protocol.ValidatorID) error {
 	}
 	if recorded := s.Validators[a.Validator].Membership.HeartbeatTime; a.Timestamp <= recorded {
 		return fmt.Errorf("heartbeat timestamp is %d, expected more than %d", a.Timestamp, recorded)
+	}
+	// A faulty sponsor can store unrecorded heartbeats, and submit them after their signer has stopped.
+	maxAge := time.Duration(s.Parameters.WindowEpochs) * s.Parameters.ShortEpochDuration
+	if age := s.EpochStart.Sub(a.Timestamp); age > maxAge {
+		return fmt.Errorf("heartbeat timestamp is %v before the start of epoch %d, expected at most %v", age, s.Epoch, maxAge)
 	}
 	return nil
 }

@@ -7,13 +7,21 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// IsRevoked reports whether peers refuse validator id, which must exist. That is permanent, and starts
+// IsRevoked reports whether validator id, which must exist, has no role in consensus. That is permanent, and starts
 // once it has neither a seat nor a bond, and no shard can still need its data (S16).
 func IsRevoked(s *State, id protocol.ValidatorID) bool {
 	validator := &s.Validators[id]
 	m := &validator.Membership
 	return m.Status == Exited && (validator.Penalty.IsBanned || s.HasBondLockEnded(m)) &&
 		!slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return record.Head.Epoch < m.SeatEpoch })
+}
+
+// IsConnectionRefused reports whether peers refuse validator id, which must exist. Unless it is banned, they accept a
+// revoked validator for protocol.HistoryDuration after its SeatEndTime, because its archive may hold the only copy of a block (S16).
+func IsConnectionRefused(s *State, id protocol.ValidatorID) bool {
+	validator := &s.Validators[id]
+	endTime := validator.Membership.SeatEndTime
+	return IsRevoked(s, id) && (validator.Penalty.IsBanned || endTime == 0 || s.Timestamp.Sub(endTime) >= protocol.HistoryDuration)
 }
 
 // checkSender returns why validator id may not send operations.

@@ -9,32 +9,49 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestS16HeartbeatsOfAnExitedValidatorDelayItsRevocation(t *testing.T) {
-	const exited = 2
-	d := newMembershipDriver(t, 12, 2)
-	d.commitRequest(exited, setExit)
-	d.closeEpochsUntil(func() bool { return !d.hasSeat(exited) })
-	for range 20 {
-		require.Empty(t, d.closeEpoch())
-		require.False(t, rootchain.IsRevoked(d.State, exited))
-		d.commitAction(d.newHeartbeat(exited))
-		require.False(t, rootchain.IsHeartbeatDue(d.State, exited), "the root records one heartbeat in each epoch")
+// replayHeartbeats closes epochCount epochs. In each, it commits a heartbeat that id signed just after signingTime, if the root accepts that.
+func (d membershipDriver) replayHeartbeats(id protocol.ValidatorID, signingTime protocol.Timestamp, epochCount int) {
+	for index := range protocol.Timestamp(epochCount) {
+		action := &rootchain.HeartbeatAction{Heartbeat: protocol.Heartbeat{Validator: id, Timestamp: signingTime + index}}
+		action.Sign(d.State.Network, newOperatorKeys(int(id)).identity)
+		body := d.collectCandidates()
+		body.Operations = d.newActionBody(action).Operations
+		d.commit(body)
+		d.closeEpoch()
 	}
-	for range d.State.Parameters.WindowEpochs - 1 {
-		require.Empty(t, d.closeEpoch())
-	}
-	require.Equal(t, map[protocol.Address]protocol.Amount{d.State.Validators[exited].Identity: testBond}, d.closeEpoch())
-	require.True(t, rootchain.IsRevoked(d.State, exited))
-	require.False(t, rootchain.IsHeartbeatDue(d.State, exited), "a revocation is permanent")
 }
 
-func TestS16BondLockCannotBeExtendedOnceTheArchiveHasExpired(t *testing.T) {
+func TestS13ReplayedHeartbeatsDoNotExtendABondLock(t *testing.T) {
 	const exited = 2
 	d := newMembershipDriver(t, 12, 2)
 	d.commitRequest(exited, setExit)
 	d.closeEpochsUntil(func() bool { return !d.hasSeat(exited) })
-	d.closeEpoch()
-	require.True(t, rootchain.IsHeartbeatDue(d.State, exited))
-	d.State.Timestamp = d.getMembership(exited).ExitTime.Add(protocol.HistoryDuration)
-	require.False(t, rootchain.IsHeartbeatDue(d.State, exited))
+	d.replayHeartbeats(exited, d.State.Timestamp, d.State.Parameters.CohortCount+d.State.Parameters.WindowEpochs)
+	require.Equal(t, map[protocol.Address]protocol.Amount{d.State.Validators[exited].Identity: testBond}, d.closeEpoch())
+}
+
+func TestS15ReplayedHeartbeatsDoNotKeepAStoppedValidatorSeated(t *testing.T) {
+	const stopped = 2
+	d := newMembershipDriver(t, 12, 1)
+	d.IsDown[stopped] = true
+	d.replayHeartbeats(stopped, d.State.Timestamp, 3*d.State.Parameters.WindowEpochs+d.State.Parameters.CohortCount)
+	require.Equal(t, rootchain.Released, d.getMembership(stopped).Status)
+}
+
+func TestS16OnlyAFormerSeatHolderStaysConnectedAfterItsBondLock(t *testing.T) {
+	const banned, exited = 1, 2
+	d := newMembershipDriver(t, 12, 2)
+	d.banValidator(banned)
+	d.commitRequest(exited, setExit)
+	neverSeated := d.joinValidator()
+	d.commitRequest(neverSeated, setExit)
+	for _, id := range []protocol.ValidatorID{banned, exited, neverSeated} {
+		d.closeEpochsUntil(func() bool { return rootchain.IsRevoked(d.State, id) })
+		require.Equal(t, id != exited, rootchain.IsConnectionRefused(d.State, id), "validator %d", id)
+	}
+	d.requireSenderRefused(exited)
+	d.State.Timestamp = d.getMembership(exited).ExitTime.Add(protocol.HistoryDuration) - 1
+	require.False(t, rootchain.IsConnectionRefused(d.State, exited))
+	d.State.Timestamp++
+	require.True(t, rootchain.IsConnectionRefused(d.State, exited))
 }

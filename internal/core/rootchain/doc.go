@@ -101,12 +101,12 @@
 // A running validator sends a heartbeat four times in a short epoch while IsHeartbeatDue holds, or while its
 // root state is older than that interval. Up to three peers receive it and submit
 // it to the root, so the sender may lag by any number of epochs. A heartbeat puts a released validator back in the
-// queue.
+// queue. The root refuses a heartbeat that was signed over a window of short epochs before the current epoch.
 //
 // The root refuses a banned validator's operations at once, and peers refuse its connections once its seat has
 // ended. After a requested exit, both wait until the bond is unlocked. Connections also stay open until every shard
 // has a final block of an epoch without that seat, because the validator may hold data that its successors lack.
-// For a day after its exit, a validator can extend its own bond lock with heartbeats, while others copy its archive.
+// Without a ban, they also stay open for a day after the removal of the seat, while others copy the validator's archive.
 //
 // Exits and releases can raise the outbound-only share above half. Nobody can then become outbound-only until it
 // falls.

@@ -52,6 +52,7 @@ type Membership struct {
 	SeatEpoch       protocol.Epoch
 	IsExitRequested bool
 	ExitTime        protocol.Timestamp // When Status last became Released or Exited.
+	SeatEndTime     protocol.Timestamp // When Status last ceased to be Seated; 0 before that.
 	Bond            protocol.Amount
 	Owed            protocol.Amount // Rewards and the returned bond, until they are queued as a payout.
 
@@ -70,6 +71,7 @@ func (m *Membership) Code(c *codec.Codec) {
 	codec.Uint(c, &m.SeatEpoch)
 	c.Bool(&m.IsExitRequested)
 	codec.Uint(c, &m.ExitTime)
+	codec.Uint(c, &m.SeatEndTime)
 	codec.Uint(c, &m.Bond)
 	codec.Uint(c, &m.Owed)
 	codec.Uint(c, &m.JoinHeight)
@@ -81,10 +83,9 @@ func (m *Membership) Code(c *codec.Codec) {
 }
 
 // GetUnlockEpoch returns the first epoch at whose start an Exited validator can get its bond back. The lock
-// outlasts a rotation plus the window (S13), and so every proof of misbehavior. It also lasts for a window after the
-// validator's last heartbeat, with which it keeps its connections while others copy its archived blocks.
+// outlasts a rotation plus the window (S13), and so every proof of misbehavior.
 func (m *Membership) GetUnlockEpoch(parameters *protocol.Parameters) protocol.Epoch {
-	return max(m.SeatEpoch+protocol.Epoch(parameters.CohortCount+1), m.HeartbeatEpoch) + protocol.Epoch(parameters.WindowEpochs)
+	return m.SeatEpoch + protocol.Epoch(parameters.CohortCount+parameters.WindowEpochs+1)
 }
 
 // GetUnlockTime returns the first time at which an Exited validator can get its bond back: after a rotation
@@ -166,7 +167,7 @@ func checkJoin(s *State, request *protocol.MembershipRequest) error {
 	case parameters.Bond == 0 && !parameters.Development:
 		return errors.New("the network has no bond, so it admits no new validators")
 	case !hasFreeID:
-		return fmt.Errorf("the registry has reached its limit of %d validators; join after the bond lock of an exited one ends", maxRegistrySize)
+		return fmt.Errorf("the registry has reached its limit of %d validators; join after the bond lock and the archive of an exited one expire", maxRegistrySize)
 	case counts[Seated]+counts[Waiting] >= getMaxSeatCount(parameters):
 		return fmt.Errorf("the committees have reached their limit of %d validators", getMaxSeatCount(parameters))
 	case waitingCount >= maxWaitingValidators:
@@ -232,7 +233,7 @@ func findFreeID(s *State) (free protocol.ValidatorID, isFound bool) {
 	for id := range protocol.ValidatorID(len(s.Validators)) {
 		m := &s.Validators[id].Membership
 		isEarlier := !isFound || m.ExitTime < s.Validators[free].Membership.ExitTime
-		if isEarlier && m.JoinHeight > 0 && m.Owed == 0 && s.HasBondLockEnded(m) && IsRevoked(s, id) && !holdsBeaconShare(s, id) {
+		if isEarlier && m.JoinHeight > 0 && m.Owed == 0 && s.HasBondLockEnded(m) && IsConnectionRefused(s, id) && !holdsBeaconShare(s, id) {
 			free, isFound = id, true
 		}
 	}

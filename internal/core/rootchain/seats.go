@@ -103,7 +103,7 @@ func (c *cohortChange) removeMembers(status MembershipStatus, limit int, isRemov
 	maxRemovedCount := min(c.removedCount+limit, len(c.members)-c.minCohortSize)
 	for _, id := range c.members {
 		if m := &c.state.Validators[id].Membership; c.removedCount < maxRemovedCount && m.Status == Seated && isRemoved(id) {
-			m.Status, m.SeatEpoch, m.ExitTime = status, c.epoch, c.state.Timestamp
+			m.Status, m.SeatEpoch, m.ExitTime, m.SeatEndTime = status, c.epoch, c.state.Timestamp, c.state.Timestamp
 			c.removedCount++
 		}
 	}

@@ -104,6 +104,10 @@ func TestS13FullRegistryReusesTheEarliestExit(t *testing.T) {
 		keyIndex int
 		id       protocol.ValidatorID
 	}{{20, second}, {int(second), first}} {
+		if join.id == first { // Unlike second, it had a seat.
+			require.ErrorContains(t, d.State.CheckMembershipRequest(new(d.newRequest(join.keyIndex, nil))), "registry has reached its limit", "an unexpired archive keeps its ID")
+			d.State.Validators[first].Membership.SeatEndTime = d.State.Timestamp.Add(-protocol.HistoryDuration)
+		}
 		keys := newOperatorKeys(join.keyIndex)
 		d.commitDeposit(keys.identity.Public())
 		d.commitAction(&rootchain.MembershipAction{MembershipRequest: d.newRequest(join.keyIndex, nil)})

@@ -43,7 +43,7 @@ func (d *peerDirectory) updateFrom(state *rootchain.State) bool {
 	registry := state.Validators
 	getEntry := func(id int) transport.Endpoint {
 		endpoint := getEndpoint(&registry[id].ValidatorInfo)
-		endpoint.IsRevoked = rootchain.IsRevoked(state, protocol.ValidatorID(id))
+		endpoint.IsRevoked = rootchain.IsConnectionRefused(state, protocol.ValidatorID(id))
 		return endpoint
 	}
 	isCurrent := len(registry) == len(d.endpoints)

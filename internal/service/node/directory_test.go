@@ -54,3 +54,15 @@ func TestJoinerStopsIfALaterRegistryLacksItsID(t *testing.T) {
 	n.updatePeers(newState(4, 11))
 	require.ErrorContains(t, context.Cause(ctx), "the registry of root height 11 lacks ID 4")
 }
+
+func TestS16PeersAcceptAnExitedValidatorUntilItsArchiveExpires(t *testing.T) {
+	state := &rootchain.State{Validators: []rootchain.Validator{{Membership: rootchain.Membership{Status: rootchain.Exited, SeatEpoch: 1, SeatEndTime: 1}}}}
+	state.Epoch, state.Timestamp = 20, 2
+	require.True(t, rootchain.IsRevoked(state, 0))
+	var peers peerDirectory
+	peers.updateFrom(state)
+	require.False(t, peers.endpoints[0].IsRevoked)
+	state.Timestamp = state.Timestamp.Add(protocol.HistoryDuration)
+	peers.updateFrom(state)
+	require.True(t, peers.endpoints[0].IsRevoked)
+}

@@ -36,8 +36,6 @@ type heartbeatService struct {
 	self         protocol.ValidatorID
 	signer       *voting.Signer
 	submitAction func(rootchain.Action) error
-	// isHandoverPending is archive.Service.IsHandoverPending.
-	isHandoverPending func() bool
 
 	root              atomic.Pointer[rootchain.State] // Nil until the root node has started.
 	rootProgressTime  atomic.Int64                    // The Elapsed at which the root loop last ran a call of this service.
@@ -45,10 +43,8 @@ type heartbeatService struct {
 	nextSponsorHeight protocol.RootHeight             // Used on the root loop.
 }
 
-func startHeartbeatService(config *Config, signer *voting.Signer, submitAction func(rootchain.Action) error, isHandoverPending func() bool) *heartbeatService {
-	s := &heartbeatService{
-		loop: cmp.Or(config.HeartbeatLoop, config.RootLoop), self: config.ID, signer: signer, submitAction: submitAction, isHandoverPending: isHandoverPending,
-	}
+func startHeartbeatService(config *Config, signer *voting.Signer, submitAction func(rootchain.Action) error) *heartbeatService {
+	s := &heartbeatService{loop: cmp.Or(config.HeartbeatLoop, config.RootLoop), self: config.ID, signer: signer, submitAction: submitAction}
 	host.Handle(config.RootLoop, s.handleHeartbeat)
 	interval := config.Genesis.Parameters.ShortEpochDuration / heartbeatsPerEpoch
 	host.Repeat(s.loop, interval, s.sendHeartbeat)
@@ -87,17 +83,16 @@ func listSponsors(root *rootchain.State, sender protocol.ValidatorID) []protocol
 	return group
 }
 
-// sendHeartbeat assumes that a heartbeat is due if the root state is too old to tell. After an exit a heartbeat
-// delays the bond, so only a pending handover of the archive causes one.
+// sendHeartbeat assumes that a heartbeat is due if the root state is too old to tell.
 func (s *heartbeatService) sendHeartbeat() {
 	root, now := s.root.Load(), s.loop.Now()
 	if root == nil || int(s.self) >= len(root.Validators) || s.isRootLoopHung(&root.Parameters) {
 		return
 	}
-	isDue := rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch
-	if isDue && (root.Validators[s.self].Membership.Status != rootchain.Exited || s.isHandoverPending()) {
+	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
 		s.replaceOldestSponsor(root)
-		heartbeat := s.signer.SignHeartbeat(max(now, root.Validators[s.self].Membership.HeartbeatTime+1))
+		// root.Timestamp keeps the heartbeat valid while the local clock is behind.
+		heartbeat := s.signer.SignHeartbeat(max(now, root.Timestamp, root.Validators[s.self].Membership.HeartbeatTime+1))
 		s.loop.Send(&heartbeatMessage{heartbeat}, s.sponsors...)
 	} else {
 		s.sponsors = nil
@@ -121,7 +116,7 @@ func (s *heartbeatService) handleHeartbeat(from protocol.ValidatorID, message *h
 	if err := message.Verify(root.Network, root.Validators[from].Identity); err != nil {
 		return err
 	}
-	// The root node refuses a heartbeat that is older than the recorded one.
+	// The root node refuses a heartbeat that has expired or is older than the recorded one.
 	if s.submitAction(&rootchain.HeartbeatAction{Heartbeat: message.Heartbeat}) == nil {
 		s.nextSponsorHeight = root.Height + sponsorIntervalBlocks
 	}

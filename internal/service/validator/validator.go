@@ -90,7 +90,7 @@ func New(config Config) (*Validator, error) {
 	if config.RootGenesis == nil {
 		config.RootGenesis = schedule.NewGenesisState(config.Genesis)
 	}
-	heartbeats := startHeartbeatService(&config, signer, func(action rootchain.Action) error { return v.Root.SubmitAction(action) }, v.Archive.IsHandoverPending)
+	heartbeats := startHeartbeatService(&config, signer, func(action rootchain.Action) error { return v.Root.SubmitAction(action) })
 	v.Root, err = rootnode.New(rootnode.Config{
 		Loop:                  config.RootLoop,
 		FS:                    config.FS,
