@@ -8,7 +8,7 @@ Found by an independent tester (a model) of membership, on real processes.
 
 **Fix.** A genesis with predecessors needs only one peer address for each committee. Below that, released validators still get seats; `--remove-validator` with fewer `--committees` undoes that.
 
-**Cost.** As in the old network, a committee is more often dealt no reachable member, and stalls until it rotates. The import accepts a higher `--committees` that makes this likelier.
+**Cost.** As in the old network, a committee is more often dealt no reachable member, and stalls until it rotates. The import accepts a higher `--committees` that makes this likelier. [members-31](bug-members-31-move-stalls-committees.md) replaced this rule.
 
 **Tests.** `TestSuccessorKeepsTheOutboundOnlyShareOfItsPredecessor` failed before. `TestReleasedValidatorGetsASeatWhereTheGenesisNeedsItsPeerAddress` now has two committees, because one no longer needs that seat.
 The tester's script passes (one run).

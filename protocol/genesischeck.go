@@ -42,7 +42,10 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("production network has %d development accounts, whose keys are public", g.DevelopmentAccountCount)
 	}
 	if len(g.Predecessors) > 0 {
-		return CheckSuccessorSeats(parameters, g.Validators)
+		if err := CheckSuccessorSeats(parameters, g.Validators); err != nil {
+			return err
+		}
+		return checkPeerAddressRisk(parameters, validatorCount, countReachable(g.Validators))
 	}
 	return CheckGenesisSeats(parameters, g.Validators)
 }
@@ -54,17 +57,42 @@ func CheckGenesisSeats(parameters Parameters, validators []ValidatorInfo) error 
 		checkSeatRisk(parameters, len(validators), MinProductionValidators))
 }
 
-// CheckSuccessorSeats is CheckGenesisSeats without MinProductionValidators, and accepts any outbound-only share with a peer
-// address for each committee. Exits, releases, bans and lost keys can take a network beyond both limits, and a migration adds no validator.
+// CheckSuccessorSeats is CheckGenesisSeats without MinProductionValidators, and accepts any outbound-only share with one peer
+// address. Exits, releases, bans and lost keys can take a network beyond both limits, and a migration adds no validator.
+// Genesis.Validate also requires enough peer addresses for the number of committees.
 func CheckSuccessorSeats(parameters Parameters, validators []ValidatorInfo) error {
 	if err := parameters.ValidateFor(len(validators)); err != nil {
 		return err
 	}
-	reachableCount := countReachable(validators)
-	if reachableCount < parameters.ShardCount && CheckOutboundOnlyShare(len(validators)-reachableCount, reachableCount) != nil {
-		return fmt.Errorf("%d validators would have a peer address, expected at least one for each of the %d committees", reachableCount, parameters.ShardCount)
+	if countReachable(validators) == 0 {
+		return errors.New("0 validators would have a peer address, so none could connect to another; keep a validator that has one")
 	}
 	return checkSeatRisk(parameters, len(validators), 0)
+}
+
+// checkPeerAddressRisk accepts over half outbound-only validators only if the probability that an epoch deals no peer
+// address to the root or to some committee is within MaxEpochRisk. reachableCount must be positive.
+func checkPeerAddressRisk(parameters Parameters, validatorCount, reachableCount int) error {
+	outboundOnlyCount := validatorCount - reachableCount
+	if CheckOutboundOnlyShare(outboundOnlyCount, reachableCount) == nil {
+		return nil
+	}
+	rootSize, outboundOnlyShare := parameters.GetRootSize(validatorCount), float64(outboundOnlyCount)/float64(validatorCount)
+	rootRisk := computeRootTail(validatorCount, outboundOnlyCount, rootSize, rootSize)
+	countAllSeats := func(seatCount int) int { return seatCount }
+	reduced := parameters
+	for reduced.ShardCount > 0 && rootRisk+reduced.ComputeCommitteeRisk(validatorCount, outboundOnlyShare, countAllSeats) > MaxEpochRisk {
+		reduced.ShardCount--
+	}
+	if reduced.ShardCount == parameters.ShardCount {
+		return nil
+	}
+	flags := fmt.Sprintf("--remove-validator for %d of those validators", outboundOnlyCount-reachableCount)
+	if reduced.ShardCount > 0 {
+		flags = fmt.Sprintf("--committees %d", reduced.ShardCount)
+	}
+	return fmt.Errorf("%d of %d validators would have no peer address, so a committee could consist of them alone, and stall; pass %s",
+		outboundOnlyCount, validatorCount, flags)
 }
 
 func countReachable(validators []ValidatorInfo) (count int) {

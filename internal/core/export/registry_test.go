@@ -37,14 +37,19 @@ func TestSettledRegistryCanStartANetwork(t *testing.T) {
 func TestReleasedValidatorGetsASeatWhereTheGenesisNeedsItsPeerAddress(t *testing.T) {
 	registry := []Validator{{IsSeated: true}, {IsSeated: true}, {IsSeated: true}, {IsReleased: true}, {IsReleased: true}}
 	for id := range registry {
-		if registry[id].Identity[0] = byte(id); id >= 2 {
+		if registry[id].Identity[0] = byte(id); id >= 3 {
 			registry[id].PeerAddress = "host:1"
 		}
 	}
 	l := &Ledger{Manifest: Manifest{Shape: genesis.Shape{CommitteeCount: 2}, IsDevelopment: true}}
 	l.settleRegistry(registry)
-	require.NoError(t, protocol.CheckGenesisSeats(l.GetParameters(), l.Validators))
+	require.NoError(t, protocol.CheckSuccessorSeats(l.GetParameters(), l.Validators))
 	require.Equal(t, []protocol.ValidatorInfo{registry[4].ValidatorInfo}, l.Membership.Released)
+
+	registry[2].PeerAddress = "host:1"
+	l = &Ledger{Manifest: Manifest{Shape: genesis.Shape{CommitteeCount: 2}, IsDevelopment: true}}
+	l.settleRegistry(registry)
+	require.Len(t, l.Membership.Released, 2, "they may be dead, and an import with one committee needs neither")
 }
 
 func TestReleasedValidatorsGetNoSeatsWhereTheSeatedOnesSuffice(t *testing.T) {
