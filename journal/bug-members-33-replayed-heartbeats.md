@@ -16,6 +16,9 @@ Even without a replay, the extension broke the promise of 13 epochs.
 | `IsConnectionRefused` is separate from `IsRevoked`. | Peers accept an unbanned former seat holder for 24 hours, so a slow copy loses no block. Its operations, and the wait for its answer in a head check, still end with the lock. |
 | A heartbeat expires after a window of short epochs. | A replay delays a release by at most that window and an epoch. The sender signs at least its root's time, in case its clock is behind. |
 
+**Result.** Four joiners replaced four founders with 87 MB each, on real processes with 2 s epochs (one run). Each lock ended after 13 epochs, and the handovers over 60 epochs later.
+Every joiner then held all 615 blocks from before the joins.
+
 **Cost.** An exited cheater keeps its connections for up to a day without a bond. Each such identity needed a seat, so the admission rate bounds their number.
 A registry entry has 8 more bytes, and a full registry reuses such an id only after that day. A validator whose clock and root state are both over a window of short epochs behind has no valid heartbeat.
 
