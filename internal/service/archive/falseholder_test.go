@@ -267,3 +267,23 @@ func TestCopyReachesExitedHoldersAfterAnUnstorableSegment(t *testing.T) {
 	f.world.RunFor(fetchTimeout)
 	require.NotNil(t, node.service.env.store.findFile(query))
 }
+
+func TestFetchReachesExitedHoldersAfterFalseAnnouncements(t *testing.T) {
+	f := newFixture(t, 60)
+	query := f.findRemoteQuery()
+	f.runRounds(1500)
+	leavers := f.listValidatorsWithFile(query)
+	f.endSeats(leavers...)
+	seated := slices.DeleteFunc(f.nodes[0].service.env.directory.listSeatedHolders(query), func(id protocol.ValidatorID) bool { return id == 0 })
+	for _, id := range seated[:(len(f.nodes)-len(leavers))/5] {
+		f.nodes[id].editMessage = func(message host.Message) {
+			if response, isResponse := message.(*Response); isResponse {
+				response.Result, response.Segment = ResultSending, nil
+			}
+		}
+	}
+	for range 20 {
+		_, err := f.fetchOnce(query)
+		require.NoError(t, err)
+	}
+}

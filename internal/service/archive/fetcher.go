@@ -142,6 +142,8 @@ func (r *fetcher) requestFromPeers(f *fetch) {
 	}
 	r.addCandidates(f, holders)
 	r.addCandidates(f, referrers)
+	// Exited holders may have the only copies. With their own queue, seated cheaters cannot use up fetchTimeout first.
+	r.addCandidates(f, slices.DeleteFunc(holders, func(id protocol.ValidatorID) bool { return isSeated(r.root, id) }))
 	r.requestFromNextHolder(f)
 }
 

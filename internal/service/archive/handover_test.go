@@ -62,7 +62,10 @@ func TestHandoverOutlastsExhaustedUploads(t *testing.T) {
 	f.runRounds(2)
 	require.True(t, f.nodes[holders[0]].service.IsHandoverPending())
 	f.stopAfterHandover(holders...)
+	f.hasOtherCallers = true // A handover ends with a majority, so validator 0 may still be copying.
 	f.requireHistory()
+	require.Empty(t, f.nodes[0].service.refiller.listGaps())
+	require.Empty(t, f.nodes[0].service.fetcher.attempts)
 }
 
 func TestFaultyFifthDoesNotProlongAHandover(t *testing.T) {
