@@ -98,3 +98,8 @@ network, because senders need seats. The simulator's twins send no leases, or on
 
 `TestS13ForgedProofsDelayNoValidOne` required a valid proof in the first block among the forgeries, and never passed. The fix searches in the background, so it needs a second block.
 `TestS13ForgedProofsDelayAValidOneByOneBlock` requires that, and is therefore weaker than the expected failure that it replaced. An independent tester (a model) confirmed the difference.
+
+## `TestMigrationContinuesAfterACrashAtEachRename`
+
+It required every file to equal that of an uninterrupted migration. Since operator-32, `first-start` holds its own file ID, so a repeated migration writes other bytes.
+The test now requires that the same `first-start` files exist, and that each is valid. All other files are compared as before.

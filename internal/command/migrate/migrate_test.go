@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/genesisfiles"
+	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -123,11 +124,24 @@ func TestMigrationKeepsItsSourceAndRunsOnce(t *testing.T) {
 	require.Equal(t, migrated, legacytest.HashFiles(t, directory))
 }
 
+// hashMigratedFiles requires each first-start file to be valid, and gives it a zero hash, because it holds its own file ID.
+func hashMigratedFiles(t *testing.T, directory string) map[string]protocol.Hash {
+	hashes := legacytest.HashFiles(t, directory)
+	for _, path := range listPaths(t, directory, "validators/*/data/first-start") {
+		name, err := filepath.Rel(directory, path)
+		require.NoError(t, err)
+		require.NoError(t, node.PermitFirstStart(filepath.Dir(path)))
+		require.Equal(t, legacytest.HashFiles(t, filepath.Dir(path))["first-start"], hashes[name], name)
+		hashes[name] = protocol.Hash{}
+	}
+	return hashes
+}
+
 func TestMigrationContinuesAfterACrashAtEachRename(t *testing.T) {
 	t.Parallel()
 	directory := extractCluster(t, "load")
 	old := convertCluster(t, directory, migrate.Changes{}).Predecessors[0].Network
-	expected := legacytest.HashFiles(t, directory)
+	expected := hashMigratedFiles(t, directory)
 	var moves [][2]string
 	for _, name := range []string{"genesis.json", "genesis-state", "validators", "gateway"} {
 		moves = append(moves, [2]string{filepath.Join(directory, name), filepath.Join(cluster.GetPredecessorDirectory(directory, old), name)})
@@ -142,7 +156,7 @@ func TestMigrationContinuesAfterACrashAtEachRename(t *testing.T) {
 		_, err := cluster.Open(directory)
 		require.ErrorContains(t, err, "salvora migrate")
 		convertCluster(t, directory, migrate.Changes{})
-		require.Equal(t, expected, legacytest.HashFiles(t, directory), "after %d renames", completedCount)
+		require.Equal(t, expected, hashMigratedFiles(t, directory), "after %d renames", completedCount)
 	}
 }
 

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -11,8 +13,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// firstStartFileName is the empty file in the data directory that permits votes from genesis. It is lost with
-// the data, so validators that restore only their keys cannot start a second chain (S6).
+// firstStartFileName is the file in the data directory that permits votes from genesis. It holds its own file ID, and the
+// first final block removes it. So no restored copy is valid, even one that is written in place (S6).
 const firstStartFileName = "first-start"
 
 // PermitFirstStart lets the validator that uses dataDirectory start the chain from genesis.
@@ -20,7 +22,8 @@ func PermitFirstStart(dataDirectory string) error {
 	directory := storage.NewUnlockedDirectory(dataDirectory)
 	file, err := directory.Create(firstStartFileName)
 	if err == nil {
-		err = errors.Join(file.Close(), directory.SyncDirectory("."))
+		_, err = file.Write(encodeFirstStart(dataDirectory))
+		err = errors.Join(err, file.Sync(), file.Close(), directory.SyncDirectory("."))
 	}
 	if err != nil {
 		return fmt.Errorf("permit a first start in %s: %w", dataDirectory, err)
@@ -28,9 +31,17 @@ func PermitFirstStart(dataDirectory string) error {
 	return nil
 }
 
+func encodeFirstStart(dataDirectory string) []byte {
+	return binary.BigEndian.AppendUint64(nil, getFileID(filepath.Join(dataDirectory, firstStartFileName)))
+}
+
 func isFirstStartPermitted(dataDirectory string) bool {
-	_, err := os.Stat(filepath.Join(dataDirectory, firstStartFileName))
-	return err == nil
+	stored, err := os.ReadFile(filepath.Join(dataDirectory, firstStartFileName))
+	return err == nil && bytes.Equal(stored, encodeFirstStart(dataDirectory))
+}
+
+func revokeFirstStart(data storage.FS) error {
+	return errors.Join(data.Remove(firstStartFileName), data.SyncDirectory("."))
 }
 
 // PermitResume stores a rootnode.ResumePermit for the validator that uses dataDirectory.

@@ -288,12 +288,21 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		},
 		ProbeDifficulty: probe.Difficulty,
 		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,
-		OnUpdate:        n.observeRoot,
 		OnAddressHint:   n.transport.SetAddressHint,
 		OnProbes:        n.transport.SetProbes,
 	}
 	config.HeartbeatLoop = n.addLoop(HeartbeatLoop, transport.DropOnOverflow)
 	config.IsFirstStartPermitted, config.LockID = isFirstStartPermitted(n.config.DataDirectory), directory.GetLockID()
+	hasFirstStartFile := config.IsFirstStartPermitted
+	config.OnUpdate = func(update *rootchain.Update) {
+		if hasFirstStartFile && update.State.Height > 0 {
+			hasFirstStartFile = false
+			if err := revokeFirstStart(directory); err != nil {
+				config.RootLoop.Fail(fmt.Errorf("data_directory: %w", err))
+			}
+		}
+		n.observeRoot(update)
+	}
 	config.DirectoryID = getFileID(filepath.Join(n.config.DataDirectory, networkFileName))
 	config.HasUnusedKeys = hasUnusedKeys(n.config.DataDirectory, n.identity.Keys.Identity.Public())
 	cores, err := validator.New(config)
