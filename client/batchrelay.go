@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -41,6 +42,9 @@ func newRelayedBatch(s StatusRelay, reserve func(*protocol.Transfer) (func(), *s
 
 // addTransfer takes a hash that the batch does not have.
 func (b *relayedBatch) addTransfer(hash protocol.Hash, signed *protocol.Transfer) (refusal *salvorav1.TransferEvent) {
+	if err := signed.Validate(b.relay.client.network); err != nil { // A proof of absence says nothing about such a transfer.
+		return &salvorav1.TransferEvent{BodyHash: slices.Clone(hash[:]), Status: salvorav1.Status_STATUS_INVALID, Reason: err.Error()}
+	}
 	release, refusal := b.reserve(signed)
 	if refusal == nil {
 		b.transfers[hash], b.releases[hash] = relayedTransfer{signed: signed, result: receipt.Result{Status: StatusUnknown}}, release
@@ -218,7 +222,7 @@ func (b *relayedBatch) applyEvent(
 	if status != salvorav1.Status_STATUS_INVALID {
 		return checkClaimedStatus(status, transfer.result, positions)
 	}
-	cause := cmp.Or(transfer.signed.Validate(b.relay.client.network), transfer.signed.VerifySignature())
+	cause := transfer.signed.VerifySignature()
 	if cause == nil {
 		return fmt.Errorf("the node called the valid transfer %s invalid", transfer.signed.ID)
 	}

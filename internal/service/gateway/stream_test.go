@@ -66,6 +66,7 @@ func (*stalledValidator) SubmitStream(_ context.Context, stream *connect.BidiStr
 type testStream struct {
 	*connect.BidiStreamForClientSimple[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]
 	fixture   *fixture
+	networkID protocol.NetworkID
 	cancel    func()
 	sentCount int
 }
@@ -78,7 +79,7 @@ func (f *fixture) openStream() *testStream {
 	call, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url).SubmitStream(ctx)
 	require.NoError(f.t, err)
 	context.AfterFunc(ctx, func() { _ = call.CloseRequest() })
-	return &testStream{BidiStreamForClientSimple: call, fixture: f, cancel: cancel}
+	return &testStream{BidiStreamForClientSimple: call, fixture: f, networkID: f.network.Genesis.NetworkID(), cancel: cancel}
 }
 
 // sendStalled sends messageCount messages, each with a new unsigned transfer from shard 0.
@@ -93,7 +94,7 @@ func (s *testStream) sendStalled(messageCount, paymentCount int) {
 
 func (s *testStream) newTransfer(shard protocol.ShardID, paymentCount int) *protocol.Transfer {
 	payments := slices.Repeat([]protocol.Payment{{Payee: s.fixture.merchant, Amount: 1}}, paymentCount)
-	return &protocol.Transfer{Payer: s.fixture.network.GetAccount(shard, 0).Public(), Payments: payments}
+	return &protocol.Transfer{Network: s.networkID, Payer: s.fixture.network.GetAccount(shard, 0).Public(), Payments: payments}
 }
 
 // fetchStatus sends a transfer with a reference, always the same for equal arguments, and returns the status of its event.
@@ -198,7 +199,7 @@ func TestCommittedTransferEndsAsUnknownIfTheNextValidatorRefusesIt(t *testing.T)
 func TestStalledTransferHoldsNoQuotaOfTheOthersInItsBatch(t *testing.T) {
 	f := newFixture(t, apitest.Options{WrapHandler: new(stalledValidator).wrapHandler})
 	f.startGateway()
-	source := &testStream{fixture: f}
+	source := &testStream{fixture: f, networkID: f.network.Genesis.NetworkID()}
 	request, answered := &salvorav1.SubmitStreamRequest{Transfers: [][]byte{codec.Encode(source.newTransfer(0, 1))}}, source.newTransfer(1, protocol.MaxPayees)
 	const answeredCount = 12
 	for index := range answeredCount {
@@ -293,5 +294,19 @@ func TestPayerSettlesDespiteAFaultyFirstURLOfItsGateway(t *testing.T) {
 			require.NoError(t, err)
 			require.Positive(t, faultyCallCount.Load())
 		})
+	}
+}
+
+// A validator could answer with a true proof of absence, although the transfer has paid on its own network.
+func TestGatewayAsksNoValidatorAboutATransferOfAnotherNetwork(t *testing.T) {
+	f := newFixture(t, apitest.Options{WrapHandler: new(stalledValidator).wrapHandler})
+	f.startGateway()
+	transfer := f.network.NewTransfer(f.network.GetAccount(1, 0), f.network.GetAccount(0, 0), 5, func(transfer *protocol.Transfer) {
+		transfer.Network, transfer.Reference = protocol.NetworkID{1}, []byte("a")
+	})
+	for _, method := range []string{"SubmitStream", "SubmitBatch"} {
+		statuses, err := f.collectStatuses(method, transfer)
+		require.NoError(t, err)
+		require.Equal(t, []salvorav1.Status{salvorav1.Status_STATUS_INVALID}, slices.Compact(statuses))
 	}
 }
