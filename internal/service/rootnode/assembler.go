@@ -1,9 +1,11 @@
 package rootnode
 
 import (
+	"fmt"
 	"maps"
 
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/erasure"
 	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
@@ -22,14 +24,9 @@ type assembler struct {
 
 type partialBlock struct {
 	collector   *broadcast.Collector
-	candidates  []candidateBlock // Decoded, but not verified.
+	verified    *FinalBlock        // Nil until the shares yield a proved body.
+	commitment  erasure.Commitment // Of verified.
 	cancelTimer func()
-}
-
-type candidateBlock struct {
-	FinalBlock
-	commitment erasure.Commitment
-	source     protocol.ValidatorID
 }
 
 func newAssembler(importer *importer) *assembler {
@@ -48,7 +45,7 @@ func (a *assembler) handleShare(from protocol.ValidatorID, message *BlockShare) 
 		if err := a.addShare(from, message); err != nil {
 			return err
 		}
-		return a.importCandidates(from)
+		return a.importCandidates()
 	}
 	return nil
 }
@@ -58,7 +55,7 @@ func (a *assembler) handleResponse(from protocol.ValidatorID, response *SyncResp
 	if err := a.importer.handleResponse(from, response); err != nil {
 		return err
 	}
-	return a.importCandidates(from)
+	return a.importCandidates()
 }
 
 func (a *assembler) addShare(from protocol.ValidatorID, message *BlockShare) error {
@@ -76,37 +73,50 @@ func (a *assembler) addShare(from protocol.ValidatorID, message *BlockShare) err
 		a.blocks[height] = block
 	}
 	body, err := block.collector.AddShare(from, &message.Share)
-	if body == nil {
+	if body == nil || block.verified != nil {
 		return err
 	}
-	candidate := candidateBlock{FinalBlock{Proof: message.Proof}, message.Share.Commitment, from}
-	if err := codec.Decode(body, &candidate.Body); err != nil {
-		return err
-	}
-	block.candidates = append(block.candidates, candidate)
-	return nil
+	block.commitment = message.Share.Commitment
+	block.verified, err = a.verifyBlock(message.Proof, body)
+	return err
 }
 
-// importCandidates returns the error of an invalid candidate only if sender is its source.
-func (a *assembler) importCandidates(sender protocol.ValidatorID) (senderErr error) {
+// verifyBlock authenticates body before it decodes it, because a forged one can decode to over 50 times its size.
+// It returns nil for another epoch than the head's, whose committee may differ. Subscriptions end with their epoch.
+func (a *assembler) verifyBlock(proof *protocol.RootProof, body []byte) (*FinalBlock, error) {
+	head, header := a.store.head.state, &proof.Header
+	if header.Epoch != head.Epoch {
+		return nil, nil
+	}
+	if hash := crypto.Sum(crypto.DomainRootBody, body); hash != header.BodyHash {
+		return nil, fmt.Errorf("the shares of root height %d have body hash %s, expected %s", header.Height, hash, header.BodyHash)
+	}
+	if err := proof.Verify(a.bls, head.Network, head.Assignment.Root); err != nil {
+		return nil, err
+	}
+	block := &FinalBlock{Proof: proof}
+	if err := codec.Decode(body, &block.Body); err != nil {
+		return nil, err
+	}
+	return block, nil
+}
+
+// importCandidates commits the verified blocks that continue the chain.
+func (a *assembler) importCandidates() error {
 	for {
-		height := a.store.head.state.Height + 1
-		block := a.blocks[height]
-		if block == nil || len(block.candidates) == 0 {
-			return senderErr
+		block := a.blocks[a.store.head.state.Height+1]
+		if block == nil || block.verified == nil {
+			return nil
 		}
-		candidate := block.candidates[0]
-		block.candidates = block.candidates[1:]
-		if err := a.importBlocks([]*FinalBlock{&candidate.FinalBlock}); err != nil && candidate.source == sender {
-			senderErr = err
+		if canContinue, err := a.importVerifiedBlock(block.verified); !canContinue {
+			block.verified = nil
+			return err
 		}
-		if a.store.head.state.Height == height {
-			block.cancelTimer()
-			a.headCommitment = candidate.commitment
-			a.follower.subscriber.recordBlock(candidate.commitment.FragmentCount, func(id protocol.ValidatorID) bool {
-				return block.collector.HasShare(id, candidate.commitment)
-			})
-			a.follower.observeProgress()
-		}
+		block.cancelTimer()
+		a.headCommitment = block.commitment
+		a.follower.subscriber.recordBlock(block.commitment.FragmentCount, func(id protocol.ValidatorID) bool {
+			return block.collector.HasShare(id, block.commitment)
+		})
+		a.follower.observeProgress()
 	}
 }

@@ -121,12 +121,18 @@ func (i *importer) importBlocks(blocks []*FinalBlock) error {
 			return err
 		}
 		for _, block := range children {
-			i.checkSigners(head.Assignment.Root, block.Proof)
-			if next, err := i.store.head.applyBlock(block); err != nil || !i.commitBlock(next) {
+			if canContinue, err := i.importVerifiedBlock(block); !canContinue {
 				return err
 			}
 		}
 	}
+}
+
+// importVerifiedBlock commits the head's child, whose proof the caller has verified.
+func (i *importer) importVerifiedBlock(block *FinalBlock) (canContinue bool, err error) {
+	i.checkSigners(i.store.head.state.Assignment.Root, block.Proof)
+	next, err := i.store.head.applyBlock(block)
+	return err == nil && i.commitBlock(next), err
 }
 
 // selectChildren returns the blocks with the heights that follow head, up to the first closing block.
