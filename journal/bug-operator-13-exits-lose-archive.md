@@ -10,8 +10,7 @@ Found by an independent tester (a model) of the operator's tools.
 | At 0.5 MB/s the copy can outlast the last epoch, and the operator could not see that. | The exited validator asks the seated holders of each of its blocks until most confirm a durable copy. Until then, `validator status` has `archive_wait`. |
 | Peers refused it when its bond lock ended, even during the copy. | Peers accept a former seat holder for 24 hours. The first fix extended the lock with heartbeats, and was [undone](bug-members-33-replayed-heartbeats.md). |
 
-**Cheaters.** A minority of a block's seated holders can neither end nor prolong the wait. A relay can forge a response, so an outbound-only holder
-must confirm through most of its relays. A faulty or stopped half of one set can prolong the wait to a day.
+**Cheaters.** A minority of a block's seated holders can neither end nor prolong the wait. A faulty or stopped half of one set can prolong the wait to a day.
 
 **Result.** Four founders with 46 MB each exited from a network with 2 s epochs, on real processes (one run each). Before the last two fixes,
 172 of 849 blocks were lost although each founder ran until its bond returned. With them, all four joiners held all 845, and the bonds returned.
@@ -21,7 +20,6 @@ and every bond and reward was accounted for.
 **Cost.** A `Request` has 8 more bytes.
 
 **Limits.** A validator that is stopped despite `archive_wait` is a lost holder like a failed disk.
-A holder also confirms the blocks that its `max_archive_mib` excludes.
 
 | Rejected | Reason |
 |---|---|

@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -52,9 +51,7 @@ type confirmationRequest struct {
 // copy. So a faulty minority of them can neither end nor prolong it. Each of them runs it after its own exit.
 type handover struct {
 	*environment
-	directorySync *directorySync
-	// isPending is read by other loops.
-	isPending             atomic.Bool
+	directorySync         *directorySync
 	isWriting, isComplete bool
 	confirmedHeights      []heightSet // By shard.
 	// requests holds those of the latest round.
@@ -86,7 +83,6 @@ func (h *handover) runRound() {
 		h.recordCompletion(entry.Identity)
 		return
 	}
-	h.isPending.Store(true)
 	previousRequests := h.requests
 	h.requests = make(map[confirmationKey]*confirmationRequest)
 	requestConfirmation := func(key confirmationKey) bool {
@@ -146,7 +142,6 @@ func (h *handover) listUnconfirmedRanges() (ranges []gap) {
 
 // recordCompletion writes handoverPath. The next round repeats a failed write.
 func (h *handover) recordCompletion(identity protocol.Address) {
-	h.isPending.Store(false)
 	h.isWriting = true
 	var err error
 	h.Loop.RunBackground(func() { err = storage.WriteFile(h.FS, handoverPath, identity[:]) }, func() {

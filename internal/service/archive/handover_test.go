@@ -30,6 +30,10 @@ func (f *fixture) endSeats(ids ...protocol.ValidatorID) {
 	}
 }
 
+func (h *handover) isAwaitingConfirmations() bool {
+	return len(h.requests) > 0 && !h.isWriting && !h.isComplete
+}
+
 // stopAfterHandover stops each of ids as soon as its handover is complete.
 func (f *fixture) stopAfterHandover(ids ...protocol.ValidatorID) {
 	for roundCount := 0; len(ids) > 0; roundCount++ {
@@ -39,7 +43,7 @@ func (f *fixture) stopAfterHandover(ids ...protocol.ValidatorID) {
 			node := f.nodes[id]
 			isComplete := hasHandoverFile(node.fs, f.chain.State.Validators[id].Identity)
 			if isComplete {
-				require.False(f.t, node.service.IsHandoverPending())
+				require.False(f.t, node.service.handover.isAwaitingConfirmations())
 				node.Crash()
 			}
 			return isComplete
@@ -60,7 +64,7 @@ func TestHandoverOutlastsExhaustedUploads(t *testing.T) {
 		f.cutPower(int(id))
 	}
 	f.runRounds(2)
-	require.True(t, f.nodes[holders[0]].service.IsHandoverPending())
+	require.True(t, f.nodes[holders[0]].service.handover.isAwaitingConfirmations())
 	f.stopAfterHandover(holders...)
 	f.hasOtherCallers = true // A handover ends with a majority, so validator 0 may still be copying.
 	f.requireHistory()
@@ -81,7 +85,7 @@ func TestFaultyFifthDoesNotProlongAHandover(t *testing.T) {
 			f.stopAfterHandover(1, 2)
 			f.cutPower(2)
 			f.runRounds(1)
-			require.False(t, f.nodes[2].service.IsHandoverPending(), "a restart must not delay the bond")
+			require.False(t, f.nodes[2].service.handover.isAwaitingConfirmations(), "a restart must not repeat the handover")
 		})
 	}
 }
@@ -116,7 +120,7 @@ func TestFalseConfirmationsOfOneHolderAndRelayDoNotEndAHandover(t *testing.T) {
 			}
 		}
 	}
-	require.True(t, f.nodes[holders[0]].service.IsHandoverPending())
+	require.True(t, f.nodes[holders[0]].service.handover.isAwaitingConfirmations())
 }
 
 func TestHoldersAtTheirByteLimitDoNotConfirmAHandover(t *testing.T) {

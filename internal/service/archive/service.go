@@ -153,10 +153,6 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 	}
 }
 
-// IsHandoverPending reports whether this validator has exited, and has blocks that their seated holders have not
-// confirmed. It is safe for concurrent use.
-func (s *Service) IsHandoverPending() bool { return s.handover.isPending.Load() }
-
 // ObserveFinal takes the headers of the final states of the open shards, in order. block is nil after a snapshot.
 func (s *Service) ObserveFinal(header *protocol.ShardHeader, block *protocol.ShardBlock) {
 	s.recorder.observeFinal(header, block)
