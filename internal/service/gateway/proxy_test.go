@@ -169,7 +169,11 @@ func TestStateChunksComeFromOneValidatorUntilItIsPaused(t *testing.T) {
 	}})
 	f.startGateway()
 	f.waitForReadiness(http.StatusOK, "ready")
-	fetchSource := func() (int, string) { return f.sendRequest(http.MethodPost, procedure, strings.NewReader("{}")) }
+	chunkIndex := -1
+	fetchSource := func() (int, string) {
+		chunkIndex++
+		return f.sendRequest(http.MethodPost, procedure, strings.NewReader(fmt.Sprintf(`{"index":%d}`, chunkIndex)))
+	}
 	_, first := fetchSource()
 	for range 16 {
 		_, source := fetchSource()
