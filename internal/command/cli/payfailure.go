@@ -38,6 +38,9 @@ func (f *payFlags) classifyFailures(command *cobra.Command) {
 
 // classifyFailure keeps err from giving exit code 1, not paid, to a single payment that another command may have sent.
 func (f *payFlags) classifyFailure(command *cobra.Command, err error) error {
+	if f.filePath != "" && errors.Is(err, protocol.ErrOldFormat) { // The rows may be paid on the successor.
+		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+	}
 	if err == nil || f.filePath != "" && f.payee == "" || errors.Is(err, wallet.ErrNotPaid) || errors.Is(err, client.ErrOutcomeUnknown) ||
 		errors.Is(err, errNoProof) || !f.hasEarlierPayment(command) {
 		return err

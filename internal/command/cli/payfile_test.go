@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -20,4 +21,9 @@ func TestNewPayoutFailsIfItsRecordCannotBeIndexed(t *testing.T) {
 	flags.keyPath, flags.isNew = keyPath, true
 	_, _, err := flags.openPayoutIndex(protocol.Address{2})
 	require.ErrorIs(t, err, syscall.ENOTDIR)
+}
+
+func TestPayoutWithAGenesisOfAnOldFormatHasAnUnknownOutcome(t *testing.T) {
+	flags := payFlags{filePath: "rows.csv"}
+	require.ErrorIs(t, flags.classifyFailure(nil, protocol.ErrOldFormat), client.ErrOutcomeUnknown)
 }
