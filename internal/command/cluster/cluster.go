@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/gofrs/flock"
@@ -75,13 +76,22 @@ func Open(directory string) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Directory: directory, Genesis: networkGenesis, network: networkGenesis.NetworkID()}
-	for index, info := range networkGenesis.Validators {
+	for index, info := range ListRunnableValidators(networkGenesis) {
 		validator := Validator{Index: index, APIURL: info.APIURL, Directory: getValidatorDirectory(directory, index)}
 		_, err := os.Stat(validator.Directory)
 		validator.Local = err == nil
 		c.Validators = append(c.Validators, validator)
 	}
+	// A released validator of another machine is probably stopped, and no command should wait for it.
+	for len(c.Validators) > len(networkGenesis.Validators) && !c.Validators[len(c.Validators)-1].Local {
+		c.Validators = c.Validators[:len(c.Validators)-1]
+	}
 	return c, nil
+}
+
+// ListRunnableValidators returns the seated and the released validators of networkGenesis, by index.
+func ListRunnableValidators(networkGenesis *protocol.Genesis) []protocol.ValidatorInfo {
+	return slices.Concat(networkGenesis.Validators, networkGenesis.Membership.Released)
 }
 
 // getCanonicalPath gives a cluster one path, because that of its configuration identifies a process.

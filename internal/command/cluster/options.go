@@ -96,7 +96,7 @@ func (c *Cluster) CheckOptions(options Options) error {
 		compareOption("committee count", options.CommitteeCount, parameters.ShardCount),
 		compareOption("account count", options.AccountCount, c.Genesis.DevelopmentAccountCount),
 		compareOption("epoch duration", options.EpochDuration, parameters.EpochDuration),
-		compareOption("root size", options.RootSize, parameters.GetRootSize(len(c.Validators))),
+		compareOption("root size", options.RootSize, parameters.GetRootSize(len(c.Genesis.Validators))),
 		compareOption("round interval", options.RootInterval, parameters.RootInterval),
 		compareOption("outbound-only count", options.OutboundOnlyCount, len(outboundOnly)),
 		compareOption("fee", options.Fee, parameters.Fee),

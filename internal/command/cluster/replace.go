@@ -84,8 +84,12 @@ func (r *Replacement) ReplaceNetwork(founders []protocol.ValidatorInfo, writeNet
 		return err
 	}
 	successor, err := writeNetwork(r.staging)
-	for index := 0; err == nil && index < len(successor.Validators); index++ {
-		identity := successor.Validators[index].Identity
+	var validators []protocol.ValidatorInfo
+	if err == nil {
+		validators = ListRunnableValidators(successor)
+	}
+	for index := 0; err == nil && index < len(validators); index++ {
+		identity := validators[index].Identity
 		if oldIndex := slices.IndexFunc(founders, func(v protocol.ValidatorInfo) bool { return v.Identity == identity }); oldIndex >= 0 {
 			err = r.copyValidator(oldIndex, index)
 		}

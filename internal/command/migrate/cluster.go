@@ -32,7 +32,11 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	if err != nil {
 		return replacement.WasInterrupted, err
 	}
-	dataDirectories := cluster.ListDataDirectories(directory, len(old.founders))
+	validators := old.founders
+	if old.current != nil {
+		validators = cluster.ListRunnableValidators(old.current)
+	}
+	dataDirectories, localFounderCount := cluster.ListDataDirectories(directory, len(validators)), len(cluster.ListDataDirectories(directory, len(old.founders)))
 	if old.isUpToDate(exported, changes) {
 		if hasSeat, err := old.hasAnySeat(changes.RemovedValidators, dataDirectories); err != nil || !hasSeat {
 			return replacement.WasInterrupted, err
@@ -54,9 +58,9 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	switch {
 	case exported != nil:
 		err = old.checkExport(exported.GetSource(), dataDirectories)
-	case len(dataDirectories) < len(old.founders):
+	case localFounderCount < len(old.founders):
 		err = fmt.Errorf("%s holds only %d of the %d validators; run \"salvora ledger export\" on copies of all their data directories, "+
-			"and pass its file as --from on each machine", directory, len(dataDirectories), len(old.founders))
+			"and pass its file as --from on each machine", directory, localFounderCount, len(old.founders))
 	default:
 		if err = old.checkRootShare(dataDirectories); err == nil {
 			exported, err = old.exportLedger(ctx, dataDirectories)
@@ -69,7 +73,7 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 		return false, err
 	}
 	old.addLocalArchives(exported, dataDirectories)
-	return true, replacement.ReplaceNetwork(old.founders, func(staging string) (*protocol.Genesis, error) {
+	return true, replacement.ReplaceNetwork(validators, func(staging string) (*protocol.Genesis, error) {
 		return writeNetwork(ctx, exported, changes, staging)
 	})
 }

@@ -3,6 +3,7 @@ package migrate
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,5 +26,23 @@ func TestClusterNeedsAnExportIfOtherValidatorsAreARootQuorum(t *testing.T) {
 		require.ErrorContains(t, old.checkRootShare(dataDirectories), "5 of the 6 root members")
 		_, err = ConvertCluster(t.Context(), directory, nil, Changes{CommitteeCount: committeeCount})
 		require.NoError(t, err)
+	}
+}
+
+func TestClusterKeepsItsReleasedValidatorOverTwoMoves(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(legacytest.Extract(t, "load"), "cluster")
+	exported, err := Export(t.Context(), filepath.Join(directory, genesis.FileName), cluster.ListDataDirectories(directory, 6))
+	require.NoError(t, err)
+	exported.Validators, exported.Membership.Released = exported.Validators[1:], exported.Validators[:1]
+	for _, changes := range []Changes{{CommitteeCount: 1}, {EpochDuration: 7 * time.Minute}} {
+		isReplaced, err := ConvertCluster(t.Context(), directory, exported, changes)
+		require.NoError(t, err)
+		require.True(t, isReplaced)
+		migrated, err := cluster.Open(directory)
+		require.NoError(t, err)
+		require.Len(t, migrated.Genesis.Membership.Released, 1)
+		require.Len(t, migrated.ListLocal(), 6)
+		exported = nil
 	}
 }
