@@ -28,3 +28,8 @@ Independent testers (models) raised these from reading the code.
 | A tester saw memory rise by 110 MB when 680 blocks became final at once | [Fixed](bug-root-7-quadratic-proof-memory.md). |
 | Probes of unregistered peers can name an old epoch | Possible for a second, because they are updated once per tick. |
 | An unregistered peer sends forged blocks | They are verified as those of any peer. This was not run on real processes. |
+| A faulty leader proposes the 8 MB body of [cheaters-12](bug-cheaters-12-forged-block-shares.md) | Bounded: a member keeps at most three proposals, each signed by its leader, or about 225 MB decoded (computed). With four sent, one member of ten peaked at 361 MiB and kept up (one run, `GOMEMLIMIT=700MiB`, data limit 1 GiB). |
+| Peers send that body in unsolicited sync responses | Each is decoded, and none is kept. With two senders and 122 responses in 30 s, the target peaked at 512 MiB and kept up (one run, the same limits). |
+| A cheater becomes a source through `promoteSource`, and evicts honest sources with its own share commitment | Not tried. By the code, the other sources then count as missing; a follower still polls other peers while blocks are late. |
+| A tester saw memory grow from 47 to 250 MiB in a halt of 4 minutes at 500 transfers/s | Not examined. |
+| Forged headers during slot moves | Not tried. |
