@@ -53,7 +53,8 @@ func newStatus(state *rootchain.State, identity protocol.Address, balance protoc
 		ID: id, SeatEpoch: m.SeatEpoch, PeerAddress: entry.PeerAddress, APIURL: entry.APIURL,
 		Trust: entry.Trust, Bond: m.Bond, IsBanned: entry.Penalty.IsBanned, IsExitRequested: m.IsExitRequested,
 	}
-	if err := rootchain.CheckExit(state, id); err != nil && m.IsExitRequested && m.Status == rootchain.Seated {
+	// The state of epoch 0 has no evidence, so CheckExit would count every validator as offline.
+	if err := rootchain.CheckExit(state, id); err != nil && state.Epoch > 0 && m.IsExitRequested && m.Status == rootchain.Seated {
 		status.ExitWait = err.Error()
 	}
 	if err := rootchain.CheckAdmission(state, id); err != nil && m.Status == rootchain.Waiting {

@@ -54,3 +54,11 @@ func TestStatusReportsAHandoverThatOutlastsTheBondLock(t *testing.T) {
 	state.Timestamp = state.Timestamp.Add(protocol.HistoryDuration)
 	require.Empty(t, newStatus(state, protocol.Address{}, 0, directory).ArchiveWait)
 }
+
+func TestStatusReportsNoExitWaitBeforeTheFirstEvidence(t *testing.T) {
+	state := &rootchain.State{Validators: make([]rootchain.Validator, 4)}
+	state.Validators[0].Membership.IsExitRequested = true
+	require.Empty(t, newStatus(state, protocol.Address{}, 0, t.TempDir()).ExitWait)
+	state.Epoch = 1
+	require.Contains(t, newStatus(state, protocol.Address{}, 0, t.TempDir()).ExitWait, "would be offline")
+}

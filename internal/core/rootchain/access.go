@@ -20,8 +20,11 @@ func IsRevoked(s *State, id protocol.ValidatorID) bool {
 // revoked validator for protocol.HistoryDuration after its SeatEndTime, because its archive may hold the only copy of a block (S16).
 func IsConnectionRefused(s *State, id protocol.ValidatorID) bool {
 	validator := &s.Validators[id]
-	endTime := validator.Membership.SeatEndTime
-	return IsRevoked(s, id) && (validator.Penalty.IsBanned || endTime == 0 || s.Timestamp.Sub(endTime) >= protocol.HistoryDuration)
+	return IsRevoked(s, id) && (validator.Penalty.IsBanned || !mayHoldArchive(s, &validator.Membership))
+}
+
+func mayHoldArchive(s *State, m *Membership) bool {
+	return m.SeatEndTime > 0 && s.Timestamp.Sub(m.SeatEndTime) < protocol.HistoryDuration
 }
 
 // checkSender returns why validator id may not send operations.

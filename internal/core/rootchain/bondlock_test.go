@@ -50,8 +50,22 @@ func TestS16OnlyAFormerSeatHolderStaysConnectedAfterItsBondLock(t *testing.T) {
 		require.Equal(t, id != exited, rootchain.IsConnectionRefused(d.State, id), "validator %d", id)
 	}
 	d.requireSenderRefused(exited)
+	require.Empty(t, d.State.Validators[neverSeated].PeerAddress)
 	d.State.Timestamp = d.getMembership(exited).ExitTime.Add(protocol.HistoryDuration) - 1
 	require.False(t, rootchain.IsConnectionRefused(d.State, exited))
 	d.State.Timestamp++
 	require.True(t, rootchain.IsConnectionRefused(d.State, exited))
+}
+
+func TestS16ExitedValidatorKeepsItsPeerAddressUntilItsArchiveExpires(t *testing.T) {
+	const exited = 2
+	d := newMembershipDriver(t, 12, 2)
+	d.commitRequest(exited, setExit)
+	d.closeEpochsUntil(func() bool { return rootchain.IsRevoked(d.State, exited) })
+	d.closeEpoch()
+	require.NotEmpty(t, d.State.Validators[exited].PeerAddress)
+	require.Empty(t, d.State.Validators[exited].APIURL)
+	d.State.Validators[exited].Membership.SeatEndTime = d.State.Timestamp.Add(-protocol.HistoryDuration)
+	d.closeEpoch()
+	require.Empty(t, d.State.Validators[exited].PeerAddress)
 }

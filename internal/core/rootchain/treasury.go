@@ -103,7 +103,10 @@ func settleBond(s *State, validator *Validator) {
 		s.RewardPool, m.Bond = s.RewardPool+m.Bond, 0
 	case isBondUnlocked(s, m, s.Epoch+1):
 		m.Owed, m.Bond = m.Owed+m.Bond, 0
-		validator.PeerAddress, validator.APIURL = "", "" // No bond pays for their size any longer.
+		// No bond pays for the size of the addresses any longer, but peers dial PeerAddress to copy the archive (S16).
+		if validator.APIURL = ""; !mayHoldArchive(s, m) {
+			validator.PeerAddress = ""
+		}
 	}
 }
 
