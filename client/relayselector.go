@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,14 +41,17 @@ type relaySelector struct {
 func (s *relaySelector) selectNode(isSubmission bool, bodyHashes ...protocol.Hash) *endpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var node *endpoint
 	for _, hash := range bodyHashes {
 		request := relayedRequest{hash, isSubmission}
 		if previous := cmp.Or(s.recentNodes[request], s.olderNodes[request]); previous != nil {
-			s.avoidedNode = previous
+			s.avoidedNode, node = previous, s.directory.findNextEntry(previous, time.Now())
 			break
 		}
 	}
-	node := s.directory.selectOther(s.avoidedNode, time.Now())
+	if node == nil {
+		node = s.directory.selectOther(s.avoidedNode, time.Now())
+	}
 	s.storeNode(node, isSubmission, bodyHashes...)
 	return node
 }
@@ -102,6 +106,17 @@ func (s *relaySelector) avoidNode(node *endpoint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.avoidedNode = node
+}
+
+// findNextEntry returns the first healthy entry node after previous, so that resends reach all of them. It returns nil if
+// there is none, or without DisableDirect, where selectAny is random.
+func (d *directory) findNextEntry(previous *endpoint, now time.Time) *endpoint {
+	if len(d.validators) > 0 {
+		return nil
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return (&pool{d.entries.endpoints, slices.Index(d.entries.endpoints, previous) + 1}).find(previous, conditionHealthy, now)
 }
 
 // selectOther is selectAny, but prefers a healthy entry node to avoided. It leaves the cursor of the entry nodes at avoided.

@@ -22,3 +22,11 @@ func TestResendGetsAnotherNodeDespiteOtherCalls(t *testing.T) {
 	}
 	require.LessOrEqual(t, len(selector.recentNodes)+len(selector.olderNodes), 2*maxRecentRequests)
 }
+
+func TestResendsReachEveryEntryNodeInTurn(t *testing.T) {
+	nodes := []*endpoint{{}, {}, {}}
+	selector := &relaySelector{directory: &directory{entries: pool{endpoints: nodes}}}
+	for index := range 6 {
+		require.Same(t, nodes[index%len(nodes)], selector.selectNode(true, protocol.Hash{1}))
+	}
+}

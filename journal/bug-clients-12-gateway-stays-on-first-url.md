@@ -17,3 +17,6 @@ That one gets another validator unless other calls have changed the avoided one 
 
 **Tests.** `TestPayerSettlesDespiteAFaultyFirstURLOfItsGateway` and `TestResentTransferAvoidsTheValidatorThatGaveItNoOutcome` fail without the fix.
 On real processes, `pay` and a JSON caller did not settle beside a node that was busy, silent for transfers, or silent for all relayed calls. With the fix they did, and beside a forging one (one run each).
+
+**Two faulty URLs.** Another independent tester (a model) found that every second resend returned to the first URL, so 8 of 54 transfers did not settle in 6 sends.
+Resends now follow the order of the URLs. `TestResendsReachEveryEntryNodeInTurn` failed before.
