@@ -15,7 +15,7 @@ A file of the move that shows the transfer as paid still takes precedence. An ex
 | Rejected | Why |
 |---|---|
 | Trust groups of version 1 | b671b9f rewrites a group in its original version, so it would pay twice. |
-| Trust a record without b671b9f's index entry | That entry is in the home directory, which a container loses. |
+| Trust every record without b671b9f's index entry | That entry is in the home directory, which a container loses. Since [payer-12](bug-payer-12-resumed-network-pays-twice.md), both conditions must hold. |
 
 **What remains.** The row stays `unknown` if no file of the move covers it, and its record file was rewritten or copied over 2 minutes after the expiry. The two sources are then
 identical; the case `written after the move` of the first test shows that nothing is paid. A second payment needs all of: a discarded move under b671b9f, missing files, and either a payer's clock that is

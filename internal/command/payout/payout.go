@@ -123,10 +123,17 @@ func (r *run) loadRecord() error {
 	return errors.Join(r.record.writeAllGroupCounts(), r.record.indexProgress(false), r.writePredecessorExpiries())
 }
 
+// isExpiryFromPredecessor reports whether no migration can be the source of the expiry of a. Each release that reads a
+// migration's files enters the record in the index, and the modification time covers the loss of that entry.
+func (r *run) isExpiryFromPredecessor(stored *record, a *attempt) bool {
+	return !slices.ContainsFunc(stored.counts, func(counts GroupCounts) bool { return counts.HadEntry }) &&
+		r.Ledger.IsExpiryFromPredecessor(a.transfer, a.group.modificationTime)
+}
+
 // writePredecessorExpiries stores the source of each expiry that only a modification time shows, before a write changes that time.
 func (r *run) writePredecessorExpiries() error {
 	for _, a := range r.record.attempts {
-		if a.status == client.StatusExpired && r.Ledger.IsExpiryFromPredecessor(a.transfer, a.group.modificationTime) && !r.record.hasExpiryFile(a) {
+		if a.status == client.StatusExpired && r.isExpiryFromPredecessor(r.record, a) && !r.record.hasExpiryFile(a) {
 			if err := storage.WriteFile(r.Record, a.getExpiryPath(), []byte(path.Dir(a.group.path))); err != nil {
 				return fmt.Errorf("write the record: %w", err)
 			}
@@ -196,7 +203,7 @@ func (r *run) resetUnprovenExpiries(ctx context.Context, stored *record, attempt
 	for _, a := range attempts {
 		if a.status == client.StatusExpired && (stored.isExpiryStale(a) || r.Ledger.IsPaidBeforeMigration(ctx, a.transfer) ||
 			lastGroups[a.getOrder()][a.transfer.Network] == a.group && !stored.hasExpiryFile(a) &&
-				!r.Ledger.IsExpiryFromPredecessor(a.transfer, a.group.modificationTime) && r.Ledger.IsExpiryUnconfirmed(ctx, a.transfer)) {
+				!r.isExpiryFromPredecessor(stored, a) && r.Ledger.IsExpiryUnconfirmed(ctx, a.transfer)) {
 			a.status = client.StatusUnknown
 		}
 	}

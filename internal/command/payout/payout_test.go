@@ -398,7 +398,7 @@ func TestRunThatLosesTheWaitForTheLockReportsUnknownRowsInItsError(t *testing.T)
 }
 
 func TestExpiryThatAnEarlierNetworkProvedNeedsNoFilesOfTheMove(t *testing.T) {
-	for _, name := range []string{"own record", "other record", "written after the move"} {
+	for _, name := range []string{"own record", "other record", "written after the move", "used by a release with moves"} {
 		t.Run(name, func(t *testing.T) {
 			f, row, directory := newFixture(t), newRow(2, 1, 5, ""), t.TempDir()
 			f.ledger.isOffline = true
@@ -414,6 +414,11 @@ func TestExpiryThatAnEarlierNetworkProvedNeedsNoFilesOfTheMove(t *testing.T) {
 				return
 			}
 			require.NoError(t, os.Chtimes(filepath.Join(directory, g.path), time.Time{}, time.Unix(1, 0)))
+			if f.GroupCounts.HadEntry = name == "used by a release with moves"; f.GroupCounts.HadEntry {
+				require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+				f.requirePayments()
+				return
+			}
 			payer := f
 			if name == "other record" {
 				payer = newFixture(t)
@@ -440,4 +445,15 @@ func TestCopiedExpiryOfAnEarlierReleaseNeedsNoFilesOfTheMove(t *testing.T) {
 	f.ledger.unpublishedID = f.storeLegacyExpiry() // The fixture's file system has no modification times.
 	f.ledger.isOffline, f.Networks = false, append(f.Networks, protocol.NetworkID{3})
 	knownbug.Expect(t, "K8", func(t testing.TB) { require.NoError(t, f.payRows(row)) })
+}
+
+func TestExpiryFromADiscardedMoveWithoutAnIndexEntryPermitsNoPayment(t *testing.T) {
+	f, row := newFixture(t), newRow(2, 1, 5, "")
+	f.ledger.dropsAnswers = true
+	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+	f.ledger.unpublishedID, f.ledger.migrationTime = f.storeLegacyExpiry(), time.Now().Add(time.Hour) // The old network ran again.
+	g := f.openRecord(t).attempts[0].group
+	f.ledger.dropsAnswers, f.Networks, f.Record = false, append(f.Networks, protocol.NetworkID{3}), storage.NewUnlockedDirectory(t.TempDir())
+	require.NoError(t, storage.WriteFile(f.Record, g.path, codec.Encode(g)))
+	knownbug.Expect(t, "K3", func(t testing.TB) { require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown) })
 }
