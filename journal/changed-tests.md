@@ -103,3 +103,9 @@ network, because senders need seats. The simulator's twins send no leases, or on
 
 It required every file to equal that of an uninterrupted migration. Since operator-32, `first-start` holds its own file ID, so a repeated migration writes other bytes.
 The test now requires that the same `first-start` files exist, and that each is valid. All other files are compared as before.
+
+## The search for an aborted slot move
+
+`TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove` runs seeds in order until it has seen every fault, a completed move and an aborted one. After the fix of members-33,
+which added a registry field, no seed below its bound of 500 aborted a move. Of the 72 eligible seeds below 1,200, five did, and none violated a promise. At that rate, any change of the
+draws fails the test with an estimated probability of 9%. The bound is now 2,000. The test runs the same seeds with the same assertions, and still requires an abort, but accepts a later one.

@@ -12,7 +12,7 @@ import (
 
 func TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove(t *testing.T) {
 	t.Parallel()
-	const maxSeed = 500
+	const maxSeed = 2000 // About one seed in 240 aborts a move.
 	var missing []faultKind
 	for _, step := range []moveStep{stepCopy, stepFreeze, stepSeal, stepChange} {
 		missing = append(missing, listMoveFaultKinds(step)...)
