@@ -11,9 +11,11 @@ Found by an independent tester (a model) of membership. The fix of [operator-13]
 
 **Result.** On real processes, one run each: no handover in 30 s before; 1 s after, as without the dead relay.
 
-**Cost.** A confirmation has 64 more bytes, and counts as 256 bytes against the requester's upload limit, which bounds the signing.
+**Cost.** A confirmation has 64 more bytes. A holder signs about 4,000 per second at most, in equal shares for its peers.
 
-**Failed attempt.** The holder also answered on its own connection to the leaver. That did not help an outbound-only leaver.
+**Failed attempts.** The holder also answered on its own connection to the leaver. That did not help an outbound-only leaver.
+Confirmations first counted against the relay's upload limit, which one cheater's segment requests used up:
+`TestRelayedSegmentRequestsDoNotStarveConfirmations` got 1 of 5.
 
 **Tests.** `TestStoppedRelaysDoNotProlongAHandover` failed before. `TestFalseConfirmationsOfOneHolderAndRelayDoNotEndAHandover` now also
 sends the holder's signatures of other requests, and fails without the verification.

@@ -10,6 +10,8 @@ Found by an independent tester (a model) of membership, on real processes. The f
 
 **Cost.** The registry keeps a former seat holder's address for up to a day.
 
-**Limit.** Requesters of a holder that never had an address still share their relays' limits (read, not run).
+**Open.** Requesters of a holder that never had an address still share their relays' limits. On the simulated clock, one cheater's requests left another
+requester 0 of 5 segments: `TestRelayedSegmentRequestsDoNotStarveOtherRequesters`, an expected failure. No fix was implemented. A limit for each named
+requester would let a faulty relay invent requesters, and so exhaust the holder's total limit. A fix needs a fair queue for each holder in the relay.
 
 **Test.** `TestS16ExitedValidatorKeepsItsPeerAddressUntilItsArchiveExpires` failed before.

@@ -4,11 +4,14 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -159,4 +162,49 @@ func TestStoppedRelaysDoNotProlongAHandover(t *testing.T) {
 	f.nodes[2].Crash()
 	f.nodes[4].Crash()
 	f.stopAfterHandover(0, 1)
+}
+
+// floodRelays makes cheater request the segment of query from an outbound-only holder, through all of its relays.
+func (f *fixture) floodRelays(cheater, holder protocol.ValidatorID, query protocol.SegmentQuery) {
+	loop := f.nodes[cheater].loop
+	request := &Request{Envelope: Envelope{Requester: cheater, Holder: holder}, Query: query}
+	host.Repeat(loop, time.Millisecond, func() { loop.Send(request, selectRelays(f.chain.State, holder)...) })
+	f.world.RunFor(2 * time.Second)
+}
+
+// countRelayedResults sends 5 requests through the flooded relays of an outbound-only holder, each on all paths.
+// It returns the number that get expected. lastHeight is Request.LastHeight.
+func countRelayedResults(t *testing.T, lastHeight protocol.Height, expected Result) int {
+	f := newFixture(t, 20)
+	f.transferCount = 100
+	query := f.findRemoteQuery()
+	f.transferCount = 0
+	f.runRounds(200)
+	holders := f.listValidatorsWithFile(query)
+	holder := holders[slices.IndexFunc(holders, func(id protocol.ValidatorID) bool { return !isReachable(f.chain.State, id) })]
+	requester, cheater := (holder+2)%20, (holder+4)%20
+	isAnswered := make(map[uint64]bool)
+	f.nodes[holder].editMessage = func(message host.Message) {
+		if response, isResponse := message.(*Response); isResponse && response.Envelope.Requester == requester && response.Result == expected {
+			isAnswered[response.Envelope.ID] = true
+		}
+	}
+	f.floodRelays(cheater, holder, query)
+	for id := range uint64(5) {
+		loop := f.nodes[requester].loop
+		loop.Post(func() {
+			loop.Send(&Request{Envelope{id, requester, holder}, query, lastHeight}, selectRelays(f.chain.State, holder)...)
+		})
+		f.world.RunFor(hedgeDelay)
+	}
+	return len(isAnswered)
+}
+
+func TestRelayedSegmentRequestsDoNotStarveConfirmations(t *testing.T) {
+	require.Equal(t, 5, countRelayedResults(t, 1, ResultArchived))
+}
+
+func TestRelayedSegmentRequestsDoNotStarveOtherRequesters(t *testing.T) {
+	segmentCount := countRelayedResults(t, 0, ResultSegment)
+	knownbug.Expect(t, "members-35", func(t testing.TB) { require.Positive(t, segmentCount) })
 }

@@ -15,8 +15,8 @@ const (
 	maxBurst = time.Second
 	// maxRelayedRequests bounds the requests whose responses a relay passes back.
 	maxRelayedRequests = 256
-	// confirmationBytes is the upload that a signed confirmation counts as.
-	confirmationBytes = 256
+	// confirmationCost limits the signed confirmations of all active requesters to 4,000 per second.
+	confirmationCost = 250 * time.Microsecond
 )
 
 // server answers and relays the requests of peers.
@@ -28,11 +28,13 @@ type server struct {
 	// The active requesters share half of the total upload rate equally, so they cannot keep a new one out.
 	totalLimiter     bounded.CostLimiter[struct{}]
 	requesterLimiter bounded.CostLimiter[protocol.ValidatorID]
+	// confirmationLimiter is separate, because a cheater can use up the requesterLimiter of an honest relay.
+	confirmationLimiter bounded.CostLimiter[protocol.ValidatorID]
 }
 
 func newServer(env *environment, recorder *recorder, refiller *refiller) *server {
 	s := &server{environment: env, recorder: recorder, refiller: refiller}
-	s.totalLimiter.BurstCost, s.requesterLimiter.BurstCost = maxBurst, maxBurst
+	s.totalLimiter.BurstCost, s.requesterLimiter.BurstCost, s.confirmationLimiter.BurstCost = maxBurst, maxBurst, maxBurst
 	return s
 }
 
@@ -68,7 +70,9 @@ func (s *server) confirmRange(from protocol.ValidatorID, request *Request) {
 	query := request.Query
 	archived, found := s.inventories[query.Shard].archived.findRange(query.Height)
 	hasCopy := found && archived.last >= request.LastHeight && query.Height > s.store.prunedHeights[query.Shard]
-	if hasCopy && isSeated(s.root, s.Self) && s.reserveUpload(from, confirmationBytes) {
+	if now := s.Loop.Elapsed(); hasCopy && isSeated(s.root, s.Self) && !s.confirmationLimiter.IsExceeded(from, now) {
+		activeCount := 1 + s.confirmationLimiter.CountOtherOwners(from, now)
+		s.confirmationLimiter.AddCost(from, confirmationCost*time.Duration(activeCount), now)
 		s.Loop.Send(&Response{Envelope: request.Envelope, Result: ResultArchived, Signature: s.SignConfirmation(codec.Encode(request))}, from)
 	}
 }
