@@ -87,7 +87,8 @@ func checkPeerAddressRisk(parameters Parameters, validatorCount, reachableCount 
 	if reduced.ShardCount == parameters.ShardCount {
 		return nil
 	}
-	flags := fmt.Sprintf("--remove-validator for %d of those validators", outboundOnlyCount-reachableCount)
+	flags := fmt.Sprintf("--remove-validator for %d of those validators, and lower --committees if the remaining %d are too few for them",
+		outboundOnlyCount-reachableCount, 2*reachableCount)
 	if reduced.ShardCount > 0 {
 		flags = fmt.Sprintf("--committees %d", reduced.ShardCount)
 	}

@@ -392,3 +392,20 @@ func TestS15ProductionReleasesKeepTheSeatMinimum(t *testing.T) {
 	d.runEpochs(12)
 	require.True(t, d.hasSeat(stopped))
 }
+
+func TestL8EveryCommitteeHasAPeerAddressWithHalfOutboundOnly(t *testing.T) {
+	d := newMembershipDriver(t, 18, 6)
+	for id := range protocol.ValidatorID(9) {
+		d.commitRequest(id, func(request *protocol.MembershipRequest) { request.Info.PeerAddress = "" })
+	}
+	unreachableCount := 0
+	for range 24 {
+		d.closeEpoch()
+		for _, committee := range d.State.Assignment.Shards {
+			if !slices.ContainsFunc(committee.Members, func(id protocol.ValidatorID) bool { return d.State.Validators[id].PeerAddress != "" }) {
+				unreachableCount++
+			}
+		}
+	}
+	knownbug.Expect(t, "members-36", func(t testing.TB) { require.Zero(t, unreachableCount) })
+}
