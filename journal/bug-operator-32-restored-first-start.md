@@ -8,5 +8,4 @@
 - **Cost.** A founder that copies its data directory before the network's first start must repeat the command. The log says so.
 - **Test.** `TestS6RestoredFirstStartFileStartsNoSecondChain` failed for both kinds of restore. The tester's script failed before, and passes in its three variants and its control.
 - **What remains.** A disk snapshot from before the first block keeps the file's ID. That is [K1](bug-k1-rollback-forks.md).
-- **The same mistake elsewhere** (read, not run). A copy of the permit of `validator resume` is valid too, but only at its height, and every validator that it does not name must still confirm that height.
-  It could reverse blocks only if all of those were restored to that height, and a validator that the operators had declared lost held the only later ones. It is unchanged.
+- **The same mistake elsewhere.** [The permit of `validator resume`](bug-operator-35-restored-resume-permit.md), and [hard links](bug-operator-36-hard-link-keeps-first-start.md).

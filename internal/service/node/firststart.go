@@ -40,13 +40,13 @@ func isFirstStartPermitted(dataDirectory string) bool {
 	return err == nil && bytes.Equal(stored, encodeFirstStart(dataDirectory))
 }
 
-func revokeFirstStart(data storage.FS) error {
-	return errors.Join(data.Remove(firstStartFileName), data.SyncDirectory("."))
+func newPermitDirectory(dataDirectory string) rootnode.IdentifyingFS {
+	return markerDirectory{storage.NewUnlockedDirectory(dataDirectory), dataDirectory}
 }
 
 // PermitResume stores a rootnode.ResumePermit for the validator that uses dataDirectory.
 func PermitResume(dataDirectory string, height protocol.RootHeight, excluded []protocol.ValidatorID) error {
-	err := rootnode.WriteResumePermit(storage.NewUnlockedDirectory(dataDirectory), &rootnode.ResumePermit{Height: height, Excluded: excluded})
+	err := rootnode.WriteResumePermit(newPermitDirectory(dataDirectory), &rootnode.ResumePermit{Height: height, Excluded: excluded})
 	if err != nil {
 		return fmt.Errorf("write the permit to %s: %w", dataDirectory, err)
 	}

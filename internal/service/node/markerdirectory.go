@@ -8,7 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/service/rootnode"
 )
 
-// markerDirectory holds the epoch marker.
+// markerDirectory holds the epoch marker or the resume permit.
 type markerDirectory struct {
 	storage.FS
 	path string

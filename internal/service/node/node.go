@@ -278,6 +278,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow),
 		FS:        directory,
 		KeyFS:     newMarkerDirectory(n.config),
+		PermitFS:  newPermitDirectory(n.config.DataDirectory),
 		Genesis:   n.identity.Genesis,
 		ID:        n.identity.ID,
 		Keys:      n.identity.Keys,
@@ -297,9 +298,12 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 	config.OnUpdate = func(update *rootchain.Update) {
 		if hasFirstStartFile && update.State.Height > 0 {
 			hasFirstStartFile = false
-			if err := revokeFirstStart(directory); err != nil {
+			if err := rootnode.RevokeFile(directory, firstStartFileName); err != nil {
 				config.RootLoop.Fail(fmt.Errorf("data_directory: %w", err))
 			}
+		}
+		if err := rootnode.RevokeExpiredPermit(config.PermitFS, update.State.Height); err != nil {
+			config.RootLoop.Fail(fmt.Errorf("data_directory: %w", err))
 		}
 		n.observeRoot(update)
 	}

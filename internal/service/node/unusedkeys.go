@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -42,5 +43,5 @@ func hasUnusedKeys(dataDirectory string, identity protocol.Address) bool {
 
 // markKeysUsed must succeed before the validator signs a vote.
 func markKeysUsed(data storage.FS) error {
-	return errors.Join(data.Remove(unusedKeysFileName), data.SyncDirectory("."))
+	return rootnode.RevokeFile(data, unusedKeysFileName)
 }

@@ -75,7 +75,7 @@ func loadEpochMarker(config *Config) *epochMarker {
 	m.temporaryName = fmt.Sprintf("%s.%x%s", m.name, config.DirectoryID, storage.TemporarySuffix)
 	var record markerFile
 	if m.readErr = readRecordFile(m.fs, m.name, &record); m.readErr == nil {
-		m.epochRecord, m.isCopy = record.epochRecord, record.FileID != m.getFileID(m.name)
+		m.epochRecord, m.isCopy = record.epochRecord, record.FileID != getFileID(m.fs, m.name)
 	} else if !errors.Is(m.readErr, fs.ErrNotExist) {
 		m.loop.Logger().Warn("cannot read the epoch marker", "error", m.readErr)
 	}
@@ -97,22 +97,28 @@ func (m *epochMarker) saveRecord(record epochRecord) {
 }
 
 func (m *epochMarker) writeRecord(record epochRecord) error {
-	file, err := storage.CreateChunkFile(m.fs, m.temporaryName)
-	if err == nil {
-		if err = file.Append(0, codec.Encode(diskRecord{&markerFile{record, m.getFileID(m.temporaryName), m.isRecreated}})); err == nil {
-			err = file.Commit(m.name)
-		}
-		err = errors.Join(err, file.Close())
-	}
+	err := writeIdentifiedFile(m.fs, m.temporaryName, m.name, func(fileID uint64) codec.Value { return &markerFile{record, fileID, m.isRecreated} })
 	if err != nil {
 		return fmt.Errorf("write the epoch marker (set epoch_marker_directory if key_file is in a read-only directory): %w", err)
 	}
 	return nil
 }
 
-func (m *epochMarker) getFileID(name string) uint64 {
-	if filesystem, hasIDs := m.fs.(IdentifyingFS); hasIDs {
-		return filesystem.GetFileID(name)
+// writeIdentifiedFile atomically replaces name with a new file, whose ID it passes to buildRecord.
+func writeIdentifiedFile(filesystem storage.FS, temporaryName, name string, buildRecord func(fileID uint64) codec.Value) error {
+	file, err := storage.CreateChunkFile(filesystem, temporaryName)
+	if err != nil {
+		return err
+	}
+	if err = file.Append(0, codec.Encode(diskRecord{buildRecord(getFileID(filesystem, temporaryName))})); err == nil {
+		err = file.Commit(name)
+	}
+	return errors.Join(err, file.Close())
+}
+
+func getFileID(filesystem storage.FS, name string) uint64 {
+	if identifying, hasIDs := filesystem.(IdentifyingFS); hasIDs {
+		return identifying.GetFileID(name)
 	}
 	return 0
 }

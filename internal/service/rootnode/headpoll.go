@@ -34,11 +34,6 @@ func (p *ResumePermit) Code(c *codec.Codec) {
 	codec.UintList(c, &p.Excluded, protocol.MaxValidators)
 }
 
-// WriteResumePermit stores permit in the data directory of a validator, which may be running.
-func WriteResumePermit(data storage.FS, permit *ResumePermit) error {
-	return writeRecordFile(data, resumePermitFile, permit)
-}
-
 // headPoller ends a root member's loss of votes while the chain is halted (S6).
 //
 // If a quorum has lost its logs, any single validator may hold the only copy of the last final block. So the member
@@ -49,6 +44,7 @@ type headPoller struct {
 	self                  protocol.ValidatorID
 	application           *application
 	isFirstStartPermitted bool
+	permitFS              storage.FS
 	isStalled             func() bool
 	limiter               relayLimiter
 	laterProof            *protocol.RootProof // The highest that has arrived without its block, or nil.
@@ -135,10 +131,9 @@ func (p *headPoller) runTick() {
 		p.position, p.nonce, p.roundCount, p.reports, p.relays = p.engine.GetNotarizedPosition(), 0, 0, nil, nil
 		return
 	}
-	if err := readRecordFile(p.store.fs, resumePermitFile, &p.permit); err != nil {
-		if p.permit = (ResumePermit{}); !errors.Is(err, fs.ErrNotExist) {
-			p.loop.Logger().Warn(`cannot read the permit; repeat "salvora validator resume" as the validator's user`, "error", err)
-		}
+	var err error
+	if p.permit, err = ReadResumePermit(p.permitFS); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.loop.Logger().Warn(`cannot read the permit; repeat "salvora validator resume" as the validator's user`, "error", err)
 	}
 	if p.nonce == 0 {
 		p.startRound()
@@ -213,7 +208,7 @@ func (p *headPoller) describeWait() string {
 	case p.engine.GetNotarizedPosition() != known:
 		return fmt.Sprintf("a peer that has view %d of epoch %d, because data_directory is empty or old; if none exists, move to a new genesis", known.View, known.Epoch)
 	case p.lacksChain():
-		return `a peer of a running network, because data_directory is empty; if the network has never run, each founder must run "salvora validator first-start"`
+		return `a peer of a running network, because data_directory is empty; if the network has never run, each founder must run "salvora validator first-start" as the validator's user`
 	case p.nonce == 0 || !p.canPoll():
 		return ""
 	case p.needsPermit():

@@ -1,6 +1,7 @@
 package rootnode
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -44,6 +45,8 @@ type Config struct {
 	LockID uint64
 	// DirectoryID differs for a copy of FS.
 	DirectoryID uint64
+	// PermitFS, if set, is FS with the file IDs that reveal a copied ResumePermit.
+	PermitFS IdentifyingFS
 }
 
 // Node is the root chain of one validator. All methods but GetTransitions must run on Config.Loop.
@@ -110,6 +113,7 @@ func New(config Config) (*Node, error) {
 		n.application.predecessorTime = loop.Now()
 	}
 	n.headPoller = &headPoller{voteLossTracker: n.voteLoss, self: self, application: n.application, limiter: newRelayLimiter(), isFirstStartPermitted: config.IsFirstStartPermitted}
+	n.headPoller.permitFS = cmp.Or[storage.FS](config.PermitFS, config.FS)
 	host.Handle(loop, n.headPoller.handleRelayRequest)
 	host.Handle(loop, n.headPoller.handleForwardedQuery)
 	host.Handle(loop, n.headPoller.handleSignedReport)

@@ -29,7 +29,8 @@ type Config struct {
 	HeartbeatLoop host.Host
 
 	FS          storage.FS
-	KeyFS       storage.FS // rootnode.Config.KeyFS
+	KeyFS       storage.FS             // rootnode.Config.KeyFS
+	PermitFS    rootnode.IdentifyingFS // rootnode.Config.PermitFS
 	Genesis     *protocol.Genesis
 	ID          protocol.ValidatorID
 	Keys        *keys.Validator
@@ -95,6 +96,7 @@ func New(config Config) (*Validator, error) {
 		Loop:                  config.RootLoop,
 		FS:                    config.FS,
 		KeyFS:                 config.KeyFS,
+		PermitFS:              config.PermitFS,
 		Genesis:               config.RootGenesis,
 		Signer:                signer,
 		IsFirstStartPermitted: config.IsFirstStartPermitted,
