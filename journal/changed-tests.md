@@ -108,4 +108,5 @@ The test now requires that the same `first-start` files exist, and that each is 
 
 `TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove` runs seeds in order until it has seen every fault, a completed move and an aborted one. After the fix of members-33,
 which added a registry field, no seed below its bound of 500 aborted a move. Of the 72 eligible seeds below 1,200, five did, and none violated a promise. At that rate, any change of the
-draws fails the test with an estimated probability of 9%. The bound is now 2,000. The test runs the same seeds with the same assertions, and still requires an abort, but accepts a later one.
+draws fails the test with an estimated probability of 9%. The bound for the abort is now 2,000; the faults and the completed move keep 500. The test runs the same seeds with the same assertions.
+An independent tester (a model) accepted the change. Of the eligible seeds up to about 1,620, 8 of 124 aborted a move before that fix and 6 of 123 after it, with no violation.

@@ -12,14 +12,18 @@ import (
 
 func TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove(t *testing.T) {
 	t.Parallel()
-	const maxSeed = 2000 // About one seed in 240 aborts a move.
+	const maxSeed = 500
+	const maxAbortSeed = 2000 // About one seed in 240 aborts a move.
 	var missing []faultKind
 	for _, step := range []moveStep{stepCopy, stepFreeze, stepSeal, stepChange} {
 		missing = append(missing, listMoveFaultKinds(step)...)
 	}
 	var completedCount, abortedCount uint64
 	for seed := uint64(quickSeedCount + 1); len(missing) > 0 || completedCount == 0 || abortedCount == 0; seed++ {
-		require.Less(t, seed, uint64(maxSeed), "%d completed moves, %d aborted moves, missing faults %v", completedCount, abortedCount, missing)
+		require.Less(t, seed, uint64(maxAbortSeed), "%d completed moves, no aborted move", completedCount)
+		if len(missing) > 0 || completedCount == 0 {
+			require.Less(t, seed, uint64(maxSeed), "%d completed moves, missing faults %v", completedCount, missing)
+		}
 		if c := drawConfiguration(hosttest.NewWorld(seed).Random()); c.loadWindow == 0 || c.shape != (shape{9, 3, 7}) || c.faultDuration > 30*time.Second {
 			continue // The other seeds have few moves for their cost.
 		}
