@@ -33,3 +33,4 @@ Independent testers (models) raised these from reading the code.
 | A cheater becomes a source through `promoteSource`, and evicts honest sources with its own share commitment | Not tried. By the code, the other sources then count as missing; a follower still polls other peers while blocks are late. |
 | A tester saw memory grow from 47 to 250 MiB in a halt of 4 minutes at 500 transfers/s | Not examined. |
 | Forged headers during slot moves | Not tried. |
+| Forged sync responses are decoded before their verification | Open. With three cheaters, a tester saw a follower 6-9 blocks behind, at 374-414 MiB against 191. |

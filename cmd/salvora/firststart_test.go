@@ -114,3 +114,14 @@ func TestS6CopiedResumePermitIsRefusedUntilTheCommandIsRepeated(t *testing.T) {
 	clitest.RunCommand(t, "validator", "resume", "--config", configPath, "--root-height", height)
 	waitForResponse(t, validator.APIURL+"/ready", "^ready")
 }
+
+func TestClusterUpNamesTheMissingFirstStartPermission(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, 1)
+	require.NoError(t, os.Remove(filepath.Join(c.Validators[0].GetDataDirectory(), "first-start")))
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		output, err := clitest.NewCommand(t, "cluster", "up", "--dir", c.Directory, "--timeout", "3s").CombinedOutput()
+		require.Error(collector, err)
+		require.Contains(collector, string(output), "salvora validator first-start")
+	}, time.Minute, 100*time.Millisecond)
+}

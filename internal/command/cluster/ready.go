@@ -89,7 +89,7 @@ func (c *Cluster) waitReady(ctx context.Context, indices []int, onStopped func(*
 			}
 			if !status.Ready && !c.hasOnlyExpectedProblems(&status) && !c.IsUnderprovisioned(status.Index) {
 				pending = append(pending, *validator)
-				problem = fmt.Sprintf("validator %d: %.100s", validator.Index, status.Problem)
+				problem = fmt.Sprintf("validator %d: %s", validator.Index, status.Problem)
 			}
 		}
 		if len(pending) == 0 {
