@@ -29,7 +29,7 @@ const (
 // validated the requests. It passes on a node's answer only if that is not older than what the client has verified, and after
 // storeRootHeight has accepted its root height. Its GetGenesis and GetNetworkStatus agree with the client's own genesis.
 func (c *Client) NewRelay(storeRootHeight func(protocol.RootHeight) error) salvorav1connect.LedgerServiceHandler {
-	return relay{client: c, storeRootHeight: storeRootHeight, getGenesisJSON: sync.OnceValues(c.genesis.Marshal), readSelector: &relaySelector{directory: c.directory}}
+	return relay{client: c, storeRootHeight: storeRootHeight, getGenesisJSON: sync.OnceValues(c.genesis.Marshal)}
 }
 
 type relay struct {
@@ -37,7 +37,6 @@ type relay struct {
 	client          *Client
 	storeRootHeight func(protocol.RootHeight) error
 	getGenesisJSON  func() ([]byte, error)
-	readSelector    *relaySelector
 }
 
 func (r relay) GetGenesis(context.Context, *salvorav1.GetGenesisRequest) (*salvorav1.GetGenesisResponse, error) {
@@ -122,8 +121,7 @@ func (r relay) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNetwo
 // GetFinalBlocks verifies the head. A page's blocks are proved only by all later pages, so the caller must verify them.
 func (r relay) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFinalBlocksRequest) (response *salvorav1.GetFinalBlocksResponse, err error) {
 	minHeight := r.client.GetMinRootHeight()
-	readHash := hashRead(ctx.Value(callerAddressKey{}), "GetFinalBlocks", request.GetShard(), request.GetFromHeight())
-	err = r.runUnverifiedRead(ctx, readHash, func(ctx context.Context, node *endpoint) (err error) {
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
 		if response, err = node.getService().GetFinalBlocks(ctx, request); err != nil {
 			return err
 		}
@@ -147,8 +145,7 @@ func (r relay) GetEpochTransitions(
 	ctx context.Context, request *salvorav1.GetEpochTransitionsRequest,
 ) (response *salvorav1.GetEpochTransitionsResponse, err error) {
 	isClosed := protocol.Epoch(request.GetFromEpoch()) < r.client.verifier.light.GetEpoch()
-	readHash := hashRead(ctx.Value(callerAddressKey{}), "GetEpochTransitions", request.GetFromEpoch())
-	err = r.runUnverifiedRead(ctx, readHash, func(ctx context.Context, node *endpoint) (err error) {
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
 		if response, err = node.getService().GetEpochTransitions(ctx, request); err == nil && isClosed && len(response.GetTransitions()) == 0 {
 			err = fmt.Errorf("%w: the node has no transition from epoch %d", receipt.ErrBehind, request.GetFromEpoch())
 		}
@@ -167,20 +164,7 @@ func (r relay) acceptProof(node *endpoint, proof *protocol.HeaderProof, minHeigh
 // runRead moves on to other nodes while they fail, lag, are unavailable or refuse the read for load. The request is valid, so
 // any other error of a node is its failure, unless it has one of finalCodes.
 func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint) error, finalCodes ...connect.Code) error {
-	return r.runReadFrom(ctx, r.client.directory.selectAny(nil, time.Now()), run, finalCodes...)
-}
-
-// runUnverifiedRead is runRead for data that only the caller verifies. A repeated request gets another node.
-func (r relay) runUnverifiedRead(ctx context.Context, readHash protocol.Hash, run func(context.Context, *endpoint) error, finalCodes ...connect.Code) error {
-	first := r.readSelector.selectReadNode(readHash, r.client.directory.selectAny(nil, time.Now()))
-	return r.runReadFrom(ctx, first, func(ctx context.Context, node *endpoint) error {
-		r.readSelector.recordRead(readHash, node)
-		return run(ctx, node)
-	}, finalCodes...)
-}
-
-func (r relay) runReadFrom(ctx context.Context, first *endpoint, run func(context.Context, *endpoint) error, finalCodes ...connect.Code) error {
-	return r.runCallFrom(ctx, first, func(attemptCtx context.Context, node *endpoint) error {
+	return r.runCallFrom(ctx, r.client.directory.selectAny(nil, time.Now()), func(attemptCtx context.Context, node *endpoint) error {
 		startTime := time.Now()
 		err := run(attemptCtx, node)
 		if err != nil && ctx.Err() != nil && time.Since(startTime) >= r.client.directory.answerTimeout/2 {

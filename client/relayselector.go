@@ -2,17 +2,11 @@ package client
 
 import (
 	"cmp"
-	"context"
-	"crypto/sha256"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
-	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -22,11 +16,11 @@ const maxRecentRequests = 1 << 16
 // relayedRequest identifies the calls that repeat each other. Submissions are separate from status queries, or a caller
 // that alternates them would submit to the same node each time.
 type relayedRequest struct {
-	bodyHash     protocol.Hash // Of a transfer, or from hashRead.
+	bodyHash     protocol.Hash
 	isSubmission bool
 }
 
-// relaySelector chooses the first node of a relayed call that its caller may repeat. A gateway's caller cannot change its validator, so
+// relaySelector chooses the first node of each call of a StatusRelay. A gateway's caller cannot change its validator, so
 // the gateway does that for each resend (L7). It sets no penalty and keeps the entry node of reads, because a caller can make
 // an honest node refuse. It is safe for concurrent use.
 type relaySelector struct {
@@ -52,54 +46,13 @@ func (s *relaySelector) selectNode(isSubmission bool, bodyHashes ...protocol.Has
 	if node == nil {
 		node = s.directory.selectOther(s.avoidedNode, time.Now())
 	}
-	s.storeNode(node, isSubmission, bodyHashes...)
-	return node
-}
-
-// storeNode requires the mutex.
-func (s *relaySelector) storeNode(node *endpoint, isSubmission bool, bodyHashes ...protocol.Hash) {
 	if s.recentNodes == nil || len(s.recentNodes)+len(bodyHashes) > maxRecentRequests {
 		s.recentNodes, s.olderNodes = make(map[relayedRequest]*endpoint), s.recentNodes
 	}
 	for _, hash := range bodyHashes {
 		s.recentNodes[relayedRequest{hash, isSubmission}] = node
 	}
-}
-
-// hashRead identifies one caller's request for data that only the caller verifies.
-func hashRead(callerAddress any, procedure string, arguments ...any) protocol.Hash {
-	return sha256.Sum256(fmt.Appendln(nil, callerAddress, procedure, arguments))
-}
-
-func (s *relaySelector) recordRead(readHash protocol.Hash, node *endpoint) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.storeNode(node, false, readHash)
-}
-
-// selectReadNode returns node, unless recordRead has named it for readHash: the caller may then have found its answer false.
-// Honest answers are requested again too, so the replacement must first answer a probe.
-func (s *relaySelector) selectReadNode(readHash protocol.Hash, node *endpoint) *endpoint {
-	s.mutex.Lock()
-	request := relayedRequest{bodyHash: readHash}
-	previous := cmp.Or(s.recentNodes[request], s.olderNodes[request])
-	s.mutex.Unlock()
-	if previous != node {
-		return node
-	}
-	other := s.directory.selectOther(node, time.Now())
-	if other == node {
-		return node
-	}
-	ctx, cancel := context.WithTimeout(s.directory.ctx, s.directory.answerTimeout)
-	defer cancel()
-	if _, err := other.getService().GetNetworkStatus(ctx, &salvorav1.GetNetworkStatusRequest{}); err != nil {
-		if !connect.IsWireError(err) {
-			s.directory.penalize(other, conditionSlow, time.Now())
-		}
-		return node
-	}
-	return other
+	return node
 }
 
 func (s *relaySelector) avoidNode(node *endpoint) {

@@ -6,13 +6,14 @@
 
 **Cause.** Only the caller verifies those answers, so the gateway kept the node. `GetFinalBlocks` had the same fault.
 
-**Fix.** As in [clients-12](bug-clients-12-gateway-stays-on-first-url.md), a repeated request from one address gets another node. Honest answers are requested again too,
-so that node must first answer a probe. If it lacks a chunk, the entry node answers.
+**Open.** Sending a repeated request from one address to another node passed the tester's script, and was undone. Honest answers are requested again too, so
+another independent tester (a model) found two new bugs behind an honest first URL:
 
-**Rejected.** Changing the entry node after a repeated chunk: by the code, each timeout on a slow link would lose the pinned states of all shards.
-Serving transitions from the gateway's light client: it keeps only recent ones.
+| Id | Symptom |
+|---|---|
+| payer-14 | A repeated `audit` or `assignment` never finished if the second URL withheld its answer. With only each call's first node recorded, `assignment` still took up to 36 s. |
+| payer-15 | The second of two concurrent audits took 77 s instead of 1 s at a slow, honest second URL. |
 
-**Cost.** One more round trip for every second repeated read, or an answer timeout if the other node hangs. Each new request still goes to the faulty node first.
+**Not built.** Verifying these answers at the gateway, which needs no guess about retries. Its light client keeps only recent transitions.
 
-**Tests.** `TestRepeatedReadThatOnlyTheCallerVerifiesGetsAnotherValidator` fails without the fix. The tester's script passed with it.
-`TestStateChunksComeFromOneValidatorUntilItIsPaused` repeated one request, and so required the bug. It now requests consecutive chunks, as a download does.
+**Test.** `TestRetryAfterAlteredTransitionsGetsAnotherValidator` is expected to fail.

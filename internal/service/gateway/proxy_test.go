@@ -169,11 +169,7 @@ func TestStateChunksComeFromOneValidatorUntilItIsPaused(t *testing.T) {
 	}})
 	f.startGateway()
 	f.waitForReadiness(http.StatusOK, "ready")
-	chunkIndex := -1
-	fetchSource := func() (int, string) {
-		chunkIndex++
-		return f.sendRequest(http.MethodPost, procedure, strings.NewReader(fmt.Sprintf(`{"index":%d}`, chunkIndex)))
-	}
+	fetchSource := func() (int, string) { return f.sendRequest(http.MethodPost, procedure, strings.NewReader("{}")) }
 	_, first := fetchSource()
 	for range 16 {
 		_, source := fetchSource()
