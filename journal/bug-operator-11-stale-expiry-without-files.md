@@ -30,7 +30,7 @@ and `pay --record` said that nothing was paid.
 
 **Cost.** This is the rejected option, for the one case in which the two sources leave the same bytes. A row that truly expired on an earlier release, and was not paid
 again before the move, stays `unknown` if no published file covers its time. The error says how to pay it.
-[clients-14](bug-clients-14-proved-expiry-unknown-after-upgrade.md) narrowed that to records whose modification time shows nothing.
+[clients-14](bug-clients-14-proved-expiry-unknown-after-upgrade.md) showed that cost after an ordinary upgrade, and is open.
 
 **Tests.** `TestExpiryOfAnEarlierReleasePermitsNoPaymentWithoutTheFilesOfTheMove`, `TestExpiryThatAnEarlierReleaseTookFromAMoveIsUnknownWithoutTheFilesOfThisOne` and
 `TestExpiryFromADiscardedMoveInAnotherRecordStopsThePayout` fail without the fix. The script then gave exit code 3 without the files and paid once with them, for a payout and a payment (one run each).

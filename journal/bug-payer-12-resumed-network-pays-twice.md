@@ -7,11 +7,8 @@ and upgraded later. The payout then paid again.
 
 **Cause.** A modification time before the watermark excludes a move only if the old network never runs after one.
 
-**Fix.** The record must also have no entry in the payer's index. b671b9f writes one before it reads a record, and v0.1.0 writes none.
+**Failed attempt.** Requiring that the record has no entry in the payer's index. Another independent tester (a model) renamed the record, and it paid twice again (payer-13).
 
-**Cost.** An expiry in a record that b671b9f has used again needs the move's files, which cover 24 hours of format 2.
+**Fix.** The fix of clients-14 was undone, so no modification time counts.
 
-**What remains.** The same events pay twice if that entry is lost too, or the record has another path (K3). Nothing then distinguishes the record from one of v0.1.0.
-`TestExpiryFromADiscardedMoveWithoutAnIndexEntryPermitsNoPayment` is expected to fail.
-
-**Test.** The case `used by a release with moves` of `TestExpiryThatAnEarlierNetworkProvedNeedsNoFilesOfTheMove` fails without the fix.
+**Test.** `TestExpiryFromADiscardedMoveWithoutAnIndexEntryPermitsNoPayment`. Its earlier form, with a time of the move in the fixture, failed before.

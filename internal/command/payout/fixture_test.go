@@ -26,7 +26,6 @@ type fakeLedger struct {
 	dropsAnswers        bool
 	lostID              protocol.TransferID
 	unpublishedID       protocol.TransferID // No file of the migration shows its outcome.
-	migrationTime       time.Time
 }
 
 func (l *fakeLedger) IsLost(transfer *protocol.Transfer) bool { return transfer.ID == l.lostID }
@@ -39,10 +38,6 @@ func (l *fakeLedger) IsPaidBeforeMigration(_ context.Context, transfer *protocol
 
 func (l *fakeLedger) IsExpiryUnconfirmed(_ context.Context, transfer *protocol.Transfer) bool {
 	return l.lacksFiles(transfer)
-}
-
-func (l *fakeLedger) IsExpiryFromPredecessor(_ *protocol.Transfer, modificationTime time.Time) bool {
-	return modificationTime.Before(l.migrationTime) && !modificationTime.IsZero()
 }
 
 func (l *fakeLedger) lacksFiles(transfer *protocol.Transfer) bool {

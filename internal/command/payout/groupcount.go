@@ -25,7 +25,6 @@ type GroupCounts struct {
 	ByTransfer storage.FS // Shared by the payer's records. Nil for an OtherRecord, which may be an older copy.
 	EntryPath  string     // Of ByPath.
 	IsReadOnly bool
-	HadEntry   bool // The replica may have listed the record before this run. v0.1.0 wrote no entries.
 }
 
 // countFile holds the number of a record's groups.

@@ -56,10 +56,7 @@ func (x *RecordIndex) AddRecord() ([]GroupCounts, error) {
 func (x *RecordIndex) listGroupCounts(recordPath string) (counts []GroupCounts) {
 	for _, replica := range x.Replicas {
 		path := replica.GetEntryPath(entryDirectory, recordPath)
-		_, err := os.Lstat(path + entrySuffix)
-		counts = append(counts, GroupCounts{
-			ByPath: storage.NewUnlockedDirectory(path), EntryPath: path, IsReadOnly: !replica.IsWritable, HadEntry: !errors.Is(err, fs.ErrNotExist),
-		})
+		counts = append(counts, GroupCounts{ByPath: storage.NewUnlockedDirectory(path), EntryPath: path, IsReadOnly: !replica.IsWritable})
 	}
 	return counts
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"path"
 	"slices"
 	"time"
 
@@ -29,8 +28,6 @@ type Ledger interface {
 	IsPaidBeforeMigration(ctx context.Context, transfer *protocol.Transfer) bool
 	// IsExpiryUnconfirmed is wallet.Ledger.IsExpiryUnconfirmed.
 	IsExpiryUnconfirmed(ctx context.Context, transfer *protocol.Transfer) bool
-	// IsExpiryFromPredecessor is wallet.Ledger.IsExpiryFromPredecessor.
-	IsExpiryFromPredecessor(transfer *protocol.Transfer, modificationTime time.Time) bool
 	GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error)
 }
 
@@ -120,26 +117,7 @@ func (r *run) loadRecord() error {
 	if r.record, err = openRecord(r.Record, counts, r.Networks, r.Key.Public()); err != nil {
 		return err
 	}
-	return errors.Join(r.record.writeAllGroupCounts(), r.record.indexProgress(false), r.writePredecessorExpiries())
-}
-
-// isExpiryFromPredecessor reports whether no migration can be the source of the expiry of a. Each release that reads a
-// migration's files enters the record in the index, and the modification time covers the loss of that entry.
-func (r *run) isExpiryFromPredecessor(stored *record, a *attempt) bool {
-	return !slices.ContainsFunc(stored.counts, func(counts GroupCounts) bool { return counts.HadEntry }) &&
-		r.Ledger.IsExpiryFromPredecessor(a.transfer, a.group.modificationTime)
-}
-
-// writePredecessorExpiries stores the source of each expiry that only a modification time shows, before a write changes that time.
-func (r *run) writePredecessorExpiries() error {
-	for _, a := range r.record.attempts {
-		if a.status == client.StatusExpired && r.isExpiryFromPredecessor(r.record, a) && !r.record.hasExpiryFile(a) {
-			if err := storage.WriteFile(r.Record, a.getExpiryPath(), []byte(path.Dir(a.group.path))); err != nil {
-				return fmt.Errorf("write the record: %w", err)
-			}
-		}
-	}
-	return nil
+	return errors.Join(r.record.writeAllGroupCounts(), r.record.indexProgress(false))
 }
 
 // runIfUnpaid calls action with the payer's lock, unless another record or a copy may have paid an open row.
@@ -202,8 +180,7 @@ func (r *run) resetUnprovenExpiries(ctx context.Context, stored *record, attempt
 	}
 	for _, a := range attempts {
 		if a.status == client.StatusExpired && (stored.isExpiryStale(a) || r.Ledger.IsPaidBeforeMigration(ctx, a.transfer) ||
-			lastGroups[a.getOrder()][a.transfer.Network] == a.group && !stored.hasExpiryFile(a) &&
-				!r.isExpiryFromPredecessor(stored, a) && r.Ledger.IsExpiryUnconfirmed(ctx, a.transfer)) {
+			lastGroups[a.getOrder()][a.transfer.Network] == a.group && r.Ledger.IsExpiryUnconfirmed(ctx, a.transfer)) {
 			a.status = client.StatusUnknown
 		}
 	}

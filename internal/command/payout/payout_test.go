@@ -4,13 +4,10 @@ import (
 	"context"
 	"encoding/csv"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -398,62 +395,23 @@ func TestRunThatLosesTheWaitForTheLockReportsUnknownRowsInItsError(t *testing.T)
 }
 
 func TestExpiryThatAnEarlierNetworkProvedNeedsNoFilesOfTheMove(t *testing.T) {
-	for _, name := range []string{"own record", "other record", "written after the move", "used by a release with moves"} {
-		t.Run(name, func(t *testing.T) {
-			f, row, directory := newFixture(t), newRow(2, 1, 5, ""), t.TempDir()
-			f.ledger.isOffline = true
-			require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-			f.ledger.expirePending()
-			f.ledger.unpublishedID, f.ledger.migrationTime = f.storeLegacyExpiry(), time.Unix(2, 0)
-			g := f.openRecord(t).attempts[0].group
-			f.ledger.isOffline, f.Networks, f.Record = false, append(f.Networks, protocol.NetworkID{3}), storage.NewUnlockedDirectory(directory)
-			require.NoError(t, storage.WriteFile(f.Record, g.path, codec.Encode(g)))
-			if name == "written after the move" {
-				require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-				f.requirePayments()
-				return
-			}
-			require.NoError(t, os.Chtimes(filepath.Join(directory, g.path), time.Time{}, time.Unix(1, 0)))
-			if f.GroupCounts.HadEntry = name == "used by a release with moves"; f.GroupCounts.HadEntry {
-				require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-				f.requirePayments()
-				return
-			}
-			payer := f
-			if name == "other record" {
-				payer = newFixture(t)
-				payer.Ledger, payer.Networks, payer.OtherRecords = f.ledger, f.Networks, []OtherRecord{{Path: "first", FS: f.Record}}
-			} else {
-				f.BeforeSigning = func() error { return context.Canceled }
-				require.ErrorIs(t, f.payRows(row), context.Canceled)
-				f.BeforeSigning = func() error { return nil }
-				require.NoError(t, storage.WriteFile(f.Record, g.path, codec.Encode(g))) // The first run has stored the source.
-			}
-			for range 2 {
-				require.NoError(t, payer.payRows(row))
-			}
-			f.requirePayments(row)
-		})
-	}
-}
-
-func TestCopiedExpiryOfAnEarlierReleaseNeedsNoFilesOfTheMove(t *testing.T) {
 	f, row := newFixture(t), newRow(2, 1, 5, "")
 	f.ledger.isOffline = true
 	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
 	f.ledger.expirePending()
-	f.ledger.unpublishedID = f.storeLegacyExpiry() // The fixture's file system has no modification times.
+	f.ledger.unpublishedID = f.storeLegacyExpiry()
 	f.ledger.isOffline, f.Networks = false, append(f.Networks, protocol.NetworkID{3})
-	knownbug.Expect(t, "K8", func(t testing.TB) { require.NoError(t, f.payRows(row)) })
+	knownbug.Expect(t, "clients-14", func(t testing.TB) { require.NoError(t, f.payRows(row)) })
 }
 
 func TestExpiryFromADiscardedMoveWithoutAnIndexEntryPermitsNoPayment(t *testing.T) {
 	f, row := newFixture(t), newRow(2, 1, 5, "")
 	f.ledger.dropsAnswers = true
 	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-	f.ledger.unpublishedID, f.ledger.migrationTime = f.storeLegacyExpiry(), time.Now().Add(time.Hour) // The old network ran again.
+	f.ledger.unpublishedID = f.storeLegacyExpiry()
 	g := f.openRecord(t).attempts[0].group
 	f.ledger.dropsAnswers, f.Networks, f.Record = false, append(f.Networks, protocol.NetworkID{3}), storage.NewUnlockedDirectory(t.TempDir())
 	require.NoError(t, storage.WriteFile(f.Record, g.path, codec.Encode(g)))
-	knownbug.Expect(t, "K3", func(t testing.TB) { require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown) })
+	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+	f.requirePayments(row)
 }

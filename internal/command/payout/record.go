@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -64,8 +63,6 @@ type group struct {
 	rowsHash protocol.Hash // Of the payout file when the group was signed.
 	fileName []byte        // Of the payout file.
 	attempts []*attempt
-
-	modificationTime time.Time // Of the file when it was read. Zero if unavailable.
 }
 
 // Code implements codec.Value.
@@ -131,7 +128,7 @@ func (r *record) loadGroup(name string, payer protocol.Address) error {
 	if err != nil {
 		return err
 	}
-	g := &group{modificationTime: readModificationTime(r.filesystem, name)}
+	g := new(group)
 	if err := codec.Decode(data, g); err != nil {
 		return err
 	}
@@ -146,21 +143,6 @@ func (r *record) loadGroup(name string, payer protocol.Address) error {
 	}
 	r.addGroup(g)
 	return nil
-}
-
-// readModificationTime returns the zero time after an error, or if filesystem keeps no such time.
-func readModificationTime(filesystem storage.FS, name string) time.Time {
-	file, err := filesystem.Open(name)
-	if err != nil {
-		return time.Time{}
-	}
-	defer file.Close()
-	if systemFile, hasStat := file.(fs.File); hasStat {
-		if info, err := systemFile.Stat(); err == nil {
-			return info.ModTime()
-		}
-	}
-	return time.Time{}
 }
 
 // createGroup makes g durable. Its transfers may be sent only afterwards.
@@ -190,11 +172,6 @@ func (r *record) markChanged(a *attempt) {
 
 func (a *attempt) getExpiryPath() string {
 	return path.Join(path.Dir(a.group.path), a.transfer.ID.String()+expirySuffix)
-}
-
-func (r *record) hasExpiryFile(a *attempt) bool {
-	_, err := storage.ReadFile(r.filesystem, a.getExpiryPath())
-	return err == nil
 }
 
 // isExpiryStale reports whether the expiry of a may be from the genesis of an unlisted network. A migration from old

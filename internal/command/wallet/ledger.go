@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/genesis"
@@ -35,7 +34,6 @@ type predecessorFiles struct {
 	archiveDirectory string
 	histories        *storedHistories // Of a predecessor without an archive, and otherwise nil.
 	isLegacyFormat   bool
-	watermark        protocol.Timestamp // At least a minute before the network's last block.
 }
 
 func newPredecessorFiles(network *protocol.Genesis, predecessor *protocol.Predecessor, directory string) *predecessorFiles {
@@ -48,7 +46,6 @@ func newPredecessorFiles(network *protocol.Genesis, predecessor *protocol.Predec
 		}),
 		archiveDirectory: archiveDirectory,
 		isLegacyFormat:   predecessor.Version <= legacy.Format2,
-		watermark:        predecessor.Watermark,
 	}
 	if predecessor.Version == legacy.Format1 {
 		files.histories = newStoredHistories(network, directory)
@@ -147,15 +144,6 @@ func (l *Ledger) IsExpiryUnconfirmed(ctx context.Context, transfer *protocol.Tra
 	}
 	_, err := predecessor.getStatus(ctx, transfer)
 	return err != nil
-}
-
-// IsExpiryFromPredecessor takes a transfer that a record calls expired, and the modification time of that file. It reports whether
-// the transfer's own network was still running then, so that no migration can be the source. The time must also be near
-// ValidUntil, which excludes one that a copy or a wrong clock has set.
-func (l *Ledger) IsExpiryFromPredecessor(transfer *protocol.Transfer, modificationTime time.Time) bool {
-	predecessor := l.predecessors[transfer.Network]
-	return predecessor != nil && predecessor.isLegacyFormat && !modificationTime.After(predecessor.watermark.Time()) &&
-		modificationTime.Sub(transfer.ValidUntil.Time()).Abs() <= protocol.MaxValidity
 }
 
 // SubmitAndWait is client.Client.SubmitAndWait, but never sends a predecessor's transfer.

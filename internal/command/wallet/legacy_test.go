@@ -4,7 +4,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -111,20 +110,4 @@ func TestExpiryThatAnEarlierReleaseTookFromAMoveIsUnknownWithoutTheFilesOfThisOn
 	require.ErrorIs(t, checkPaid(""), ErrNotPaid, "the old network has proved this expiry")
 	require.True(t, ledger.IsExpiryUnconfirmed(t.Context(), transfer))
 	require.False(t, newLedger(protocol.Predecessor{Version: legacy.Format2 + 1}).IsExpiryUnconfirmed(t.Context(), transfer))
-}
-
-func TestOnlyAFileFromBeforeTheStopAndNearTheExpiryShowsItsSource(t *testing.T) {
-	transfer := newTransfer(1)
-	transfer.ValidUntil = protocol.NewTimestamp(time.Unix(1_800_000_000, 0))
-	isAccepted := func(watermarkOffset, modificationOffset time.Duration) bool {
-		predecessor := protocol.Predecessor{Version: legacy.Format1, Network: transfer.Network, Watermark: transfer.ValidUntil.Add(watermarkOffset)}
-		ledger := NewLedger(nil, &protocol.Genesis{Predecessors: []protocol.Predecessor{predecessor}}, t.TempDir())
-		require.False(t, ledger.IsExpiryFromPredecessor(transfer, time.Time{}))
-		return ledger.IsExpiryFromPredecessor(transfer, transfer.ValidUntil.Time().Add(modificationOffset))
-	}
-	require.True(t, isAccepted(time.Hour, time.Second))
-	require.True(t, isAccepted(time.Hour, -time.Second), "the payer's clock is slightly behind")
-	require.False(t, isAccepted(time.Second, 90*time.Second), "the network may have stopped")
-	require.False(t, isAccepted(time.Hour, 10*time.Minute), "the network's time may be in the future")
-	require.False(t, isAccepted(time.Hour, -time.Hour), "the transfer did not exist yet")
 }
