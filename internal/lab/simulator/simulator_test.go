@@ -31,6 +31,14 @@ func TestPromisesHoldUnderEveryFaultKind(t *testing.T) {
 	}
 }
 
+func TestBlocksThatOnlySuspendedValidatorsStoredAreChecked(t *testing.T) {
+	t.Parallel()
+	const seed = 9700105 // All root members lose power while they are suspended, after they have stored root height 367.
+	var trace strings.Builder
+	require.NoError(t, RunSeed(seed, &trace).Violation)
+	require.Contains(t, trace.String(), `msg="root block is final" state="height 367,`)
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	t.Parallel()
 	const seedCount = 3

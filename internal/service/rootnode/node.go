@@ -29,6 +29,8 @@ type Config struct {
 	// OnUpdate receives the recovered state and then each final block, on Loop. Heights jump after a
 	// checkpoint sync. A restart may repeat the newest blocks, because they are announced before fsync.
 	OnUpdate func(*rootchain.Update)
+	// OnCommit, if set, receives each update at once. A suspension delays OnUpdate, and a crash then omits it.
+	OnCommit func(*rootchain.Update)
 	// OnWait regularly receives what root consensus waits for, or "" while it advances.
 	OnWait func(description string)
 	// PeerAddress is the configured address of this validator, or "" if the registered one applies.
@@ -104,7 +106,7 @@ func New(config Config) (*Node, error) {
 	if n.engine, err = rootengine.New(n.proposals, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
-	n.returnGuard = &returnGuard{duplicateDetector: n.application.duplicateDetector, engine: n.engine, onUpdate: config.OnUpdate}
+	n.returnGuard = &returnGuard{duplicateDetector: n.application.duplicateDetector, engine: n.engine, onUpdate: config.OnUpdate, onCommit: config.OnCommit}
 	host.Handle(loop, n.returnGuard.handleReport)
 	if n.voteLoss, err = openVoteLossTracker(&config, store, n.engine); err != nil {
 		return nil, err

@@ -26,6 +26,7 @@ type returnGuard struct {
 	*duplicateDetector
 	engine   *rootengine.Engine
 	onUpdate func(*rootchain.Update)
+	onCommit func(*rootchain.Update) // May be nil.
 
 	latest     *rootchain.State
 	latestTime time.Duration
@@ -42,6 +43,9 @@ type returnGuard struct {
 }
 
 func (g *returnGuard) announceUpdate(update *rootchain.Update) {
+	if g.onCommit != nil {
+		g.onCommit(update)
+	}
 	now, state := g.loop.Elapsed(), update.State
 	if update.SyncedHeight != 0 && state.Height > update.SyncedHeight {
 		chainTime := min(time.Duration(state.Height-g.latest.Height)*state.Parameters.RootInterval, state.Timestamp.Sub(g.latest.Timestamp))

@@ -49,6 +49,8 @@ type Config struct {
 	MaxArchiveBytes uint64
 	// OnUpdate, if set, receives each final root state on RootLoop.
 	OnUpdate func(*rootchain.Update)
+	// OnCommit is that of rootnode.Config.
+	OnCommit func(*rootchain.Update)
 	// OnAddressHint is that of rootnode.Config.
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnProbes is that of rootnode.Config.
@@ -104,6 +106,7 @@ func New(config Config) (*Validator, error) {
 		LockID:                config.LockID,
 		DirectoryID:           config.DirectoryID,
 		PeerAddress:           config.Addresses.ApplyTo(protocol.ValidatorInfo{}).PeerAddress,
+		OnCommit:              config.OnCommit,
 		OnAddressHint:         config.OnAddressHint,
 		OnProbes:              config.OnProbes,
 		OnWait:                func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },

@@ -1,0 +1,8 @@
+# lead-8: the simulator reported a broken chain where there was none
+
+- **Found by** the maintainers, in 1 of 10,000 new seeds at 84f0e26.
+- **Symptom.** Seed 9700105 failed with "P1: the root block at height 368 does not extend the final block at height 366".
+- **Cause.** The checker saw only announced blocks, and a suspended validator holds its announcements. Six suspended members stored heights 367-369, and then all lost power.
+  One restarted at 368. A temporary print in the block store showed one chain: all six had the same hashes and parents at 366-369.
+- **Fix.** The simulator also receives each block when it is committed. Before an announced block, it checks the lower ones that nobody announced. No check was removed, and validators behave as before.
+- **Test.** `TestBlocksThatOnlySuspendedValidatorsStoredAreChecked` runs that seed.
