@@ -106,7 +106,7 @@ func (m *machine) newValidatorConfig() validator.Config {
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	config.KeyFS, config.BLS = m.keyDisk, observedBLS{config.BLS, m}
 	config.OnUpdate = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }
-	config.OnCommit = s.recordCommit
+	config.OnCommit = config.OnUpdate // A suspended validator may crash before it announces a block.
 	config.OnFinal = func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) }
 	return config
 }

@@ -53,8 +53,6 @@ type simulation struct {
 
 	chain *invariant.RootChain
 	model *invariant.Ledger
-	// unannouncedUpdates are the final root blocks above the head of chain, in the order of their commits.
-	unannouncedUpdates []*rootchain.Update
 
 	isHealing bool
 	violation error
@@ -155,28 +153,8 @@ func (s *simulation) repeatUntilHealing(meanInterval time.Duration, callback fun
 	})
 }
 
-func (s *simulation) recordCommit(update *rootchain.Update) {
-	if update.State.Height > s.chain.GetLatest().Height {
-		s.unannouncedUpdates = append(s.unannouncedUpdates, update)
-	}
-}
-
-// observeUpdate checks update, after the lower blocks that suspended validators have stored but never announced.
+// observeUpdate checks a root state that is final on some validator.
 func (s *simulation) observeUpdate(update *rootchain.Update) error {
-	height := update.State.Height
-	for _, committed := range s.unannouncedUpdates {
-		if committed.State.Height < height {
-			if err := s.checkUpdate(committed); err != nil {
-				return err
-			}
-		}
-	}
-	s.unannouncedUpdates = slices.DeleteFunc(s.unannouncedUpdates, func(committed *rootchain.Update) bool { return committed.State.Height <= height })
-	return s.checkUpdate(update)
-}
-
-// checkUpdate checks a root state that is final on some validator.
-func (s *simulation) checkUpdate(update *rootchain.Update) error {
 	state := update.State
 	isNew := state.Height > s.chain.GetLatest().Height
 	if err := s.chain.ObserveUpdate(update); err != nil || !isNew {
