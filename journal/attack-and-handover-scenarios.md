@@ -39,3 +39,13 @@ At 86e3a8e, one cluster ran at a time on 32 cores, once each.
 | `sleeper-strike`, `sleeper-committee` | 200 validators | Passed |
 
 1,800 new simulator seeds passed at 5235dce: 500 from 7300001, and 1,300 from 7301001.
+
+## Small copies at 84f0e26
+
+Each ran once on 4 shared cores: `sleeper-*` with 20 validators, `handover-*` (without `handover-large-state`) with 24, `combined-faults` with 30 and `colluders-*` with 40.
+Eleven of the 13 passed. The other two settled every payment, and their only violation was a fault that could not be applied. They were not repeated.
+
+| Scenario | Failure |
+|---|---|
+| `handover-faults` | The selection of movers to throttle was empty. |
+| `handover-partition` | The partition heals in the next epoch, which had not begun 38 s after it was due, when the load ended. Probably the reshuffle waited for a quorum of a next committee of 12 (K10); this was not confirmed. |

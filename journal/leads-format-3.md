@@ -6,7 +6,6 @@ Independent testers (models) and the fixes' authors read these in the code, or s
 |---|---|
 | Gateway | A shard's gaps take turns, so one whose download hangs can delay the others, and the histories that wait for them, by two minutes at each retry. |
 | Gateway | Two of eight slow `GetStateChunk` downloads through a gateway got `pruned` at chunk 3 on healthy clusters. By the code, a first `--url` that answers every chunk with `pruned` may block an audit. |
-| TypeScript | `typescript-feed-falls-behind.py` needs most of a core for its feed. On a saturated machine the feed got 3-9 s of CPU time, and fell behind in 6 of 6 runs. |
 
 ## Examined: payouts, the gateway and reads
 

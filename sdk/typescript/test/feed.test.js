@@ -15,6 +15,7 @@ import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js
 import { Connection } from "../dist/connection.js";
 import { FeedCheck } from "../dist/feedcheck.js";
 import { PageStartSchema, WatchPaymentsRequestSchema, WatchPaymentsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
+import { LightClient } from "../dist/lightclient.js";
 
 const FEE = 100n;
 const ACCOUNT_PRICE = 1000n;
@@ -58,6 +59,24 @@ test("a feed outlasts 404 responses before its first page", async (context) => {
   assert.equal((await feed.next()).done, false);
   assert.notEqual(retryCount, 0);
   await feed.return();
+});
+
+test("known bug N58: a feed with a backlog verifies a signature for each root block", async (context) => {
+  const paymentCount = 16;
+  const address = new SigningKey(randomBytes(32)).address;
+  const recentCheckpoint = /** @type {import("salvora").Checkpoint} */ (runJSONCommand("checkpoint", "--dir", "net"));
+  // Each payment is final before the next is sent, so each has its own root block.
+  for (let count = 0; count < paymentCount; count++) {
+    await client.submitTransfer(signTransfer(payer, { networkId: checkpoint.network_id, payments: [{ payee: address, amount: ACCOUNT_PRICE }] }));
+  }
+  const sumSignerKeys = context.mock.method(/** @type {{ sumSignerKeys: () => unknown }} */ (/** @type {unknown} */ (LightClient.prototype)), "sumSignerKeys");
+  let eventCount = 0;
+  for await (const { events } of watchPayments({ url, address, checkpoint: recentCheckpoint, signal: AbortSignal.timeout(90_000) })) {
+    eventCount += events.length;
+    if (eventCount >= paymentCount) break;
+  }
+  assert.equal(eventCount, paymentCount);
+  assert.ok(sumSignerKeys.mock.callCount() >= paymentCount, "known bug N58 no longer occurs: invert this assertion, and update the README");
 });
 
 test("a feed from a validator's URL fails with the cause", async () => {
