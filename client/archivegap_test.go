@@ -57,7 +57,7 @@ func TestArchiveSearchReadsTheOtherSideOfAGap(t *testing.T) {
 			late = runLateTransfers(t, simulation, simulation.GetAccount(0, 0))
 		},
 		WrapHandler: denySegments(func(request *salvorav1.GetSegmentRequest) bool {
-			return protocol.Timestamp(request.GetTimestampMs()) >= late.paid.ValidUntil
+			return protocol.Timestamp(request.GetTimestampMs()) >= late.paid.GetValidUntil()
 		}),
 	})
 	_, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).AwaitOutcome(t.Context(), late.paid)

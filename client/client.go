@@ -119,10 +119,19 @@ func (c *Client) Close() {
 }
 
 // GetCheckpoint returns the newest verified root committee, from which a later Client can start.
-func (c *Client) GetCheckpoint() Checkpoint { return c.verifier.light.GetCheckpoint() }
+func (c *Client) GetCheckpoint() Checkpoint {
+	checkpoint := c.verifier.light.GetCheckpoint()
+	checkpoint.Fee, checkpoint.AccountPrice = c.genesis.Parameters.Fee, c.genesis.Parameters.AccountPrice
+	return checkpoint
+}
 
 // GetNetworkID returns the value for protocol.Transfer.Network.
 func (c *Client) GetNetworkID() protocol.NetworkID { return c.network }
+
+// GetFees returns the protocol.Transfer.MaxCharge that covers paymentCount payments to existing accounts.
+func (c *Client) GetFees(paymentCount int) protocol.Amount {
+	return c.genesis.Parameters.GetFees(paymentCount)
+}
 
 // GetShard returns the shard that holds the account of address, as far as this client knows. It learns
 // of a slot move from the next proof about an account of that slot.
@@ -130,7 +139,7 @@ func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
 	return c.session.GetOwner(address)
 }
 
-// NewTransfer returns a signed transfer with a random, dated id, valid for DefaultValidity. To survive a crash
+// NewTransfer returns a signed transfer with a random id, valid for DefaultValidity, that may cost only its fees. To survive a crash
 // without paying twice, store it before submitting it. Until the client has verified a recent block, the call
 // waits a few seconds for one: it corrects a local clock that is behind, and fails with ErrClockAhead if it is ahead.
 func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
@@ -142,10 +151,8 @@ func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payment
 	if err != nil {
 		return nil, err
 	}
-	transfer.ValidUntil = now.Add(DefaultValidity)
-	var nonce [protocol.IDNonceSize]byte
-	rand.Read(nonce[:])
-	transfer.ID = protocol.NewDatedID(nonce, now)
+	transfer.AnchorTime, transfer.MaxCharge = protocol.GetAnchorTime(now.Add(DefaultValidity)), c.GetFees(len(payments))
+	rand.Read(transfer.ID[:])
 	transfer.Sign(key)
 	return transfer, nil
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// maxClockLead is how far the local clock may be ahead of block time. Beyond it, validators refuse a
 	// transfer for now, but anyone who has seen it could execute it later.
-	maxClockLead = protocol.MaxValidity - DefaultValidity
+	maxClockLead = protocol.ExecutionWindow - DefaultValidity
 	// clockCheckInterval is the time for which the result of a failed check is reused.
 	clockCheckInterval = 10 * time.Second
 	// clockCheckTimeout bounds a check, in answer timeouts.

@@ -41,5 +41,5 @@ func TestLyingNodeCannotPostdateATransfer(t *testing.T) {
 	})
 	transfer, err := f.newEntryClient(0, 1).NewTransfer(f.payer, nil, protocol.Payment{Payee: f.payee.Public(), Amount: 1})
 	require.NoError(t, err)
-	require.Less(t, transfer.ValidUntil, protocol.NewTimestamp(time.Now()).Add(2*client.DefaultValidity))
+	require.Less(t, transfer.GetValidUntil(), protocol.NewTimestamp(time.Now()).Add(2*client.DefaultValidity))
 }

@@ -181,18 +181,18 @@ func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEven
 		return PaymentEvent{}, err
 	}
 	index := int(message.GetIndex())
-	transfer, result, err := group.VerifyTransfer(v.header, index)
+	transfer, debit, err := group.VerifyTransfer(v.header, index)
 	if err != nil {
 		return PaymentEvent{}, err
 	}
-	if !transfer.IsEventOf(v.address, result) {
+	if !transfer.IsEventOf(v.address, debit.Result) {
 		return PaymentEvent{}, fmt.Errorf("%w: transfer %s is not an event of the account", protocol.ErrInvalidProof, transfer.ID)
 	}
 	event := PaymentEvent{
 		Transfer: transfer, Status: StatusRejected,
 		Shard: v.header.Shard, Offset: protocol.NewTransferOffset(v.header.Height, index), Timestamp: v.header.Timestamp,
 	}
-	if result == protocol.ResultCommitted {
+	if debit.Result == protocol.ResultCommitted {
 		v.recordWrite(transfer.Payments)
 		event.Status, event.Received = StatusCommitted, transfer.SumPaymentsTo(v.address)
 		if transfer.Payer == v.address {
@@ -201,15 +201,8 @@ func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEven
 	} else {
 		v.recordWrite(nil) // A rejection costs the fee.
 	}
-	if parameters := &v.gateway.client.genesis.Parameters; transfer.Payer == v.address {
-		event.Fee = parameters.Fee * protocol.Amount(len(transfer.Payments))
-		if result == protocol.ResultCommitted {
-			body, err := v.verifyBody(message.GetBodyProof())
-			if err != nil {
-				return PaymentEvent{}, err
-			}
-			event.AccountPrice = parameters.AccountPrice * protocol.Amount(body.CountNewPayees(index))
-		}
+	if transfer.Payer == v.address {
+		event.Fee, event.AccountPrice = debit.Fee, debit.AccountPrice
 	}
 	return event, v.advanceCursor(event.Offset)
 }
@@ -256,8 +249,8 @@ func verifyOpeningBalance(genesis *protocol.Genesis, address protocol.Address, d
 	if err := codec.Decode(data, &proof); err != nil {
 		return nil, err
 	}
-	balance, _, err := proof.VerifyBalance(genesis.GetShardHeader(protocol.NewSlotTable(len(genesis.Shards)).GetOwner(address)), address)
-	return &balance, err
+	account, _, err := proof.VerifyAccount(genesis.GetShardHeader(protocol.NewSlotTable(len(genesis.Shards)).GetOwner(address)), address)
+	return &account.Balance, err
 }
 
 // advanceCursor refuses an event that the cursor has passed: a merchant would credit it twice. One from

@@ -17,7 +17,7 @@ const maxOwnerReads = 16
 // searchArchive decides a transfer that the header of pruned has proved StatusPruned. It blocks while it
 // downloads, and any number of calls may run at once. After a failure, the status stays StatusPruned.
 func (c *Client) searchArchive(ctx context.Context, subject *receipt.Subject, pruned *protocol.HeaderProof, watermark protocol.Timestamp) receipt.ArchivedStatus {
-	if min(subject.IDWindow.Last, watermark) < c.genesis.Timestamp {
+	if min(subject.ValidUntil, watermark) < c.genesis.Timestamp {
 		return receipt.NewExpiredStatus(subject, pruned)
 	}
 	var status receipt.ArchivedStatus

@@ -35,7 +35,7 @@ const (
 func runLateTransfers(t *testing.T, simulation *querytest.Network, payer *protocol.SigningKey) (late lateTransfers) {
 	payee := simulation.GetAccount(1, 0)
 	shorten := func(transfer *protocol.Transfer) {
-		transfer.ValidUntil = simulation.Chain.State.Timestamp.Add(time.Second)
+		transfer.AnchorTime = protocol.GetAnchorTime(simulation.Chain.State.Timestamp.Add(time.Second))
 	}
 	late.paid, late.unsent = simulation.NewTransfer(payer, payee, 5, shorten), simulation.NewTransfer(payer, payee, 6, shorten)
 	late.rejected = simulation.NewTransfer(payer, payee, 2*initialBalance, shorten)
@@ -148,7 +148,7 @@ func TestTransferOfAnotherNetworkIsNeverExpired(t *testing.T) {
 		})
 	}})
 	payer := protocol.DeriveDevelopmentKey(0).Public()
-	transfer := &protocol.Transfer{Network: earlierID, Payer: payer, ValidUntil: network.Genesis.Timestamp - 1, Payments: []protocol.Payment{{Payee: payer, Amount: 1}}}
+	transfer := &protocol.Transfer{Network: earlierID, Payer: payer, AnchorTime: protocol.GetAnchorTime(network.Genesis.Timestamp - 1), Payments: []protocol.Payment{{Payee: payer, Amount: 1}}}
 	_, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).AwaitOutcome(t.Context(), transfer)
 	require.NotErrorIs(t, err, client.ErrExpired)
 	require.ErrorIs(t, err, protocol.ErrWrongNetwork)

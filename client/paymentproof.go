@@ -37,7 +37,7 @@ func (c *Client) AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) 
 }
 
 // ProvePayment returns a proof of a committed transfer for anyone who trusts this client's Options.Checkpoint,
-// or else the genesis. Validators can prove a transfer for 24 hours after its ValidUntil.
+// or else the genesis. Validators can prove a transfer for 24 hours after its execution.
 func (c *Client) ProvePayment(ctx context.Context, transfer *protocol.Transfer) (*PaymentProof, error) {
 	status, err := c.fetchProvenStatus(ctx, transfer)
 	if err != nil {

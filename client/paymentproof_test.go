@@ -52,7 +52,7 @@ func TestS10PaymentProofShowsOnlyItsCommittedTransfer(t *testing.T) {
 	require.ErrorContains(t, err, "the transfer is rejected")
 	proof.Version++
 	_, _, err = client.VerifyPayment(proof, checkpoint)
-	require.ErrorContains(t, err, "payment_proof_version is 3, expected 2")
+	require.ErrorContains(t, err, "payment_proof_version is 5, expected 4")
 }
 
 func TestAwaitOutcomeDoesNotSendTheTransfer(t *testing.T) {
@@ -60,7 +60,7 @@ func TestAwaitOutcomeDoesNotSendTheTransfer(t *testing.T) {
 	c := f.newClient(client.Options{})
 	transfer, err := c.NewTransfer(f.payer, nil, protocol.Payment{Payee: f.payee.Public(), Amount: 25})
 	require.NoError(t, err)
-	transfer.ValidUntil = protocol.NewTimestamp(time.Now().Add(time.Second))
+	transfer.AnchorTime = protocol.GetAnchorTime(protocol.NewTimestamp(time.Now().Add(time.Second)))
 	transfer.Sign(f.payer)
 	_, err = c.AwaitOutcome(f.ctx, transfer)
 	require.ErrorIs(t, err, client.ErrExpired)

@@ -29,7 +29,7 @@ const (
 	StatusCommitted = receipt.StatusCommitted // The debit and the credits are irrevocable.
 	StatusSettled   = receipt.StatusSettled   // Each payee's shard also holds its credit: balances include it, and the payee can spend it.
 	StatusRejected  = receipt.StatusRejected  // A final block records the transfer without paying.
-	StatusExpired   = receipt.StatusExpired   // The payer's shard passed ValidUntil without the transfer.
+	StatusExpired   = receipt.StatusExpired   // The payer's shard passed the execution window without the transfer.
 	StatusConflict  = receipt.StatusConflict  // Another transfer with this payer and id has an outcome.
 	StatusPruned    = receipt.StatusPruned    // The state no longer tells whether the transfer committed.
 )

@@ -54,7 +54,7 @@ func TestUnsuccessfulTransferHasTypedError(t *testing.T) {
 		{f.payer, func(transfer *protocol.Transfer) { transfer.Payments[0].Payee = protocol.Address{} }, protocol.ErrSmallOrderPayee, "payment 0"},
 		{f.payer, func(transfer *protocol.Transfer) { transfer.ID = paid.ID }, client.ErrConflict, "a different transfer"},
 		{f.payee, func(transfer *protocol.Transfer) { transfer.Payer = paid.Payer }, protocol.ErrInvalidSignature, "is not signed by"},
-		{f.GetAccount(0, 100), func(transfer *protocol.Transfer) { transfer.ValidUntil -= 58_000 }, client.ErrExpired, "payer account does not exist"},
+		{f.GetAccount(0, 100), func(transfer *protocol.Transfer) { transfer.AnchorTime -= 58_000 }, client.ErrExpired, "payer account does not exist"},
 	} {
 		_, err := c.SubmitAndWait(f.ctx, f.NewTransfer(test.payer, f.payee, 2, test.edit), client.StatusSettled)
 		require.ErrorIs(t, err, test.expected)
@@ -65,7 +65,7 @@ func TestUnsuccessfulTransferHasTypedError(t *testing.T) {
 
 func TestTransferFromBeforeTheGenesisIsExpired(t *testing.T) {
 	f := newFixture(t, querytest.Options{})
-	transfer := f.NewTransfer(f.payer, f.payee, 2, func(transfer *protocol.Transfer) { transfer.ValidUntil = 0 })
+	transfer := f.NewTransfer(f.payer, f.payee, 2, func(transfer *protocol.Transfer) { transfer.AnchorTime = 0 })
 	_, err := f.newClient(client.Options{}).SubmitAndWait(f.ctx, transfer, client.StatusSettled)
 	require.ErrorIs(t, err, client.ErrExpired)
 }
@@ -234,7 +234,7 @@ func TestS7SweepSeparatesExpiredFromCommittedTransfers(t *testing.T) {
 	expected := make(map[*protocol.Transfer]client.Status)
 	f.Do(func(simulation *querytest.Network) {
 		for index := range transferCount {
-			transfer := simulation.NewTransfer(f.payer, f.payee, 1, func(transfer *protocol.Transfer) { transfer.ValidUntil -= 59_700 })
+			transfer := simulation.NewTransfer(f.payer, f.payee, 1, func(transfer *protocol.Transfer) { transfer.AnchorTime -= 59_700 })
 			expected[transfer] = client.StatusExpired
 			if index%4 == 0 {
 				expected[transfer] = client.StatusSettled
@@ -292,18 +292,4 @@ func TestPendingTransfersAreBoundedAndEndAtClose(t *testing.T) {
 	require.ErrorIs(t, submitTransfer(), client.ErrClosed)
 	_, err := c.GetBalance(f.ctx, f.payer.Public())
 	require.ErrorIs(t, err, client.ErrClosed)
-}
-
-func TestS7IDOfANewTransferCannotBeSignedForALaterTime(t *testing.T) {
-	f := newFixture(t, querytest.Options{})
-	c := f.newClient(client.Options{})
-	transfer, err := c.NewTransfer(f.payer, nil, protocol.Payment{Payee: f.payee.Public(), Amount: 1})
-	require.NoError(t, err)
-	_, err = c.SubmitAndWait(f.ctx, transfer, client.StatusCommitted)
-	require.NoError(t, err)
-	transfer = new(*transfer)
-	transfer.ValidUntil = transfer.ValidUntil.Add(protocol.DatedIDWindow)
-	transfer.Sign(f.payer)
-	_, err = c.SubmitAndWait(f.ctx, transfer, client.StatusCommitted)
-	require.ErrorIs(t, err, protocol.ErrIDOutOfWindow)
 }

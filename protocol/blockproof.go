@@ -31,16 +31,16 @@ func (p *BlockProof) VerifyAncestry() (*ShardHeader, error) {
 	return header, nil
 }
 
-// VerifyTransfer returns the transfer at index in the block of header, and its result.
-func (g *TransferGroup) VerifyTransfer(header *ShardHeader, index int) (*Transfer, Result, error) {
+// VerifyTransfer returns the transfer at index in the block of header, and its Debit.
+func (g *TransferGroup) VerifyTransfer(header *ShardHeader, index int) (*Transfer, Debit, error) {
 	if err := g.VerifyInclusion(header); err != nil {
-		return nil, 0, fmt.Errorf("%w of transfer %d at height %d: %w", ErrInvalidProof, index, header.Height, err)
+		return nil, Debit{}, fmt.Errorf("%w of transfer %d at height %d: %w", ErrInvalidProof, index, header.Height, err)
 	}
 	offset := index - (g.Path.Index-1)*TransferGroupSize
-	if offset < 0 || offset >= min(len(g.Transfers), len(g.Results)) {
-		return nil, 0, fmt.Errorf("%w: payload leaf %d does not hold transfer %d", ErrInvalidProof, g.Path.Index, index)
+	if offset < 0 || offset >= min(len(g.Transfers), len(g.Debits)) {
+		return nil, Debit{}, fmt.Errorf("%w: payload leaf %d does not hold transfer %d", ErrInvalidProof, g.Path.Index, index)
 	}
-	return g.Transfers[offset], g.Results[offset], nil
+	return g.Transfers[offset], g.Debits[offset], nil
 }
 
 // IsEventOf reports whether the transfer, with result, belongs to the history of address. A rejected

@@ -10,7 +10,7 @@ import (
 // FirstPayoutIndex is the index, in a TransferOffset, of a block's first payout from the treasury.
 const FirstPayoutIndex = MaxBlockPayments
 
-// BodyProof proves everything in a block but its transfers, such as its payouts and account charges.
+// BodyProof proves everything in a block but its transfers, such as its payouts.
 type BodyProof struct {
 	Body ShardBody // Without Transfers.
 	Path merkle.Path
@@ -28,14 +28,4 @@ func (p *BodyProof) VerifyInclusion(header *ShardHeader) error {
 		return fmt.Errorf("%w of the body at height %d: %w", ErrInvalidProof, header.Height, err)
 	}
 	return nil
-}
-
-// CountNewPayees returns how often the transfer at index paid Parameters.AccountPrice.
-func (b *ShardBody) CountNewPayees(index int) (count int) {
-	for _, charged := range b.AccountCharges {
-		if int(charged) == index {
-			count++
-		}
-	}
-	return count
 }

@@ -43,18 +43,18 @@ func TestStateProofVectors(t *testing.T) {
 		require.NoError(t, codec.Decode(data, value), name)
 	}
 
-	balance, _, err := payerProof.VerifyBalance(&header, transfer.Payer)
+	account, _, err := payerProof.VerifyAccount(&header, transfer.Payer)
 	require.NoError(t, err)
-	require.Equal(t, protocol.Amount(999_700), balance)
+	require.Equal(t, protocol.Account{Balance: 999_700, DebitCount: 1}, account)
 
-	_, exists, err := absenceProof.VerifyBalance(&header, absentAddress)
+	_, exists, err := absenceProof.VerifyAccount(&header, absentAddress)
 	require.NoError(t, err)
 	require.False(t, exists)
 
 	outcome, _, err := outcomeProof.VerifyOutcome(&header, transfer.Payer, transfer.Key())
 	require.NoError(t, err)
 	require.Equal(t, &protocol.Outcome{
-		Key: transfer.Key(), BodyHash: transfer.BodyHash(), ValidUntil: transfer.ValidUntil, DestinationMask: 0b10,
+		Key: transfer.Key(), BodyHash: transfer.BodyHash(), Timestamp: header.Timestamp, AnchorTime: transfer.AnchorTime, DebitIndex: 1, DestinationMask: 0b10,
 	}, outcome)
 }
 
@@ -64,14 +64,13 @@ func TestEncodingVectors(t *testing.T) {
 	shardBlock, rootBlock, genesis := newExampleShardBlock(), newExampleRootBlock(), newExampleGenesis()
 	reference := shardBlock.Header.Reference()
 	deferringBody := protocol.ShardBody{
+		Debits: shardBlock.Body.Debits, Payouts: transfer.Payments[:1],
 		SlotImport: new(protocol.SlotImport), Deferrals: &protocol.DeferralUpdate{FinalHeight: 300, Transfers: []protocol.Hash{transfer.ComputeSignedHash()}},
-		AccountCharges: []uint32{7},
 	}
 	actual := map[string]string{
 		"address":                transfer.Payer.String(),
 		"address_hash":           transfer.Payer.Hash().String(),
 		"transfer":               encode(transfer),
-		"dated_id":               protocol.NewDatedID([protocol.IDNonceSize]byte{1}, 1_700_000_000_999).String(),
 		"transfer_key":           transfer.Key().String(),
 		"transfer_body_hash":     transfer.BodyHash().String(),
 		"outcome":                encode(outcome),

@@ -20,7 +20,7 @@ func newExampleTransfer() *protocol.Transfer {
 	key := protocol.DeriveDevelopmentKey(0)
 	transfer := &protocol.Transfer{
 		Network: getExampleNetwork(), Payer: key.Public(), ID: protocol.TransferID{7},
-		ValidUntil: 1_700_000_060_000, Reference: []byte("order 42"),
+		AnchorTime: 1_700_000_000_000, MaxCharge: 2002, Reference: []byte("order 42"),
 		Payments: []protocol.Payment{{Payee: protocol.DeriveDevelopmentKey(1).Public(), Amount: 300}},
 	}
 	transfer.Sign(key)
@@ -29,7 +29,7 @@ func newExampleTransfer() *protocol.Transfer {
 
 func newExampleOutcome() *protocol.Outcome {
 	transfer := newExampleTransfer()
-	return &protocol.Outcome{Key: transfer.Key(), BodyHash: transfer.BodyHash(), ValidUntil: transfer.ValidUntil, DestinationMask: 0b100}
+	return &protocol.Outcome{Key: transfer.Key(), BodyHash: transfer.BodyHash(), Timestamp: transfer.AnchorTime + 250, AnchorTime: transfer.AnchorTime, DebitIndex: 300, DestinationMask: 0b100}
 }
 
 func newExampleShardBlock() *protocol.ShardBlock {
@@ -39,7 +39,7 @@ func newExampleShardBlock() *protocol.ShardBlock {
 			Batches:      [][]protocol.Payment{{{Payee: protocol.Address{5}, Amount: 6}}, {{Payee: protocol.Address{7}, Amount: 8}}},
 			LaterBatches: []protocol.Hash{{9}}, Path: merkle.Path{Index: 1, Count: 3, Siblings: []protocol.Hash{{10}, {11}}},
 		}},
-		Transfers: []*protocol.Transfer{newExampleTransfer()}, Results: []protocol.Result{protocol.ResultInsufficientFunds},
+		Transfers: []*protocol.Transfer{newExampleTransfer()}, Debits: []protocol.Debit{{Result: protocol.ResultInsufficientFunds, Index: 300, Fee: 2, AccountPrice: 1000}},
 		Acknowledged: []protocol.Position{12, 0, 13},
 	}
 	header := protocol.ShardHeader{

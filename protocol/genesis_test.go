@@ -43,7 +43,7 @@ func TestParseGenesisNamesCause(t *testing.T) {
 		`unknown field "fees"`:              strings.Replace(text, `"fee"`, `"fees"`, 1),
 		`amount "0.5"`:                      strings.Replace(text, `"fee": "0"`, `"fee": "0.5"`, 1),
 		"BLS public key has 193 characters": strings.Replace(text, `"voting_key": "`, `"voting_key": "0`, 1),
-		"genesis version is 0, expected 3":  "{}",
+		"genesis version is 0, expected 4":  "{}",
 	} {
 		_, err := protocol.ParseGenesis([]byte(contents))
 		require.ErrorContains(t, err, expected)

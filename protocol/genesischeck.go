@@ -9,7 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
-// maxGenesisTimestamp keeps every ValidUntil within the bits that a replay record has for it (S7).
+// maxGenesisTimestamp keeps every block time within the bits that a replay record has for it (S7).
 const maxGenesisTimestamp = 1 << (resultShift - 1)
 
 // ErrUnsafeCommittees reports a production network whose epoch risk exceeds MaxEpochRisk.

@@ -15,8 +15,8 @@ const (
 const (
 	MaxPayees        = 256
 	MaxReferenceSize = 32
-	// MaxValidity is how far ValidUntil may lie ahead of block time. It bounds the replay table (S7).
-	MaxValidity = 120 * time.Second
+	// ExecutionWindow is the block time after Transfer.AnchorTime in which it may execute. It bounds the replay table (S7).
+	ExecutionWindow = 60 * time.Second
 )
 
 // Limits on blocks, proofs and messages.

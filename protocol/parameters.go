@@ -181,6 +181,9 @@ func (p *Parameters) GetSpendableAmount(balance Amount) Amount {
 	return balance - min(balance, p.AccountPrice)
 }
 
+// GetFees returns the fees of a transfer with payeeCount payments, which is at most MaxPayees.
+func (p *Parameters) GetFees(payeeCount int) Amount { return p.Fee * Amount(payeeCount) }
+
 // GetNextRoundStart returns the first time after timestamp at which a root leader proposes, if it can.
 func (p Parameters) GetNextRoundStart(timestamp Timestamp) Timestamp {
 	interval := Timestamp(p.RootInterval.Milliseconds())

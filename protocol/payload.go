@@ -16,17 +16,17 @@ const TransferGroupSize = 8
 // ErrInvalidPayload reports a body that is oversized or is not the one that its header commits to.
 var ErrInvalidPayload = errors.New("invalid block payload")
 
-// TransferGroup proves that a block holds some transfers, with their signatures and results, without its whole body.
+// TransferGroup proves that a block holds some transfers, with their signatures and debits, without its whole body.
 type TransferGroup struct {
 	Transfers []*Transfer
-	Results   []Result
+	Debits    []Debit
 	Path      merkle.Path
 }
 
 // Code implements codec.Value.
 func (g *TransferGroup) Code(c *codec.Codec) {
 	codec.PointerList(c, &g.Transfers, TransferGroupSize)
-	codec.List(c, &g.Results, TransferGroupSize)
+	codec.List(c, &g.Debits, TransferGroupSize)
 	g.Path.Code(c)
 }
 
@@ -38,7 +38,7 @@ func (g *TransferGroup) VerifyInclusion(header *ShardHeader) error {
 
 // codeLeaf uses the body hashes, which signature checks and outcomes need anyway.
 func (g *TransferGroup) codeLeaf(c *codec.Codec, bodyHashes []Hash) {
-	codec.List(c, &g.Results, TransferGroupSize)
+	codec.List(c, &g.Debits, TransferGroupSize)
 	for index, transfer := range g.Transfers {
 		bodyHashes[index].Code(c)
 		c.Fixed(transfer.Signature[:])
@@ -110,12 +110,12 @@ func (b *ShardBody) derivePayloadLeaves(bodyHashes []Hash) []Hash {
 	return leaves
 }
 
-// GetTransferGroup returns the group at groupIndex without its Path. An unchecked body may lack results.
+// GetTransferGroup returns the group at groupIndex without its Path. An unchecked body may lack debits.
 func (b *ShardBody) GetTransferGroup(groupIndex int) TransferGroup {
 	start, end := groupIndex*TransferGroupSize, (groupIndex+1)*TransferGroupSize
 	return TransferGroup{
 		Transfers: b.Transfers[start:min(end, len(b.Transfers))],
-		Results:   b.Results[min(start, len(b.Results)):min(end, len(b.Results))],
+		Debits:    b.Debits[min(start, len(b.Debits)):min(end, len(b.Debits))],
 	}
 }
 
@@ -140,9 +140,9 @@ func NewCheckedBlock(b *ShardBlock) (*CheckedBlock, error) {
 	switch count := int(b.Header.TransferCount); {
 	case size > MaxPayloadSize:
 		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrInvalidPayload, size, MaxPayloadSize)
-	case len(b.Body.Transfers) != count || len(b.Body.Results) != count:
-		return nil, fmt.Errorf("%w: %d transfers and %d results, expected %d of each",
-			ErrInvalidPayload, len(b.Body.Transfers), len(b.Body.Results), count)
+	case len(b.Body.Transfers) != count || len(b.Body.Debits) != count:
+		return nil, fmt.Errorf("%w: %d transfers and %d debits, expected %d of each",
+			ErrInvalidPayload, len(b.Body.Transfers), len(b.Body.Debits), count)
 	case size != b.Header.PayloadSize:
 		return nil, fmt.Errorf("%w: size is %d bytes, expected %d", ErrInvalidPayload, size, b.Header.PayloadSize)
 	case hash != b.Header.PayloadRoot:

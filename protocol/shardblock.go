@@ -155,15 +155,13 @@ type ShardBody struct {
 	Deliveries   []*Delivery
 	Staged       []*StagedDelivery
 	Transfers    []*Transfer
-	Results      []Result        // One for each transfer.
+	Debits       []Debit         // One for each transfer.
 	Acknowledged []Position      // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
 	Payouts      []Payment       // From the treasury: those that the root chain has queued at RootHeight.
 	SlotChanges  []SlotChange    // Those that the root chain has made since the parent's RootHeight.
 	SlotExports  []SlotExport    // Of the moves from the shard that are frozen at RootHeight.
 	SlotImport   *SlotImport     // May be nil.
 	Deferrals    *DeferralUpdate // May be nil.
-	// AccountCharges has the index of a transfer for each new payee that cost it Parameters.AccountPrice.
-	AccountCharges []uint32
 }
 
 // Code implements codec.Value.
@@ -172,13 +170,12 @@ func (b *ShardBody) Code(c *codec.Codec) {
 	codec.PointerList(c, &b.Deliveries, MaxBlockCredits)
 	codec.PointerList(c, &b.Staged, MaxBlockCredits)
 	codeBlockTransfers(c, &b.Transfers)
-	codec.List(c, &b.Results, MaxBlockPayments)
+	codec.List(c, &b.Debits, MaxBlockPayments)
 	codec.UintList(c, &b.Acknowledged, MaxShards)
 	codec.List(c, &b.Payouts, MaxBlockPayouts)
 	codec.List(c, &b.SlotChanges, MaxConcurrentMoves)
 	codec.List(c, &b.SlotExports, MaxConcurrentMoves)
 	b.codeOptionalFields(c)
-	codec.UintList(c, &b.AccountCharges, MaxBlockPayments)
 }
 
 // codeOptionalFields uses one presence mask, so that a stored body of format 2, which has no Deferrals, still decodes.

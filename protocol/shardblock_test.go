@@ -13,10 +13,10 @@ import (
 func TestCheckPayloadBindsBodyToHeader(t *testing.T) {
 	require.NoError(t, newExampleShardBlock().CheckPayload())
 	for expected, alter := range map[string]func(*protocol.ShardBlock){
-		"hash is":                   func(b *protocol.ShardBlock) { b.Body.Transfers[0].Signature[0]++ },
-		"size is":                   func(b *protocol.ShardBlock) { b.Header.PayloadSize++ },
-		"expected 2 of each":        func(b *protocol.ShardBlock) { b.Header.TransferCount++ },
-		"1 transfers and 0 results": func(b *protocol.ShardBlock) { b.Body.Results = nil },
+		"hash is":                  func(b *protocol.ShardBlock) { b.Body.Transfers[0].Signature[0]++ },
+		"size is":                  func(b *protocol.ShardBlock) { b.Header.PayloadSize++ },
+		"expected 2 of each":       func(b *protocol.ShardBlock) { b.Header.TransferCount++ },
+		"1 transfers and 0 debits": func(b *protocol.ShardBlock) { b.Body.Debits = nil },
 		"exceed the limit": func(b *protocol.ShardBlock) {
 			b.Body.Deliveries[0].LaterBatches = make([]protocol.Hash, protocol.MaxPayloadSize/len(protocol.Hash{}))
 			b.Header.PayloadRoot, b.Header.PayloadSize = b.Body.ComputeHashAndSize()

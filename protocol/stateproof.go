@@ -54,22 +54,22 @@ func (p *StateProof) Code(c *codec.Codec) {
 	p.Record.CodePath(c)
 }
 
-// VerifyBalance returns the balance of address after the header's block.
-func (p *StateProof) VerifyBalance(header *ShardHeader, address Address) (balance Amount, exists bool, err error) {
+// VerifyAccount returns the record of address after the header's block.
+func (p *StateProof) VerifyAccount(header *ShardHeader, address Address) (account Account, exists bool, err error) {
 	key := address.AccountKey()
 	record, _, err := p.verifyRecord(header, key.Slot(), TableAccounts, key[:])
 	if err != nil || record == "" {
-		return 0, false, err
+		return Account{}, false, err
 	}
-	_, balance = ParseAccountRecord(record)
-	return balance, true, nil
+	_, account = ParseAccountRecord(record)
+	return account, true, nil
 }
 
 // VerifyOutcome returns the outcome that the replay table holds for payer's transfer after the
 // header's block, or nil if it holds none, and the prune watermark of payer's slot.
 //
-// Absence proves that the transfer expired only if watermark < ValidUntil < header.Timestamp (S7).
-// With ValidUntil <= watermark, its outcome may have been pruned.
+// Absence proves that the transfer expired only if watermark < Transfer.GetValidUntil < header.Timestamp (S7).
+// Up to the watermark, its outcome may have been pruned.
 func (p *StateProof) VerifyOutcome(header *ShardHeader, payer Address, key TransferKey) (outcome *Outcome, watermark Timestamp, err error) {
 	slot := payer.Slot()
 	replayKey := NewReplayKey(slot, key)

@@ -15,7 +15,7 @@ type Table uint8
 const (
 	// TableSlots maps each slot that the shard owns, or that a SlotChange has named, to its SlotRecord.
 	TableSlots Table = iota
-	// TableAccounts maps an AccountKey to the balance.
+	// TableAccounts maps an AccountKey to its Account.
 	TableAccounts
 	// TableReplay maps a ReplayKey to the other fields of the Outcome.
 	TableReplay
@@ -38,8 +38,8 @@ const (
 // measurements behind the leaf capacities.
 func (t Table) GetLayout() trie.Layout {
 	return [TableCount]trie.Layout{
-		TableAccounts: {KeySize: accountKeySize, RecordSize: accountKeySize + 8, PartitionBits: SlotBits, LeafCapacity: 20},
-		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 12, IsInsertOnly: true},
+		TableAccounts: {KeySize: accountKeySize, RecordSize: accountKeySize + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 20},
+		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 12, IsInsertOnly: true},
 		TablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 7, LeafCapacity: 28, IsInsertOnly: true},
 		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2, PartitionBits: 7, LeafCapacity: 32},
 	}[t]
@@ -62,15 +62,23 @@ func (a Address) AccountKey() AccountKey {
 // Slot returns the first SlotBits bits of the key.
 func (k AccountKey) Slot() Slot { return Slot(binary.BigEndian.Uint16(k[:]) >> (16 - SlotBits)) }
 
+// Account is the value of a record of TableAccounts.
+type Account struct {
+	Balance Amount
+	// DebitCount is the DebitIndex of the account's latest transfer, or 0.
+	DebitCount DebitIndex
+}
+
 // AppendAccountRecord appends a record of TableAccounts to buffer.
-func AppendAccountRecord(buffer []byte, key AccountKey, balance Amount) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, key[:]...), uint64(balance))
+func AppendAccountRecord(buffer []byte, key AccountKey, account Account) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, key[:]...), uint64(account.Balance))
+	return binary.BigEndian.AppendUint64(buffer, uint64(account.DebitCount))
 }
 
 // ParseAccountRecord is the inverse of AppendAccountRecord.
-func ParseAccountRecord[R string | []byte](record R) (key AccountKey, balance Amount) {
+func ParseAccountRecord[R string | []byte](record R) (key AccountKey, account Account) {
 	value := record[copy(key[:], record):]
-	return key, Amount(readUint64(value))
+	return key, Account{Balance: Amount(readUint64(value)), DebitCount: DebitIndex(readUint64(value[8:]))}
 }
 
 // ReplayKey is a key of TableReplay: the payer's slot and the first 112 bits of a TransferKey. Matching
@@ -83,27 +91,39 @@ func NewReplayKey(payerSlot Slot, key TransferKey) (replayKey ReplayKey) {
 	return replayKey
 }
 
-// resultShift puts the Result in the top byte of ValidUntil, which is zero in every executed transfer.
-const resultShift = 56
+const (
+	// resultShift puts the Result in the top byte of AnchorTime, which is zero in every executed transfer.
+	resultShift = 56
+	// delayShift puts the milliseconds from AnchorTime to Timestamp, at most ExecutionWindow, above the DebitIndex.
+	// One payer at a shard's highest rate needs 272 years to fill the other bits.
+	delayShift = 48
+)
 
 // AppendReplayRecord appends a record of TableReplay to buffer.
 func AppendReplayRecord(buffer []byte, payerSlot Slot, outcome *Outcome) []byte {
 	key := NewReplayKey(payerSlot, outcome.Key)
 	buffer = append(append(buffer, key[:]...), outcome.BodyHash[:]...)
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(outcome.Result)<<resultShift|uint64(outcome.ValidUntil))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(outcome.Result)<<resultShift|uint64(outcome.AnchorTime))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(outcome.Timestamp-outcome.AnchorTime)<<delayShift|uint64(outcome.DebitIndex))
 	return binary.BigEndian.AppendUint64(buffer, outcome.DestinationMask)
 }
 
 // ParseReplayRecord returns the outcome in the record of TableReplay that belongs to key.
 func ParseReplayRecord(key TransferKey, record string) Outcome {
-	outcome := Outcome{Key: key, ValidUntil: GetReplayValidUntil(record)}
+	outcome := Outcome{Key: key, AnchorTime: getReplayAnchorTime(record)}
 	value := record[replayKeySize+copy(outcome.BodyHash[:], record[replayKeySize:]):]
-	outcome.Result, outcome.DestinationMask = Result(value[0]), readUint64(value[8:])
+	delayAndIndex := readUint64(value[8:])
+	outcome.Timestamp, outcome.DebitIndex = outcome.AnchorTime+Timestamp(delayAndIndex>>delayShift), DebitIndex(delayAndIndex&(1<<delayShift-1))
+	outcome.Result, outcome.DestinationMask = Result(value[0]), readUint64(value[16:])
 	return outcome
 }
 
-// GetReplayValidUntil returns Outcome.ValidUntil of a record of TableReplay.
+// GetReplayValidUntil returns Outcome.GetValidUntil of a record of TableReplay.
 func GetReplayValidUntil(record string) Timestamp {
+	return getReplayAnchorTime(record).Add(ExecutionWindow)
+}
+
+func getReplayAnchorTime(record string) Timestamp {
 	return Timestamp(readUint64(record[replayKeySize+crypto.HashSize:]) & (1<<resultShift - 1))
 }
 
@@ -113,7 +133,7 @@ type SlotRecord struct {
 	Owner ShardID
 	// ReplayCount is the number of replay entries after the latest measurement of the slot's load.
 	ReplayCount uint32
-	// Watermark bounds pruning: no entry with a later ValidUntil was ever deleted (S7).
+	// Watermark bounds pruning: no entry with a later Outcome.GetValidUntil was ever deleted (S7).
 	Watermark Timestamp
 	// SweepTime is the block time of the last sweep over the slot.
 	SweepTime Timestamp

@@ -1,19 +1,17 @@
 package protocol
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
-const transferVersion = 1
+const transferVersion = 2
 
 // Errors of a transfer that is invalid in every state. See also ErrWrongNetwork and ErrAmountOverflow.
 var (
@@ -22,59 +20,14 @@ var (
 	ErrReferenceTooLong = errors.New("reference is too long")
 	ErrZeroAmount       = errors.New("amount is zero")
 	ErrSmallOrderPayee  = errors.New("payee is a small-order key, from which anyone could spend")
-	ErrIDOutOfWindow    = errors.New("valid_until is outside the window of the dated id")
+	ErrUnknownKind      = errors.New("unknown transfer kind")
 	ErrInvalidSignature = errors.New("invalid payer signature")
 )
 
-// TransferID is chosen by the payer, normally with NewDatedID. Its text form is hexadecimal.
+// TransferID is an idempotency key that the payer chooses. Of the transfers with one payer and id whose anchor times
+// differ by at most ExecutionWindow, at most one executes (S7). The ledger forgets an id after that, so a payer that
+// signs it with a later anchor must first check its debits. Its text form is hexadecimal.
 type TransferID [16]byte
-
-const (
-	// DatedIDWindow is the length of the range of ValidUntil that a dated id allows. The replay table keeps an outcome
-	// for at least that long after its ValidUntil, so no other body with the id is valid after the pruning (S7).
-	DatedIDWindow = MaxValidity + time.Second
-	// IDNonceSize is the number of bytes that the payer chooses in a dated id.
-	IDNonceSize = 7
-
-	datedIDSuffix = "\xd7\xa7\xed\x1d\xc5"
-)
-
-// NewDatedID returns an id that is valid only with a ValidUntil in the DatedIDWindow from windowStart, which it
-// rounds down to a second. Unlike other ids, it never pays again after its outcome is pruned.
-func NewDatedID(nonce [IDNonceSize]byte, windowStart Timestamp) TransferID {
-	return TransferID(append(binary.BigEndian.AppendUint32(nonce[:], uint32(windowStart/1000)), datedIDSuffix...))
-}
-
-// IDWindow is an inclusive range of ValidUntil.
-type IDWindow struct{ First, Last Timestamp }
-
-// GetIDWindow returns the range of ValidUntil of all valid bodies with the transfer's id. Other bodies with an undated
-// id have no bound, so the range then holds only the transfer's own.
-func (t *Transfer) GetIDWindow() IDWindow {
-	if !t.ID.isDated() || t.ID.checkWindow(t.ValidUntil) != nil {
-		return IDWindow{t.ValidUntil, t.ValidUntil}
-	}
-	offset := t.ID.getOffset(t.ValidUntil)
-	return IDWindow{t.ValidUntil.Add(-offset), t.ValidUntil.Add(DatedIDWindow - time.Millisecond - offset)}
-}
-
-func (id TransferID) isDated() bool { return string(id[len(id)-len(datedIDSuffix):]) == datedIDSuffix }
-
-func (id TransferID) getStartSeconds() uint32 { return binary.BigEndian.Uint32(id[IDNonceSize:]) }
-
-// getOffset returns the time from the start of a dated id to validUntil. It counts seconds modulo 2^32.
-func (id TransferID) getOffset(validUntil Timestamp) time.Duration {
-	return time.Duration(uint32(validUntil/1000)-id.getStartSeconds())*time.Second + time.Duration(validUntil%1000)*time.Millisecond
-}
-
-// checkWindow accepts every validUntil for an id that is not dated.
-func (id TransferID) checkWindow(validUntil Timestamp) error {
-	if !id.isDated() || id.getOffset(validUntil) < DatedIDWindow {
-		return nil
-	}
-	return fmt.Errorf("%w: valid_until is %d, and id %s allows %v from %d; resolve the earlier transfer with this id before signing one with a new id",
-		ErrIDOutOfWindow, validUntil, id, DatedIDWindow, Timestamp(id.getStartSeconds())*1000)
-}
 
 // Code implements codec.Value.
 func (id *TransferID) Code(c *codec.Codec) { c.Fixed(id[:]) }
@@ -110,15 +63,25 @@ func (p *Payment) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Amount)
 }
 
+// TransferKind selects the fields of a transfer that follow MaxCharge, and the rule that executes it.
+type TransferKind uint8
+
+// KindPayment moves each of Transfer.Payments from the payer to its payee.
+const KindPayment TransferKind = 0
+
 // Transfer is a payer's signed order for one or more payments, which apply atomically.
 type Transfer struct {
-	Network    NetworkID
-	Payer      Address
-	ID         TransferID
-	ValidUntil Timestamp // The last block time at which the transfer may execute.
-	Reference  []byte    // Opaque to the ledger.
-	Payments   []Payment
-	Signature  [64]byte
+	Network NetworkID
+	Payer   Address
+	ID      TransferID
+	// AnchorTime is the first block time at which the transfer may execute. GetValidUntil returns the last.
+	AnchorTime Timestamp
+	Kind       TransferKind
+	// MaxCharge is the most that fees and account prices may cost. No block admits a transfer that would cost more.
+	MaxCharge Amount
+	Reference []byte // Opaque to the ledger.
+	Payments  []Payment
+	Signature [64]byte
 }
 
 // Code implements codec.Value.
@@ -138,10 +101,18 @@ func (t *Transfer) codeBody(c *codec.Codec) {
 func (t *Transfer) codeOwnFields(c *codec.Codec, paymentStorage []Payment) {
 	t.Payer.Code(c)
 	t.ID.Code(c)
-	codec.Uint(c, &t.ValidUntil)
+	codec.Uint(c, &t.AnchorTime)
+	codec.Enum(c, &t.Kind, KindPayment)
+	codec.Uint(c, &t.MaxCharge)
 	c.Bytes(&t.Reference, MaxReferenceSize)
 	codec.ListInto(c, &t.Payments, paymentStorage, MaxPayees, func(c *codec.Codec, payment *Payment) { payment.Code(c) })
 }
+
+// GetValidUntil returns the last block time at which the transfer may execute.
+func (t *Transfer) GetValidUntil() Timestamp { return t.AnchorTime.Add(ExecutionWindow) }
+
+// GetAnchorTime returns the Transfer.AnchorTime of a transfer that may execute up to validUntil.
+func GetAnchorTime(validUntil Timestamp) Timestamp { return validUntil.Add(-ExecutionWindow) }
 
 // Key returns the transfer's key in the replay table.
 func (t *Transfer) Key() TransferKey { return ComputeTransferKey(t.Payer, t.ID) }
@@ -176,6 +147,8 @@ func (t *Transfer) Validate(network NetworkID) error {
 		return err
 	}
 	switch {
+	case t.Kind != KindPayment:
+		return fmt.Errorf("%w %d", ErrUnknownKind, t.Kind)
 	case len(t.Payments) == 0:
 		return ErrNoPayments
 	case len(t.Payments) > MaxPayees:
@@ -197,7 +170,7 @@ func (t *Transfer) Validate(network NetworkID) error {
 		}
 		remaining -= amount
 	}
-	return t.ID.checkWindow(t.ValidUntil)
+	return nil
 }
 
 // VerifySignature checks the payer's signature. VerifySignatures is faster for many transfers.

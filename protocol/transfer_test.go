@@ -56,7 +56,7 @@ func TestTransferValidationNamesCause(t *testing.T) {
 func TestMalformedOrOversizedTransferDoesNotDecode(t *testing.T) {
 	valid := codec.Encode(newExampleTransfer())
 	for expected, data := range map[string][]byte{
-		"transfer version is 2, expected 1":     slices.Concat([]byte{2}, valid[1:]),
+		"transfer version is 1, expected 2":     slices.Concat([]byte{1}, valid[1:]),
 		"input ends inside a field of 64 bytes": valid[:len(valid)-1],
 		"1 trailing bytes":                      slices.Concat(valid, []byte{0}),
 		"length 33 exceeds the limit of 32":     codec.Encode(&protocol.Transfer{Reference: make([]byte, 33)}),
@@ -75,7 +75,8 @@ func TestTransferSignatureCoversEveryField(t *testing.T) {
 		"network":       func(t *protocol.Transfer) { t.Network[0]++ },
 		"payer":         func(t *protocol.Transfer) { t.Payer = t.Payments[0].Payee },
 		"id":            func(t *protocol.Transfer) { t.ID[15]++ },
-		"valid until":   func(t *protocol.Transfer) { t.ValidUntil++ },
+		"anchor time":   func(t *protocol.Transfer) { t.AnchorTime++ },
+		"max charge":    func(t *protocol.Transfer) { t.MaxCharge++ },
 		"reference":     func(t *protocol.Transfer) { t.Reference = nil },
 		"payee":         func(t *protocol.Transfer) { t.Payments[0].Payee[0]++ },
 		"amount":        func(t *protocol.Transfer) { t.Payments[0].Amount++ },

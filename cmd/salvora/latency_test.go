@@ -83,7 +83,7 @@ func runLatencyBenchmarks(b *testing.B, c *cluster.Cluster, payeeCount int) {
 		transfer, err := ledgerClient.NewTransfer(payer, nil, payments...)
 		require.NoError(b, err)
 		response := postRequest(b, c, "Submit", map[string]any{"transfer": map[string]any{
-			"network_id": transfer.Network, "payer": transfer.Payer, "id": transfer.ID, "valid_until_ms": transfer.ValidUntil,
+			"network_id": transfer.Network, "payer": transfer.Payer, "id": transfer.ID, "anchor_time_ms": transfer.AnchorTime, "max_charge": transfer.MaxCharge,
 			"payments": json.RawMessage(paymentsJSON), "signature": hex.EncodeToString(transfer.Signature[:]),
 		}})
 		require.Contains(b, string(response), "STATUS_PENDING")

@@ -221,7 +221,7 @@ func TestProofWithTooManyTransitionsVerifiesWithTheArchive(t *testing.T) {
 	require.NoError(t, err)
 	var transfer *protocol.Transfer
 	require.NoError(t, archive.VisitBlocks(t.Context(), func(protocol.SegmentRange) bool { return false }, func(block *protocol.ShardBlock) {
-		if index := slices.Index(block.Body.Results, protocol.ResultCommitted); index >= 0 && (transfer == nil || block.Body.Transfers[index].ValidUntil > transfer.ValidUntil) {
+		if index := slices.IndexFunc(block.Body.Debits, func(debit protocol.Debit) bool { return debit.Result == protocol.ResultCommitted }); index >= 0 && (transfer == nil || block.Body.Transfers[index].GetValidUntil() > transfer.GetValidUntil()) {
 			transfer = block.Body.Transfers[index]
 		}
 	}))

@@ -186,7 +186,7 @@ func testBadTransfers(t *testing.T, c *cluster.Cluster) {
 	} {
 		transfer := &protocol.Transfer{
 			Network: c.Genesis.NetworkID(), Payer: key.Public(), Payments: []protocol.Payment{{Payee: protocol.Address{2}, Amount: 5}},
-			ValidUntil: protocol.NewTimestamp(time.Now().Add(time.Minute)),
+			AnchorTime: protocol.GetAnchorTime(protocol.NewTimestamp(time.Now().Add(time.Minute))),
 		}
 		transfer.Sign(key)
 		editTransfer(transfer)

@@ -80,7 +80,7 @@ func readTransfer(r *reader) *protocol.Transfer {
 
 func readTransferFields(r *reader, network protocol.NetworkID) *protocol.Transfer {
 	return &protocol.Transfer{
-		Network: network, Payer: r.readAddress(), ID: protocol.TransferID(r.readFixed(16)), ValidUntil: protocol.Timestamp(r.readUint()),
+		Network: network, Payer: r.readAddress(), ID: protocol.TransferID(r.readFixed(16)), AnchorTime: protocol.GetAnchorTime(protocol.Timestamp(r.readUint())),
 		Reference: r.readBytes(), Payments: readList(r, readPayment), Signature: [64]byte(r.readFixed(64)),
 	}
 }

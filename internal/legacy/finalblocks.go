@@ -53,10 +53,7 @@ func convertBlock(header *shardHeader, body *shardBody) *protocol.ShardBlock {
 		Body:   protocol.ShardBody{Transfers: body.transfers, Payouts: body.payouts},
 	}
 	for _, result := range body.results {
-		block.Body.Results = append(block.Body.Results, convertResult(result))
-	}
-	for _, index := range body.accountCharges {
-		block.Body.AccountCharges = append(block.Body.AccountCharges, uint32(index))
+		block.Body.Debits = append(block.Body.Debits, protocol.Debit{Result: convertResult(result)})
 	}
 	return block
 }

@@ -105,7 +105,7 @@ func appendGroupEvents(events []paymentstore.Event, db *pebble.DB, group *pebble
 		}
 		index += groupSize * int(binary.BigEndian.Uint16(group.Key()[blockKeySize:]))
 		events = append(events, paymentstore.Event{
-			Transfer: transfer, Result: result, Timestamp: protocol.Timestamp(header.timestamp),
+			Transfer: transfer, Debit: protocol.Debit{Result: result}, Timestamp: protocol.Timestamp(header.timestamp),
 			Shard: protocol.ShardID(header.shard), Offset: protocol.NewTransferOffset(protocol.Height(header.height), index),
 		})
 	}

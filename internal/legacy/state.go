@@ -161,7 +161,7 @@ func (s *state) applyPayments(body *shardBody, inbound []batch, prices *protocol
 			destinationMask = s.applyTransfer(&balances, transfer)
 		}
 		replayRecords = append(append(replayRecords, getReplayKey(transfer)...), bodyHash[:]...)
-		replayRecords = binary.BigEndian.AppendUint64(replayRecords, body.results[index]<<resultShift|uint64(transfer.ValidUntil))
+		replayRecords = binary.BigEndian.AppendUint64(replayRecords, body.results[index]<<resultShift|uint64(transfer.GetValidUntil()))
 		replayRecords = binary.BigEndian.AppendUint64(replayRecords, destinationMask)
 	}
 	credits := make([][]protocol.Payment, len(s.streams))

@@ -17,7 +17,7 @@ const (
 	lookupInterval = 8 * time.Second
 )
 
-// expiredSet holds the transfers, not in flight, whose ValidUntil the shard's head has passed. Their
+// expiredSet holds the transfers, not in flight, whose validity the shard's head has passed. Their
 // status can no longer change, but is not yet proven.
 type expiredSet struct {
 	lookUp    func(*protocol.ShardHeader, []*Transfer) // Config.LookUpExpired

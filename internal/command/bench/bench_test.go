@@ -117,7 +117,7 @@ func TestRunReportsBadOptionsAndWriteErrors(t *testing.T) {
 		"has 0 transfers":        {},
 		"row 0: amount is zero":  {Schedule: Schedule{{Payee: 1}}},
 		"account index 64":       {Schedule: Schedule{{Payee: 64, Amount: 5}}},
-		"validity is 4m0s":       {Schedule: valid, Validity: 2 * protocol.MaxValidity},
+		"validity is 2m0s":       {Schedule: valid, Validity: 2 * protocol.ExecutionWindow},
 		"read rate is -1":        {Schedule: valid, ReadRate: -1},
 		"signing time is -1s":    {Schedule: valid, SigningTime: -time.Second},
 		"write the history: io":  {Schedule: valid, History: closedWriter},

@@ -131,7 +131,7 @@ func (l *load) sendTransfer(ctx context.Context, row int, transfer *protocol.Tra
 	if l.history.isEnabled() {
 		l.history.writeRecord(&Record{
 			Type: RecordSend, Row: row, ScheduledMicros: l.history.getMicros(l.getScheduledTime(row)),
-			ID: transfer.ID, ValidUntil: transfer.ValidUntil, Amount: entry.Amount,
+			ID: transfer.ID, ValidUntil: transfer.GetValidUntil(), Amount: entry.Amount,
 			From: uint64(entry.Payer), FromShard: result.PayerShard, To: uint64(entry.Payee), ToShard: result.PayeeShard,
 		})
 	}

@@ -43,7 +43,7 @@ type Options struct {
 	Outcomes io.Writer // Receives CSV with the header row,status.
 	Progress io.Writer
 
-	// Validity is the time from a transfer's scheduled send to its ValidUntil; default client.DefaultValidity.
+	// Validity is the time from a transfer's scheduled send to its expiry; default client.DefaultValidity.
 	Validity time.Duration
 	// SigningTime is spent on signatures before the load, which then needs less CPU. Each takes 64 bytes until it is sent.
 	SigningTime time.Duration
@@ -82,8 +82,8 @@ func (o *Options) Validate() error {
 	switch {
 	case o.Mode != "" && o.Mode != ModeBatch && o.Mode != ModeWallet:
 		return fmt.Errorf("mode is %.40q, expected %s or %s", o.Mode, ModeBatch, ModeWallet)
-	case o.Validity < 0 || o.Validity > protocol.MaxValidity:
-		return fmt.Errorf("validity is %v, expected a positive value up to %v", o.Validity, protocol.MaxValidity)
+	case o.Validity < 0 || o.Validity > protocol.ExecutionWindow:
+		return fmt.Errorf("validity is %v, expected a positive value up to %v", o.Validity, protocol.ExecutionWindow)
 	case o.DrainTimeout < 0 || o.DrainTimeout > MaxDuration:
 		return fmt.Errorf("drain timeout is %v, expected a positive value up to %v", o.DrainTimeout, MaxDuration)
 	case o.SigningTime < 0 || o.SigningTime > MaxDuration:

@@ -48,12 +48,13 @@ func (l *load) prepareBatch(start int) []*protocol.Transfer {
 
 // buildTransfers returns unsigned transfers whose validity starts at their scheduled time, or at minTime if that is later.
 func (l *load) buildTransfers(rows []int, minTime protocol.Timestamp) []*protocol.Transfer {
-	transfers := make([]*protocol.Transfer, len(rows))
+	transfers, maxCharge := make([]*protocol.Transfer, len(rows)), l.client.GetFees(1)
 	for index, row := range rows {
 		entry := l.options.Schedule[row]
 		transfers[index] = &protocol.Transfer{
 			Network: l.client.GetNetworkID(), Payer: l.accounts.GetAddress(entry.Payer), ID: l.runID,
-			ValidUntil: max(minTime, protocol.NewTimestamp(l.getScheduledTime(row))).Add(l.options.Validity),
+			AnchorTime: protocol.GetAnchorTime(max(minTime, protocol.NewTimestamp(l.getScheduledTime(row))).Add(l.options.Validity)),
+			MaxCharge:  maxCharge,
 			Payments:   []protocol.Payment{{Payee: l.accounts.GetAddress(entry.Payee), Amount: entry.Amount}},
 		}
 		binary.BigEndian.PutUint64(transfers[index].ID[8:], uint64(row))

@@ -150,14 +150,15 @@ func (c *spendChains) sendPayments(ctx context.Context, payer chainPayer, record
 	key := protocol.DeriveDevelopmentKey(payer.index)
 	transfer := &protocol.Transfer{
 		Network: c.client.GetNetworkID(), Payer: key.Public(), ID: newRandomID(), Payments: payments,
-		ValidUntil: protocol.NewTimestamp(time.Now()).Add(c.options.Validity),
+		AnchorTime: protocol.GetAnchorTime(protocol.NewTimestamp(time.Now()).Add(c.options.Validity)),
+		MaxCharge:  protocol.MaxAmount, // A chain creates accounts.
 	}
 	transfer.Sign(key)
 	c.mutex.Lock()
 	row, c.nextRow = c.nextRow, c.nextRow+1
 	c.mutex.Unlock()
 	c.history.writeRecord(&Record{
-		Type: RecordSend, Row: row, ID: transfer.ID, ValidUntil: transfer.ValidUntil, SpendsCredit: payer.credit != nil,
+		Type: RecordSend, Row: row, ID: transfer.ID, ValidUntil: transfer.GetValidUntil(), SpendsCredit: payer.credit != nil,
 		From: payer.index, FromShard: c.client.GetShard(transfer.Payer),
 		To: recorded[0].To, ToShard: c.client.GetShard(payments[0].Payee), Amount: recorded[0].Amount, MorePayments: recorded[1:],
 	})

@@ -179,7 +179,7 @@ func appendStoredHistory(page *client.PaymentPage, stored []paymentstore.Event, 
 		event := client.PaymentEvent{Transfer: entry.Transfer, Status: client.StatusRejected, Timestamp: entry.Timestamp, Shard: entry.Shard, Offset: entry.Offset}
 		if entry.Transfer.Payer == address {
 			event.Fee = parameters.Fee * protocol.Amount(len(entry.Transfer.Payments))
-			event.AccountPrice = parameters.AccountPrice * protocol.Amount(entry.NewPayeeCount)
+			event.AccountPrice = entry.AccountPrice
 		}
 		if entry.Result == protocol.ResultCommitted {
 			event.Status, event.Received = client.StatusCommitted, entry.Transfer.SumPaymentsTo(address)

@@ -39,7 +39,7 @@ func listArchivedTransfers(t *testing.T, directory string) map[protocol.Hash]arc
 		require.NoError(t, codec.Decode(data, &segment))
 		for _, block := range segment.Blocks {
 			if body := &block.Body; len(body.Transfers) > 0 {
-				status := map[bool]client.Status{true: client.StatusCommitted, false: client.StatusRejected}[body.Results[0] == protocol.ResultCommitted]
+				status := map[bool]client.Status{true: client.StatusCommitted, false: client.StatusRejected}[body.Debits[0].Result == protocol.ResultCommitted]
 				transfers[body.Transfers[0].BodyHash()] = archivedTransfer{body.Transfers[0], status}
 			}
 		}
@@ -73,7 +73,7 @@ func getOutcome(t *testing.T, ledger *wallet.Ledger, transfer *protocol.Transfer
 
 func signUnsentTransfer(network protocol.NetworkID, payerIndex uint64, validUntil protocol.Timestamp) *protocol.Transfer {
 	key := protocol.DeriveDevelopmentKey(payerIndex)
-	transfer := &protocol.Transfer{Network: network, Payer: key.Public(), ValidUntil: validUntil, Payments: []protocol.Payment{{Payee: key.Public(), Amount: 1}}}
+	transfer := &protocol.Transfer{Network: network, Payer: key.Public(), AnchorTime: protocol.GetAnchorTime(validUntil), Payments: []protocol.Payment{{Payee: key.Public(), Amount: 1}}}
 	transfer.Sign(key)
 	return transfer
 }
@@ -183,7 +183,7 @@ func TestWatermarkOfAnotherSlotLeavesNoOutcomeUnknown(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.StatusExpired, outcomes.GetStatus(stalled))
 	require.Equal(t, client.StatusPruned, outcomes.GetStatus(running))
-	stalled.ValidUntil--
+	stalled.AnchorTime--
 	require.Equal(t, client.StatusPruned, outcomes.GetStatus(stalled))
 }
 
@@ -211,7 +211,7 @@ func TestPaymentOfFormat1WithoutItsBlockGetsItsOutcome(t *testing.T) {
 func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
 	t.Parallel()
 	directory, network, transfer := migratePrunedPayment(t)
-	unsent := signUnsentTransfer(transfer.Network, 0, transfer.ValidUntil)
+	unsent := signUnsentTransfer(transfer.Network, 0, transfer.GetValidUntil())
 	requireOutcomes := func(expected ...client.Status) {
 		t.Helper()
 		ledger := wallet.NewLedger(nil, network, directory)
@@ -276,7 +276,7 @@ func TestBodyWithAUsedIDIsAConflictAfterAMove(t *testing.T) {
 		keys[protocol.DeriveDevelopmentKey(index).Public()] = index
 	}
 	for _, archived := range listArchivedTransfers(t, directory) {
-		other := signUnsentTransfer(archived.Network, keys[archived.Payer], archived.ValidUntil)
+		other := signUnsentTransfer(archived.Network, keys[archived.Payer], archived.GetValidUntil())
 		require.Equal(t, client.StatusExpired, getOutcome(t, ledger, other))
 		other.ID = archived.ID
 		other.Sign(protocol.DeriveDevelopmentKey(keys[archived.Payer]))

@@ -263,8 +263,8 @@ func TestMigrationCarriesTheRegistryAndTheTreasury(t *testing.T) {
 
 		outcomes, err := genesis.ReadOutcomes(directory, &network.Predecessors[0])
 		require.NoError(t, err)
-		require.Equal(t, receipt.StatusPruned, outcomes.GetStatus(&protocol.Transfer{ValidUntil: network.Timestamp.Add(-150 * time.Second)}))
-		require.Equal(t, receipt.StatusExpired, outcomes.GetStatus(&protocol.Transfer{ValidUntil: network.Timestamp.Add(-59 * time.Second)}))
+		require.Equal(t, receipt.StatusPruned, outcomes.GetStatus(&protocol.Transfer{AnchorTime: protocol.GetAnchorTime(network.Timestamp.Add(-150 * time.Second))}))
+		require.Equal(t, receipt.StatusExpired, outcomes.GetStatus(&protocol.Transfer{AnchorTime: protocol.GetAnchorTime(network.Timestamp.Add(-59 * time.Second))}))
 	}
 }
 

@@ -47,7 +47,7 @@ func TestRecordedResultOfAPredecessorHasNoReadTokens(t *testing.T) {
 func TestRecordedPaymentThatAMoveHasLostIsNotPaid(t *testing.T) {
 	isolateDirectories(t)
 	key, transfer := protocol.DeriveDevelopmentKey(0), newTransfer(1)
-	transfer.Payer, transfer.ValidUntil = key.Public(), 2000
+	transfer.Payer, transfer.AnchorTime = key.Public(), 2000
 	transfer.Sign(key)
 	recordedStatus := client.StatusSettled
 	checkPaid := func(watermark protocol.Timestamp, records ...genesis.OutcomeRecord) error {
@@ -71,7 +71,7 @@ func TestRecordedPaymentThatAMoveHasLostIsNotPaid(t *testing.T) {
 func TestExpiryFromAnotherGenesisIsUnknownWithoutTheFilesOfThisOne(t *testing.T) {
 	t.Chdir(t.TempDir())
 	key, transfer := protocol.DeriveDevelopmentKey(0), newTransfer(1)
-	transfer.Payer, transfer.ValidUntil = key.Public(), 2000
+	transfer.Payer, transfer.AnchorTime = key.Public(), 2000
 	transfer.Sign(key)
 	require.NoError(t, os.WriteFile(genesis.GetOutcomesFileName(transfer.Network), nil, 0o600))
 	require.NoError(t, (&Payment{transfer: transfer}).writeRecord(t.Context(), "record.json", nil))

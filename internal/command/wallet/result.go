@@ -31,7 +31,7 @@ type Result struct {
 // newResult interprets the return values of client.SubmitAndWait.
 func newResult(receipt client.Receipt, waitErr error) *Result {
 	transfer := receipt.Transfer
-	result := &Result{ID: transfer.ID, Payer: transfer.Payer, Amount: transfer.Total(), ValidUntil: transfer.ValidUntil}
+	result := &Result{ID: transfer.ID, Payer: transfer.Payer, Amount: transfer.Total(), ValidUntil: transfer.GetValidUntil()}
 	switch receipt.Status {
 	case client.StatusSettled, client.StatusCommitted, client.StatusRejected, client.StatusExpired:
 		result.Status, result.IsFinal, result.Reason = receipt.Status.String(), true, receipt.Reason

@@ -36,7 +36,7 @@ type payerHistory struct {
 
 // checkComplete fails if transfer may be in a missing block.
 func (h *payerHistory) checkComplete(transfer *protocol.Transfer) error {
-	if slices.ContainsFunc(h.gaps, func(gap paymentstore.BlockRange) bool { return gap.MayHoldTransfer(transfer.ValidUntil) }) {
+	if slices.ContainsFunc(h.gaps, func(gap paymentstore.BlockRange) bool { return gap.MayHoldTransfer(transfer.GetValidUntil()) }) {
 		return errors.New("blocks of its validity period are missing")
 	}
 	return h.gapErr

@@ -119,15 +119,16 @@ func (l *Ledger) applyCredits(credits []protocol.Payment) {
 	}
 	for _, records := range l.Accounts {
 		for record := range slices.Chunk(records, getRecordSize()) {
-			if key, balance := protocol.ParseAccountRecord(record); sums[key] > 0 {
-				protocol.AppendAccountRecord(record[:0], key, balance+sums[key])
+			if key, account := protocol.ParseAccountRecord(record); sums[key] > 0 {
+				account.Balance += sums[key]
+				protocol.AppendAccountRecord(record[:0], key, account)
 				delete(sums, key)
 			}
 		}
 	}
 	for _, credit := range credits { // The others create their accounts.
 		if key := credit.Payee.AccountKey(); sums[key] > 0 {
-			l.Accounts[key.Slot()] = protocol.AppendAccountRecord(l.Accounts[key.Slot()], key, sums[key])
+			l.Accounts[key.Slot()] = protocol.AppendAccountRecord(l.Accounts[key.Slot()], key, protocol.Account{Balance: sums[key]})
 			delete(sums, key)
 		}
 	}
@@ -138,8 +139,8 @@ func (l *Ledger) checkSupply() error {
 	sum := protocol.Amount(len(l.Validators)+len(l.Membership.Released))*l.Shape.Bond + l.RewardPool
 	for _, records := range l.Accounts {
 		for record := range slices.Chunk(records, getRecordSize()) {
-			_, balance := protocol.ParseAccountRecord(record)
-			sum += balance
+			_, account := protocol.ParseAccountRecord(record)
+			sum += account.Balance
 		}
 	}
 	if sum != l.Supply {

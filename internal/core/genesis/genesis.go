@@ -70,11 +70,11 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 	}
 	for slot, records := range specification.AccountRecords {
 		for record := range slices.Chunk(records, protocol.TableAccounts.GetLayout().RecordSize) {
-			key, balance := protocol.ParseAccountRecord(record)
-			if int(key.Slot()) != slot || balance > protocol.MaxAmount-genesis.Supply {
+			key, account := protocol.ParseAccountRecord(record)
+			if int(key.Slot()) != slot || account.Balance > protocol.MaxAmount-genesis.Supply {
 				return nil, fmt.Errorf("account record %x is not of slot %d, or overflows the supply", record, slot)
 			}
-			genesis.Supply += balance
+			genesis.Supply += account.Balance
 		}
 	}
 	network := &Network{Genesis: genesis}

@@ -108,12 +108,10 @@ func (o *Outcomes) GetStatus(transfer *protocol.Transfer) receipt.Status {
 		return receipt.StatusCommitted
 	case record != nil:
 		return receipt.StatusRejected
-	case transfer.ValidUntil <= watermark:
+	case transfer.GetValidUntil() <= watermark:
 		return receipt.StatusPruned
 	case o.IsIDUsed(transfer):
 		return receipt.StatusConflict
-	case transfer.GetIDWindow().First <= watermark:
-		return receipt.StatusPruned
 	}
 	return receipt.StatusExpired
 }

@@ -40,13 +40,9 @@ func (t *transferSet) isKnownPayee(payee *account) bool {
 	return payee.isPaidFor
 }
 
-// chargeNewPayees takes the account price of each of payees from the payer of the transfer being applied.
-func (t *transferSet) chargeNewPayees(payer *account, payees []*account) {
-	price := t.parent.config.Parameters.AccountPrice
+// recordNewPayees notes that payer has paid the account price of each of payees.
+func (t *transferSet) recordNewPayees(payer *account, payees []*account) {
 	for _, payee := range payees {
-		t.balances.addDelta(payer, -price)
-		t.fees += price
-		t.accountCharges = append(t.accountCharges, uint32(len(t.outcomes)))
 		if payee.isPaidFor = true; payee.owner != payer.owner {
 			t.payeeRecords = append(t.payeeRecords, payee.key[:]...)
 		}

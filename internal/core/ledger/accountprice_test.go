@@ -29,16 +29,17 @@ func TestSmallPaymentToANewPayeeCostsTheAccountPriceOnce(t *testing.T) {
 		payer, payments := n.Accounts[0][0], newPayments(n, payeeShard, 2, accountPrice-1)
 		small, large := payments[0], protocol.Payment{Payee: payments[1].Payee, Amount: accountPrice}
 		first := n.BuildBlock(0, n.NewBatch(payer, large), n.NewBatch(payer, small, small), n.NewBatch(payer, small))
-		require.Equal(t, []uint32{1}, first.Block.Body.AccountCharges)
+		require.Equal(t, []uint32{1}, listChargedTransfers(first.Block.Body))
 		require.NoError(t, verifyBlock(n.States[0], n.Root, first.Block))
 		forged := *first.Block
-		forged.Body.AccountCharges = []uint32{0}
+		debits := forged.Body.Debits
+		debits[0].AccountPrice, debits[1].AccountPrice = debits[1].AccountPrice, debits[0].AccountPrice
 		forged.Header.PayloadRoot, forged.Header.PayloadSize = forged.Body.ComputeHashAndSize()
 		require.ErrorContains(t, verifyBlock(n.States[0], n.Root, &forged), "account charges")
 
 		n.FinalizeBlock(first)
 		second := n.CommitBlock(0, n.NewBatch(n.Accounts[0][1], small))
-		require.Empty(t, second.Block.Body.AccountCharges)
+		require.Empty(t, listChargedTransfers(second.Block.Body))
 		n.CommitBlock(1)
 		require.Equal(t, accountPrice+5*pricedFee, second.Block.Header.Fees)
 		requireBalance(t, n, small.Payee, 4*small.Amount)
@@ -57,7 +58,7 @@ func TestDebitLeavesTheAccountPrice(t *testing.T) {
 		n.NewTransfer(payer, payee, accountPrice-pricedFee),
 	)
 	rejected, committed := protocol.ResultInsufficientFunds, protocol.ResultCommitted
-	require.Equal(t, []protocol.Result{rejected, committed, rejected, committed}, execution.Block.Body.Results)
+	require.Equal(t, []protocol.Result{rejected, committed, rejected, committed}, listResults(execution.Block.Body))
 	require.Zero(t, execution.State.CountRecords(protocol.TablePayees))
 	requireBalance(t, n, payer.Address, accountPrice)
 	requireInadmissible(t, n, n.NewTransfer(payer, payee, 1), ledger.ErrFeeNotCovered)
@@ -83,7 +84,7 @@ func TestS23DefersOnlyATransferWhoseWholeCostStagedCreditsCover(t *testing.T) {
 	requireInadmissible(t, n, n.NewTransfer(payer, payee, maxAmount), ledger.ErrCreditUndecided)
 	sweep := n.NewTransfer(payer, payee, maxAmount+1)
 	require.NoError(t, n.States[0].CheckAdmission(n.Root, sweep))
-	require.Equal(t, []protocol.Result{protocol.ResultInsufficientFunds}, n.BuildBlock(0, sweep).Block.Body.Results)
+	require.Equal(t, []protocol.Result{protocol.ResultInsufficientFunds}, listResults(n.BuildBlock(0, sweep).Block.Body))
 }
 
 func TestS23StagedFirstCreditDefersTheAccountPrice(t *testing.T) {
@@ -97,8 +98,8 @@ func TestS23StagedFirstCreditDefersTheAccountPrice(t *testing.T) {
 		}
 		n.FinalizeBlock(source)
 		body := n.BuildBlock(0, transfer).Block.Body
-		require.Equal(t, []protocol.Result{protocol.ResultCommitted}, body.Results)
-		require.Equal(t, isRecorded, len(body.AccountCharges) == 0)
+		require.Equal(t, []protocol.Result{protocol.ResultCommitted}, listResults(body))
+		require.Equal(t, isRecorded, len(listChargedTransfers(body)) == 0)
 	}
 }
 
@@ -126,7 +127,7 @@ func TestS23CreditOfAStalledCommitteeDelaysNoFundedPayment(t *testing.T) {
 	require.NoError(t, n.States[0].CheckAdmission(n.Root, transfer))
 	execution := n.BuildBlock(0, transfer)
 	require.NoError(t, verifyBlock(n.States[0], n.Root, execution.Block))
-	require.Equal(t, []uint32{0}, execution.Block.Body.AccountCharges)
+	require.Equal(t, []uint32{0}, listChargedTransfers(execution.Block.Body))
 	require.Nil(t, execution.Block.Body.Deferrals)
 	n.FinalizeBlock(execution)
 	n.FinalizeBlock(source)
@@ -154,7 +155,7 @@ func TestS23LeaderOnAnOldRootBlockCannotChargeForASettledPayee(t *testing.T) {
 	n.FinalizeBlock(source)
 	n.FinalizeBlock(first)
 	n.FinalizeBlock(buildDeferral(t, n, n.States[0]))
-	require.Empty(t, n.CommitBlock(0, transfer).Block.Body.AccountCharges)
+	require.Empty(t, listChargedTransfers(n.CommitBlock(0, transfer).Block.Body))
 }
 
 func TestS23FinalDeferralAllowsNoRejection(t *testing.T) {
@@ -165,7 +166,7 @@ func TestS23FinalDeferralAllowsNoRejection(t *testing.T) {
 	finalizeDeferral(t, n, transfer)
 	requireInadmissible(t, n, transfer, ledger.ErrCreditUndecided)
 	n.FinalizeBlock(source)
-	require.Equal(t, []protocol.Result{protocol.ResultCommitted}, n.CommitBlock(0, transfer).Block.Body.Results)
+	require.Equal(t, []protocol.Result{protocol.ResultCommitted}, listResults(n.CommitBlock(0, transfer).Block.Body))
 }
 
 func TestS23DeferralTableIsBoundedAndAuthenticated(t *testing.T) {

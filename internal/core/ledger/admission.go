@@ -12,6 +12,7 @@ type admissionCheck struct {
 	transfers transferSet
 	loaded    [1]loadedTransfer
 	outcomes  [1]protocol.Outcome // Discarded, so it needs no body hash.
+	debits    [1]protocol.Debit
 }
 
 // admissionChecks recycles buffers. It carries no state from one use to the next.
@@ -26,7 +27,7 @@ func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error
 	t := &check.transfers
 	defer t.releaseState()
 	check.balances.resetChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 1+len(transfer.Payments))
-	t.resetTransfers(&check.balances, view.GetTimestamp(), check.outcomes[:0])
+	t.resetTransfers(&check.balances, view.GetTimestamp(), check.outcomes[:0], check.debits[:0])
 	t.loadTransfers(check.loaded[:], []*protocol.Transfer{transfer})
 	return t.applyTransfer(view, &check.loaded[0])
 }

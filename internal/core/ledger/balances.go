@@ -25,8 +25,9 @@ type balanceChanges struct {
 
 type account struct {
 	address    protocol.Address
-	delta      protocol.Amount // wraps around for a net debit
-	stored     protocol.Amount // balance in the parent state, if isStored
+	delta      protocol.Amount     // wraps around for a net debit
+	stored     protocol.Amount     // balance in the parent state, if isStored
+	debitCount protocol.DebitIndex // as of the latest transfer of the block
 	key        protocol.AccountKey
 	owner      protocol.ShardID
 	isStored   bool
@@ -91,7 +92,8 @@ func (b *balanceChanges) readBalances(accounts []*account) {
 	b.parent.tables[protocol.TableAccounts].GetAll(keys[:len(accounts)], records[:])
 	for index, a := range accounts {
 		if a.isStored = records[index] != ""; a.isStored {
-			_, a.stored = protocol.ParseAccountRecord(records[index])
+			_, stored := protocol.ParseAccountRecord(records[index])
+			a.stored, a.debitCount = stored.Balance, stored.DebitCount
 		}
 	}
 }
@@ -125,7 +127,7 @@ func (b *balanceChanges) splitChanges() (records []byte, credits [][]protocol.Pa
 	credits = make([][]protocol.Payment, len(counts))
 	for _, a := range b.modified {
 		if a.owner == shard {
-			records = protocol.AppendAccountRecord(records, a.key, a.stored+a.delta)
+			records = protocol.AppendAccountRecord(records, a.key, protocol.Account{Balance: a.stored + a.delta, DebitCount: a.debitCount})
 			continue
 		}
 		if credits[a.owner] == nil {

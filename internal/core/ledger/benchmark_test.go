@@ -65,7 +65,7 @@ func newLoadDraft(n *ledgertest.Network, accounts []protocol.Payment, random *ra
 		transfer := &protocol.Transfer{
 			Network:    n.Config.Network,
 			Payer:      accounts[payers.drawIndex(random, len(accounts))].Payee,
-			ValidUntil: n.Root.Timestamp.Add(ledgertest.Validity),
+			AnchorTime: protocol.GetAnchorTime(n.Root.Timestamp.Add(ledgertest.Validity)),
 			Payments:   []protocol.Payment{{Payee: newAddress(uint64(payees.drawIndex(random, largeShardCount*len(accounts)))), Amount: 1}},
 		}
 		binary.BigEndian.PutUint64(transfer.ID[:], random.Uint64())
@@ -153,7 +153,7 @@ func BenchmarkLargeState(b *testing.B) {
 			proof, err := state.ProveBalance(address)
 			require.NoError(b, err)
 			proofBytes += len(codec.Encode(proof))
-			_, _, err = proof.VerifyBalance(state.Header(), address)
+			_, _, err = proof.VerifyAccount(state.Header(), address)
 			require.NoError(b, err)
 		}
 		b.ReportMetric(float64(proofBytes/b.N), "proof-bytes")

@@ -57,9 +57,8 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	block.Header.ClaimsHash = protocol.HashClaims(body.ListClaims())
 	var exclusions []Exclusion
 	body.Transfers, exclusions = e.transfers.applyDraft(view, &draft)
-	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
+	body.Debits, body.Acknowledged = e.transfers.debits, s.getFinalCursors(view)
 	body.Deferrals = s.getDeferrals().buildUpdate(view.GetHead(s.header.Shard).Height, draft.Deferred)
-	body.AccountCharges = e.transfers.accountCharges
 	block.Header.PayloadRoot, block.Header.PayloadSize = body.DeriveHashAndSize(e.getBodyHashes())
 	block.Header.TransferCount = uint32(len(body.Transfers))
 
@@ -134,13 +133,12 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 	execution := e.finishBlock(*header, body)
 	derived := execution.State.header
 	if err := cmp.Or(
-		compareList("results", body.Results, e.getResults()),
+		compareList("debits", body.Debits, e.transfers.debits),
 		compareField("claims hash", header.ClaimsHash, protocol.HashClaims(body.ListClaims())),
 		compareField("network", header.Network, derived.Network),
 		compareField("shard", header.Shard, derived.Shard),
 		compareField("height", header.Height, derived.Height),
 		compareField("fees", header.Fees, derived.Fees),
-		compareList("account charges", body.AccountCharges, e.transfers.accountCharges),
 		compareField("transfer burst", header.TransferBurst, derived.TransferBurst),
 		header.Treasury.CheckMatch(derived.Treasury),
 		compareList("sent", header.Sent, derived.Sent),

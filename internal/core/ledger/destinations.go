@@ -52,10 +52,7 @@ func (s *State) validateDestinations(view RootView, block *protocol.ShardBlock) 
 		return nil // Finding each payee's shard costs a hash.
 	}
 	slots := view.GetSlotMap()
-	for index, transfer := range block.Body.Transfers {
-		if results := block.Body.Results; index < len(results) && results[index] == protocol.ResultConflict {
-			continue // It credits no shard. Execute checks the result.
-		}
+	for _, transfer := range block.Body.Transfers {
 		for _, payment := range transfer.Payments {
 			if err := checkDestination(view, s.header.Shard, slots.GetOwner(payment.Payee)); err != nil && !payment.IsDeposit() {
 				return wrapTransferError(block, transfer, err)

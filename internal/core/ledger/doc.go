@@ -44,10 +44,10 @@
 //
 //   - Wrong network, no payee, a small-order payee, a zero amount or an overflowing total: The errors of
 //     Transfer.Validate.
-//   - The payer and id have an outcome earlier in the block, or one in the replay table that the transfer cannot
-//     outlive: ErrDuplicate.
-//   - valid_until is before block time: ErrExpired.
-//   - valid_until is over 120 s after block time: ErrValidityTooLong.
+//   - The payer and id have an outcome earlier in the block, or in the replay table: ErrDuplicate.
+//   - anchor_time is over 60 s before block time: ErrExpired.
+//   - anchor_time is after block time: ErrAnchorAhead.
+//   - The fees and account prices exceed max_charge: ErrChargeTooHigh.
 //   - The payer has no account in this shard: ErrUnknownPayer.
 //   - The balance is below the fee: ErrFeeNotCovered.
 //   - A payment to the bond address is part of a batch, or is not exactly the bond: ErrInvalidDeposit.
@@ -59,7 +59,7 @@
 //
 // An admitted transfer pays Parameters.Fee for each payee. A payment below Parameters.AccountPrice to a payee that
 // is new to the shard also costs that price, and no debit leaves less than it. If the balance covers the total, all
-// payments apply. Otherwise none does, and the result is insufficient funds. Both results enter the replay table. A
+// payments apply. Otherwise none does, and the result is insufficient funds. Both results take the payer's next debit index, and enter the replay table. A
 // transfer that only undecided credits would fund, or spare an account price, is left out instead (S23). If its balance
 // covers that price, a block records its hash in a DeferralUpdate. Once a later update shows that this block is final,
 // the transfer is admitted and charged: no credit that is still undecided had settled when it was sent.
@@ -70,16 +70,16 @@
 //
 // The block at height h sweeps the 32 slots from 32 * (h mod 128). For each one that the shard owns:
 //
-//	watermark  = min(sweep_time, block_time - 121 s)
+//	watermark  = min(sweep_time, block_time - 61 s)
 //	sweep_time = block_time
-//	delete the entries with valid_until <= watermark
+//	delete the entries with anchor_time + 60 s <= watermark
 //
-// An entry therefore outlives its valid_until by at least 121 s and at least 128 blocks. MaxTransferRate bounds the
+// An entry therefore outlives its transfer's validity by at least 61 s and at least 128 blocks. MaxTransferRate bounds the
 // table, so nothing is evicted.
 //
-// The same signed bytes never execute twice. Another body with the key of an entry either expires before the entry is
-// pruned, or is admitted as a conflict: it pays only the fee, and the entry takes its valid_until. Only a body that
-// no block admits while the entry exists can later execute as a separate payment, and protocol.NewDatedID excludes that.
+// The same signed bytes never execute twice, and an entry excludes every other body whose anchor is not after its
+// execution. So a payer that has read its debits up to a block, and anchors at or before that block's time, never uses
+// a key twice: an execution that it has not seen is later, and its entry outlasts the new body.
 //
 // # Credit streams (S8, S9)
 //

@@ -5,8 +5,9 @@ import "errors"
 // Reasons why a transfer cannot enter a block. None is recorded, and none costs a fee.
 var (
 	ErrDuplicate       = errors.New("payer and transfer id already have an outcome")
-	ErrExpired         = errors.New("valid_until has passed")
-	ErrValidityTooLong = errors.New("valid_until is too far ahead")
+	ErrExpired         = errors.New("the execution window has passed")
+	ErrAnchorAhead     = errors.New("anchor_time is after block time")
+	ErrChargeTooHigh   = errors.New("the charge exceeds max_charge")
 	ErrUnknownPayer    = errors.New("payer account does not exist")
 	ErrFeeNotCovered   = errors.New("payer balance does not cover the fee")
 	ErrInvalidDeposit  = errors.New("a deposit must be one payment of exactly the bond")

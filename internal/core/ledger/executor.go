@@ -42,7 +42,7 @@ func newExecutor(parent *State, now protocol.Timestamp, transferCount int) *exec
 	e := executors.Get().(*executor)
 	e.parent, e.inbox = parent, newInbox(parent)
 	e.balances.resetChanges(parent, accountsPerTransfer*transferCount)
-	e.transfers.resetTransfers(&e.balances, now, make([]protocol.Outcome, 0, transferCount))
+	e.transfers.resetTransfers(&e.balances, now, make([]protocol.Outcome, 0, transferCount), slices.Grow([]protocol.Debit(nil), transferCount))
 	return e
 }
 
@@ -112,24 +112,10 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 	return &Execution{State: state, Outcomes: outcomes, OutcomeTree: outcomeTree}
 }
 
-func (e *executor) getResults() []protocol.Result {
-	results := slices.Grow([]protocol.Result(nil), len(e.transfers.outcomes))
-	for index := range e.transfers.outcomes {
-		results = append(results, e.transfers.outcomes[index].Result)
-	}
-	for _, c := range e.transfers.conflicts {
-		results[c.index] = protocol.ResultConflict
-	}
-	return results
-}
-
 func (e *executor) getBodyHashes() []protocol.Hash {
 	hashes := make([]protocol.Hash, len(e.transfers.outcomes))
 	for index := range hashes {
 		hashes[index] = e.transfers.outcomes[index].BodyHash
-	}
-	for _, c := range e.transfers.conflicts {
-		hashes[c.index] = c.bodyHash
 	}
 	return hashes
 }

@@ -36,7 +36,7 @@ func sealPayload(block *protocol.ShardBlock) {
 // appendTransfer adds transfer to block without any check, as a faulty leader would.
 func appendTransfer(block *protocol.ShardBlock, transfer *protocol.Transfer) *protocol.ShardBlock {
 	block.Body.Transfers = append(block.Body.Transfers, transfer)
-	block.Body.Results = append(block.Body.Results, protocol.ResultCommitted)
+	block.Body.Debits = append(block.Body.Debits, protocol.Debit{})
 	sealPayload(block)
 	return block
 }
@@ -101,4 +101,21 @@ func measureLiveHeap() int {
 	runtime.GC()
 	runtime.ReadMemStats(&statistics)
 	return int(statistics.HeapAlloc)
+}
+
+func listResults(body protocol.ShardBody) (results []protocol.Result) {
+	for _, debit := range body.Debits {
+		results = append(results, debit.Result)
+	}
+	return results
+}
+
+// listChargedTransfers returns the indices of the transfers that have paid an account price.
+func listChargedTransfers(body protocol.ShardBody) (indices []uint32) {
+	for index, debit := range body.Debits {
+		if debit.AccountPrice > 0 {
+			indices = append(indices, uint32(index))
+		}
+	}
+	return indices
 }

@@ -40,7 +40,7 @@ func ImportGenesisState(parameters protocol.Parameters, shard protocol.ShardID, 
 		if balanceSum < account.Amount {
 			return nil, fmt.Errorf("balance %d of account %s overflows the supply", account.Amount, account.Payee)
 		}
-		accountRecords = protocol.AppendAccountRecord(accountRecords, key, account.Amount)
+		accountRecords = protocol.AppendAccountRecord(accountRecords, key, protocol.Account{Balance: account.Amount})
 	}
 
 	state := newEmptyState(parameters.ShardCount)

@@ -5,7 +5,7 @@ import "github.com/salvora/salvora/protocol"
 // These limits decide which blocks are valid, so all validators must agree on them.
 const (
 	// MaxTransferRate is the transfers per second of block time that a shard admits. A replay entry lives for at
-	// most MaxValidity, ReplayGraceTime and a sweep, so the table stays below about 8.5 million entries.
+	// most protocol.ExecutionWindow, ReplayGraceTime and a sweep, so the table stays below about 4.6 million entries.
 	MaxTransferRate = 1 << 15
 	// MaxTransferBurst is how far a shard may run ahead of MaxTransferRate. It exceeds a pipeline of full
 	// blocks, which share one block time while the root stalls.

@@ -25,18 +25,20 @@ type ledgerModel struct {
 	transfers  []*protocol.Transfer
 	deliveries []*protocol.Delivery
 
-	balances map[protocol.Address]protocol.Amount
-	executed map[protocol.TransferKey]bool
-	streams  map[shardPair][]protocol.Payment
+	balances    map[protocol.Address]protocol.Amount
+	debitCounts map[protocol.Address]protocol.DebitIndex
+	executed    map[protocol.TransferKey]bool
+	streams     map[shardPair][]protocol.Payment
 }
 
 func newLedgerModel(t *rapid.T) *ledgerModel {
 	fee := rapid.SampledFrom([]protocol.Amount{0, 1, initialBalance / 8}).Draw(t, "fee")
 	m := &ledgerModel{
-		network:  ledgertest.NewNetwork(rapid.SampledFrom([]int{3, 2, 4, 1}).Draw(t, "shardCount"), 2, fee),
-		balances: map[protocol.Address]protocol.Amount{},
-		executed: map[protocol.TransferKey]bool{},
-		streams:  map[shardPair][]protocol.Payment{},
+		network:     ledgertest.NewNetwork(rapid.SampledFrom([]int{3, 2, 4, 1}).Draw(t, "shardCount"), 2, fee),
+		balances:    map[protocol.Address]protocol.Amount{},
+		debitCounts: map[protocol.Address]protocol.DebitIndex{},
+		executed:    map[protocol.TransferKey]bool{},
+		streams:     map[shardPair][]protocol.Payment{},
 	}
 	for _, account := range slices.Concat(m.network.Accounts...) {
 		m.addresses, m.balances[account.Address] = append(m.addresses, account.Address), initialBalance
@@ -62,7 +64,10 @@ func (m *ledgerModel) submitTransfers(t *rapid.T) {
 		for index := range payments {
 			payments[index] = protocol.Payment{Payee: addresses.Draw(t, "payee"), Amount: amounts.Draw(t, "amount")}
 		}
-		m.transfers = append(m.transfers, m.network.NewBatch(payer, payments...))
+		transfer := m.network.NewBatch(payer, payments...)
+		fee := m.getFee(transfer)
+		transfer.MaxCharge = rapid.SampledFrom([]protocol.Amount{fee, protocol.MaxAmount, max(fee, 1) - 1}).Draw(t, "maxCharge")
+		m.transfers = append(m.transfers, transfer)
 	}
 }
 
@@ -95,11 +100,14 @@ func (m *ledgerModel) commitBlock(t *rapid.T) {
 	for _, transfer := range draft.Transfers {
 		if m.isAdmissible(shard, transfer) {
 			expected.Transfers = append(expected.Transfers, transfer)
-			expected.Results = append(expected.Results, m.applyTransfer(parent.Header(), transfer))
+			m.debitCounts[transfer.Payer]++
+			expected.Debits = append(expected.Debits, protocol.Debit{
+				Result: m.applyTransfer(parent.Header(), transfer), Index: m.debitCounts[transfer.Payer], Fee: m.getFee(transfer),
+			})
 		}
 	}
 	require.Equal(t, expected.Transfers, execution.Block.Body.Transfers)
-	require.Equal(t, expected.Results, execution.Block.Body.Results)
+	require.Equal(t, expected.Debits, append([]protocol.Debit(nil), execution.Block.Body.Debits...))
 	n.FinalizeBlock(execution)
 	m.auditShards(t)
 }
@@ -112,7 +120,7 @@ func (m *ledgerModel) isAdmissible(shard protocol.ShardID, transfer *protocol.Tr
 	slots, root := m.network.Root.Slots, m.network.Root
 	balance, exists := m.balances[transfer.Payer]
 	return exists && slots.GetOwner(transfer.Payer) == shard && balance >= m.getFee(transfer) &&
-		!m.executed[transfer.Key()] && transfer.ValidUntil >= root.Timestamp &&
+		transfer.MaxCharge >= m.getFee(transfer) && !m.executed[transfer.Key()] && transfer.GetValidUntil() >= root.Timestamp &&
 		!slices.ContainsFunc(transfer.Payments, func(payment protocol.Payment) bool {
 			return slots.GetOwner(payment.Payee) != shard && root.Busy[slots.GetOwner(payment.Payee)]
 		})
@@ -160,12 +168,12 @@ func (m *ledgerModel) auditShards(t *rapid.T) {
 	require.Len(t, audited, len(m.balances))
 	for _, address := range m.addresses {
 		state := n.States[n.Root.Slots.GetOwner(address)]
-		balance, exists, err := proveBalance(t, state, address).VerifyBalance(state.Header(), address)
+		account, exists, err := proveBalance(t, state, address).VerifyAccount(state.Header(), address)
 		require.NoError(t, err)
 		expectedBalance, expectedExists := m.balances[address]
-		require.Equal(t, expectedBalance, balance)
+		require.Equal(t, protocol.Account{Balance: expectedBalance, DebitCount: m.debitCounts[address]}, account)
 		require.Equal(t, expectedExists, exists)
-		require.LessOrEqual(t, balance, n.Genesis.Supply)
+		require.LessOrEqual(t, account.Balance, n.Genesis.Supply)
 		sum += audited[address.AccountKey()]
 	}
 	require.Equal(t, n.Genesis.Supply, sum)

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// ReplayGraceTime is the least block time for which a replay entry outlives its ValidUntil. It exceeds
-	// MaxValidity, so every other body with that key that was admissible at any time up to ValidUntil expires first (S7).
-	ReplayGraceTime = protocol.MaxValidity + time.Second
+	// ReplayGraceTime is the least block time for which a replay entry outlives its transfer's validity. It exceeds
+	// protocol.ExecutionWindow, so every other body with that key whose anchor is not after the execution expires first (S7).
+	ReplayGraceTime = protocol.ExecutionWindow + time.Second
 	// ReplayGraceBlocks is the least number of blocks for which it does so, and the period of the sweep.
 	ReplayGraceBlocks = 1 << sweepPrefixBits
 
@@ -18,23 +18,22 @@ const (
 	slotsPerSweep   = protocol.SlotCount / ReplayGraceBlocks
 )
 
-// CanOutlive reports whether a body with validUntil can still be valid after outcome is pruned. A block records such a
-// body as protocol.ResultConflict, which keeps outcome until that body has expired too (S7).
+// CanOutlive reports whether a body with validUntil can still be valid after outcome is pruned (S7).
 func CanOutlive(validUntil protocol.Timestamp, outcome *protocol.Outcome) bool {
-	return validUntil >= outcome.ValidUntil.Add(ReplayGraceTime)
+	return validUntil >= outcome.GetValidUntil().Add(ReplayGraceTime)
 }
 
 // IsDecided reports whether the replay table holds the outcome of transfer, or another that excludes it for good.
 func (s *State) IsDecided(transfer *protocol.Transfer, key protocol.TransferKey) bool {
 	outcome, found := s.GetOutcome(transfer.Payer, key)
-	return found && !CanOutlive(transfer.ValidUntil, &outcome)
+	return found && !CanOutlive(transfer.GetValidUntil(), &outcome)
 }
 
 // sweepReplayTable prunes one run of slots, chosen by height, in a State under construction (S7).
 //
 // A slot's watermark rises at most to the block time of its previous sweep, ReplayGraceBlocks ago,
 // so a jump of block time alone deletes nothing. The watermark stays below block time, and a transfer
-// needs ValidUntil >= block time to be admitted, so a pruned transfer can never execute again.
+// is admitted only up to its GetValidUntil, so a pruned transfer can never execute again.
 func (s *State) sweepReplayTable(height protocol.Height, now protocol.Timestamp) {
 	firstSlot := protocol.Slot(height % ReplayGraceBlocks * slotsPerSweep)
 	prefix := trie.Prefix{Key: protocol.AppendSlotKey(nil, firstSlot), BitCount: sweepPrefixBits}

@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"encoding/binary"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/lab/knownbug"
-	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -21,7 +19,7 @@ func getProvedOutcome(t require.TestingT, state *ledger.State, transfer *protoco
 	require.NoError(t, err)
 	outcome, watermark, err := proof.VerifyOutcome(state.Header(), transfer.Payer, transfer.Key())
 	require.NoError(t, err)
-	return outcome, outcome == nil && watermark < transfer.ValidUntil && transfer.ValidUntil < state.Header().Timestamp
+	return outcome, outcome == nil && watermark < transfer.GetValidUntil() && transfer.GetValidUntil() < state.Header().Timestamp
 }
 
 func TestS7DuplicateOverwritesSuccessFirstOutcomeStands(t *testing.T) {
@@ -65,7 +63,7 @@ func TestS7ClockJumpKeepsOutcomesForBothGracePeriods(t *testing.T) {
 				require.Less(t, blocksAfterExpiry, maxBlockCount, "entries are never pruned")
 				n.Root.AddBlock(interval)
 				state = n.CommitBlock(0).State
-				age := state.Header().Timestamp.Sub(unsent.ValidUntil)
+				age := state.Header().Timestamp.Sub(unsent.GetValidUntil())
 				isInGrace := age < ledger.ReplayGraceTime || blocksAfterExpiry < ledger.ReplayGraceBlocks
 				if age >= 0 {
 					blocksAfterExpiry++
@@ -106,95 +104,37 @@ func TestS7RateLimitBoundsTheReplayTableAndEvictsNothing(t *testing.T) {
 	require.NoError(t, n.States[0].CheckAdmission(n.Root, next))
 }
 
-// isPaidAfterReuse commits a transfer with id, signs another body with id and the longest validity at delay after its
-// valid_until, and offers that body to every block from then on. It reports whether the body pays.
-func isPaidAfterReuse(id protocol.TransferID, delay time.Duration) bool {
+// isPaidAfterReuse executes a transfer at the last block time of its window. It then offers every block another body
+// with that id, whose anchor is delay after that time, and reports whether the body pays.
+func isPaidAfterReuse(delay time.Duration) bool {
 	n := ledgertest.NewNetwork(1, 1, 0)
 	first, second := newTransferBetween(n, 0, 0, 1), newTransferBetween(n, 0, 0, 1)
-	first.ID, second.ID, second.ValidUntil = id, id, first.ValidUntil.Add(delay+protocol.MaxValidity)
-	for n.CommitBlock(0, first); n.Root.Timestamp <= second.ValidUntil; n.Root.AddBlock(10 * time.Millisecond) {
+	first.AnchorTime = protocol.GetAnchorTime(n.Root.Timestamp)
+	second.ID, second.AnchorTime = first.ID, n.Root.Timestamp.Add(delay)
+	for n.CommitBlock(0, first); n.Root.Timestamp <= second.GetValidUntil(); n.Root.AddBlock(10 * time.Millisecond) {
 		execution, _ := n.States[0].Build(n.Root, ledger.Draft{Transfers: []*protocol.Transfer{second}})
-		if n.FinalizeBlock(execution); slices.Contains(execution.Block.Body.Results, protocol.ResultCommitted) {
+		if n.FinalizeBlock(execution); len(execution.Outcomes) > 0 {
 			return true
 		}
 	}
 	return false
 }
 
-func TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays(t *testing.T) {
-	for _, delay := range []time.Duration{0, time.Second, time.Minute, protocol.MaxValidity} {
-		require.False(t, isPaidAfterReuse(protocol.TransferID{1}, delay), "delay %v", delay)
+func TestS7BodyThatIsAnchoredBeforeAnExecutionOfItsIDNeverPays(t *testing.T) {
+	for _, delay := range []time.Duration{-protocol.ExecutionWindow, -time.Second, 0} {
+		require.False(t, isPaidAfterReuse(delay), "delay %v", delay)
 	}
+	require.True(t, isPaidAfterReuse(2*ledger.ReplayGraceTime), "the replay table is unbounded")
 }
 
-func TestS7DatedIDNeverPaysAgain(t *testing.T) {
-	id := protocol.NewDatedID([protocol.IDNonceSize]byte{1}, ledgertest.GenesisTime)
-	for _, delay := range []time.Duration{0, time.Minute, 2 * ledger.ReplayGraceTime} {
-		require.False(t, isPaidAfterReuse(id, delay), "delay %v", delay)
-	}
-	n := ledgertest.NewNetwork(1, 1, 0)
-	transfer := newTransferBetween(n, 0, 0, 1)
-	transfer.ID, transfer.ValidUntil = id, ledgertest.GenesisTime-1
-	requireInadmissible(t, n, transfer, protocol.ErrIDOutOfWindow)
-	transfer.ValidUntil++
-	n.CommitBlock(0, new(*transfer))
-	transfer.ValidUntil = transfer.ValidUntil.Add(protocol.DatedIDWindow)
-	requireInadmissible(t, n, transfer, protocol.ErrIDOutOfWindow)
-	transfer.ValidUntil--
-	require.True(t, n.States[0].IsDecided(transfer, transfer.Key()))
-}
-
-func TestIDReusedAfterPruningHasOneOutcome(t *testing.T) {
-	isPaid := isPaidAfterReuse(protocol.TransferID{1}, 2*ledger.ReplayGraceTime)
-	knownbug.Expect(t, "K5", func(t testing.TB) { require.False(t, isPaid) })
-}
-
-// advanceToConflict moves block time past the valid_until of first, and returns a body with its id that outlives its outcome.
-func advanceToConflict(n *ledgertest.Network, first *protocol.Transfer) *protocol.Transfer {
-	second := new(*first)
-	second.ValidUntil = first.ValidUntil.Add(ledger.ReplayGraceTime)
-	n.Root.AddBlock(max(second.ValidUntil.Sub(n.Root.Timestamp)-protocol.MaxValidity, 0))
-	return second
-}
-
-func TestS7ConflictPaysOnlyItsFeeAndKeepsTheFirstOutcome(t *testing.T) {
-	const fee, amount = 3, 50
-	n := ledgertest.NewNetwork(2, 1, fee)
-	latest := newTransferBetween(n, 0, 1, amount)
-	first, expected := latest, n.CommitBlock(0, latest).Outcomes[0]
-	n.Root.Busy = map[protocol.ShardID]bool{1: true}
-	for count := range protocol.Amount(3) {
-		latest = advanceToConflict(n, latest)
-		execution := n.BuildBlock(0, latest)
-		require.Equal(t, []protocol.Result{protocol.ResultConflict}, execution.Block.Body.Results)
-		require.NoError(t, verifyBlock(n.States[0], n.Root, codec.Clone(execution.Block)))
-		require.Equal(t, n.States[0].Header().Sent, execution.Block.Header.Sent)
-		n.FinalizeBlock(execution)
-		for range 2 * ledger.ReplayGraceBlocks {
-			n.CommitBlock(0)
-		}
-		expected.ValidUntil = latest.ValidUntil
-		outcome, _ := getProvedOutcome(t, n.States[0], first)
-		require.Equal(t, &expected, outcome)
-		require.Equal(t, []protocol.Outcome{expected}, execution.Outcomes)
-		require.ErrorIs(t, n.States[0].CheckAdmission(n.Root, latest), ledger.ErrDuplicate)
-		requireBalance(t, n, first.Payer, initialBalance-amount-(count+2)*fee)
-	}
-	for range 3 * ledger.ReplayGraceBlocks {
-		n.Root.AddBlock(time.Minute)
-		n.CommitBlock(0)
-	}
-	require.Zero(t, n.States[0].CountRecords(protocol.TableReplay))
-}
-
-func TestS7ConflictDuringASlotMoveReachesTheDestination(t *testing.T) {
+func TestS7DebitCountAndOutcomeReachTheDestinationOfASlotMove(t *testing.T) {
 	f := startMove(t)
 	first := f.NewTransfer(f.moved, f.moved.Address, 1)
-	f.CommitBlock(0, first)
-	f.commitSelfPayments(100) // The entry and its successor then stay in separate runs.
+	index := f.CommitBlock(0, first).Outcomes[0].DebitIndex
 	f.requireImport(protocol.ImportStaged)
-	second := advanceToConflict(f.Network, first)
-	f.finalizeVerified(f.BuildBlock(0, second))
+	rejected := f.CommitBlock(0, f.NewTransfer(f.moved, f.moved.Address, protocol.MaxAmount)).Outcomes[0]
+	require.Equal(t, protocol.ResultInsufficientFunds, rejected.Result)
+	require.Equal(t, index+1, rejected.DebitIndex)
 	f.freezeSlots()
 	f.requireImport(protocol.ImportSealed)
 	require.True(t, f.hasEqualDigests())
@@ -202,33 +142,11 @@ func TestS7ConflictDuringASlotMoveReachesTheDestination(t *testing.T) {
 	f.finalizeVerified(f.BuildBlock(1))
 	outcome, _ := getProvedOutcome(t, f.States[1], first)
 	require.Equal(t, first.BodyHash(), outcome.BodyHash)
+	require.Equal(t, index, outcome.DebitIndex)
+	second := f.NewTransfer(f.moved, f.moved.Address, 2)
+	require.Equal(t, index+2, f.BuildBlock(1, second).Block.Body.Debits[0].Index)
+	second.ID = first.ID
 	require.ErrorIs(t, f.States[1].CheckAdmission(f.Root, second), ledger.ErrDuplicate)
-}
-
-func TestMergeOfSupersededEntriesReportsNoLoad(t *testing.T) {
-	n := ledgertest.NewNetwork(1, 1, 0)
-	newTransfers := func(count int) (transfers []*protocol.Transfer) {
-		for range count {
-			transfers = append(transfers, newTransferBetween(n, 0, 0, 1))
-		}
-		return transfers
-	}
-	commitAndCount := func(transfers []*protocol.Transfer) int {
-		for range protocol.LoadReportPeriod {
-			for _, load := range n.CommitBlock(0, transfers...).Block.Header.Slots.Loads {
-				require.LessOrEqual(t, int(load.TransferCount), 32)
-			}
-			transfers = nil
-		}
-		return n.States[0].CountRecords(protocol.TableReplay)
-	}
-	transfers := newTransfers(32)
-	commitAndCount(transfers)
-	for index, first := range transfers {
-		transfers[index] = advanceToConflict(n, first)
-	}
-	require.Equal(t, 32+31, commitAndCount(transfers[:31]))
-	require.Equal(t, 32+16, commitAndCount(newTransfers(16)))
 }
 
 // The load has the times of scenarios/overload.toml, whose max_growth compares 300-400 s with 100-200 s.

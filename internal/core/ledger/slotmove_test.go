@@ -122,7 +122,7 @@ func TestS17MoveKeepsBalancesAndOutcomesInOneShard(t *testing.T) {
 			state := f.CommitBlock(owner, debit).State
 			proof, err := state.ProveBalance(f.moved.Address)
 			require.NoError(t, err)
-			balance, _, err := proof.VerifyBalance(state.Header(), f.moved.Address)
+			balance, _, err := proof.VerifyAccount(state.Header(), f.moved.Address)
 			require.NoError(t, err)
 			require.EqualValues(t, initialBalance-5+20-1, balance)
 		})
@@ -203,7 +203,7 @@ func TestS17InvalidSlotFieldsAreRefused(t *testing.T) {
 		"not a multiple":  setRecords(protocol.TableAccounts, func(_ *moveFixture, records []byte) []byte { return records[1:] }),
 		"does not follow": setRecords(protocol.TableReplay, func(_ *moveFixture, records []byte) []byte { return slices.Repeat(records, 2) }),
 		"not part of the move": setRecords(protocol.TableAccounts, func(f *moveFixture, _ []byte) []byte {
-			return protocol.AppendAccountRecord(nil, f.Accounts[1][0].Address.AccountKey(), protocol.MaxAmount)
+			return protocol.AppendAccountRecord(nil, f.Accounts[1][0].Address.AccountKey(), protocol.Account{Balance: protocol.MaxAmount})
 		}),
 		"with owner 0": setRecords(protocol.TableSlots, func(f *moveFixture, _ []byte) []byte {
 			return protocol.AppendSlotRecord(nil, protocol.SlotRecord{Slot: f.move.Slots[0], Owner: 1})
@@ -287,7 +287,7 @@ func TestPayeeStaysKnownToEveryShardThatHasOwnedItsAccount(t *testing.T) {
 		for shard := range protocol.ShardID(2) {
 			for _, expectedCount := range []int{expectedChargeCounts[shard], 0} {
 				execution := f.BuildBlock(shard, f.NewTransfer(f.Accounts[shard][1], f.moved.Address, 1))
-				require.Len(t, execution.Block.Body.AccountCharges, expectedCount, "owner %d, shard %d", owner, shard)
+				require.Len(t, listChargedTransfers(execution.Block.Body), expectedCount, "owner %d, shard %d", owner, shard)
 				f.finalizeVerified(execution)
 			}
 		}

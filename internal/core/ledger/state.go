@@ -91,7 +91,7 @@ func (s *State) Accounts() iter.Seq2[protocol.AccountKey, protocol.Amount] {
 func iterateAccounts(table trie.Trie) iter.Seq2[protocol.AccountKey, protocol.Amount] {
 	return func(yield func(protocol.AccountKey, protocol.Amount) bool) {
 		for record := range table.Records(trie.Prefix{}) {
-			if !yield(protocol.ParseAccountRecord(record)) {
+			if key, account := protocol.ParseAccountRecord(record); !yield(key, account.Balance) {
 				return
 			}
 		}
@@ -105,8 +105,8 @@ func (s *State) GetBalance(address protocol.Address) (protocol.Amount, bool) {
 	if !found {
 		return 0, false
 	}
-	_, balance := protocol.ParseAccountRecord(record)
-	return balance, true
+	_, account := protocol.ParseAccountRecord(record)
+	return account.Balance, true
 }
 
 // GetOutcome returns the outcome of payer's transfer, if the replay table holds one.

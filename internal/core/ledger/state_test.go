@@ -51,7 +51,7 @@ func TestS10ForgedStateProofIsRefused(t *testing.T) {
 	header, valid := state.Header(), proveBalance(t, state, payer)
 	requireRefusal := func(proof *protocol.StateProof, address protocol.Address, expected error) {
 		t.Helper()
-		_, _, err := proof.VerifyBalance(header, address)
+		_, _, err := proof.VerifyAccount(header, address)
 		require.ErrorIs(t, err, expected)
 	}
 	requireRefusal(proveBalance(t, stale, payer), payer, protocol.ErrInvalidProof)

@@ -17,23 +17,16 @@ type transferSet struct {
 	staged   *stagedIndex
 	balances *balanceChanges
 
-	keys           map[protocol.ReplayKey]struct{}
-	outcomes       []protocol.Outcome
-	conflicts      []conflict
-	replayRecords  []byte
-	payeeRecords   []byte
-	accountCharges []uint32
-	rateLimit      int // transfers that the block may hold
-	paymentCount   int
-	fees           protocol.Amount
-	depositors     []protocol.Address
-	addresses      []protocol.Address // the payer and payees of each transfer of one group
-}
-
-// conflict is a transfer with protocol.ResultConflict. Its entry in transferSet.outcomes describes another body.
-type conflict struct {
-	index    int
-	bodyHash protocol.Hash
+	keys          map[protocol.ReplayKey]struct{}
+	outcomes      []protocol.Outcome
+	debits        []protocol.Debit
+	replayRecords []byte
+	payeeRecords  []byte
+	rateLimit     int // transfers that the block may hold
+	paymentCount  int
+	fees          protocol.Amount
+	depositors    []protocol.Address
+	addresses     []protocol.Address // the payer and payees of each transfer of one group
 }
 
 // loadedTransfer is a transfer with its hashes and with what the parent state holds for it.
@@ -42,14 +35,14 @@ type loadedTransfer struct {
 	key       protocol.TransferKey
 	bodyHash  protocol.Hash
 	replayKey protocol.ReplayKey
-	outcome   *protocol.Outcome // nil unless the replay table has key
+	isKeyUsed bool // the replay table has key
 	payer     *account
 	payees    []*account
 }
 
-// resetTransfers prepares t, which may be the zero value, for a block. outcomes is empty, and its capacity is
+// resetTransfers prepares t, which may be the zero value, for a block. outcomes and debits are empty, and their capacity is
 // the expected number of transfers.
-func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Timestamp, outcomes []protocol.Outcome) {
+func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Timestamp, outcomes []protocol.Outcome, debits []protocol.Debit) {
 	sizeHint := cap(outcomes)
 	if t.keys == nil {
 		t.keys = make(map[protocol.ReplayKey]struct{}, sizeHint)
@@ -63,13 +56,16 @@ func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Time
 		rateLimit:     balances.parent.GetTransferLimit(now),
 		keys:          t.keys,
 		outcomes:      outcomes,
+		debits:        debits,
 		replayRecords: slices.Grow(t.replayRecords[:0], sizeHint*protocol.TableReplay.GetLayout().RecordSize),
 		addresses:     t.addresses,
 	}
 }
 
 // releaseState keeps recycled buffers from retaining a state or its outcomes.
-func (t *transferSet) releaseState() { t.parent, t.balances.parent, t.outcomes = nil, nil, nil }
+func (t *transferSet) releaseState() {
+	t.parent, t.balances.parent, t.outcomes, t.debits = nil, nil, nil, nil
+}
 
 // applyTransfers calls applyTransfer for each transfer, and splits them by its result.
 func (t *transferSet) applyTransfers(
@@ -115,9 +111,7 @@ func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protoc
 	}
 	t.parent.tables[protocol.TableReplay].GetAll(keys[:len(transfers)], records[:])
 	for index := range transfers {
-		if records[index] != "" {
-			loaded[index].outcome = new(protocol.ParseReplayRecord(loaded[index].key, records[index]))
-		}
+		loaded[index].isKeyUsed = records[index] != ""
 	}
 }
 
@@ -139,60 +133,66 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	stagedCount := t.countStagedPayees(payer, newPayees)
 	switch canPayFee := exists && t.coversFee(balance, transfer); {
 	case !canPayFee && hasStaged && t.coversFee(stagedBalance, transfer),
-		loaded.outcome == nil && !isFunded && t.coversCost(stagedBalance, transfer, len(newPayees)-stagedCount):
+		!isFunded && t.coversCost(stagedBalance, transfer, len(newPayees)-stagedCount):
 		return ErrCreditUndecided
-	case loaded.outcome == nil && isFunded && stagedCount > 0 && !t.parent.getDeferrals().hasFinalEntry(transfer):
+	case isFunded && stagedCount > 0 && !t.parent.getDeferrals().hasFinalEntry(transfer):
 		return ErrPriceUndecided
 	case !exists:
 		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
 	case !canPayFee:
 		return fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
 	}
-	if loaded.outcome != nil {
-		outcome := *loaded.outcome
-		outcome.ValidUntil = transfer.ValidUntil
-		t.conflicts = append(t.conflicts, conflict{len(t.outcomes), loaded.bodyHash})
-		t.recordOutcome(loaded, &outcome)
-		return nil
-	}
 	if err := t.checkPayees(view, loaded); err != nil {
 		return err
 	}
 
-	outcome := protocol.Outcome{
-		Key:        loaded.key,
-		BodyHash:   loaded.bodyHash,
-		Result:     protocol.ResultInsufficientFunds,
-		ValidUntil: transfer.ValidUntil,
+	parameters := &t.parent.config.Parameters
+	debit := protocol.Debit{Result: protocol.ResultCommitted, Fee: parameters.GetFees(len(transfer.Payments))}
+	debit.AccountPrice = parameters.AccountPrice * protocol.Amount(len(newPayees))
+	if charge := debit.GetCharge(); charge > transfer.MaxCharge {
+		return fmt.Errorf("%w: max_charge is %d, expected %d for the fees and %d for %d new payees",
+			ErrChargeTooHigh, transfer.MaxCharge, debit.Fee, debit.AccountPrice, len(newPayees))
 	}
-	if isFunded {
-		outcome.Result = protocol.ResultCommitted
-		t.chargeNewPayees(payer, newPayees)
-		for index, payee := range loaded.payees {
-			t.balances.addDelta(payer, -transfer.Payments[index].Amount)
-			if transfer.Payments[index].IsDeposit() {
-				t.depositors = append(t.depositors, transfer.Payer)
-				continue
-			}
-			t.balances.addDelta(payee, transfer.Payments[index].Amount)
-			if payee.owner != payer.owner {
-				outcome.DestinationMask |= protocol.GetDestinationBit(payee.owner)
-			}
-		}
+	if !isFunded {
+		t.recordDebit(loaded, protocol.Debit{Result: protocol.ResultInsufficientFunds, Fee: debit.Fee}, 0)
+		return nil
 	}
-	t.recordOutcome(loaded, &outcome)
+	t.recordNewPayees(payer, newPayees)
+	t.recordDebit(loaded, debit, t.applyPayments(loaded))
 	return nil
 }
 
-// recordOutcome charges the fee of transfer, and adds outcome to the block and to the replay table.
-func (t *transferSet) recordOutcome(transfer *loadedTransfer, outcome *protocol.Outcome) {
-	fee := t.parent.config.Parameters.Fee * protocol.Amount(len(transfer.Payments))
-	t.balances.addDelta(transfer.payer, -fee)
-	t.fees += fee
+// applyPayments moves the amounts of a funded transfer, and returns its protocol.Outcome.DestinationMask.
+func (t *transferSet) applyPayments(transfer *loadedTransfer) (destinationMask uint64) {
+	for index, payee := range transfer.payees {
+		payment := &transfer.Payments[index]
+		t.balances.addDelta(transfer.payer, -payment.Amount)
+		if payment.IsDeposit() {
+			t.depositors = append(t.depositors, transfer.Payer)
+			continue
+		}
+		t.balances.addDelta(payee, payment.Amount)
+		if payee.owner != transfer.payer.owner {
+			destinationMask |= protocol.GetDestinationBit(payee.owner)
+		}
+	}
+	return destinationMask
+}
+
+// recordDebit numbers debit, takes its charge from the payer, and adds the outcome to the block and to the replay table.
+func (t *transferSet) recordDebit(transfer *loadedTransfer, debit protocol.Debit, destinationMask uint64) {
+	transfer.payer.debitCount++
+	debit.Index = transfer.payer.debitCount
+	t.balances.addDelta(transfer.payer, -debit.GetCharge())
+	t.fees += debit.GetCharge()
 	t.paymentCount += len(transfer.Payments)
 	t.keys[transfer.replayKey] = struct{}{}
-	t.outcomes = append(t.outcomes, *outcome)
-	t.replayRecords = protocol.AppendReplayRecord(t.replayRecords, transfer.payer.key.Slot(), outcome)
+	t.debits = append(t.debits, debit)
+	t.outcomes = append(t.outcomes, protocol.Outcome{
+		Key: transfer.key, BodyHash: transfer.bodyHash, Result: debit.Result, Timestamp: t.now,
+		AnchorTime: transfer.AnchorTime, DebitIndex: debit.Index, DestinationMask: destinationMask,
+	})
+	t.replayRecords = protocol.AppendReplayRecord(t.replayRecords, transfer.payer.key.Slot(), &t.outcomes[len(t.outcomes)-1])
 }
 
 func (t *transferSet) coversFee(balance protocol.Amount, transfer *protocol.Transfer) bool {
@@ -211,18 +211,14 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 	if err := transfer.Validate(t.parent.config.Network); err != nil {
 		return err
 	}
-	if transfer.outcome != nil && !CanOutlive(transfer.ValidUntil, transfer.outcome) {
-		return ErrDuplicate
-	}
 	_, isInBlock := t.keys[transfer.replayKey]
 	switch {
-	case isInBlock:
+	case transfer.isKeyUsed || isInBlock:
 		return ErrDuplicate
-	case transfer.ValidUntil < t.now:
-		return fmt.Errorf("%w: valid_until is %d, block time is %d", ErrExpired, transfer.ValidUntil, t.now)
-	case transfer.ValidUntil > t.now.Add(protocol.MaxValidity):
-		return fmt.Errorf("%w: valid_until %d is over %s after block time %d",
-			ErrValidityTooLong, transfer.ValidUntil, protocol.MaxValidity, t.now)
+	case transfer.GetValidUntil() < t.now:
+		return fmt.Errorf("%w: anchor_time %d is over %s before block time %d", ErrExpired, transfer.AnchorTime, protocol.ExecutionWindow, t.now)
+	case transfer.AnchorTime > t.now:
+		return fmt.Errorf("%w: anchor_time is %d, block time is %d", ErrAnchorAhead, transfer.AnchorTime, t.now)
 	case len(t.outcomes) >= t.rateLimit:
 		return fmt.Errorf("%w: a shard admits %d transfers per second", ErrBlockFull, MaxTransferRate)
 	case t.paymentCount+len(transfer.Payments) > protocol.MaxBlockPayments:

@@ -25,8 +25,9 @@ func TestS8InadmissibleTransferChangesNothing(t *testing.T) {
 		{"no payments", func(x *protocol.Transfer) { x.Payments = nil }, protocol.ErrNoPayments},
 		{"zero amount", func(x *protocol.Transfer) { x.Payments[1].Amount = 0 }, protocol.ErrZeroAmount},
 		{"total overflows", func(x *protocol.Transfer) { x.Payments[1].Amount = protocol.MaxAmount }, protocol.ErrAmountOverflow},
-		{"expired", func(x *protocol.Transfer) { x.ValidUntil = now - 1 }, ledger.ErrExpired},
-		{"too far ahead", func(x *protocol.Transfer) { x.ValidUntil = now.Add(protocol.MaxValidity) + 1 }, ledger.ErrValidityTooLong},
+		{"expired", func(x *protocol.Transfer) { x.AnchorTime = protocol.GetAnchorTime(now - 1) }, ledger.ErrExpired},
+		{"anchor ahead", func(x *protocol.Transfer) { x.AnchorTime = now + 1 }, ledger.ErrAnchorAhead},
+		{"charge above the limit", func(x *protocol.Transfer) { x.MaxCharge = 0 }, ledger.ErrChargeTooHigh},
 		{"unknown payer", func(x *protocol.Transfer) { x.Payer = newPayments(n, 0, 1, 1)[0].Payee }, ledger.ErrUnknownPayer},
 		{"payer of another shard", func(x *protocol.Transfer) { x.Payer = n.Accounts[1][0].Address }, ledger.ErrUnknownPayer},
 		{"fee not covered", func(x *protocol.Transfer) { x.Payments = newPayments(n, 1, 3, 1) }, ledger.ErrFeeNotCovered},
@@ -35,7 +36,7 @@ func TestS8InadmissibleTransferChangesNothing(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			transfer := n.NewBatch(n.Accounts[0][0], newPayments(n, 1, 2, 1)...)
-			for _, transfer.ValidUntil = range []protocol.Timestamp{now, now.Add(protocol.MaxValidity)} {
+			for _, transfer.AnchorTime = range []protocol.Timestamp{protocol.GetAnchorTime(now), now} {
 				require.NoError(t, n.States[0].CheckAdmission(n.Root, transfer))
 			}
 			test.alter(transfer)
@@ -59,8 +60,8 @@ func TestBatchIsAtomicAndRejectionPaysFee(t *testing.T) {
 	rejected, committed := newBatch(initialBalance-2*fee+1), newBatch(initialBalance-4*fee)
 	execution := n.CommitBlock(0, rejected, committed)
 	require.Equal(t, []protocol.Outcome{
-		{Key: rejected.Key(), BodyHash: rejected.BodyHash(), ValidUntil: rejected.ValidUntil, Result: protocol.ResultInsufficientFunds},
-		{Key: committed.Key(), BodyHash: committed.BodyHash(), ValidUntil: committed.ValidUntil, DestinationMask: 0b10},
+		{Key: rejected.Key(), BodyHash: rejected.BodyHash(), Timestamp: execution.Block.Header.Timestamp, AnchorTime: rejected.AnchorTime, DebitIndex: 1, Result: protocol.ResultInsufficientFunds},
+		{Key: committed.Key(), BodyHash: committed.BodyHash(), Timestamp: execution.Block.Header.Timestamp, AnchorTime: committed.AnchorTime, DebitIndex: 2, DestinationMask: 0b10},
 	}, execution.Outcomes)
 	header := execution.State.Header()
 	require.NoError(t, execution.OutcomeTree.Prove(1).Verify(execution.Outcomes[1].Hash(), header.OutcomeRoot))
@@ -77,7 +78,7 @@ func TestOnlyLocalCreditIsSpendableInSameBlock(t *testing.T) {
 		transfers := []*protocol.Transfer{n.NewTransfer(payer, payee.Address, 5), n.NewTransfer(payee, payer.Address, 5)}
 		execution, exclusions := n.States[0].Build(n.Root, ledger.Draft{Transfers: transfers})
 		if expected == nil {
-			require.Equal(t, []protocol.Result{protocol.ResultCommitted, protocol.ResultCommitted}, execution.Block.Body.Results)
+			require.Equal(t, []protocol.Result{protocol.ResultCommitted, protocol.ResultCommitted}, listResults(execution.Block.Body))
 		} else {
 			require.ErrorIs(t, exclusions[0].Err, expected)
 		}

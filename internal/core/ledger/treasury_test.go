@@ -28,7 +28,7 @@ func TestS13DepositMovesTheBondToTheTreasury(t *testing.T) {
 		execution := n.BuildBlock(shard, n.NewTransfer(payer, bondAddress, testBond), n.NewTransfer(payer, bondAddress, testBond))
 		block := execution.Block
 		require.NoError(t, verifyBlock(parent, n.Root, codec.Clone(block)))
-		require.Equal(t, []protocol.Result{protocol.ResultCommitted, protocol.ResultInsufficientFunds}, block.Body.Results)
+		require.Equal(t, []protocol.Result{protocol.ResultCommitted, protocol.ResultInsufficientFunds}, listResults(block.Body))
 		require.Equal(t, protocol.TreasuryFlow{Depositors: []protocol.Address{payer.Address}, Deposited: testBond}, block.Header.Treasury)
 		require.Equal(t, []protocol.Position{0, 0}, block.Header.Sent)
 

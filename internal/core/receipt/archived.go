@@ -86,18 +86,9 @@ func hasRootProof(segment *protocol.Segment) bool { return segment.Proof.Final.R
 
 // SearchArchive decides a subject for which a state proof against pruned has shown StatusPruned with watermark.
 //
-// A body executes only at a block time within protocol.MaxValidity before its ValidUntil (S7). The search starts with
-// the subject's own period, so that an executed one needs no other block. It then covers the other bodies of
-// Subject.IDWindow. The state still has the outcomes of all blocks after watermark.
+// It reads the blocks of the subject's execution window (S7).
 func SearchArchive(reader SegmentReader, subject *Subject, pruned *protocol.HeaderProof, watermark protocol.Timestamp) ArchivedStatus {
-	own := blockPeriod{subject.ValidUntil.Add(-protocol.MaxValidity), min(subject.ValidUntil, watermark)}
-	status := searchPeriod(reader, subject, pruned, own)
-	for _, other := range []blockPeriod{{subject.IDWindow.First.Add(-protocol.MaxValidity), own.start}, {own.end, min(subject.IDWindow.Last, watermark)}} {
-		if status.Status == StatusExpired && other.start < other.end {
-			status = searchPeriod(reader, subject, pruned, other)
-		}
-	}
-	return status
+	return searchPeriod(reader, subject, pruned, blockPeriod{protocol.GetAnchorTime(subject.ValidUntil), min(subject.ValidUntil, watermark)})
 }
 
 // blockPeriod is an inclusive range of block times.
@@ -129,7 +120,7 @@ func searchPeriod(reader SegmentReader, subject *Subject, pruned *protocol.Heade
 
 // NewExpiredStatus returns the status of a subject that no block of its validity period holds.
 func NewExpiredStatus(subject *Subject, pruned *protocol.HeaderProof) ArchivedStatus {
-	reason := fmt.Sprintf("no block up to valid_until %d holds the transfer", subject.ValidUntil)
+	reason := fmt.Sprintf("no block up to block time %d holds the transfer", subject.ValidUntil)
 	return ArchivedStatus{Result: Result{Status: StatusExpired, Reason: reason}, Final: pruned}
 }
 
@@ -186,8 +177,9 @@ func (s *archiveSearch) searchSegment(segment *IndexedSegment) bool {
 		s.final = &segment.Proof.Final
 	}
 	for _, location := range segment.locations[s.subject.Key] {
-		body, final := &segment.Blocks[location.blockIndex].Body, s.final
-		result := s.subject.classifyExecuted(final, body.Transfers[location.index], body.Results[location.index])
+		block, final := segment.Blocks[location.blockIndex], s.final
+		outcome := NewBlockOutcome(&block.Header, block.Body.Transfers[location.index], block.Body.Debits[location.index])
+		result := classifyOutcome(final, s.subject, &outcome)
 		if s.found = (&ArchivedStatus{result, final, segment.Segment, location}); result.Status != StatusConflict {
 			return true
 		}
@@ -195,10 +187,11 @@ func (s *archiveSearch) searchSegment(segment *IndexedSegment) bool {
 	return false
 }
 
-// classifyExecuted returns the subject's status from a transfer with its key. The caller must have verified that
-// the transfer has result in the block of final or in an ancestor. A block does not name the shards that a
-// transfer credits, so the tokens cover all of them.
-func (s *Subject) classifyExecuted(final *protocol.HeaderProof, transfer *protocol.Transfer, result protocol.Result) Result {
-	outcome := protocol.Outcome{Key: s.Key, BodyHash: transfer.BodyHash(), Result: result, DestinationMask: math.MaxUint64}
-	return classifyOutcome(final, s, &outcome)
+// NewBlockOutcome returns the outcome of a transfer that has debit in the block of header. A block does not name the
+// shards that a transfer credits, so the mask covers all of them.
+func NewBlockOutcome(header *protocol.ShardHeader, transfer *protocol.Transfer, debit protocol.Debit) protocol.Outcome {
+	return protocol.Outcome{
+		Key: transfer.Key(), BodyHash: transfer.BodyHash(), Result: debit.Result, Timestamp: header.Timestamp,
+		AnchorTime: transfer.AnchorTime, DebitIndex: debit.Index, DestinationMask: math.MaxUint64,
+	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	balanceProofVersion = 2
+	balanceProofVersion = 3
 	// MaxTokens bounds the `after` tokens of one request. One for each source shard is always enough.
 	MaxTokens = protocol.MaxShards
 )
@@ -24,6 +24,8 @@ var ErrBehind = errors.New("behind")
 type Balance struct {
 	Amount      protocol.Amount
 	Exists      bool
+	DebitCount  protocol.DebitIndex // The index of the account's latest debit.
+	BlockTime   protocol.Timestamp  // Of the block at Height. Every later debit executes at this time or after it.
 	Shard       protocol.ShardID
 	Height      protocol.Height      // Of the shard block after which the account was read.
 	RootHeight  protocol.RootHeight  // At which that block is its shard's head.
@@ -74,13 +76,14 @@ func (p *BalanceProof) Code(c *codec.Codec) {
 func (p *BalanceProof) Verify(address protocol.Address, after []protocol.Token) (Balance, error) {
 	header, root := &p.Final.Header, &p.Final.Root.Header
 	// The state proof also shows that header is of the account's shard, whose tokens are the ones that count.
-	amount, exists, err := p.State.VerifyBalance(header, address)
+	account, exists, err := p.State.VerifyAccount(header, address)
 	confirmed, hasConfirmed, inboxErr := p.Inbox.SumConfirmed(&p.Final, &p.State.Summary, address)
 	if err := cmp.Or(err, inboxErr, CheckReadable(&p.Final, address, after)); err != nil {
 		return Balance{}, err
 	}
 	return Balance{
-		Amount: amount + confirmed, Exists: exists || hasConfirmed, Shard: header.Shard, Height: header.Height,
+		DebitCount: account.DebitCount, BlockTime: header.Timestamp,
+		Amount: account.Balance + confirmed, Exists: exists || hasConfirmed, Shard: header.Shard, Height: header.Height,
 		RootHeight: root.Height, Timestamp: root.Timestamp, SlotVersion: header.Slots.Version, Confirmed: p.Final.Status.Confirmed,
 	}, nil
 }

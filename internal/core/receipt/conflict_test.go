@@ -23,7 +23,7 @@ func TestUnknownReportedAsFailedByTheOutcomeOfAReusedID(t *testing.T) {
 	f.RunRounds(1)
 	height := f.Chain.State.GetHead(0).Height
 	execution := shard.Executions[height]
-	require.Equal(t, []protocol.Result{protocol.ResultCommitted}, execution.Block.Body.Results)
+	require.Equal(t, protocol.ResultCommitted, execution.Block.Body.Debits[0].Result)
 
 	for name, test := range map[string]struct {
 		transfer *protocol.Transfer

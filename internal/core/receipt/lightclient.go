@@ -35,11 +35,17 @@ type Checkpoint struct {
 	Network   protocol.NetworkID `json:"network_id"`
 	Epoch     protocol.Epoch     `json:"epoch"`
 	Committee protocol.Committee `json:"root_committee"`
+	// Fee and AccountPrice repeat the parameters, for a client that has no genesis.
+	Fee          protocol.Amount `json:"fee"`
+	AccountPrice protocol.Amount `json:"account_price"`
 }
 
 // NewGenesisCheckpoint returns the Checkpoint of epoch 0. genesis must be valid.
 func NewGenesisCheckpoint(genesis *protocol.Genesis) Checkpoint {
-	return Checkpoint{Network: genesis.NetworkID(), Committee: *rootchain.DrawGenesisRoot(genesis)}
+	return Checkpoint{
+		Network: genesis.NetworkID(), Committee: *rootchain.DrawGenesisRoot(genesis),
+		Fee: genesis.Parameters.Fee, AccountPrice: genesis.Parameters.AccountPrice,
+	}
 }
 
 // Validate checks that the checkpoint is well-formed and belongs to network.

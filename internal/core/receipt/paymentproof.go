@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	paymentProofVersion = 2
+	paymentProofVersion = 4
 	// MaxPaymentProofBytes bounds the JSON text of a PaymentProof.
 	MaxPaymentProofBytes = 64 << 20
 	// MaxProofTransitionBytes keeps a proof within that limit after base64 encoding.
@@ -124,11 +124,11 @@ func (p *PaymentProof) verifyGroup(subject *Subject) (*protocol.HeaderProof, Res
 		return nil, Result{}, err
 	}
 	offset := slices.Index(protocol.ComputeBodyHashes(group.Transfers), subject.BodyHash)
-	transfer, executed, err := group.VerifyTransfer(header, (group.Path.Index-1)*protocol.TransferGroupSize+offset)
+	transfer, debit, err := group.VerifyTransfer(header, (group.Path.Index-1)*protocol.TransferGroupSize+offset)
 	if err != nil {
 		return nil, Result{}, err
 	}
-	return &proof.Final, subject.classifyExecuted(&proof.Final, transfer, executed), nil
+	return &proof.Final, classifyOutcome(&proof.Final, subject, new(NewBlockOutcome(header, transfer, debit))), nil
 }
 
 // VerifyFinality checks that proof.Header is final, after following the encoded transitions from checkpoint.

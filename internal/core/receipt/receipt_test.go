@@ -67,7 +67,7 @@ func TestUnknownReportedAsFailedByLyingNode(t *testing.T) {
 	f := newFixture(t)
 	f.RunRounds(250)
 	last, key := f.Chain.State.GetHead(0).Height, f.transfer.Key()
-	require.Greater(t, f.Chain.State.GetHead(0).Timestamp, f.transfer.ValidUntil)
+	require.Greater(t, f.Chain.State.GetHead(0).Timestamp, f.transfer.GetValidUntil())
 	other := f.Shards[0].Executions[commitHeight]
 	for name, test := range map[string]struct {
 		final *protocol.HeaderProof

@@ -9,7 +9,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const transferProofVersion = 1
+const transferProofVersion = 2
 
 var errUndecidedConflict = fmt.Errorf("%w: the outcome of another body does not exclude this transfer", protocol.ErrInvalidProof)
 
@@ -19,12 +19,11 @@ type Subject struct {
 	Key        protocol.TransferKey
 	BodyHash   protocol.Hash
 	ValidUntil protocol.Timestamp
-	IDWindow   protocol.IDWindow
 }
 
 // NewSubject returns the Subject of transfer.
 func NewSubject(transfer *protocol.Transfer) Subject {
-	return Subject{Payer: transfer.Payer, Key: transfer.Key(), BodyHash: transfer.BodyHash(), ValidUntil: transfer.ValidUntil, IDWindow: transfer.GetIDWindow()}
+	return Subject{Payer: transfer.Payer, Key: transfer.Key(), BodyHash: transfer.BodyHash(), ValidUntil: transfer.GetValidUntil()}
 }
 
 // CanExecuteAfter reports whether the subject can still execute once other, the outcome of a different
@@ -64,6 +63,8 @@ type Result struct {
 	Status Status
 	Reason string
 	Tokens []protocol.Token // Of a committed or rejected transfer; a rejection costs the fee.
+	// Outcome is that of the transfer or, with StatusConflict, of the other body. Otherwise it is zero.
+	Outcome protocol.Outcome
 	// Watermark is that of the payer's slot in the state that has shown StatusPruned.
 	Watermark protocol.Timestamp
 }
@@ -91,17 +92,17 @@ func (s *Subject) ClassifyRecord(final *protocol.HeaderProof, outcome *protocol.
 	switch {
 	case outcome != nil && s.CanExecuteAfter(outcome, header.Timestamp):
 		return Result{}, errUndecidedConflict
-	case outcome != nil && (outcome.BodyHash == s.BodyHash || s.IDWindow.Last > watermark):
+	case outcome != nil && (outcome.BodyHash == s.BodyHash || s.ValidUntil > watermark):
 		return classifyOutcome(final, s, outcome), nil
-	case s.IDWindow.First <= watermark:
-		// Absence proves nothing here: any body with this id may have committed, and an undated id may be in use again (S7).
-		reason := fmt.Sprintf("outcomes with valid_until up to %d are pruned, and that of this id can have valid_until %d", watermark, s.IDWindow.First)
+	case s.ValidUntil <= watermark:
+		// Absence proves nothing here: the transfer may have committed, and its id may be in use again (S7).
+		reason := fmt.Sprintf("the outcomes of transfers that were valid until %d are pruned, and this one was valid until %d", watermark, s.ValidUntil)
 		return Result{Status: StatusPruned, Reason: reason, Watermark: watermark}, nil
 	case s.ValidUntil < header.Timestamp:
-		reason := fmt.Sprintf("block time %d is after valid_until %d", header.Timestamp, s.ValidUntil)
+		reason := fmt.Sprintf("block time is %d, and the transfer was valid until %d", header.Timestamp, s.ValidUntil)
 		return Result{Status: StatusExpired, Reason: reason}, nil
 	}
-	return Result{}, fmt.Errorf("%w: absence at block time %d is not final for valid_until %d",
+	return Result{}, fmt.Errorf("%w: absence at block time %d is not final for a transfer that is valid until %d",
 		protocol.ErrInvalidProof, header.Timestamp, s.ValidUntil)
 }
 
@@ -120,14 +121,10 @@ func (s *Subject) ClassifyIncluded(final *protocol.HeaderProof, outcome *protoco
 func classifyOutcome(final *protocol.HeaderProof, subject *Subject, outcome *protocol.Outcome) Result {
 	if outcome.BodyHash != subject.BodyHash {
 		reason := fmt.Sprintf("the payer has used this id for a different transfer, with body hash %s", outcome.BodyHash)
-		return Result{Status: StatusConflict, Reason: reason}
+		return Result{Status: StatusConflict, Reason: reason, Outcome: *outcome}
 	}
-	result := Result{Status: StatusCommitted, Tokens: protocol.GetTokens(final, outcome)}
-	switch outcome.Result {
-	case protocol.ResultCommitted:
-	case protocol.ResultConflict:
-		result.Status, result.Reason = StatusConflict, outcome.Result.String()
-	default:
+	result := Result{Status: StatusCommitted, Tokens: protocol.GetTokens(final, outcome), Outcome: *outcome}
+	if outcome.Result != protocol.ResultCommitted {
 		result.Status, result.Reason = StatusRejected, outcome.Result.String()
 	}
 	return result

@@ -150,7 +150,8 @@ func newForgedTransfer(genesis *protocol.Genesis, network protocol.NetworkID, no
 	transfer := &protocol.Transfer{
 		Network:    network,
 		Payer:      protocol.DeriveDevelopmentKey(random.Uint64N(max(genesis.DevelopmentAccountCount, 1))).Public(),
-		ValidUntil: now.Add(protocol.MaxValidity / 2),
+		AnchorTime: now.Add(-protocol.ExecutionWindow / 4),
+		MaxCharge:  protocol.MaxAmount,
 		Payments:   []protocol.Payment{{Payee: payee.Public(), Amount: forgedAmount}},
 	}
 	transfer.Sign(payee)

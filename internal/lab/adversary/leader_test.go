@@ -50,7 +50,7 @@ func TestEscalationsDoNotDeposeAnHonestLeader(t *testing.T) {
 			transfer.Sign(payer)
 		},
 		"about to expire": func(n *network, transfer *protocol.Transfer, payer *crypto.SigningKey) {
-			transfer.ValidUntil = n.world.Now().Add(300 * time.Millisecond)
+			transfer.AnchorTime = protocol.GetAnchorTime(n.world.Now().Add(300 * time.Millisecond))
 			transfer.Sign(payer)
 		},
 		"largest batch": func(_ *network, transfer *protocol.Transfer, payer *crypto.SigningKey) {

@@ -100,7 +100,7 @@ func inventOutcome(update *rootchain.Update, transfer *protocol.Transfer) *salvo
 	claims := []salvorav1.Status{
 		salvorav1.Status_STATUS_COMMITTED, salvorav1.Status_STATUS_REJECTED, salvorav1.Status_STATUS_EXPIRED, salvorav1.Status_STATUS_INVALID,
 	}
-	outcome := protocol.Outcome{Key: transfer.Key(), BodyHash: transfer.BodyHash(), ValidUntil: transfer.ValidUntil}
+	outcome := protocol.Outcome{Key: transfer.Key(), BodyHash: transfer.BodyHash(), AnchorTime: transfer.AnchorTime}
 	claim := claims[int(outcome.BodyHash[0])%len(claims)]
 	outcome.Result = protocol.ResultCommitted
 	if claim != salvorav1.Status_STATUS_COMMITTED {

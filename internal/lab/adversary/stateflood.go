@@ -92,7 +92,7 @@ func (f StateFlood) Run(ctx context.Context, genesis *protocol.Genesis) (*StateF
 
 func (f StateFlood) newTransfer(ledger *client.Client, key *protocol.SigningKey) *protocol.Transfer {
 	transfer := &protocol.Transfer{
-		Network: ledger.GetNetworkID(), Payer: key.Public(), ValidUntil: protocol.NewTimestamp(time.Now().Add(protocol.MaxValidity - time.Second)),
+		Network: ledger.GetNetworkID(), Payer: key.Public(), AnchorTime: protocol.NewTimestamp(time.Now().Add(-time.Second)), MaxCharge: protocol.MaxAmount,
 		Payments: []protocol.Payment{{Payee: key.Public(), Amount: 1}},
 	}
 	rand.Read(transfer.ID[:])

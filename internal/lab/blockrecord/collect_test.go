@@ -59,7 +59,7 @@ func TestCollectedPaymentPassesTheChecker(t *testing.T) {
 	}
 	receipt, err := observer.Pay(ctx, protocol.DeriveDevelopmentKey(0), accounts.GetAddress(payee), 25)
 	require.NoError(t, err)
-	writeRecord(bench.Record{Type: bench.RecordSend, ID: receipt.Transfer.ID, ValidUntil: receipt.Transfer.ValidUntil, To: uint64(payee), Amount: 25})
+	writeRecord(bench.Record{Type: bench.RecordSend, ID: receipt.Transfer.ID, ValidUntil: receipt.Transfer.GetValidUntil(), To: uint64(payee), Amount: 25})
 	writeRecord(bench.Record{Type: bench.RecordStatus, Status: receipt.Status.String(), Shard: receipt.Shard, Height: receipt.Height})
 	for index, balance := range runAudit(bench.PhaseAfter) {
 		writeRecord(bench.Record{Type: bench.RecordAccount, Account: uint64(index), InitialBalance: before[index], Balance: balance})

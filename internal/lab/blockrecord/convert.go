@@ -35,9 +35,9 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 	}
 	for index, transfer := range block.Body.Transfers {
 		record.Transfers = append(record.Transfers, checker.Transfer{
-			Payer: checker.Address(transfer.Payer), ID: hex.EncodeToString(transfer.ID[:]), ValidUntilMillis: uint64(transfer.ValidUntil),
-			Payments: convertPayments(transfer.Payments), IsCommitted: block.Body.Results[index] == protocol.ResultCommitted,
-			NewPayeeCount: uint64(block.Body.CountNewPayees(index)),
+			Payer: checker.Address(transfer.Payer), ID: hex.EncodeToString(transfer.ID[:]), ValidUntilMillis: uint64(transfer.GetValidUntil()),
+			Payments: convertPayments(transfer.Payments), IsCommitted: block.Body.Debits[index].Result == protocol.ResultCommitted,
+			AccountPrice: uint64(block.Body.Debits[index].AccountPrice),
 		})
 	}
 	return record

@@ -37,9 +37,9 @@ func (r *replayer) hasOwnedAccount(holder *account) bool {
 
 // chargeNewPayees requires one charge for each of payees. A shard that collected fees or lost slots before the run may know some already.
 func (r *replayer) chargeNewPayees(transfer *Transfer, payees []*account) {
-	count := uint64(len(payees))
-	if transfer.NewPayeeCount > count || transfer.NewPayeeCount < count && r.chains[r.block.Shard].getBase().Fees == 0 && r.owners.baseVersion == 0 {
-		r.report.addViolation(Conservation, "%v charges transfer %q for %d new payees, expected %d", r.block, transfer.ID, transfer.NewPayeeCount, count)
+	expected := multiplySaturating(r.accountPrice, uint64(len(payees)))
+	if transfer.AccountPrice > expected || transfer.AccountPrice < expected && r.chains[r.block.Shard].getBase().Fees == 0 && r.owners.baseVersion == 0 {
+		r.report.addViolation(Conservation, "%v charges transfer %q account prices of %d, expected %d", r.block, transfer.ID, transfer.AccountPrice, expected)
 	}
 	for _, payee := range payees {
 		if r.owners.getOwner(payee, r.block) != r.block.Shard {

@@ -65,7 +65,7 @@ type Transfer struct {
 	ValidUntilMillis uint64
 	Payments         []Payment
 	IsCommitted      bool   // False if it was rejected for insufficient funds.
-	NewPayeeCount    uint64 // The account prices that the block charges for it.
+	AccountPrice     uint64 // The account prices that the block charges for it.
 }
 
 // Payment is one payee's part of a transfer, or a credit.

@@ -120,7 +120,7 @@ func (r *replayer) applyTransfer(executed *execution) {
 		total, newPayees = 0, nil
 	}
 	r.chargeNewPayees(executed.Transfer, newPayees)
-	fee = addSaturating(fee, multiplySaturating(r.accountPrice, executed.NewPayeeCount))
+	fee = addSaturating(fee, executed.AccountPrice)
 	debit := addSaturating(total, fee)
 	if spendable := balance - min(balance, r.accountPrice); debit > spendable {
 		r.report.addViolation(Conservation, "%v overdraws %v: transfer %q takes %d from a balance of %d, of which %d is spendable",
@@ -128,7 +128,7 @@ func (r *replayer) applyTransfer(executed *execution) {
 	}
 	payer.setBalance(r.block, balance-min(debit, balance))
 	r.feeSum = addSaturating(r.feeSum, fee)
-	r.report.AccountChargeCount += executed.NewPayeeCount
+	r.report.AccountChargeCount += executed.AccountPrice / max(r.accountPrice, 1)
 	if len(executed.Payments) > 1 {
 		r.report.BatchCount++
 	}

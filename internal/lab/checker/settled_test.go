@@ -54,7 +54,7 @@ func (f *fixture) sendPricedBatch() *Transfer {
 		sent.MorePayments = append(sent.MorePayments, RecordPayment{newPayee, 2})
 		transfer.Payments = append(transfer.Payments, Payment{deriveAddress(newPayee), 2})
 	}
-	transfer.NewPayeeCount = 1
+	transfer.AccountPrice = 5
 	for _, block := range []*Block{f.getBlock(0, 4), f.getBlock(0, 5)} {
 		block.Fees, block.Sent[1] = block.Fees+2+5, block.Sent[1]+1
 	}
@@ -111,9 +111,9 @@ func TestViolationsOfBatchesAndAccountPricesAreDetected(t *testing.T) {
 	requireViolations(t, Conservation, []violationCase{
 		{"altered payment", func(f *fixture) { f.sendPricedBatch().Payments[2].Amount++ }, "which no client sent"},
 		{"one fee for three payees", func(f *fixture) { f.sendPricedBatch(); f.getBlock(0, 4).Fees -= 2 }, "collected 9 in fees, expected 11"},
-		{"free account", func(f *fixture) { f.sendPricedBatch().NewPayeeCount = 0 }, "for 0 new payees, expected 1"},
-		{"payee charged twice", func(f *fixture) { f.sendPricedBatch().NewPayeeCount = 2 }, "for 2 new payees, expected 1"},
-		{"charge for a rejection", func(f *fixture) { f.getBlock(0, 3).Transfers[2].NewPayeeCount = 1 }, "for 1 new payees, expected 0"},
+		{"free account", func(f *fixture) { f.sendPricedBatch().AccountPrice = 0 }, "account prices of 0, expected 5"},
+		{"payee charged twice", func(f *fixture) { f.sendPricedBatch().AccountPrice = 10 }, "account prices of 10, expected 5"},
+		{"charge for a rejection", func(f *fixture) { f.getBlock(0, 3).Transfers[2].AccountPrice = 5 }, "account prices of 5, expected 0"},
 		{"account price is spent", func(f *fixture) { f.Records[0].AccountPrice = 8 }, "balance of 8, of which 0 is spendable"},
 	})
 }

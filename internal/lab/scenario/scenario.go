@@ -147,7 +147,7 @@ func (w *Workload) validate() error {
 		checkRange("workload.read_rate", w.ReadRate, 0, maxRate),
 		checkRange("workload.spend_chains", w.SpendChainCount, 0, bench.MaxSpendChains),
 		checkRange("workload.start_epoch", w.StartEpoch, 0, maxStartEpoch),
-		checkRange("workload.validity", w.Validity.Duration, 0, protocol.MaxValidity),
+		checkRange("workload.validity", w.Validity.Duration, 0, protocol.ExecutionWindow),
 	)
 }
 

@@ -114,8 +114,9 @@ func (w *workload) submitCanaries() (canaries []*submission) {
 func (w *workload) submitTransfer(id int, payer, payee *account, amount protocol.Amount, validity time.Duration) *submission {
 	s := w.simulation
 	transfer := &protocol.Transfer{
-		Network: s.chain.GetLatest().Network, Payer: payer.address, ValidUntil: s.world.Now().Add(validity),
-		Payments: []protocol.Payment{{Payee: payee.address, Amount: amount}},
+		Network: s.chain.GetLatest().Network, Payer: payer.address, AnchorTime: protocol.GetAnchorTime(s.world.Now().Add(validity)),
+		MaxCharge: protocol.MaxAmount,
+		Payments:  []protocol.Payment{{Payee: payee.address, Amount: amount}},
 	}
 	binary.BigEndian.PutUint64(transfer.ID[8:], uint64(id)+1)
 	transfer.Sign(payer.key)

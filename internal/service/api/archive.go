@@ -66,8 +66,8 @@ func extractTransfers(encodedSegment []byte) (*salvorav1.GetSegmentResponse, err
 		for _, transfer := range block.Body.Transfers {
 			message.Transfers = append(message.Transfers, codec.Encode(transfer))
 		}
-		for _, result := range block.Body.Results {
-			message.Results = append(message.Results, byte(result))
+		for _, debit := range block.Body.Debits {
+			message.Debits = append(message.Debits, codec.Encode(&debit))
 		}
 		response.Blocks = append(response.Blocks, message)
 	}

@@ -65,11 +65,15 @@ func parseTransfer(request transferRequest) (*protocol.Transfer, error) {
 	if message == nil {
 		return nil, errors.New("transfer or encoded_transfer is required")
 	}
-	transfer.ValidUntil, transfer.Reference = protocol.Timestamp(message.GetValidUntilMs()), message.GetReference()
+	if message.GetAnchorTimeMs() == 0 {
+		return nil, errors.New("anchor_time_ms is required")
+	}
+	transfer.AnchorTime, transfer.Reference = protocol.Timestamp(message.GetAnchorTimeMs()), message.GetReference()
 	err := cmp.Or(
 		transfer.Network.UnmarshalText([]byte(message.GetNetworkId())),
 		wrapFieldError("payer", transfer.Payer.UnmarshalText([]byte(message.GetPayer()))),
 		transfer.ID.UnmarshalText([]byte(message.GetId())),
+		wrapFieldError("max_charge", transfer.MaxCharge.UnmarshalText([]byte(message.GetMaxCharge()))),
 	)
 	if signature := message.GetSignature(); signature != "" {
 		err = cmp.Or(err, crypto.DecodeHex(transfer.Signature[:], []byte(signature), "signature"))

@@ -54,7 +54,7 @@ func postJSON(t *testing.T, network *apitest.Network, method string, request any
 
 func formatTransfer(transfer *protocol.Transfer) object {
 	return object{
-		"network_id": transfer.Network, "payer": transfer.Payer, "id": transfer.ID, "valid_until_ms": transfer.ValidUntil,
+		"network_id": transfer.Network, "payer": transfer.Payer, "id": transfer.ID, "anchor_time_ms": transfer.AnchorTime, "max_charge": transfer.MaxCharge,
 		"reference": transfer.Reference, "signature": hex.EncodeToString(transfer.Signature[:]),
 		"payments": []object{{"payee": transfer.Payments[0].Payee, "amount": transfer.Payments[0].Amount}},
 	}

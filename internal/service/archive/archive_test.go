@@ -187,7 +187,7 @@ func (f *fixture) runRound(rootTimeStep time.Duration) {
 		header.Epoch, header.Term, header.Closing = record.Term.Epoch, record.Term.Number, record.Successor != nil
 		header.Height, header.Parent, header.RootHeight, header.Timestamp = header.Height+1, record.HeadHash, root.Height, root.Timestamp
 		header.TransferCount = uint32(f.transferCount)
-		block.Body.Transfers, block.Body.Results = slices.Repeat([]*protocol.Transfer{{Payments: []protocol.Payment{{Amount: 1}}}}, f.transferCount), make([]protocol.Result, f.transferCount)
+		block.Body.Transfers, block.Body.Debits = slices.Repeat([]*protocol.Transfer{{Payments: []protocol.Payment{{Amount: 1}}}}, f.transferCount), make([]protocol.Debit, f.transferCount)
 		header.PayloadRoot, header.PayloadSize = block.Body.ComputeHashAndSize()
 		f.blocks[shard], body.Headers = append(f.blocks[shard], block), append(body.Headers, f.chain.Certify(header))
 		if root.NextAssignment != nil {
@@ -345,7 +345,7 @@ func TestLargeRunIsSplitIntoVerifiableSegments(t *testing.T) {
 	run := new(protocol.Segment)
 	for height := range protocol.Height(9) {
 		block := &protocol.ShardBlock{Header: protocol.ShardHeader{Height: height + 1, Parent: run.Proof.Final.Header.Hash(), TransferCount: 3000}}
-		block.Body.Transfers, block.Body.Results = slices.Repeat([]*protocol.Transfer{{}}, 3000), make([]protocol.Result, 3000)
+		block.Body.Transfers, block.Body.Debits = slices.Repeat([]*protocol.Transfer{{}}, 3000), make([]protocol.Debit, 3000)
 		block.Header.PayloadRoot, block.Header.PayloadSize = block.Body.ComputeHashAndSize()
 		run.Blocks, run.Proof.Final.Header = append(run.Blocks, block), block.Header
 	}

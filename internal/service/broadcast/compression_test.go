@@ -17,7 +17,7 @@ func encodeHotBlock() []byte {
 	random := rand.NewChaCha8([32]byte{})
 	var body protocol.ShardBody
 	for index := range transferCount {
-		transfer := &protocol.Transfer{ValidUntil: 1_800_000_000_000 + protocol.Timestamp(index/9), Payments: []protocol.Payment{{Amount: 1}}}
+		transfer := &protocol.Transfer{AnchorTime: 1_800_000_000_000 + protocol.Timestamp(index/9), Payments: []protocol.Payment{{Amount: 1}}}
 		for _, field := range [][]byte{transfer.Payer[:], transfer.ID[:], transfer.Payments[0].Payee[:], transfer.Signature[:]} {
 			_, _ = random.Read(field)
 		}

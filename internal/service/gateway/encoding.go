@@ -60,7 +60,7 @@ func newPrunedError(page *paymentstore.Page, pageStart *salvorav1.PageStart) err
 	return pruned
 }
 
-func encodeEvents(events []paymentstore.Event, parameters *protocol.Parameters) (transfers []*salvorav1.PaymentEvent, payouts []*salvorav1.PayoutEvent) {
+func encodeEvents(events []paymentstore.Event) (transfers []*salvorav1.PaymentEvent, payouts []*salvorav1.PayoutEvent) {
 	for _, event := range events {
 		if event.Transfer == nil {
 			payouts = append(payouts, &salvorav1.PayoutEvent{
@@ -84,9 +84,8 @@ func encodeEvents(events []paymentstore.Event, parameters *protocol.Parameters) 
 			TimestampMs:   uint64(event.Timestamp),
 			BlockProof:    event.BlockProof,
 			TransferProof: event.TransferProof,
-			BodyProof:     event.BodyProof,
-			Fee:           (parameters.Fee * protocol.Amount(len(event.Transfer.Payments))).String(),
-			AccountPrice:  (parameters.AccountPrice * protocol.Amount(event.NewPayeeCount)).String(),
+			Fee:           event.Fee.String(),
+			AccountPrice:  event.AccountPrice.String(),
 		})
 	}
 	return transfers, payouts
@@ -97,7 +96,8 @@ func encodeTransfer(transfer *protocol.Transfer) *salvorav1.Transfer {
 		NetworkId:    transfer.Network.String(),
 		Payer:        transfer.Payer.String(),
 		Id:           transfer.ID.String(),
-		ValidUntilMs: uint64(transfer.ValidUntil),
+		AnchorTimeMs: uint64(transfer.AnchorTime),
+		MaxCharge:    transfer.MaxCharge.String(),
 		Reference:    transfer.Reference,
 		Signature:    hex.EncodeToString(transfer.Signature[:]),
 	}

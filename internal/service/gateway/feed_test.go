@@ -134,8 +134,8 @@ func TestS10ClientRefusesAlteredFeed(t *testing.T) {
 
 	var group protocol.TransferGroup
 	require.NoError(t, codec.Decode(rejection.GetTransferProof(), &group))
-	group.Results[0] = protocol.ResultCommitted
-	forged := protocol.ShardBody{Transfers: group.Transfers, Results: group.Results}
+	group.Debits[0].Result = protocol.ResultCommitted
+	forged := protocol.ShardBody{Transfers: group.Transfers, Debits: group.Debits}
 	forgeBlock := func(event *salvorav1.PaymentEvent, edit func(*protocol.BlockProof)) {
 		var proof protocol.BlockProof
 		require.NoError(t, codec.Decode(event.GetBlockProof(), &proof))

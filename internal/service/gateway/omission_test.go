@@ -17,6 +17,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/node"
@@ -40,7 +41,7 @@ func TestFeedRefusesAPageThatOmitsAnEvent(t *testing.T) {
 	knownbug.Expect(t, "K7", func(t testing.TB) { require.ErrorIs(t, err, protocol.ErrInvalidProof) })
 }
 
-func TestFeedRefusesADebitWithoutTheProofOfItsAccountPrice(t *testing.T) {
+func TestFeedRefusesADebitWithAnAlteredAccountPrice(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	var expected []protocol.TransferID
 	var transfers []*protocol.Transfer
@@ -55,9 +56,10 @@ func TestFeedRefusesADebitWithoutTheProofOfItsAccountPrice(t *testing.T) {
 	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), expected...)
 	message, err := f.fetchFirstMessage(&salvorav1.WatchPaymentsRequest{Address: f.merchant.String()})
 	require.NoError(t, err)
-	require.Empty(t, message.GetEvents()[1].GetBodyProof(), "the events of a block share the proof")
-
-	message.Events[0].BodyProof = nil
+	var group protocol.TransferGroup
+	require.NoError(t, codec.Decode(message.GetEvents()[0].GetTransferProof(), &group))
+	group.Debits[0].AccountPrice++
+	message.Events[0].TransferProof = codec.Encode(&group)
 	url := f.startFaultyGateway(func(*salvorav1.WatchPaymentsRequest) (*salvorav1.WatchPaymentsResponse, error) { return message, nil })
 	ids, err := f.readFeed(url, protocol.NewGenesisCursor(shardCount))
 	require.Empty(t, ids)

@@ -38,6 +38,6 @@ func (o *openingBalances) proveBalance(address protocol.Address) (balance string
 		return "", nil
 	}
 	proof, _ := state.ProveBalance(address) // It fails only in a shard that is not the owner.
-	amount, _, _ := proof.VerifyBalance(state.Header(), address)
-	return amount.String(), codec.Encode(proof)
+	account, _, _ := proof.VerifyAccount(state.Header(), address)
+	return account.Balance.String(), codec.Encode(proof)
 }

@@ -67,7 +67,7 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	if page.ResumeCursor != nil && len(page.Events) == 0 {
 		return nil, newPrunedError(page, response.GetStart())
 	}
-	response.Events, response.Payouts = encodeEvents(page.Events, &s.Genesis.Parameters)
+	response.Events, response.Payouts = encodeEvents(page.Events)
 	if !page.IsLast || page.ResumeCursor != nil {
 		response.NextCursor = page.Cursor.String()
 	} else if query.TransferID == nil {
@@ -137,7 +137,7 @@ func (s *service) WatchPayments(
 		query.Cursor = page.Cursor
 		if len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
 			response := &salvorav1.WatchPaymentsResponse{Start: start, Cursor: page.Cursor.String()}
-			response.Events, response.Payouts = encodeEvents(page.Events, &s.Genesis.Parameters)
+			response.Events, response.Payouts = encodeEvents(page.Events)
 			if err := stream.Send(response); err != nil {
 				return err
 			}

@@ -87,7 +87,7 @@ func (s *testStream) sendStalled(messageCount, paymentCount int) {
 	transfer := s.newTransfer(0, paymentCount)
 	for range messageCount {
 		s.sentCount++
-		transfer.ValidUntil = protocol.Timestamp(s.sentCount)
+		transfer.AnchorTime = protocol.Timestamp(s.sentCount)
 		require.NoError(s.fixture.t, s.Send(&salvorav1.SubmitStreamRequest{Transfers: [][]byte{codec.Encode(transfer)}}))
 	}
 }

@@ -209,10 +209,9 @@ func (a *admitter) admitTransfer(e *entry, state *ledger.State) bool {
 	case ledger.IsAwaitingCredit(err) && root.Timestamp < e.request.admissionTimestamp:
 		e.request.unfundedEntries = append(e.request.unfundedEntries, e)
 		return false
+	case errors.Is(err, ledger.ErrDuplicate):
+		a.reportFailure(e, receipt.StatusRefused, errKeyUsed)
 	default:
-		if _, isUsed := state.GetOutcome(e.Payer, e.Key); isUsed {
-			err = fmt.Errorf("%w, and no block can record the conflict: %w", errKeyUsed, err)
-		}
 		a.reportFailure(e, receipt.StatusRefused, err)
 	}
 	return e.isOpen

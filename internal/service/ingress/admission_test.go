@@ -37,19 +37,16 @@ func TestUnknownPayerIsRefusedWithoutBeingPending(t *testing.T) {
 	})
 }
 
-func TestS7BodyThatOutlivesTheOtherOutcomeIsRecordedAsAConflict(t *testing.T) {
+func TestS7BodyThatOutlivesTheOtherOutcomeIsRefusedAndCostsNothing(t *testing.T) {
 	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		first := f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(time.Second))
 		f.SubmitTransfers(node, first).RequireSettled(first)
-		f.WaitUntil(func() bool { return f.Chain.State.Timestamp > first.ValidUntil.Add(2*time.Second) })
+		f.WaitUntil(func() bool { return f.Chain.State.Timestamp > first.GetValidUntil().Add(2*time.Second) })
 		second := f.NewTransfer(f.Payer, f.Payee, 2, func(transfer *protocol.Transfer) {
-			transfer.ID, transfer.ValidUntil = first.ID, first.ValidUntil.Add(ledger.ReplayGraceTime)
+			transfer.ID, transfer.AnchorTime = first.ID, first.AnchorTime.Add(ledger.ReplayGraceTime)
 		})
-		for range 2 { // By the outcome tree, and then by the state.
-			f.SubmitTransfers(node, second).RequireStatuses(second, receipt.StatusConflict)
-		}
+		require.Contains(t, f.SubmitTransfers(node, second).RequireStatuses(second, receipt.StatusRefused).Reason, "already have an outcome")
 		f.SubmitTransfers(node, first).RequireSettled(first)
-		outcome, _ := f.Shards[0].GetState().GetOutcome(first.Payer, first.Key())
-		require.Equal(t, second.ValidUntil, outcome.ValidUntil)
+		f.RequireBalance(node, f.Payer, protocol.DevelopmentBalance-1)
 	})
 }

@@ -123,7 +123,7 @@ func TestL3HeldTransferDoesNotBlockAnotherWithItsID(t *testing.T) {
 	payer := f.listPayers(1)[0]
 	executable := f.NewTransfer(payer, f.Payee, 1)
 	held := *executable
-	held.ValidUntil = held.ValidUntil.Add(time.Hour)
+	held.AnchorTime = held.AnchorTime.Add(time.Hour)
 	held.Sign(payer)
 	require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: []*protocol.Transfer{&held, executable}}))
 	require.Equal(t, []*protocol.Transfer{executable}, f.buildBlock(256))

@@ -68,7 +68,7 @@ func TestL4OneBlockDoesNotVerifyAWholeFloodOfInadmissibleTransfers(t *testing.T)
 		batch := []*protocol.Transfer{f.NewTransfer(payer, f.Payee, 1)}
 		for len(batch) < ingress.MaxBatchTransfers {
 			transfer := f.NewTransfer(payer, f.Payee, 1)
-			transfer.ValidUntil = transfer.ValidUntil.Add(time.Hour)
+			transfer.AnchorTime = transfer.AnchorTime.Add(time.Hour)
 			transfer.Sign(payer)
 			batch = append(batch, transfer)
 		}

@@ -63,9 +63,9 @@ func TestUnsuccessfulTransferNamesTheCause(t *testing.T) {
 			{f.NewTransfer(f.Payer, f.Payee, 0), receipt.StatusInvalid, "amount is zero"},
 			{f.NewTransfer(f.Payer, f.Payee, 1, func(transfer *protocol.Transfer) { transfer.Network[0]++ }), receipt.StatusInvalid, "wrong network"},
 			{f.NewTransfer(f.GetAccount(0, 100), f.Payee, 1), receipt.StatusRefused, "payer account does not exist"},
-			{f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(time.Hour)), receipt.StatusRefused, "valid_until is too far ahead"},
-			{f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(-time.Second)), receipt.StatusExpired, "is after valid_until"},
-			{f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(-time.Millisecond)), receipt.StatusExpired, "is after valid_until"},
+			{f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(time.Hour)), receipt.StatusRefused, "anchor_time is after block time"},
+			{f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(-time.Second)), receipt.StatusExpired, "the transfer was valid until"},
+			{f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(-time.Millisecond)), receipt.StatusExpired, "the transfer was valid until"},
 			{f.NewTransfer(f.Payer, f.Payee, initialBalance+1), receipt.StatusRejected, "insufficient funds"},
 		}
 		valid := f.NewTransfer(f.Payer, f.GetAccount(0, 1), 5)
@@ -145,12 +145,12 @@ func TestUnknownReportedAsFailed(t *testing.T) {
 			f.OpenStream(node, ingress.StreamOptions{WatchOnly: true}).AddTransfers(nil, transfer).RequireSettled(transfer)
 		})
 	})
-	t.Run("lagging node after valid_until", func(t *testing.T) {
+	t.Run("lagging node after the execution window", func(t *testing.T) {
 		f := querytest.NewFixture(t, querytest.Options{})
 		f.Member.IsShardFrozen = true
 		transfer := f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(100*time.Millisecond))
 		f.SubmitTransfers(f.GetMembers(0)[1], transfer).RequireSettled(transfer)
-		require.Greater(t, f.Chain.State.Timestamp, transfer.ValidUntil)
+		require.Greater(t, f.Chain.State.Timestamp, transfer.GetValidUntil())
 		f.SubmitTransfers(f.Member, transfer).RequireSettled(transfer)
 	})
 	t.Run("node that skips the block", func(t *testing.T) {
@@ -322,7 +322,7 @@ func TestS7BodyThatOutlivesTheOtherOutcomeIsOnlyRefused(t *testing.T) {
 	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		first := f.NewTransfer(f.Payer, f.Payee, 1)
 		second := f.NewTransfer(f.Payer, f.Payee, 2, func(transfer *protocol.Transfer) {
-			transfer.ID, transfer.ValidUntil = first.ID, first.ValidUntil.Add(ledger.ReplayGraceTime)
+			transfer.ID, transfer.AnchorTime = first.ID, first.AnchorTime.Add(ledger.ReplayGraceTime)
 		})
 		watching := f.OpenStream(node, ingress.StreamOptions{WatchOnly: true}).AddTransfers(nil, second)
 		f.SubmitTransfers(node, first).RequireSettled(first)

@@ -35,7 +35,7 @@ func TestBodyDeadlineEndsSlowBodiesButNoStreamOrLongWait(t *testing.T) {
 	protocols.SetUnencryptedHTTP2(true)
 	http2Client := &http.Client{Transport: &http.Transport{Protocols: protocols}}
 	transfer := codec.Encode(network.NewTransfer(network.GetAccount(0, 0), network.GetAccount(1, 0), 1, func(transfer *protocol.Transfer) {
-		transfer.ValidUntil = protocol.NewTimestamp(time.Now().Add(time.Minute))
+		transfer.AnchorTime = protocol.GetAnchorTime(protocol.NewTimestamp(time.Now().Add(time.Minute)))
 	}))
 
 	var calls errgroup.Group

@@ -32,7 +32,7 @@ func NewSearcher(archive *Archive) *Searcher {
 func (s *Searcher) SearchTransfer(transfer *protocol.Transfer, watermark protocol.Timestamp) receipt.ArchivedStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	owner, err := s.reader.findOwner(transfer.Payer, min(transfer.GetIDWindow().Last, watermark))
+	owner, err := s.reader.findOwner(transfer.Payer, min(transfer.GetValidUntil(), watermark))
 	if err != nil {
 		return receipt.ArchivedStatus{Result: receipt.Result{Status: receipt.StatusPruned, Reason: err.Error()}}
 	}
@@ -42,7 +42,7 @@ func (s *Searcher) SearchTransfer(transfer *protocol.Transfer, watermark protoco
 // ProvePayment returns the proof of a committed transfer, with the newest transitions that fit in maxTransitionBytes. Its
 // verifier needs a checkpoint, or Archive.GetCommittee, in place of any earlier ones.
 func (s *Searcher) ProvePayment(transfer *protocol.Transfer, maxTransitionBytes int) (*receipt.PaymentProof, error) {
-	status := s.SearchTransfer(transfer, transfer.ValidUntil)
+	status := s.SearchTransfer(transfer, transfer.GetValidUntil())
 	if status.Status != receipt.StatusCommitted {
 		return nil, fmt.Errorf("transfer %s is %s: %s", transfer.ID, status.Status, status.Reason)
 	}

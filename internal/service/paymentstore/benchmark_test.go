@@ -36,7 +36,7 @@ func BenchmarkAppendBlocks(b *testing.B) {
 
 func appendRandomBlocks(store *Store, shard protocol.ShardID, lastHeight protocol.Height) (err error) {
 	random, block := rand.NewChaCha8([32]byte{byte(shard)}), new(protocol.ShardBlock)
-	block.Body.Results = make([]protocol.Result, benchmarkBlockTransfers)
+	block.Body.Debits = make([]protocol.Debit, benchmarkBlockTransfers)
 	for range benchmarkBlockTransfers {
 		block.Body.Transfers = append(block.Body.Transfers, &protocol.Transfer{Payments: []protocol.Payment{{Amount: 1}}})
 	}

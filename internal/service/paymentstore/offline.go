@@ -18,7 +18,7 @@ type BlockRange struct {
 
 // MayHoldTransfer reports whether a block of the range can have executed a transfer with validUntil.
 func (r BlockRange) MayHoldTransfer(validUntil protocol.Timestamp) bool {
-	return r.MinTime <= validUntil && (r.MaxTime == 0 || validUntil <= r.MaxTime.Add(protocol.MaxValidity))
+	return r.MinTime <= validUntil && (r.MaxTime == 0 || validUntil <= r.MaxTime.Add(2*protocol.ExecutionWindow))
 }
 
 // ReadHistory returns all stored events of address, without proofs, and the ranges of stored blocks, from the
@@ -64,12 +64,11 @@ func ListEvents(block *protocol.ShardBlock, address protocol.Address) (events []
 	addEvent := func(index int, event Event) {
 		if query.matchesEvent(&event) {
 			event.Shard, event.Offset, event.Timestamp = header.Shard, protocol.NewTransferOffset(header.Height, index), header.Timestamp
-			event.NewPayeeCount = body.CountNewPayees(index)
 			events = append(events, event)
 		}
 	}
 	for index, transfer := range body.Transfers {
-		addEvent(index, Event{Transfer: transfer, Result: body.Results[index]})
+		addEvent(index, Event{Transfer: transfer, Debit: body.Debits[index]})
 	}
 	for index, payout := range body.Payouts {
 		addEvent(protocol.FirstPayoutIndex+index, Event{Payout: payout})

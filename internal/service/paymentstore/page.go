@@ -50,16 +50,15 @@ func (q *Query) matchesEvent(event *Event) bool {
 
 // Event is a transfer or a payout from the treasury in a final block.
 type Event struct {
-	Transfer      *protocol.Transfer // Nil for a payout.
-	Payout        protocol.Payment
-	NewPayeeCount int // The payees for which the payer paid the account price.
-	Result        protocol.Result
+	Transfer *protocol.Transfer // Nil for a payout.
+	Payout   protocol.Payment
+	protocol.Debit
 	Shard         protocol.ShardID
 	Offset        protocol.TransferOffset
 	Timestamp     protocol.Timestamp
 	BlockProof    []byte // Nil if the page's previous event is of the same kind and in the same block.
 	TransferProof []byte
-	BodyProof     []byte // Of Payout, of a NewPayeeCount above 0, or of the account's first committed debit since BlockProof.
+	BodyProof     []byte // Of Payout.
 }
 
 // Page holds every event between the cursor of its Query and Cursor. Shards are merged by block time.
@@ -78,13 +77,12 @@ type Page struct {
 
 // pageReader builds one Page from a snapshot, so that pruning cannot remove an event unnoticed.
 type pageReader struct {
-	snapshot     *pebble.Snapshot
-	query        *Query
-	scans        []*shardScan // By shard.
-	page         Page
-	byteCount    int
-	tree         *merkle.Tree // The payload tree of the last event's block.
-	hasBodyProof bool         // A debit since the last BlockProof has one.
+	snapshot  *pebble.Snapshot
+	query     *Query
+	scans     []*shardScan // By shard.
+	page      Page
+	byteCount int
+	tree      *merkle.Tree // The payload tree of the last event's block.
 }
 
 // ReadPage returns the events that follow query.Cursor, or with IsDescending those that precede it.
@@ -206,8 +204,7 @@ func (r *pageReader) addEvent(scan *shardScan) (err error) {
 		if group, err = readValue[protocol.TransferGroup](r.snapshot, newGroupKey(scan.shard, height, index/protocol.TransferGroupSize)); err != nil {
 			return err
 		}
-		event.Transfer, event.Result = group.Transfers[index%protocol.TransferGroupSize], group.Results[index%protocol.TransferGroupSize]
-		event.NewPayeeCount = scan.entryBody.CountNewPayees(index)
+		event.Transfer, event.Debit = group.Transfers[index%protocol.TransferGroupSize], group.Debits[index%protocol.TransferGroupSize]
 	}
 	if !r.query.matchesEvent(&event) {
 		return nil
@@ -220,10 +217,7 @@ func (r *pageReader) addEvent(scan *shardScan) (err error) {
 			group.Path = r.tree.Prove(1 + index/protocol.TransferGroupSize)
 			event.TransferProof = codec.Encode(group)
 		}
-		// A NewPayeeCount of 0 needs a proof too, or a gateway could omit a charge.
-		isDebit := group != nil && event.Transfer.Payer == r.query.Address && event.Result == protocol.ResultCommitted
-		if group == nil || event.NewPayeeCount > 0 || isDebit && !r.hasBodyProof {
-			r.hasBodyProof = r.hasBodyProof || isDebit // A client ignores the proof of another payer's charge.
+		if group == nil {
 			event.BodyProof = codec.Encode(&protocol.BodyProof{Body: *scan.entryBody, Path: r.tree.Prove(0)})
 		}
 	}
@@ -247,6 +241,6 @@ func (r *pageReader) proveBlock(event *Event) error {
 	if err := cmp.Or(leavesErr, proofErr); err != nil {
 		return err
 	}
-	r.tree, r.hasBodyProof, event.BlockProof = merkle.NewTree(*leaves), false, codec.Encode(proof)
+	r.tree, event.BlockProof = merkle.NewTree(*leaves), codec.Encode(proof)
 	return nil
 }

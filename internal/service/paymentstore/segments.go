@@ -118,7 +118,7 @@ func assembleBlock(reader valueReader, shard protocol.ShardID, height protocol.H
 	if err := cmp.Or(recordErr, bodyErr); err != nil {
 		return nil, err
 	}
-	for groupIndex := 0; len(body.Transfers) < len(body.Results); groupIndex++ {
+	for groupIndex := 0; len(body.Transfers) < len(body.Debits); groupIndex++ {
 		group, err := readValue[protocol.TransferGroup](reader, newGroupKey(shard, height, groupIndex))
 		if err != nil {
 			return nil, err

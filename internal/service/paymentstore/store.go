@@ -104,7 +104,7 @@ func (s *Store) writeBlock(block *protocol.ShardBlock, record *blockRecord) (err
 		offset := protocol.NewTransferOffset(height, index)
 		setValue(newIndexKey(shard, transfer.ID[:], offset), nil)
 		setValue(newIndexKey(shard, transfer.Payer[:], offset), nil)
-		if block.Body.Results[index] == protocol.ResultCommitted {
+		if block.Body.Debits[index].Result == protocol.ResultCommitted {
 			for _, payment := range transfer.Payments {
 				setValue(newIndexKey(shard, payment.Payee[:], offset), nil)
 			}

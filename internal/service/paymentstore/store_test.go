@@ -69,7 +69,7 @@ func (f *fixture) appendBlocks(shard protocol.ShardID, gapSize protocol.Height, 
 				Payer: f.drawAddress(), ID: protocol.TransferID{byte(index)},
 				Payments: []protocol.Payment{{Payee: f.drawAddress(), Amount: 1}, {Payee: f.drawAddress(), Amount: 2}},
 			})
-			body.Results = append(body.Results, protocol.Result(f.random.IntN(2)))
+			body.Debits = append(body.Debits, protocol.Debit{Result: protocol.Result(f.random.IntN(2))})
 		}
 		*head = protocol.ShardHeader{
 			Shard: shard, Height: head.Height + 1, Timestamp: protocol.Timestamp(head.Height + 1), Parent: head.Hash(), TransferCount: uint32(len(body.Transfers)),
@@ -96,7 +96,7 @@ func (f *fixture) pruneBlocks(shard protocol.ShardID, cutoff protocol.Height) {
 func (f *fixture) listExpected(query Query) (ids []eventID) {
 	for id, block := range f.blocks {
 		for index, transfer := range block.Body.Transfers {
-			if query.matchesEvent(&Event{Transfer: transfer, Result: block.Body.Results[index]}) {
+			if query.matchesEvent(&Event{Transfer: transfer, Debit: block.Body.Debits[index]}) {
 				ids = append(ids, eventID{id, index})
 			}
 		}
@@ -288,17 +288,17 @@ func FuzzBlockRecord(f *testing.F) {
 }
 
 func FuzzPayloadLeaves(f *testing.F) { codectest.Fuzz(f, &payloadLeaves{{1}, {2}}) }
-func TestFirstDebitHasABodyProofAlsoAfterAChargedCredit(t *testing.T) {
+func TestEventHasTheAccountPriceOfItsOwnTransfer(t *testing.T) {
 	f, merchant, other := newFixture(t, 1), protocol.Address{1}, protocol.Address{2}
 	credit := &protocol.Transfer{Payer: other, Payments: []protocol.Payment{{Payee: merchant, Amount: 1}}}
 	debit := &protocol.Transfer{Payer: merchant, Payments: []protocol.Payment{{Payee: other, Amount: 1}}}
 	block := &protocol.ShardBlock{Header: protocol.ShardHeader{Height: 1, TransferCount: 2}, Body: protocol.ShardBody{
-		Transfers: []*protocol.Transfer{credit, debit}, Results: slices.Repeat([]protocol.Result{protocol.ResultCommitted}, 2), AccountCharges: []uint32{0},
+		Transfers: []*protocol.Transfer{credit, debit}, Debits: []protocol.Debit{{AccountPrice: 1}, {}},
 	}}
 	require.NoError(t, f.store.AddSegment(newSegment(block)))
 	page, err := f.store.ReadPage(&Query{Address: merchant, Cursor: protocol.NewGenesisCursor(shardCount), Limit: 2})
 	require.NoError(t, err)
 	require.Len(t, page.Events, 2)
-	require.Equal(t, 1, page.Events[0].NewPayeeCount)
-	require.NotEmpty(t, page.Events[1].BodyProof, "a client reads the body proofs of its debits only")
+	require.EqualValues(t, 1, page.Events[0].AccountPrice)
+	require.Zero(t, page.Events[1].AccountPrice)
 }

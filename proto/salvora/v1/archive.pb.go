@@ -101,8 +101,8 @@ type BlockTransfers struct {
 	FirstLeaf []byte `protobuf:"bytes,2,opt,name=first_leaf,json=firstLeaf,proto3" json:"first_leaf,omitempty"`
 	// In their canonical encoding.
 	Transfers [][]byte `protobuf:"bytes,3,rep,name=transfers,proto3" json:"transfers,omitempty"`
-	// One byte for each transfer: 0 if it committed.
-	Results       []byte `protobuf:"bytes,4,opt,name=results,proto3" json:"results,omitempty"`
+	// The Debit of each transfer.
+	Debits        [][]byte `protobuf:"bytes,5,rep,name=debits,proto3" json:"debits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,9 +158,9 @@ func (x *BlockTransfers) GetTransfers() [][]byte {
 	return nil
 }
 
-func (x *BlockTransfers) GetResults() []byte {
+func (x *BlockTransfers) GetDebits() [][]byte {
 	if x != nil {
-		return x.Results
+		return x.Debits
 	}
 	return nil
 }
@@ -246,13 +246,13 @@ const file_salvora_v1_archive_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12!\n" +
 	"\ftimestamp_ms\x18\x03 \x01(\x04R\vtimestampMs\x12%\n" +
-	"\x0etransfers_only\x18\x04 \x01(\bR\rtransfersOnly\"\x7f\n" +
+	"\x0etransfers_only\x18\x04 \x01(\bR\rtransfersOnly\"}\n" +
 	"\x0eBlockTransfers\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x1d\n" +
 	"\n" +
 	"first_leaf\x18\x02 \x01(\fR\tfirstLeaf\x12\x1c\n" +
-	"\ttransfers\x18\x03 \x03(\fR\ttransfers\x12\x18\n" +
-	"\aresults\x18\x04 \x01(\fR\aresults\"\x9b\x01\n" +
+	"\ttransfers\x18\x03 \x03(\fR\ttransfers\x12\x16\n" +
+	"\x06debits\x18\x05 \x03(\fR\x06debits\"\x9b\x01\n" +
 	"\x12GetSegmentResponse\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x122\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x1a.salvora.v1.BlockTransfersR\x06blocks\x12\x1f\n" +

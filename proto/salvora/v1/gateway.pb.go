@@ -40,8 +40,6 @@ type PaymentEvent struct {
 	// What the payer paid to the treasury, as decimal integers: the fee, and the account price of new payees.
 	Fee          string `protobuf:"bytes,9,opt,name=fee,proto3" json:"fee,omitempty"`
 	AccountPrice string `protobuf:"bytes,10,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
-	// A BodyProof, if the payer paid for a new payee, or if this is the account's first committed debit since block_proof.
-	BodyProof []byte `protobuf:"bytes,11,opt,name=body_proof,json=bodyProof,proto3" json:"body_proof,omitempty"`
 	// Why the transfer was rejected.
 	Reason        string `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -146,13 +144,6 @@ func (x *PaymentEvent) GetAccountPrice() string {
 		return x.AccountPrice
 	}
 	return ""
-}
-
-func (x *PaymentEvent) GetBodyProof() []byte {
-	if x != nil {
-		return x.BodyProof
-	}
-	return nil
 }
 
 func (x *PaymentEvent) GetReason() string {
@@ -990,7 +981,7 @@ var File_salvora_v1_gateway_proto protoreflect.FileDescriptor
 const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18salvora/v1/gateway.proto\x12\n" +
-	"salvora.v1\x1a\x17salvora/v1/ledger.proto\"\x89\x03\n" +
+	"salvora.v1\x1a\x17salvora/v1/ledger.proto\"\xea\x02\n" +
 	"\fPaymentEvent\x120\n" +
 	"\btransfer\x18\x01 \x01(\v2\x14.salvora.v1.TransferR\btransfer\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.salvora.v1.StatusR\x06status\x12\x14\n" +
@@ -1003,9 +994,7 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\x0etransfer_proof\x18\b \x01(\fR\rtransferProof\x12\x10\n" +
 	"\x03fee\x18\t \x01(\tR\x03fee\x12#\n" +
 	"\raccount_price\x18\n" +
-	" \x01(\tR\faccountPrice\x12\x1d\n" +
-	"\n" +
-	"body_proof\x18\v \x01(\fR\tbodyProof\x12\x16\n" +
+	" \x01(\tR\faccountPrice\x12\x16\n" +
 	"\x06reason\x18\f \x01(\tR\x06reason\"\xcc\x01\n" +
 	"\vPayoutEvent\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\tR\x06amount\x12\x14\n" +

@@ -42,7 +42,7 @@ const (
 	Status_STATUS_SETTLED Status = 7
 	// A final block records the transfer without paying any payee.
 	Status_STATUS_REJECTED Status = 8
-	// The payer's shard passed valid_until without the transfer.
+	// The payer's shard passed the execution window without the transfer.
 	Status_STATUS_EXPIRED Status = 9
 	// A transfer with the same payer and id but a different body has an outcome.
 	Status_STATUS_CONFLICT Status = 10
@@ -233,10 +233,13 @@ type Transfer struct {
 	NetworkId string `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	// A bech32m address.
 	Payer string `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
-	// 16 bytes in hexadecimal, unique for the payer.
+	// The idempotency key: 16 bytes in hexadecimal. It is not permanent: it excludes only those transfers of the payer
+	// whose anchor_time_ms is within 60 s of this one's. Use a random id, and resend the same signed transfer.
 	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	// Unix time in milliseconds, at most 120 s after block time.
-	ValidUntilMs uint64 `protobuf:"varint,4,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
+	// Required. The transfer executes only in the 60 s of block time from this Unix time in milliseconds.
+	AnchorTimeMs uint64 `protobuf:"varint,8,opt,name=anchor_time_ms,json=anchorTimeMs,proto3" json:"anchor_time_ms,omitempty"`
+	// Required. The most that fees and account prices may cost, as a decimal integer.
+	MaxCharge string `protobuf:"bytes,9,opt,name=max_charge,json=maxCharge,proto3" json:"max_charge,omitempty"`
 	// At most 32 bytes.
 	Reference []byte `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	// 1 to 256 payments, which apply atomically.
@@ -298,11 +301,18 @@ func (x *Transfer) GetId() string {
 	return ""
 }
 
-func (x *Transfer) GetValidUntilMs() uint64 {
+func (x *Transfer) GetAnchorTimeMs() uint64 {
 	if x != nil {
-		return x.ValidUntilMs
+		return x.AnchorTimeMs
 	}
 	return 0
+}
+
+func (x *Transfer) GetMaxCharge() string {
+	if x != nil {
+		return x.MaxCharge
+	}
+	return ""
 }
 
 func (x *Transfer) GetReference() []byte {
@@ -2794,13 +2804,15 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"salvora.v1\"7\n" +
 	"\aPayment\x12\x14\n" +
 	"\x05payee\x18\x01 \x01(\tR\x05payee\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\tR\x06amount\"\xe2\x01\n" +
+	"\x06amount\x18\x02 \x01(\tR\x06amount\"\x81\x02\n" +
 	"\bTransfer\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12$\n" +
-	"\x0evalid_until_ms\x18\x04 \x01(\x04R\fvalidUntilMs\x12\x1c\n" +
+	"\x0eanchor_time_ms\x18\b \x01(\x04R\fanchorTimeMs\x12\x1d\n" +
+	"\n" +
+	"max_charge\x18\t \x01(\tR\tmaxCharge\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\fR\treference\x12/\n" +
 	"\bpayments\x18\x06 \x03(\v2\x13.salvora.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tsignature\x18\a \x01(\tR\tsignature\"O\n" +

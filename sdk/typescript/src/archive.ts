@@ -1,13 +1,13 @@
 // Segments of the blocks that validators keep for 24 hours.
 import { concatBytes, equalBytes } from "@noble/curves/utils.js";
 
-import { hashGroup, TRANSFER_GROUP_SIZE, verifyAncestry } from "./blocks.js";
-import { assertEqualBytes, assertValid, decodeValue, encodeBytes, encodeUint, Reader } from "./encoding.js";
+import { hashGroup, readDebit, TRANSFER_GROUP_SIZE, verifyAncestry } from "./blocks.js";
+import { assertEqualBytes, assertValid, decodeValue, encodeUint, Reader } from "./encoding.js";
 import type { BlockTransfers, GetSegmentResponse } from "./generated/salvora/v1/archive_pb.js";
 import { computeListRoot, listSiblings } from "./hashing.js";
 import { readShardHeader, type HeaderProof, type ShardHeader } from "./headers.js";
 import { buildArchivedPaymentProof, type Receipt } from "./paymentproof.js";
-import { CONFLICT_RESULT, convertResult } from "./status.js";
+import { convertResult } from "./status.js";
 import { decodeTransfer } from "./transfer.js";
 
 /** Selects the segment with the parent of child, or else the one with the first block after timestampMs. */
@@ -50,18 +50,19 @@ export function verifySegment({ blocks: messages, blockProof, parent }: GetSegme
 function verifyBlock(message: BlockTransfers) {
   const header = decodeValue(message.header, readShardHeader);
   const transfers = message.transfers.map(decodeTransfer);
+  const debits = message.debits.map((debit) => decodeValue(debit, readDebit));
   const leaves = [decodeValue(message.firstLeaf, (reader) => reader.readHash())];
   for (let start = 0; start < transfers.length; start += TRANSFER_GROUP_SIZE) {
-    leaves.push(hashGroup(transfers.slice(start, start + TRANSFER_GROUP_SIZE), message.results.subarray(start, start + TRANSFER_GROUP_SIZE)));
+    leaves.push(hashGroup(transfers.slice(start, start + TRANSFER_GROUP_SIZE), debits.slice(start, start + TRANSFER_GROUP_SIZE)));
   }
   assertEqualBytes(computeListRoot({ index: 0, count: leaves.length, siblings: [] }, leaves), header.payloadRoot, "the payload root");
-  return { header, transfers, leaves, message };
+  return { header, transfers, debits, leaves, message };
 }
 
 export function buildReceipt({ blocks, blockProof }: Segment, block: Block, index: number): Receipt {
-  const { transfers, results } = block.message;
+  const { transfers, debits } = block.message;
   const transfer = block.transfers[index];
-  if (!transfer || convertResult(results[index]) === "rejected") return { status: results[index] === CONFLICT_RESULT ? "conflict" : "rejected" };
+  if (!transfer || convertResult(block.debits[index]?.result) === "rejected") return { status: "rejected" };
 
   const ancestors = blocks.slice(blocks.indexOf(block), -1).map(({ message }) => message.header);
   const [laterCount, prefix] = new Reader(blockProof).readWithEncoding((reader) => reader.readNumber());
@@ -70,7 +71,7 @@ export function buildReceipt({ blocks, blockProof }: Segment, block: Block, inde
   const start = index - (index % TRANSFER_GROUP_SIZE);
   const [end, leafIndex] = [start + TRANSFER_GROUP_SIZE, 1 + start / TRANSFER_GROUP_SIZE];
   const path = [encodeUint(leafIndex), encodeUint(block.leaves.length), encodeList(listSiblings(block.leaves, leafIndex))];
-  const group = concatBytes(encodeList(transfers.slice(start, end)), encodeBytes(results.subarray(start, end)), ...path);
+  const group = concatBytes(encodeList(transfers.slice(start, end)), encodeList(debits.slice(start, end)), ...path);
   return { status: "committed", proof: buildArchivedPaymentProof(transfer, ancestry, group) };
 }
 

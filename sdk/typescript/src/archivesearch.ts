@@ -6,9 +6,8 @@ import type { ShardHeader } from "./headers.js";
 import { normalizeAddress } from "./keys.js";
 import type { Receipt } from "./paymentproof.js";
 import { computeSlot } from "./status.js";
-import { computeBodyHash, getIdWindow, type Transfer } from "./transfer.js";
+import { computeBodyHash, EXECUTION_WINDOW_MS, type Transfer } from "./transfer.js";
 
-const MAX_VALIDITY_MS = 120_000n;
 const FIRST_STEP_MS = 4_096n;
 
 /** The nodes do not have a segment. */
@@ -53,18 +52,12 @@ export class ArchiveSearch {
   }
 
   /**
-   * Searches the transfer's own period first, and then those of the other bodies that its id allows. The state still
+   * Searches the transfer's execution window. The state still
    * has the outcomes of all blocks after watermarkMs. Throws MissingSegmentError if it finds nothing and a block is missing.
    */
   async findOutcome(watermarkMs: bigint): Promise<Outcome> {
     const { validUntilMs } = this.transfer;
-    const { firstMs, lastMs } = getIdWindow(this.transfer);
-    const limitTime = (timeMs: bigint) => (timeMs < watermarkMs ? timeMs : watermarkMs);
-    const own = { startMs: validUntilMs - MAX_VALIDITY_MS, endMs: limitTime(validUntilMs) };
-    await this.searchPeriod(own);
-    for (const other of [{ startMs: firstMs - MAX_VALIDITY_MS, endMs: own.startMs }, { startMs: own.endMs, endMs: limitTime(lastMs) }]) {
-      if (!this.found && other.startMs < other.endMs) await this.searchPeriod(other);
-    }
+    await this.searchPeriod({ startMs: validUntilMs - EXECUTION_WINDOW_MS, endMs: validUntilMs < watermarkMs ? validUntilMs : watermarkMs });
     return this.found ?? { receipt: { status: "expired" } };
   }
 

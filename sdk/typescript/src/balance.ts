@@ -9,13 +9,16 @@ import { getSettledPosition } from "./settlement.js";
 import { computeSlot, readSlotProof } from "./status.js";
 import { readProvenRecord } from "./trie.js";
 
-const BALANCE_PROOF_VERSION = 2;
-const ACCOUNTS = { recordSize: 28, partitionBits: 12, leafCapacity: 20, key: [0, 20], balance: [20, 28] } as const;
+const BALANCE_PROOF_VERSION = 3;
+const ACCOUNTS = { recordSize: 36, partitionBits: 12, leafCapacity: 20, key: [0, 20], balance: [20, 28], debitCount: [28, 36] } as const;
 
 /** A verified read of one account. */
 export interface Balance {
   amount: bigint;
   exists: boolean;
+  /** The index of the account's latest debit. Every later one executes at blockTimeMs or after it. */
+  debitCount: bigint;
+  blockTimeMs: bigint;
   shard: number;
   /** The root block at which the account had this amount, and its time. */
   rootHeight: bigint;
@@ -37,7 +40,9 @@ export function verifyBalance(data: Uint8Array, address: string): { balance: Bal
     const record = readProvenRecord(reader, ACCOUNTS, summary.accounts, computeHash(Domain.Address, publicKey).subarray(...ACCOUNTS.key));
     const amounts = readConfirmedCredits(reader, final, summary.inboxRoot, publicKey);
     if (record) amounts.push(bytesToNumberBE(record.subarray(...ACCOUNTS.balance)));
-    return { final, balance: { amount: amounts.reduce((sum, amount) => sum + amount, 0n), exists: amounts.length > 0, shard, rootHeight, timestampMs } };
+    const amount = amounts.reduce((sum, part) => sum + part, 0n);
+    const debitCount = record ? bytesToNumberBE(record.subarray(...ACCOUNTS.debitCount)) : 0n;
+    return { final, balance: { amount, exists: amounts.length > 0, debitCount, blockTimeMs: final.header.timestampMs, shard, rootHeight, timestampMs } };
   });
 }
 

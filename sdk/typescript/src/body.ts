@@ -1,4 +1,5 @@
-// Proofs about the payouts and account charges of a block.
+// Proofs about the payouts of a block.
+import { readDebit } from "./blocks.js";
 import { decodeValue, type Reader } from "./encoding.js";
 import { Domain, readPath, verifyPath } from "./hashing.js";
 import { readHashed, type ShardHeader } from "./headers.js";
@@ -24,7 +25,7 @@ function readBody(reader: Reader) {
   reader.readList(skipDelivery);
   reader.readList(() => [skipDelivery(reader), reader.readUint(), reader.readHash()]); // staged
   reader.readList(readTransfer, 0);
-  reader.readBytes(); // results
+  reader.readList(readDebit);
   reader.readList(() => reader.readUint()); // acknowledged
   const payouts = reader.readList(readPayment);
   reader.readList(() => [readNumbers(), reader.skipUints(2)]); // slot_changes
@@ -39,7 +40,7 @@ function readBody(reader: Reader) {
     reader.readUint(); // final_height
     reader.readList(() => reader.readHash());
   }
-  return { payouts, accountCharges: readNumbers() };
+  return { payouts };
 }
 
 function skipDelivery(reader: Reader): void {

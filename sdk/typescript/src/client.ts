@@ -18,7 +18,7 @@ import { Session } from "./session.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
 import { verifyStatus } from "./status.js";
 import { Survey } from "./survey.js";
-import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, getIdWindow, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
+import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
 const DEFAULT_TIMEOUT_MS = 2 * DEFAULT_VALIDITY_MS;
@@ -137,14 +137,20 @@ export class Client {
   /** Is signTransfer, except that it corrects a local clock that is behind, and throws ClockAheadError for one that is ahead. */
   async createTransfer(
     key: SigningKey,
-    options: Pick<TransferOptions, "payments" | "reference">,
+    options: Pick<TransferOptions, "payments" | "reference" | "maxCharge">,
     { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {},
   ): Promise<Transfer> {
     const fetchTime = (connection: Connection) => this.fetchHead(connection, 0, signal);
     if (this.clock.isLocalClockAhead()) await this.retryCall(fetchTime, signal);
     if (this.clock.isLocalClockAhead()) await Promise.allSettled(this.connections.map(fetchTime)); // The first node may be behind.
     const validUntilMs = BigInt(this.clock.getSigningTime() + DEFAULT_VALIDITY_MS);
-    return signTransfer(key, { ...options, networkId: this.initialCheckpoint.network_id, validUntilMs });
+    const { maxCharge = this.computeFees(options.payments.length) } = options;
+    return signTransfer(key, { ...options, networkId: this.initialCheckpoint.network_id, validUntilMs, maxCharge });
+  }
+
+  /** Returns the maxCharge that covers paymentCount payments to existing accounts. */
+  computeFees(paymentCount: number): bigint {
+    return BigInt(this.initialCheckpoint.fee) * BigInt(paymentCount);
   }
 
   /** Resends transfer until its outcome is proven, which cannot pay twice (S7). Throws only OutcomeUnknownError. */
@@ -205,11 +211,6 @@ export class Client {
     }
     if (transfer.signature.some(Boolean) && !isSignedBy(transfer.payer, computeBodyHash(transfer), transfer.signature)) {
       throw new OutcomeUnknownError(transfer, new Error("the transfer's signature does not match its body"));
-    }
-    try {
-      getIdWindow(transfer);
-    } catch (error) {
-      throw new OutcomeUnknownError(transfer, error);
     }
   }
 

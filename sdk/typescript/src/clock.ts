@@ -1,9 +1,8 @@
 import { assertCurrent } from "./behind.js";
-import { DEFAULT_VALIDITY_MS } from "./transfer.js";
+import { DEFAULT_VALIDITY_MS, EXECUTION_WINDOW_MS } from "./transfer.js";
 
-const MAX_VALIDITY_MS = 120_000;
 /** Beyond this lead, validators refuse a transfer for now, but anyone who has seen it could execute it later. */
-const MAX_CLOCK_LEAD_MS = MAX_VALIDITY_MS - DEFAULT_VALIDITY_MS;
+const MAX_CLOCK_LEAD_MS = Number(EXECUTION_WINDOW_MS) - DEFAULT_VALIDITY_MS;
 /** The age up to which a root block is recent. */
 export const MAX_ROOT_AGE_MS = 3_000;
 /** The time for which a root block, or a rise of the root height, shows that the nodes are not frozen. */

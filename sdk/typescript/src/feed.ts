@@ -44,10 +44,11 @@ export interface PaymentEvent {
   received: bigint;
   /** The account's debit, without fees; 0 for a rejected transfer. */
   sent: bigint;
-  /** How often the account paid the genesis parameter fee. A rejection costs it too. */
+  /** What the account also paid, if it is the payer. A rejection costs the fee. */
+  fee: bigint;
+  accountPrice: bigint;
+  /** The number of payments for which it paid the fee. */
   feeCount: bigint;
-  /** How often it paid the genesis parameter account_price. */
-  newPayeeCount: bigint;
   timestampMs: bigint;
 }
 
@@ -209,21 +210,20 @@ function getProvenBody(block: ProvenBlock, bodyProof: Uint8Array) {
   return (block.body ??= verifyBody(bodyProof, block.header));
 }
 
-function verifyEvent({ transferProof, bodyProof, index }: EventMessage, block: ProvenBlock, address: string): PaymentEvent {
+function verifyEvent({ transferProof, index }: EventMessage, block: ProvenBlock, address: string): PaymentEvent {
   const { header } = block;
-  const { transfers, results, path } = verifyGroup(transferProof, header);
+  const { transfers, debits, path } = verifyGroup(transferProof, header);
   const offset = index - (path.index - 1) * TRANSFER_GROUP_SIZE;
-  const transfer = transfers[offset];
-  assertValid(transfer, `payload leaf ${path.index} does not hold transfer ${index}`);
-  const status = convertResult(results[offset]);
+  const [transfer, debit] = [transfers[offset], debits[offset]];
+  assertValid(transfer && debit, `payload leaf ${path.index} does not hold transfer ${index}`);
+  const status = convertResult(debit.result);
   const received = status === "committed" ? sumPaymentsTo(transfer, address) : 0n;
   assertValid(received > 0n || transfer.payer === address, `transfer ${transfer.id} is not an event of the account`);
-  const event = { transfer, status, received, sent: 0n, feeCount: 0n, newPayeeCount: 0n, timestampMs: header.timestampMs };
+  const event = { transfer, status, received, sent: 0n, fee: 0n, accountPrice: 0n, feeCount: 0n, timestampMs: header.timestampMs };
   if (transfer.payer !== address) return event;
-  event.feeCount = BigInt(transfer.payments.length);
+  [event.fee, event.accountPrice, event.feeCount] = [debit.fee, debit.accountPrice, BigInt(transfer.payments.length)];
   if (status !== "committed") return event;
   event.sent = transfer.payments.reduce((sum, { amount }) => sum + amount, 0n);
-  event.newPayeeCount = BigInt(getProvenBody(block, bodyProof).accountCharges.filter((charged) => charged === index).length);
   return event;
 }
 

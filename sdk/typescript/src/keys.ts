@@ -1,6 +1,8 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bech32m, hex } from "@scure/base";
 
+import { checkString, copyBytes } from "./arguments.js";
+
 const ADDRESS_PREFIX = "sal";
 export const ADDRESS_SIZE = 32;
 
@@ -11,7 +13,7 @@ export function formatAddress(publicKey: Uint8Array): string {
 /** Returns the public key of an address, ignoring letter case and surrounding whitespace. */
 export function parseAddress(address: string): Uint8Array {
   // The library's error holds the matching checksum, which would make a mistyped key payable.
-  const decoded = bech32m.decodeUnsafe(address.trim().toLowerCase());
+  const decoded = bech32m.decodeUnsafe(checkString("address", address).trim().toLowerCase());
   const publicKey = decoded && decoded.prefix === ADDRESS_PREFIX && bech32m.fromWordsUnsafe(decoded.words);
   if (!publicKey || publicKey.length !== ADDRESS_SIZE) {
     throw new RangeError(`invalid address ${JSON.stringify(address)}: wrong prefix, length or checksum`);
@@ -38,7 +40,7 @@ export class SigningKey {
   readonly #seed: Uint8Array;
 
   constructor(seed: Uint8Array) {
-    this.#seed = Uint8Array.from(seed);
+    this.#seed = copyBytes("seed", seed);
     this.address = formatAddress(ed25519.getPublicKey(seed));
   }
 

@@ -20,6 +20,9 @@ export interface Checkpoint {
   network_id: string;
   epoch: number;
   root_committee: { members: number[]; keys: string[] };
+  /** The network's prices, as decimal integers. */
+  fee: string;
+  account_price: string;
 }
 
 /** The proof may be genuine, but is over a day old, or older than the checkpoint. */

@@ -10,7 +10,7 @@ import { estimateDestinationMask } from "./settlement.js";
 import { convertResult, verifyStatus } from "./status.js";
 import { computeBodyHash, decodeTransfer, encodeTransfer, type Transfer } from "./transfer.js";
 
-const PAYMENT_PROOF_VERSION = 2;
+const PAYMENT_PROOF_VERSION = 4;
 
 /** The JSON that `salvora pay --proof` writes and `salvora verify` reads. Strings are base64. */
 export interface PaymentProof {
@@ -82,10 +82,10 @@ function verifyOutcomeFields(fields: ProofFields, transfer: Transfer) {
 
 function verifyArchivedFields(fields: ProofFields, transfer: Transfer) {
   const { header, final } = verifyAncestry(decodeField(fields.block_proof, "block_proof"));
-  const { transfers, results } = verifyGroup(decodeField(fields.transfer_group, "transfer_group"), header);
+  const { transfers, debits } = verifyGroup(decodeField(fields.transfer_group, "transfer_group"), header);
   const offset = transfers.findIndex((other) => equalBytes(computeBodyHash(other), computeBodyHash(transfer)));
   assertValid(offset >= 0, "transfer_group does not hold the transfer");
-  return { final, header, destinationMask: estimateDestinationMask(header, transfer), status: convertResult(results[offset]) };
+  return { final, header, destinationMask: estimateDestinationMask(header, transfer), status: convertResult(debits[offset]?.result) };
 }
 
 function decodeField(value: unknown, name: string): Uint8Array {

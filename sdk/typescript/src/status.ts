@@ -6,22 +6,19 @@ import { assertEqualBytes, assertValid, decodeValue, type Reader } from "./encod
 import { computeHash, Domain, readPath, verifyPath } from "./hashing.js";
 import { readHashed, type ShardHeader } from "./headers.js";
 import { parseAddress } from "./keys.js";
-import { computeBodyHash, getIdWindow, type Transfer } from "./transfer.js";
+import { computeBodyHash, EXECUTION_WINDOW_MS, type Transfer } from "./transfer.js";
 import { readProvenRecord, readRoot } from "./trie.js";
 
-const TRANSFER_PROOF_VERSION = 1;
+const TRANSFER_PROOF_VERSION = 2;
 const SLOT_KEY_MASK = 0xfff0n;
 const SLOT_KEY_SHIFT = 4n;
-/** The least block time for which the state keeps an outcome after its valid_until. */
-const REPLAY_GRACE_MS = 121_000n;
-
-/** The result, in a block, of a body whose id has the outcome of another body. It costs the fee. */
-export const CONFLICT_RESULT = 2;
+/** The least block time for which the state keeps an outcome after its transfer's validity. */
+const REPLAY_GRACE_MS = 61_000n;
 
 // The layouts of two state tables, with the byte ranges of the fields in use.
 const SLOTS = { recordSize: 24, partitionBits: 7, leafCapacity: 32, watermark: [2, 10], owner: [22, 24] } as const;
 const REPLAY = {
-  recordSize: 64, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, validUntil: [49, 56], destinationMask: [56, 64],
+  recordSize: 72, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, anchorTime: [49, 56], destinationMask: [64, 72],
 } as const;
 
 export type ExecutionStatus = "committed" | "rejected";
@@ -57,7 +54,9 @@ function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer):
     key: reader.readHash(),
     bodyHash: reader.readHash(),
     result: reader.readEnum(0xff),
-    validUntilMs: reader.readUint(),
+    timestampMs: reader.readUint(),
+    anchorTimeMs: reader.readUint(),
+    debitIndex: reader.readUint(),
     destinationMask: reader.readUint(),
   }));
   verifyPath(readPath(reader), outcome.hash, header.outcomeRoot);
@@ -65,7 +64,7 @@ function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer):
   assertEqualBytes(outcome.key, computeTransferKey(transfer), "the outcome's key");
   // In a later block, the transfer may have executed and been pruned.
   const isRetained = header.timestampMs < transfer.validUntilMs + REPLAY_GRACE_MS;
-  return verifyConflict(isRetained && !canOutlive(transfer, header, outcome.validUntilMs));
+  return verifyConflict(isRetained && !canOutlive(transfer, header, outcome.anchorTimeMs));
 }
 
 function computeTransferKey({ payer, id }: Transfer): Uint8Array {
@@ -73,8 +72,8 @@ function computeTransferKey({ payer, id }: Transfer): Uint8Array {
 }
 
 /** Reports whether transfer can still execute once the outcome of another body with its id is pruned (S7). */
-function canOutlive({ validUntilMs }: Transfer, header: ShardHeader, outcomeValidUntilMs: bigint): boolean {
-  return validUntilMs >= header.timestampMs && validUntilMs >= outcomeValidUntilMs + REPLAY_GRACE_MS;
+function canOutlive({ validUntilMs }: Transfer, header: ShardHeader, outcomeAnchorTimeMs: bigint): boolean {
+  return validUntilMs >= header.timestampMs && validUntilMs >= outcomeAnchorTimeMs + EXECUTION_WINDOW_MS + REPLAY_GRACE_MS;
 }
 
 function verifyConflict(isExcluded: boolean): TransferResult {
@@ -108,10 +107,10 @@ function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): T
   if (outcome && equalBytes(outcome.subarray(...REPLAY.bodyHash), computeBodyHash(transfer))) {
     return { status: convertResult(outcome[REPLAY.result]), destinationMask: bytesToNumberBE(outcome.subarray(...REPLAY.destinationMask)) };
   }
-  // Absence proves expiry only if the outcome of no body with this id can have been pruned (S7).
-  const [{ firstMs, lastMs }, watermarkMs] = [getIdWindow(transfer), bytesToNumberBE(slot.subarray(...SLOTS.watermark))];
-  if ((outcome ? lastMs : firstMs) <= watermarkMs) return { status: "pruned", destinationMask: 0n, watermarkMs };
-  if (outcome) return verifyConflict(!canOutlive(transfer, header, bytesToNumberBE(outcome.subarray(...REPLAY.validUntil))));
-  assertValid(transfer.validUntilMs < header.timestampMs, `absence at block time ${header.timestampMs} is not final for valid_until ${transfer.validUntilMs}`);
+  // Absence proves expiry only if the transfer's outcome cannot have been pruned (S7).
+  const watermarkMs = bytesToNumberBE(slot.subarray(...SLOTS.watermark));
+  if (transfer.validUntilMs <= watermarkMs) return { status: "pruned", destinationMask: 0n, watermarkMs };
+  if (outcome) return verifyConflict(!canOutlive(transfer, header, bytesToNumberBE(outcome.subarray(...REPLAY.anchorTime))));
+  assertValid(transfer.validUntilMs < header.timestampMs, `absence at block time ${header.timestampMs} is not final for a transfer that is valid until ${transfer.validUntilMs}`);
   return { status: "expired", destinationMask: 0n };
 }

@@ -1,19 +1,20 @@
 import { concatBytes, randomBytes } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
 
+import { checkBigint, checkKeys, checkString, copyBytes } from "./arguments.js";
 import { decodeValue, encodeBytes, encodeUint, MAX_UINT64, type Reader } from "./encoding.js";
 import { computeHash, Domain } from "./hashing.js";
 import { ADDRESS_SIZE, formatAddress, hasSmallOrder, normalizeAddress, parseAddress, type SigningKey } from "./keys.js";
 
-const TRANSFER_VERSION = 1;
+const TRANSFER_VERSION = 2;
+const PAYMENT_KIND = 0;
 const ID_SIZE = 16;
-const ID_NONCE_SIZE = 7;
-const DATED_ID_SUFFIX = "d7a7ed1dc5";
-const DATED_ID_WINDOW_MS = 121_000n;
 const MAX_PAYEES = 256;
 const MAX_REFERENCE_SIZE = 32;
 export const SIGNATURE_SIZE = 64;
 export const DEFAULT_VALIDITY_MS = 30_000;
+/** The block time from a transfer's anchor to its validUntilMs. */
+export const EXECUTION_WINDOW_MS = 60_000n;
 
 export interface Payment {
   payee: string;
@@ -25,8 +26,10 @@ interface TransferBody {
   networkId: string;
   payer: string;
   id: string;
-  /** The last block time at which the transfer may execute. */
+  /** The last block time at which the transfer may execute. The first, its anchor, is 60 s earlier. */
   validUntilMs: bigint;
+  /** The most that fees and account prices may cost. */
+  maxCharge: bigint;
   reference: Uint8Array;
   /** They apply atomically. */
   payments: Payment[];
@@ -41,48 +44,42 @@ export interface TransferOptions {
   payments: Payment[];
   /** At most 32 bytes. A string is encoded as UTF-8. */
   reference?: string | Uint8Array;
-  /** At most 120 s ahead. The default is 30 s ahead by the local clock, which only Client.createTransfer checks. */
+  /** At most 60 s after block time. The default is 30 s ahead by the local clock, which only Client.createTransfer checks. */
   validUntilMs?: bigint;
+  /** The most that fees and account prices may cost. The default is 0, and the fees in Client.createTransfer. */
+  maxCharge?: bigint;
 }
 
-/** Returns a transfer with a random, dated id. To survive a crash without paying twice, store it before submitting it. */
-export function signTransfer(key: SigningKey, { networkId, payments, reference = "", validUntilMs }: TransferOptions): Transfer {
-  validUntilMs ??= BigInt(Date.now() + DEFAULT_VALIDITY_MS);
+/** Returns a transfer with a random id. To survive a crash without paying twice, store it before submitting it. */
+export function signTransfer(key: SigningKey, options: TransferOptions): Transfer {
+  checkKeys("options", options, ["networkId", "payments", "reference", "validUntilMs", "maxCharge"]);
+  const { networkId, payments, reference = "", validUntilMs = BigInt(Date.now() + DEFAULT_VALIDITY_MS), maxCharge = 0n } = options;
   const body = {
-    networkId,
+    networkId: checkString("networkId", networkId),
     payer: key.address,
-    id: createDatedId(BigInt(validUntilMs) - BigInt(DEFAULT_VALIDITY_MS)),
-    validUntilMs,
-    reference: typeof reference === "string" ? new TextEncoder().encode(reference) : Uint8Array.from(reference),
-    payments: payments.map(({ payee, amount }) => ({ payee: normalizeAddress(payee), amount })),
+    id: hex.encode(randomBytes(ID_SIZE)),
+    validUntilMs: checkBigint("validUntilMs", validUntilMs),
+    maxCharge: checkBigint("maxCharge", maxCharge),
+    reference: parseReference(reference),
+    payments: parsePayments(payments),
   };
   validateBody(body);
   return { ...body, signature: key.signMessage(computeBodyHash(body)) };
 }
 
-/** Returns an id that validators accept only with a validUntilMs in the 121 s from windowStartMs, so it cannot pay twice (S7). */
-function createDatedId(windowStartMs: bigint): string {
-  const startSeconds = BigInt.asUintN(32, windowStartMs / 1000n);
-  return hex.encode(randomBytes(ID_NONCE_SIZE)) + startSeconds.toString(16).padStart(8, "0") + DATED_ID_SUFFIX;
+/** Refuses a string with an unpaired surrogate, which UTF-8 would replace. */
+export function parseReference(reference: unknown): Uint8Array {
+  if (typeof reference !== "string") return copyBytes("reference", reference, "a string or a Uint8Array");
+  if (/\p{Surrogate}/u.test(reference)) throw new RangeError("reference has an unpaired surrogate");
+  return new TextEncoder().encode(reference);
 }
 
-/**
- * Returns the inclusive range of validUntilMs of all valid bodies with this id. Other bodies with an undated id have
- * no bound, so the range then holds only this body's. Throws RangeError if this body is outside the range.
- */
-export function getIdWindow({ id, validUntilMs }: TransferBody): { firstMs: bigint; lastMs: bigint } {
-  if (!id.toLowerCase().endsWith(DATED_ID_SUFFIX)) return { firstMs: validUntilMs, lastMs: validUntilMs };
-  const startSeconds = BigInt(`0x${id.slice(2 * ID_NONCE_SIZE, -DATED_ID_SUFFIX.length)}`);
-  const seconds = BigInt(validUntilMs) / 1000n;
-  const firstMs = (seconds - BigInt.asUintN(32, seconds - startSeconds)) * 1000n;
-  const lastMs = firstMs + DATED_ID_WINDOW_MS - 1n;
-  if (validUntilMs > lastMs) {
-    throw new RangeError(
-      `validUntilMs is ${validUntilMs}, and id ${id} allows ${DATED_ID_WINDOW_MS} ms from ${startSeconds * 1000n}; ` +
-        "resolve the earlier transfer with this id before signing one with a new id",
-    );
-  }
-  return { firstMs, lastMs };
+export function parsePayments(payments: Payment[]): Payment[] {
+  if (!Array.isArray(payments)) throw new TypeError("payments is not an array");
+  return Array.from(payments, (payment) => {
+    checkKeys("a payment", payment, ["payee", "amount"]);
+    return { payee: normalizeAddress(payment.payee), amount: checkBigint("amount", payment.amount) };
+  });
 }
 
 function validateBody({ networkId, reference, payments }: TransferBody): void {
@@ -90,7 +87,6 @@ function validateBody({ networkId, reference, payments }: TransferBody): void {
   if (reference.length > MAX_REFERENCE_SIZE) throw new RangeError(`reference has ${reference.length} bytes, expected at most ${MAX_REFERENCE_SIZE}`);
   if (payments.length === 0 || payments.length > MAX_PAYEES) throw new RangeError(`${payments.length} payments, expected 1 to ${MAX_PAYEES}`);
   for (const { payee, amount } of payments) {
-    if (typeof amount !== "bigint") throw new TypeError(`amount is a ${typeof amount}, expected a bigint`);
     if (amount <= 0n) throw new RangeError(`amount is ${amount}, expected at least 1`);
     if (hasSmallOrder(parseAddress(payee))) throw new RangeError(`payee ${payee} is a small-order key, from which anyone could spend`);
   }
@@ -113,7 +109,9 @@ function encodeBody(body: TransferBody): Uint8Array {
     hex.decode(body.networkId),
     parseAddress(body.payer),
     hex.decode(body.id),
-    encodeUint(body.validUntilMs),
+    encodeUint(body.validUntilMs - EXECUTION_WINDOW_MS),
+    Uint8Array.of(PAYMENT_KIND),
+    encodeUint(body.maxCharge),
     encodeBytes(body.reference),
     encodeUint(body.payments.length),
     ...body.payments.flatMap(({ payee, amount }) => [parseAddress(payee), encodeUint(amount)]),
@@ -130,16 +128,21 @@ export function encodeTransfer(transfer: Transfer): Uint8Array {
 }
 
 export function decodeTransfer(data: Uint8Array): Transfer {
-  return decodeValue(Uint8Array.from(data), readTransfer);
+  return decodeValue(copyBytes("data", data), readTransfer);
 }
 
 export function readTransfer(reader: Reader): Transfer {
   reader.readVersion("transfer", TRANSFER_VERSION);
-  return {
+  const head = {
     networkId: hex.encode(reader.readFixed(ID_SIZE)),
     payer: readAddress(reader),
     id: hex.encode(reader.readFixed(ID_SIZE)),
-    validUntilMs: reader.readUint(),
+    validUntilMs: reader.readUint() + EXECUTION_WINDOW_MS,
+  };
+  reader.readEnum(PAYMENT_KIND);
+  return {
+    ...head,
+    maxCharge: reader.readUint(),
     reference: reader.readBytes(),
     payments: reader.readList(readPayment, MAX_PAYEES),
     signature: reader.readFixed(SIGNATURE_SIZE),

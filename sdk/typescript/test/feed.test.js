@@ -14,6 +14,9 @@ import { Client, SigningKey, signTransfer, watchPayments } from "salvora";
 import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
 import { Connection } from "../dist/connection.js";
 import { FeedCheck } from "../dist/feedcheck.js";
+import { readDebit } from "../dist/blocks.js";
+import { Reader } from "../dist/encoding.js";
+import { readTransfer } from "../dist/transfer.js";
 import { PageStartSchema, WatchPaymentsRequestSchema, WatchPaymentsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
 import { LightClient } from "../dist/lightclient.js";
 
@@ -31,11 +34,11 @@ const client = new Client({ urls: [url], checkpoint });
 test("a payer's feed sums to its balance, with fees and account prices", async () => {
   for (const amounts of [[3n, 4n, ACCOUNT_PRICE], [2n ** 60n]]) {
     const payments = amounts.map((amount) => ({ payee: new SigningKey(randomBytes(32)).address, amount }));
-    await client.submitTransfer(signTransfer(payer, { networkId: checkpoint.network_id, payments }));
+    await client.submitTransfer(signTransfer(payer, { networkId: checkpoint.network_id, payments, maxCharge: BigInt(payments.length) * (FEE + ACCOUNT_PRICE) }));
   }
   let balance = OPENING_BALANCE;
   for await (const { events } of watchPayments({ url, address: payer.address, checkpoint, signal: AbortSignal.timeout(60_000) })) {
-    for (const event of events) balance += event.received - event.sent - event.feeCount * FEE - event.newPayeeCount * ACCOUNT_PRICE;
+    for (const event of events) balance += event.received - event.sent - event.fee - event.accountPrice;
     if (events.at(-1)?.status === "rejected") break;
   }
   assert.equal(balance, OPENING_BALANCE - 1007n - 4n * FEE - 2n * ACCOUNT_PRICE);
@@ -67,7 +70,7 @@ test("known bug N58: a feed with a backlog verifies a signature for each root bl
   const recentCheckpoint = /** @type {import("salvora").Checkpoint} */ (runJSONCommand("checkpoint", "--dir", "net"));
   // Each payment is final before the next is sent, so each has its own root block.
   for (let count = 0; count < paymentCount; count++) {
-    await client.submitTransfer(signTransfer(payer, { networkId: checkpoint.network_id, payments: [{ payee: address, amount: ACCOUNT_PRICE }] }));
+    await client.submitTransfer(signTransfer(payer, { networkId: checkpoint.network_id, payments: [{ payee: address, amount: ACCOUNT_PRICE }], maxCharge: FEE }));
   }
   const sumSignerKeys = context.mock.method(/** @type {{ sumSignerKeys: () => unknown }} */ (/** @type {unknown} */ (LightClient.prototype)), "sumSignerKeys");
   let eventCount = 0;
@@ -162,11 +165,15 @@ test("the page of another account or cursor skips no event", async (context) => 
   }
 });
 
-test("a debit without the proof of its account price is invalid", async (context) => {
+test("a debit with an altered account price is invalid", async (context) => {
   const message = await fetchFirstMessage(payer.address);
-  for (const event of message.events) event.bodyProof = new Uint8Array();
+  const { transferProof } = message.events[0] ?? assert.fail("the page has no event");
+  const reader = new Reader(transferProof);
+  reader.readList(readTransfer);
+  const { encoding } = reader.readList(readDebit)[0] ?? assert.fail("the group has no debit");
+  encoding.set([(encoding.at(-1) ?? 0) ^ 1], encoding.length - 1);
   replaceNextFeed(context, message);
-  await assert.rejects(readFirstPage(payer.address), { name: "InvalidProofError", message: /body_proof of height \d+ is missing/ });
+  await assert.rejects(readFirstPage(payer.address), { name: "InvalidProofError", message: /does not match/ });
 });
 
 test("a page verifies its oldest epochs first, because the later ones can retire their committees", async (context) => {

@@ -47,12 +47,11 @@ function assertChangesAreRefused(data, verify, stride = 1) {
 const getVector = loadVectors("vectors.json");
 const getStateVector = loadVectors("state_vectors.json");
 const REJECTED_RESULT = 1;
-const CONFLICT_RESULT = 2;
 const networkId = "aa0000000000000000000000000000bb";
 const firstDevelopmentKey = new SigningKey(createHash("sha256").update(Uint8Array.of(13)).update(new Uint8Array(8)).digest());
 
 function createLightClient() {
-  return new LightClient({ network_id: networkId, epoch: 2, root_committee: decodeValue(getVector("root_committee"), readCommittee) });
+  return new LightClient({ network_id: networkId, epoch: 2, root_committee: decodeValue(getVector("root_committee"), readCommittee), fee: "0", account_price: "0" });
 }
 
 test("a transfer has the encoding, hash and signature of the Go client", () => {
@@ -115,14 +114,14 @@ test("hollow certificates are refused", () => {
 test("S7: a state proof commits only its own transfer", () => {
   const header = decodeValue(getStateVector("header"), readShardHeader);
   const transfer = decodeTransfer(getStateVector("transfer"));
-  const proof = Uint8Array.of(1, 1, ...getStateVector("outcome_proof"));
+  const proof = Uint8Array.of(2, 1, ...getStateVector("outcome_proof"));
   assert.equal(verifyStatus(proof, header, transfer).status, "committed");
   assertChangesAreRefused(proof, (data) => verifyStatus(data, header, transfer));
   assert.throws(() => verifyStatus(proof, { ...header, shard: header.shard + 1 }, transfer), /does not own/);
   const absent = { ...transfer, id: "ab".repeat(16) };
   assert.throws(() => verifyStatus(proof, header, { ...absent, validUntilMs: header.timestampMs }), /is not final/);
   assert.equal(verifyStatus(proof, header, { ...absent, validUntilMs: header.timestampMs - 1n }).status, "expired");
-  assert.equal(verifyStatus(proof, header, { ...transfer, validUntilMs: 0n }).status, "pruned");
+  assert.equal(verifyStatus(proof, header, { ...absent, validUntilMs: 0n }).status, "pruned");
 
   // The transfer is the first credit from shard 0 to shard 1.
   const { destinationMask } = verifyStatus(proof, header, transfer);
@@ -138,11 +137,11 @@ test("S7: the outcome of another body with the same id proves a conflict", () =>
   const paid = decodeTransfer(getStateVector("transfer"));
   const other = { ...paid, reference: Uint8Array.of(9) };
   const key = computeHash(Domain.TransferKey, parseAddress(paid.payer), Buffer.from(paid.id, "hex"));
-  const outcome = Uint8Array.of(...key, ...computeBodyHash(paid), 0, ...encodeUint(paid.validUntilMs), 0);
+  const outcome = Uint8Array.of(...key, ...computeBodyHash(paid), 0, ...encodeUint(header.timestampMs), ...encodeUint(paid.validUntilMs - 60_000n), 1, 0);
   header.outcomeRoot = computeListRoot({ index: 0, count: 1, siblings: [] }, [computeHash(Domain.Outcome, outcome)]);
-  const blockProof = Uint8Array.of(1, 0, ...outcome, 0, 1, 0);
-  const pruneTimeMs = paid.validUntilMs + 121_000n;
-  for (const proof of [Uint8Array.of(1, 1, ...getStateVector("outcome_proof")), blockProof]) {
+  const blockProof = Uint8Array.of(2, 0, ...outcome, 0, 1, 0);
+  const pruneTimeMs = paid.validUntilMs + 61_000n;
+  for (const proof of [Uint8Array.of(2, 1, ...getStateVector("outcome_proof")), blockProof]) {
     assert.equal(verifyStatus(proof, header, paid).status, "committed");
     for (const validUntilMs of [header.timestampMs - 1n, pruneTimeMs - 1n]) {
       assert.deepEqual(verifyStatus(proof, header, { ...other, validUntilMs }), { status: "conflict", destinationMask: 0n });
@@ -153,67 +152,22 @@ test("S7: the outcome of another body with the same id proves a conflict", () =>
   assert.throws(() => verifyStatus(blockProof, header, { ...other, id: "ab".repeat(16) }), /outcome's key/);
 });
 
-test("S7: an archive search reports a charged conflict, and another body with the same id", async () => {
+test("S7: an archive search reports another body with the same id", async () => {
   const transfer = signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] });
   const other = { ...transfer, reference: Uint8Array.of(9) };
   const owner = { ...decodeValue(getVector("header_proof"), readHeaderProof).header, height: 1n, shard: 0, slotVersion: 0n };
   const searchBlock = async (/** @type {object[]} */ transfers, /** @type {number[]} */ results) => {
-    const blocks = [{ header: owner, transfers, message: { results } }];
+    const blocks = [{ header: owner, transfers, debits: results.map((result) => ({ result })), message: {} }];
     const segment = /** @type {import("../dist/archive.js").Segment} */ (/** @type {unknown} */ ({ blocks, first: owner, last: owner }));
     const search = new ArchiveSearch(transfer, owner, { fetchSegment: () => Promise.resolve(segment), fetchHead: () => Promise.resolve(owner) });
     return (await search.findOutcome(transfer.validUntilMs)).receipt.status;
   };
   assert.equal(await searchBlock([other], [0]), "conflict");
-  assert.equal(await searchBlock([transfer], [CONFLICT_RESULT]), "conflict");
-  assert.equal(await searchBlock([transfer, other], [REJECTED_RESULT, CONFLICT_RESULT]), "rejected");
+  assert.equal(await searchBlock([transfer], [REJECTED_RESULT]), "rejected");
   assert.equal(await searchBlock([{ ...other, id: "ab".repeat(16) }], [0]), "expired");
 });
 
-/** @param {number} startSeconds */
-function createDatedId(startSeconds) {
-  return `${"ab".repeat(7)}${startSeconds.toString(16).padStart(8, "0")}d7a7ed1dc5`;
-}
-
-test("S7: absence proves no expiry once another body with a dated id can be pruned", () => {
-  const header = decodeValue(getStateVector("header"), readShardHeader);
-  const proof = Uint8Array.of(1, 1, ...getStateVector("outcome_proof"));
-  const absent = { ...decodeTransfer(getStateVector("transfer")), validUntilMs: 90_000n };
-  assert.equal(verifyStatus(proof, header, { ...absent, id: createDatedId(1) }).status, "expired");
-  assert.deepEqual(verifyStatus(proof, header, { ...absent, id: createDatedId(0) }), { status: "pruned", destinationMask: 0n, watermarkMs: 0n });
-});
-
-test("S7: a body outside the window of its dated id gets no status", async () => {
-  const checkpoint = createLightClient().getCheckpoint();
-  const transfer = { ...decodeTransfer(getStateVector("transfer")), networkId: checkpoint.network_id, id: createDatedId(1), signature: new Uint8Array(64) };
-  for (const validUntilMs of [999n, 122_000n]) {
-    const outcome = new Client({ urls: ["http://127.0.0.1:0"], checkpoint }).awaitOutcome({ ...transfer, validUntilMs }, { signal: AbortSignal.abort() });
-    await assert.rejects(outcome, (/** @type {Error} */ error) => error.cause instanceof RangeError);
-  }
-});
-
-test("S7: an archive search covers every body of a dated id, up to the watermark", async () => {
-  const owner = { ...decodeValue(getVector("header_proof"), readHeaderProof).header, shard: 0, slotVersion: 0n };
-  const paid = { ...decodeTransfer(getStateVector("transfer")), id: createDatedId(1_000) };
-  /** The block at each height has that time in seconds, and those after lastHeight are missing. */
-  const searchArchive = async (/** @type {bigint} */ validUntilMs, /** @type {bigint} */ paidHeight, lastHeight = 2_000n) => {
-    const search = new ArchiveSearch({ ...paid, validUntilMs }, owner, {
-      fetchSegment: ({ child, timestampMs }) => {
-        const height = child ? child.height - 1n : timestampMs / 1_000n + 1n;
-        if (height > lastHeight) return Promise.reject(new MissingSegmentError("not yet archived"));
-        const header = { ...owner, height, timestampMs: height * 1_000n };
-        const blocks = [{ header, transfers: height === paidHeight ? [paid] : [] }];
-        return Promise.resolve(/** @type {import("../dist/archive.js").Segment} */ (/** @type {unknown} */ ({ blocks, first: header, last: header })));
-      },
-      fetchHead: () => Promise.resolve(owner),
-    });
-    return (await search.findOutcome(lastHeight * 1_000n - 1n)).receipt.status;
-  };
-  assert.equal(await searchArchive(1_120_999n, 880n), "conflict");
-  assert.equal(await searchArchive(1_000_000n, 1_120n), "conflict");
-  assert.equal(await searchArchive(1_120_999n, 0n, 1_001n), "expired");
-});
-
-test("a root that advances shows a clock that is ahead only up to 90 s", (context) => {
+test("a root that advances shows a clock that is ahead only up to 30 s", (context) => {
   let nowMs = 1e12;
   context.mock.method(Date, "now", () => nowMs);
   context.mock.method(performance, "now", () => nowMs);
@@ -230,7 +184,7 @@ test("a root that advances shows a clock that is ahead only up to 90 s", (contex
     }
     return clock.isFresh();
   };
-  assert.deepEqual([-3_600_000, 90_000, 90_001].map(acceptsDelay), [true, true, false]);
+  assert.deepEqual([-3_600_000, 30_000, 30_001].map(acceptsDelay), [true, true, false]);
   const clock = new NetworkClock();
   clock.observeBlock(BigInt(nowMs + 3_600_000));
   assert(!clock.isFresh(), "with a clock that is behind, a block has an unknown age until the root advances");
@@ -317,7 +271,7 @@ test("one caller's signal does not end the survey of another", async () => {
 test("an archive search reads the other side of a gap, and a moved slot's former shard", async () => {
   const transfer = signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] });
   const owner = { ...decodeValue(getVector("header_proof"), readHeaderProof).header, shard: 1, shardCount: 2, slotVersion: 1n };
-  const blocks = [{ header: owner, transfers: [transfer], message: { results: [REJECTED_RESULT] } }];
+  const blocks = [{ header: owner, transfers: [transfer], debits: [{ result: REJECTED_RESULT }], message: {} }];
   const segment = /** @type {import("../dist/archive.js").Segment} */ (/** @type {unknown} */ ({ blocks, first: owner, last: owner }));
   /** @param {(query: import("../dist/archive.js").SegmentQuery) => boolean} isStored */
   const searchArchive = (isStored) =>
@@ -390,13 +344,31 @@ async function startEmptyNode() {
   return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
 }
 
-test("a body with a slot import and deferrals proves its account charges", () => {
-  assert.deepEqual(verifyBody(getVector("body_proof"), { payloadRoot: getVector("body_payload_root") }).accountCharges, [7]);
+test("a body with a slot import and deferrals proves its payouts", () => {
+  const { payouts } = verifyBody(getVector("body_proof"), { payloadRoot: getVector("body_payload_root") });
+  assert.deepEqual(payouts, decodeTransfer(getVector("transfer")).payments.slice(0, 1));
 });
 
-test("a new transfer has a dated id, whose window starts 30 s before validUntilMs", () => {
-  const { payments } = decodeTransfer(getVector("transfer"));
-  const { id } = signTransfer(firstDevelopmentKey, { networkId, payments, validUntilMs: 1_700_000_030_999n });
-  const nonceSize = 7;
-  assert.deepEqual(Uint8Array.from(Buffer.from(id, "hex")).slice(nonceSize), getVector("dated_id").slice(nonceSize));
+test("an argument of a wrong type throws before anything is signed", (context) => {
+  const signMessage = context.mock.method(firstDevelopmentKey, "signMessage");
+  const payment = { payee: firstDevelopmentKey.address, amount: 1n };
+  const wrongReferences = [17, 17n, new ArrayBuffer(4), new Uint16Array([300]), new DataView(new ArrayBuffer(1)), [1, 2], {}, null, true, new Date()];
+  for (const override of [
+    ...wrongReferences.map((reference) => ({ reference })),
+    { maxCharge: 5 },
+    { maxCharge: "5" },
+    { validUntilMs: Date.now() },
+    { networkId: 7 },
+    { memo: "order 17" },
+    { payments: payment },
+    { payments: [{ ...payment, reference: "order 17" }] },
+    { payments: [{ ...payment, payee: parseAddress(payment.payee) }] },
+  ]) {
+    const options = /** @type {import("salvora").TransferOptions} */ (/** @type {unknown} */ ({ networkId, payments: [payment], ...override }));
+    assert.throws(() => signTransfer(firstDevelopmentKey, options), TypeError, Object.keys(override).join());
+  }
+  assert.throws(() => signTransfer(firstDevelopmentKey, { networkId, payments: [payment], reference: "\ud800" }), /surrogate/);
+  assert.equal(signMessage.mock.callCount(), 0);
+  assert.deepEqual(signTransfer(firstDevelopmentKey, { networkId, payments: [payment], reference: Buffer.of(1, 2) }).reference, Uint8Array.of(1, 2));
+  for (const seed of [32, "ab".repeat(16), new ArrayBuffer(32)]) assert.throws(() => new SigningKey(/** @type {never} */ (seed)), TypeError);
 });

@@ -27,11 +27,11 @@ func FindAccount(slots *protocol.SlotTable, shard protocol.ShardID, index int) *
 	}
 }
 
-// SignTransfer returns a signed transfer whose id starts with number.
+// SignTransfer returns a signed transfer whose id starts with number, and that accepts any charge.
 func SignTransfer(
 	network protocol.NetworkID, payer *protocol.SigningKey, number uint64, validUntil protocol.Timestamp, payments ...protocol.Payment,
 ) *protocol.Transfer {
-	transfer := &protocol.Transfer{Network: network, Payer: payer.Public(), ValidUntil: validUntil, Payments: payments}
+	transfer := &protocol.Transfer{Network: network, Payer: payer.Public(), AnchorTime: protocol.GetAnchorTime(validUntil), MaxCharge: protocol.MaxAmount, Payments: payments}
 	binary.BigEndian.PutUint64(transfer.ID[:], number)
 	transfer.Sign(payer)
 	return transfer

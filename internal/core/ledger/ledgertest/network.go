@@ -17,7 +17,7 @@ const (
 	GenesisTime protocol.Timestamp = 1_800_000_000_000
 	// RootInterval is the time that FinalizeBlock adds to the root view.
 	RootInterval = 250 * time.Millisecond
-	// Validity is how far ValidUntil of a new transfer lies after the root view's time.
+	// Validity is how long a new transfer stays valid after the root view's time.
 	Validity = 30 * time.Second
 )
 
@@ -82,12 +82,13 @@ func (n *Network) NewTransfer(payer Account, payee protocol.Address, amount prot
 	return n.NewBatch(payer, protocol.Payment{Payee: payee, Amount: amount})
 }
 
-// NewBatch returns a signed transfer with the given payments and an unused id.
+// NewBatch returns a signed transfer with the given payments and an unused id, that accepts any charge.
 func (n *Network) NewBatch(payer Account, payments ...protocol.Payment) *protocol.Transfer {
 	transfer := &protocol.Transfer{
 		Network:    n.Config.Network,
 		Payer:      payer.Address,
-		ValidUntil: n.Root.Timestamp.Add(Validity),
+		AnchorTime: protocol.GetAnchorTime(n.Root.Timestamp.Add(Validity)),
+		MaxCharge:  protocol.MaxAmount,
 		Payments:   payments,
 	}
 	n.transferCount++

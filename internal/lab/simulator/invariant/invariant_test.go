@@ -49,7 +49,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f.model = NewLedger(f.chain, network.Genesis, addresses, network.States)
 	f.transfer = &protocol.Transfer{
-		Network: f.root.State.Network, Payer: addresses[indexByShard[0]], ValidUntil: hosttest.StartTime.Add(time.Minute),
+		Network: f.root.State.Network, Payer: addresses[indexByShard[0]], AnchorTime: protocol.GetAnchorTime(hosttest.StartTime.Add(time.Minute)),
 		Payments: []protocol.Payment{{Payee: addresses[indexByShard[1]], Amount: 7}},
 	}
 	f.transfer.Sign(protocol.DeriveDevelopmentKey(indexByShard[0]))
@@ -118,8 +118,10 @@ func TestLedgerDetectsViolations(t *testing.T) {
 		"has a second outcome": func(f *fixture, e *ledger.Execution) {
 			e.Block.Body.Transfers = []*protocol.Transfer{f.transfer, f.transfer}
 		},
-		"executes at time":                     func(f *fixture, e *ledger.Execution) { e.Block.Header.Timestamp = f.transfer.ValidUntil + 1 },
-		"P3: transfer":                         func(_ *fixture, e *ledger.Execution) { e.Block.Body.Results[0] = protocol.ResultInsufficientFunds },
+		"executes at time": func(f *fixture, e *ledger.Execution) { e.Block.Header.Timestamp = f.transfer.GetValidUntil() + 1 },
+		"P3: transfer": func(_ *fixture, e *ledger.Execution) {
+			e.Block.Body.Debits[0].Result = protocol.ResultInsufficientFunds
+		},
 		"S9: cursor 1":                         func(_ *fixture, e *ledger.Execution) { e.Block.Header.Cursors = []protocol.Position{0, 1} },
 		"has balance 999993, expected 1000000": func(_ *fixture, e *ledger.Execution) { e.Block.Body.Transfers = nil },
 		"sum to 8000000, expected 8000001":     func(f *fixture, _ *ledger.Execution) { f.root.Genesis.Supply++ },

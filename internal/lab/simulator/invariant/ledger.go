@@ -146,8 +146,8 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 			return err
 		}
 		switch destination := l.getSlotMap(header).GetOwner(transfer.Payments[0].Payee); {
-		case executed.result != body.Results[index]:
-			return fmt.Errorf("P3: transfer %s has result %q, expected %q", transfer.ID, body.Results[index], executed.result)
+		case executed.result != body.Debits[index].Result:
+			return fmt.Errorf("P3: transfer %s has result %q, expected %q", transfer.ID, body.Debits[index].Result, executed.result)
 		case executed.result != protocol.ResultCommitted:
 		case destination == header.Shard:
 			l.creditPayee(header, executed)
@@ -197,8 +197,8 @@ func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Tra
 		return nil, fmt.Errorf("S1: transfer %s is not signed by its payer", transfer.ID)
 	case l.outcomes[transfer.Key()] != nil:
 		return nil, fmt.Errorf("S7: transfer %s has a second outcome", transfer.ID)
-	case transfer.ValidUntil < header.Timestamp:
-		return nil, fmt.Errorf("S7: transfer %s with valid_until %d executes at time %d", transfer.ID, transfer.ValidUntil, header.Timestamp)
+	case header.Timestamp < transfer.AnchorTime || transfer.GetValidUntil() < header.Timestamp:
+		return nil, fmt.Errorf("S7: transfer %s with anchor_time %d executes at time %d", transfer.ID, transfer.AnchorTime, header.Timestamp)
 	case !exists:
 		return nil, fmt.Errorf("S17: transfer %s debits an account that its shard does not hold", transfer.ID)
 	case balance < fee:

@@ -47,7 +47,7 @@ func (l *Ledger) checkDrained(root *rootchain.State, address protocol.Address) e
 	for _, block := range l.blocks {
 		for index, transfer := range block.Body.Transfers {
 			isInvolved := transfer.Payer == address || transfer.Payments[0].Payee == address
-			if isInvolved && block.Header.RootHeight < root.Height && block.Body.Results[index] == protocol.ResultCommitted &&
+			if isInvolved && block.Header.RootHeight < root.Height && block.Body.Debits[index].Result == protocol.ResultCommitted &&
 				l.CheckSettled(transfer, root.Height) != nil {
 				return fmt.Errorf("S17: a slot of transfer %s moves at root height %d, before its credit is applied", transfer.ID, root.Height)
 			}

@@ -65,8 +65,9 @@ func newGenerator(ctx context.Context, n *network, genesis *protocol.Genesis, sc
 			entry := schedule[row]
 			payer, payee := addresses[entry.Payer], addresses[entry.Payee]
 			g.transfers[row] = &protocol.Transfer{
-				Network: networkID, Payer: payer, ValidUntil: hosttest.StartTime.Add(g.startTime + entry.Offset + client.DefaultValidity),
-				Payments: []protocol.Payment{{Payee: payee, Amount: entry.Amount}},
+				Network: networkID, Payer: payer, MaxCharge: protocol.MaxAmount,
+				AnchorTime: protocol.GetAnchorTime(hosttest.StartTime.Add(g.startTime + entry.Offset + client.DefaultValidity)),
+				Payments:   []protocol.Payment{{Payee: payee, Amount: entry.Amount}},
 			}
 			binary.BigEndian.PutUint64(g.transfers[row].ID[:], uint64(row))
 			g.outcomes[row] = bench.Outcome{PayerShard: slots.GetOwner(payer), PayeeShard: slots.GetOwner(payee)}

@@ -180,7 +180,7 @@ func (f *Fixture) RequireBalance(node *Node, key *protocol.SigningKey, expected 
 // SetValidity returns an edit for NewTransfer.
 func SetValidity(validity time.Duration) func(*protocol.Transfer) {
 	return func(transfer *protocol.Transfer) {
-		transfer.ValidUntil = transfer.ValidUntil.Add(validity - time.Minute)
+		transfer.AnchorTime = transfer.AnchorTime.Add(validity - time.Minute)
 	}
 }
 

@@ -213,7 +213,7 @@ func (n *Network) GetAccount(shard protocol.ShardID, index int) *protocol.Signin
 // NewTransfer returns a signed transfer with a new id, valid for a minute. edits run before it is signed.
 func (n *Network) NewTransfer(payer, payee *protocol.SigningKey, amount protocol.Amount, edits ...func(*protocol.Transfer)) *protocol.Transfer {
 	transfer := &protocol.Transfer{
-		Network: n.Chain.State.Network, Payer: payer.Public(), ValidUntil: n.Chain.State.Timestamp.Add(time.Minute),
+		Network: n.Chain.State.Network, Payer: payer.Public(), AnchorTime: n.Chain.State.Timestamp, MaxCharge: protocol.MaxAmount,
 		Payments: []protocol.Payment{{Payee: payee.Public(), Amount: amount}},
 	}
 	n.transferCount++
