@@ -30,18 +30,18 @@ func TestReadRowsAcceptsEquivalentFiles(t *testing.T) {
 func TestReadRowsAcceptsNumericReferences(t *testing.T) {
 	const header = "to,amount,reference\n"
 	for text, expectedReference := range map[string]string{
-		header + "@,120,17":                          "17",
-		header + "@,120,2027,":                       "2027",
-		header + `@,"120",101 Main St`:               "101 Main St",
-		header + `@,"120",17 Main St`:                "17 Main St",
-		header + "@,120,100-2027":                    "100-2027",
-		header + `@,"120",101`:                       "101",
-		header + `@,120,"101"`:                       "101",
-		header + "@, 120, 101":                       "101",
-		header + "@,120.00,101":                      "101",
-		"to;amount;reference\n@;120;101":             "101",
-		"name,to,amount,reference,,\nAda,@,120,17,,": "17",
-		"# " + header + "# " + header + "# the amount is in cents, not euros\n@,120,17": "17",
+		header + `@,"120",17`:                          "17",
+		header + "@,120,2027,":                         "2027",
+		header + `@,"120",101 Main St`:                 "101 Main St",
+		header + `@,"120",17 Main St`:                  "17 Main St",
+		header + "@,120,100-2027":                      "100-2027",
+		header + `@,"120",101`:                         "101",
+		header + `@,120,"101"`:                         "101",
+		header + "@, 120, 101":                         "101",
+		header + "@,120.00,101":                        "101",
+		"to;amount;reference\n@;120;101":               "101",
+		"name,to,amount,reference,,\nAda,@,120,1700,,": "1700",
+		"# " + header + "# " + header + "# the amount is in cents, not euros\n@,120,1700": "1700",
 	} {
 		rows, err := parseText(text)
 		require.NoError(t, err, text)
@@ -69,8 +69,8 @@ func TestReadRowsNamesTheCauseOfAnError(t *testing.T) {
 		"to,amount,reference,note\n@,1,00,000":                           `line 2: "1,00,000" may be one number`,
 		"to,name,hours,amount,note\n@,Smith, John,40,5000,":              `line 2: the amount may not be "40"`,
 		"to;name;hours;amount;note\n@;Smith; John;40;5000\n@;Bo;40;4000": `line 2: the amount may not be "40"`,
-		"to,amount,reference\n@,25,50,":                                  `line 2: the amount may not be "25"`,
-		start + "@,25,50":                                                `line 3: the amount may not be "25"`,
+		"to,amount,reference\n@,25,50,":                                  `line 2: "25,50" may be one number`,
+		start + "@,25,50":                                                `line 3: "25,50" may be one number`,
 		start + "# to,reference,amount\n@,20270,80":                      `line 3: "# to,reference,amount" may be a comment or a header`,
 		"to,amount,Memo\n@,5,a":                                          `column "memo" may be meant as reference`,
 		"to,amount,Payment Ref.\n@,5,a":                                  "may be meant as reference",
@@ -98,7 +98,7 @@ func FuzzReadRows(f *testing.F) {
 
 func TestDecimalCommaIsRefusedWithAnyUnit(t *testing.T) {
 	const header = "to,amount,reference\n"
-	for _, cell := range []string{"50 Fr.", "50 US$", "50 lei", "50\u00a0руб.", "50 (net)", "50Fr.", "50R$", "5k", "50円", "50.-", "50 Ft for 7", "5000 BTC", "5000€", "5000BTC", "5000cad/h", "5000CAD", "50EUR/m2"} {
+	for _, cell := range []string{"50", "5", "00", "50 Fr.", "50 US$", "50 lei", "50\u00a0руб.", "50 (net)", "50Fr.", "50R$", "5k", "50円", "50.-", "50 Ft for 7", "5000 BTC", "5000€", "5000BTC", "5000cad/h", "5000CAD", "50EUR/m2"} {
 		_, err := parseText(header + "@,25," + cell)
 		require.ErrorContains(t, err, "may be one number", cell)
 		rows, err := parseText(header + `@,"25",` + cell)

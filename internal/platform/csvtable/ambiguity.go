@@ -12,14 +12,13 @@ var (
 	// groupedNumber matches cells, joined by commas, that start with a number with thousands separators. Any text may
 	// follow as its unit, unless that text continues the last group as an identifier with more digits, such as 100-2027.
 	groupedNumber = regexp.MustCompile(`^([1-9]\d{0,2}(?:,\d\d)*(?:,\d{3})+(?:\.\d*)?)[^\d\s\pZ,]*(?:[\s\pZ,]|$)`)
-	// decimalPrice matches such cells that start with a number with a decimal comma and a unit. No list of units is complete, so
-	// a unit is any text after a space or a currency symbol. After up to two decimals, it is also any word without digits.
-	decimalPrice = regexp.MustCompile(`^(\d+,\d+)[\s\pZ\p{Sc}]|^(\d+,\d\d?)[^\d\s\pZ,]+(?:[\s\pZ,]|$)`)
+	// decimalPrice matches such cells that start with a number with a decimal comma. With over two decimals it needs a unit. No list of
+	// units is complete, so a unit is any text after a space or a currency symbol. After up to two decimals, it is also any word without digits.
+	decimalPrice = regexp.MustCompile(`^(\d+,\d+)[\s\pZ\p{Sc}]|^(\d+,\d\d?)[^\d\s\pZ,]*(?:[\s\pZ,]|$)`)
 	// codedPrice matches such cells with any number of decimals before a code, such as BTC or EUR/m2.
 	codedPrice      = regexp.MustCompile(`^(\d+,\d+)\pL{3,5}(?:[/\s\pZ,]|$)`)
 	hexadecimalCell = regexp.MustCompile(`^[\da-f]+$`)
 	numberPrefix    = regexp.MustCompile(`^\p{Sc}?\d`)
-	fractionCell    = regexp.MustCompile(`^\d\d?$`)
 )
 
 // rowChecker refuses rows that are valid CSV, but that their author may have meant differently.
@@ -107,11 +106,11 @@ func (c *rowChecker) checkFieldCount(lineNumber int, cells []string, fieldCount 
 		return fmt.Errorf("line %d: the %s may not be %.40q, because the row has more fields (%d) than %s; put cells that contain %q in quotes, and give every row as many fields as the header",
 			lineNumber, c.header[index], cells[index], fieldCount, other, string(c.delimiter))
 	}
-	if fieldCount > c.headerFieldCount && (c.hasInnerTextColumn() || c.delimiter == ',' && fractionCell.MatchString(nextCell)) {
+	if fieldCount > c.headerFieldCount && c.hasInnerTextColumn() {
 		return newError("the header")
 	}
 	followsText := index > 0 && !c.isRequiredIndex(index-1)
-	if fieldCount > c.shiftFieldCount && (followsText && numberPrefix.MatchString(nextCell) || c.delimiter == ',' && fractionCell.MatchString(nextCell)) {
+	if fieldCount > c.shiftFieldCount && followsText && numberPrefix.MatchString(nextCell) {
 		c.shiftErr, c.shiftFieldCount = newError("another row"), fieldCount
 	}
 	if c.minFieldCount = min(c.minFieldCount, fieldCount); c.shiftFieldCount > c.minFieldCount {
