@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
 )
@@ -62,6 +63,19 @@ func TestBenchReplaysATrace(t *testing.T) {
 	require.Contains(t, readText(t, "history.jsonl"), `"type":"read"`)
 
 	clitest.RequireFailure(t, "another flag already uses", "audit", "--dir", directory, "--balances", filepath.Join(directory, "genesis.json"))
+	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", "shop.json")
+	key := readText(t, "shop.json")
+	require.NoError(t, os.WriteFile("rows.csv", []byte("to,amount\n"+strings.TrimSpace(string(clitest.RunCommand(t, "key", "show", "shop.json")))+",1\n"), 0o600))
+	clitest.RunCommand(t, "key", "development", "--index", "1", "--out", "payer.json")
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	for _, arguments := range [][]string{
+		{"audit", "--balances", "shop.json"}, {"bench", "--rate", "5", "--outcomes", "shop.json"}, {"bench", "--rate", "5", "--history", "shop.json"},
+		{"pay", "--key", "payer.json", "--file", "rows.csv", "--outcomes", "shop.json"}, {"audit", "--balances", "outcomes.csv"},
+	} {
+		clitest.RequireFailure(t, "is not an earlier output", append(arguments, "--dir", directory)...)
+	}
+	require.Equal(t, key, readText(t, "shop.json"))
+	require.True(t, strings.HasPrefix(readText(t, "history.jsonl"), bench.HistoryPrefix))
 	audit := clitest.RunJSONCommand[map[string]any](t, "audit", "--dir", directory, "--balances", "balances.csv")
 	require.Subset(t, audit, map[string]any{"account_count": 100.0, "balance_sum": "100000000", "supply": "100000000"})
 	require.Positive(t, audit["root_height"])

@@ -79,10 +79,13 @@ func (r *Report) WriteText(writer io.Writer) error {
 	return err
 }
 
+// BalancesHeader is the first line that WriteBalances writes.
+const BalancesHeader = "index,balance\n"
+
 // WriteBalances writes Balances as CSV with the header index,balance.
 func (r *Report) WriteBalances(writer io.Writer) error {
 	buffer := bufio.NewWriter(writer)
-	fmt.Fprintln(buffer, "index,balance")
+	fmt.Fprint(buffer, BalancesHeader)
 	for index, balance := range r.Balances {
 		fmt.Fprintf(buffer, "%d,%d\n", index, balance)
 	}

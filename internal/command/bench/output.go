@@ -50,9 +50,12 @@ func (s *Summary) writeRow(table io.Writer, label string) {
 		label, s.Submitted, s.Settled, s.Rejected, s.Expired, s.Unresolved, s.CommitP99Millis, s.SettleP50Millis, s.SettleP99Millis)
 }
 
+// OutcomesHeader is the first line of Options.Outcomes.
+const OutcomesHeader = "row,status\n"
+
 func writeOutcomes(writer io.Writer, outcomes []Outcome) error {
 	buffer := bufio.NewWriter(writer)
-	fmt.Fprintln(buffer, "row,status")
+	fmt.Fprint(buffer, OutcomesHeader)
 	for row, result := range outcomes {
 		status := "unresolved"
 		if result.isResolved() {

@@ -32,6 +32,9 @@ type RecordPayment struct {
 	Amount protocol.Amount `json:"amount"`
 }
 
+// HistoryPrefix starts every history file.
+const HistoryPrefix = `{"type":"start",`
+
 // Record is one line of a history file. Type determines which fields are set.
 type Record struct {
 	Type       RecordType `json:"type"`

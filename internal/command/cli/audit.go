@@ -27,6 +27,12 @@ func newAuditCommand() *cobra.Command {
 }
 
 func (f *auditFlags) runAudit(ctx context.Context, command *cobra.Command) (err error) {
+	outputs := outputFiles{inputPaths: []string{f.getGenesisPath(), f.checkpointPath}}
+	defer func() { err = errors.Join(err, outputs.closeFiles()) }()
+	balances, err := outputs.openFile("balances", f.balancesPath, audit.BalancesHeader)
+	if err != nil {
+		return err
+	}
 	var accounts *audit.AccountIndex
 	if f.balancesPath != "" {
 		if accounts, err = audit.NewAccountIndex(ctx, f.genesis.DevelopmentAccountCount); err != nil {
@@ -37,10 +43,8 @@ func (f *auditFlags) runAudit(ctx context.Context, command *cobra.Command) (err 
 	if err != nil {
 		return err
 	}
-	outputs := outputFiles{usedPaths: []string{f.getGenesisPath()}}
-	balances, err := outputs.createFile("balances", f.balancesPath)
 	if balances != nil {
-		err = errors.Join(report.WriteBalances(balances), outputs.closeFiles())
+		err = report.WriteBalances(balances)
 	}
 	return errors.Join(err, PrintResult(command, report, f.asJSON), report.CheckSupply())
 }

@@ -77,12 +77,15 @@ func (f *benchFlags) runBench(command *cobra.Command, directory string, asJSON b
 	if err := cmp.Or(options.Validate(), options.Cluster.CheckRunning()); err != nil {
 		return err
 	}
-	outputs := outputFiles{usedPaths: []string{f.tracePath}}
+	outputs := outputFiles{inputPaths: []string{f.tracePath}}
 	defer func() { err = errors.Join(err, outputs.closeFiles()) }()
-	if options.History, err = outputs.createFile("history", f.historyPath); err != nil {
+	if options.History, err = outputs.openFile("history", f.historyPath, bench.HistoryPrefix); err != nil {
 		return err
 	}
-	if options.Outcomes, err = outputs.createFile("outcomes", f.outcomesPath); err != nil {
+	if options.Outcomes, err = outputs.openFile("outcomes", f.outcomesPath, bench.OutcomesHeader); err != nil {
+		return err
+	}
+	if err := discardOutputs(options.History, options.Outcomes); err != nil {
 		return err
 	}
 	report, err := bench.Run(command.Context(), options)

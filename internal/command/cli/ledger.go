@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -40,8 +39,8 @@ The blocks in their archives go to the directory FILE.archives. Keep it beside F
 the outcomes and proofs of the last 24 hours after the move.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, dataDirectories []string) error {
-			if _, err := os.Lstat(outputPath); err == nil {
-				return fmt.Errorf("--out: %s: %w", outputPath, fs.ErrExist)
+			if err := storage.CheckAbsent(outputPath, outputPath+storage.TemporarySuffix); err != nil {
+				return fmt.Errorf("--out: %w", err)
 			}
 			ledger, err := migrate.Export(command.Context(), genesisPath, dataDirectories)
 			if err != nil {

@@ -173,7 +173,7 @@ func (f *payFlags) checkProofPath() error {
 	if f.proofPath == "" {
 		return nil
 	}
-	if _, err := os.Lstat(f.proofPath); err == nil {
+	if info, err := os.Lstat(f.proofPath); err == nil && (!info.Mode().IsRegular() || info.Size() > 0) {
 		return fmt.Errorf("--proof: %s exists", f.proofPath)
 	}
 	directory, _ := filepath.Split(f.proofPath) // filepath.Dir would remove ".." before links are resolved.
@@ -209,7 +209,7 @@ func (f *payFlags) createProof(ctx context.Context, transfer *protocol.Transfer)
 	if err != nil {
 		return err
 	}
-	return storage.WritePlainFileIf(ctx, f.proofPath, text, f.checkProofPath)
+	return storage.CreatePlainFile(ctx, f.proofPath, text)
 }
 
 func parsePayment(payeeText, amountText string) (protocol.Payment, error) {

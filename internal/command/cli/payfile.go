@@ -76,8 +76,8 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	}
 	defer record.Close()
 	options.Index = &payout.RecordIndex{Index: index, KeyPath: f.keyPath, RecordPath: recordPath, NamedPath: f.recordPath, Networks: options.Networks}
-	outputs := outputFiles{usedPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
-	outcomes, err := outputs.openFile("outcomes", f.outcomesPath)
+	outputs := outputFiles{inputPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
+	outcomes, err := outputs.openFile("outcomes", f.outcomesPath, payout.OutcomesHeader)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 		progressbar.OptionShowCount(), progressbar.OptionThrottle(progressInterval), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	options.Record, options.OnProgress = record, func(paidCount int) { _ = bar.Set(paidCount) } // Payments outlive a closed terminal.
 	// If this run is killed, the outcomes of an earlier one must not list the rows that it has paid as unpaid.
-	options.BeforeSigning = sync.OnceValue(func() error { return truncateOutput(outcomes) })
+	options.BeforeSigning = sync.OnceValue(func() error { return discardOutputs(outcomes) })
 	report, err := payout.Run(command.Context(), rows, options)
 	command.PrintErrln()
 	var outputErr, outcomesErr error

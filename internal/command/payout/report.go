@@ -88,9 +88,12 @@ func (r *Report) WriteText(writer io.Writer) error {
 	return err
 }
 
+// OutcomesHeader is the first line that WriteOutcomes writes.
+const OutcomesHeader = "line,status,transfer_id,to,amount,quoted_reference\n"
+
 // WriteOutcomes writes the status of each row as CSV.
 func (r *Report) WriteOutcomes(writer io.Writer) error {
-	table := [][]string{{"line", "status", "transfer_id", "to", "amount", "quoted_reference"}}
+	table := [][]string{strings.Split(strings.TrimSpace(OutcomesHeader), ",")}
 	for index, row := range r.matching.rows {
 		a, id := r.matching.attempts[index], ""
 		if a != nil {

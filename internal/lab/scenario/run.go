@@ -20,6 +20,7 @@ import (
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -105,6 +106,9 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 
 func (r *runner) startCluster(ctx context.Context, directory string, progress io.Writer) (err error) {
 	if err := r.placement.validate(r.scenario); err != nil {
+		return err
+	}
+	if err := storage.CheckAbsent(filepath.Join(directory, historyFileName), filepath.Join(directory, partitionFileName)); err != nil {
 		return err
 	}
 	if err := r.connectMachines(ctx); err != nil {
