@@ -14,21 +14,22 @@ const (
 	sampleMillis  = sampleSeconds * 1000
 	maxSamples    = 200
 	// stallMargin is how long before a stall the load is already unknown, because the transfers that waited can
-	// become final in root blocks of that time.
+	// be in blocks of that time.
 	stallMargin = time.Second
 )
 
-// timeline sums the recent blocks of all shards by the root time at which the gateway saw them final. A sample is
-// unknown if some shard delivered nothing for a sample's duration: the gateway cannot tell a stall from its own
-// outage, and a stalled committee reports no latency. It is safe for concurrent use.
+// timeline sums the recent blocks of all shards by block time, which does not depend on when the gateway receives them.
+// A sample is unknown if the gateway has skipped one of its blocks, or if some shard has no block for a sample's
+// duration, because a stalled committee reports no latency. It is safe for concurrent use.
 type timeline struct {
 	mutex       sync.Mutex
 	samples     [maxSamples]sample   // Indexed by number modulo maxSamples.
-	newestTimes []protocol.Timestamp // Of each shard's latest download.
+	newestTimes []protocol.Timestamp // Of each shard's latest block.
+	nextHeights []protocol.Height
 }
 
 type sample struct {
-	number          uint64 // Root time divided by sampleMillis.
+	number          uint64 // Block time divided by sampleMillis.
 	transferCount   uint32
 	commitP99Millis uint32
 	epoch           protocol.Epoch
@@ -36,7 +37,7 @@ type sample struct {
 }
 
 func newTimeline(shardCount int) *timeline {
-	return &timeline{newestTimes: make([]protocol.Timestamp, shardCount)}
+	return &timeline{newestTimes: make([]protocol.Timestamp, shardCount), nextHeights: make([]protocol.Height, shardCount)}
 }
 
 // getSample returns a detached sample if number is too old.
@@ -54,21 +55,24 @@ func (t *timeline) getSample(number uint64) *sample {
 func (t *timeline) addDownload(d download) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previousTime, rootTime := t.newestTimes[d.head.Header.Shard], d.head.Root.Header.Timestamp
-	t.newestTimes[d.head.Header.Shard] = rootTime
-	number := uint64(rootTime / sampleMillis)
-	if rootTime > previousTime+sampleMillis {
+	for _, block := range d.blocks {
+		t.addBlock(&block.Header)
+	}
+}
+
+func (t *timeline) addBlock(header *protocol.ShardHeader) {
+	previousTime, isNext := t.newestTimes[header.Shard], header.Height == t.nextHeights[header.Shard]
+	t.newestTimes[header.Shard], t.nextHeights[header.Shard] = header.Timestamp, header.Height+1
+	number := uint64(header.Timestamp / sampleMillis)
+	if header.Timestamp > previousTime+sampleMillis || !isNext {
 		for age := range min(number-uint64(previousTime.Add(-stallMargin)/sampleMillis)+1, maxSamples) {
 			t.getSample(number - age).isUnknown = true
 		}
 	}
 	s := t.getSample(number)
-	for _, block := range d.blocks {
-		header := &block.Header
-		s.transferCount, s.epoch = s.transferCount+header.TransferCount, max(s.epoch, header.Epoch)
-		if header.TransferCount > 0 { // An idle leader repeats its last report.
-			s.commitP99Millis = max(s.commitP99Millis, header.Load.CommitP99Millis)
-		}
+	s.transferCount, s.epoch = s.transferCount+header.TransferCount, max(s.epoch, header.Epoch)
+	if header.TransferCount > 0 { // An idle leader repeats its last report.
+		s.commitP99Millis = max(s.commitP99Millis, header.Load.CommitP99Millis)
 	}
 }
 

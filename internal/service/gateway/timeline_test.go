@@ -8,6 +8,53 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// newDownload returns the next blocks of the shard of headers, which are final at rootTime.
+func newDownload(line *timeline, rootTime protocol.Timestamp, headers ...protocol.ShardHeader) download {
+	d := download{head: new(protocol.HeaderProof)}
+	for index, header := range headers {
+		header.Height = line.nextHeights[header.Shard] + protocol.Height(index)
+		d.blocks, d.head.Header = append(d.blocks, &protocol.ShardBlock{Header: header}), header
+	}
+	d.head.Root.Header.Timestamp = rootTime
+	return d
+}
+
+func addHeader(line *timeline, header protocol.ShardHeader) {
+	line.addDownload(newDownload(line, header.Timestamp, header))
+}
+
+func TestTimelineDoesNotDependOnAPauseOfTheGateway(t *testing.T) {
+	const start, blockMillis = 1000 * sampleMillis, 250
+	for pauseStart := protocol.Timestamp(start + 6000); pauseStart < start+9000; pauseStart += blockMillis {
+		line := newTimeline(1)
+		var backlog []protocol.ShardHeader
+		for now := protocol.Timestamp(start); now <= start+15000; now += blockMillis {
+			if backlog = append(backlog, protocol.ShardHeader{Timestamp: now, TransferCount: 25}); now < pauseStart || now >= pauseStart+2000 {
+				line.addDownload(newDownload(line, now, backlog...))
+				backlog = nil
+			}
+		}
+		var rates []uint32
+		for _, s := range line.listSamples() {
+			rates = append(rates, s.GetTransfersPerSecond())
+		}
+		require.Equal(t, []uint32{100, 100, 100, 100}, rates, "pause from %d ms", pauseStart-start)
+	}
+}
+
+func TestTimelineOmitsASampleWithASkippedBlock(t *testing.T) {
+	const start = 1000 * sampleMillis
+	line := newTimeline(1)
+	for second := range protocol.Timestamp(13) {
+		d := newDownload(line, 0, protocol.ShardHeader{Timestamp: start + 1000*second, TransferCount: 100})
+		if second == 8 {
+			d.blocks[0].Header.Height++
+		}
+		line.addDownload(d)
+	}
+	require.Len(t, line.listSamples(), 2, "only the samples of seconds 3 and 9 are known")
+}
+
 func TestTimelineListsOnlyCompleteSamples(t *testing.T) {
 	const firstNumber = 1000
 	type row struct{ second, rate int }
@@ -15,9 +62,7 @@ func TestTimelineListsOnlyCompleteSamples(t *testing.T) {
 	addSeconds := func(start, end int, shards ...protocol.ShardID) (rows []row) {
 		for second := start; second < end; second++ {
 			for _, shard := range shards {
-				head := &protocol.HeaderProof{Header: protocol.ShardHeader{Shard: shard, TransferCount: 50}}
-				head.Root.Header.Timestamp = protocol.Timestamp(firstNumber*sampleMillis + second*1000)
-				line.addDownload(download{[]*protocol.ShardBlock{{Header: head.Header}}, head})
+				addHeader(line, protocol.ShardHeader{Shard: shard, TransferCount: 50, Timestamp: protocol.Timestamp(firstNumber*sampleMillis + second*1000)})
 			}
 		}
 		for _, s := range line.listSamples() {
@@ -30,7 +75,7 @@ func TestTimelineListsOnlyCompleteSamples(t *testing.T) {
 	require.Equal(t, before, addSeconds(6, 11, 0, 1))
 	require.Equal(t, before, addSeconds(11, 22, 0), "shard 1 is stalled")
 	require.Equal(t, append(before, row{24, 100}), addSeconds(22, 29, 0, 1))
-	require.Equal(t, append(before, row{24, 100}, row{63, 100}), addSeconds(60, 67, 0, 1), "the root or the gateway has paused")
+	require.Equal(t, append(before, row{24, 100}, row{63, 100}), addSeconds(60, 67, 0, 1), "the root has paused")
 	require.Equal(t, []row{{903, 100}}, addSeconds(900, 907, 0, 1))
 }
 
@@ -39,12 +84,10 @@ func TestTimelineReportsTheSumTheWorstLatencyAndTheNewestEpoch(t *testing.T) {
 	type row struct{ rate, p99Millis, epoch int }
 	line := newTimeline(2)
 	addBlock := func(shard protocol.ShardID, index int, values row) (rows []row) {
-		head := &protocol.HeaderProof{Header: protocol.ShardHeader{
-			Shard: shard, Epoch: protocol.Epoch(values.epoch),
+		addHeader(line, protocol.ShardHeader{
+			Shard: shard, Epoch: protocol.Epoch(values.epoch), Timestamp: protocol.Timestamp((firstNumber + index) * sampleMillis),
 			TransferCount: uint32(values.rate * sampleSeconds), Load: protocol.ShardLoad{CommitP99Millis: uint32(values.p99Millis)},
-		}}
-		head.Root.Header.Timestamp = protocol.Timestamp((firstNumber + index) * sampleMillis)
-		line.addDownload(download{[]*protocol.ShardBlock{{Header: head.Header}}, head})
+		})
 		for _, s := range line.listSamples() {
 			rows = append(rows, row{int(s.GetTransfersPerSecond()), int(s.GetCommitP99Ms()), int(s.GetEpoch())})
 		}
@@ -75,9 +118,7 @@ func TestTimelineOmitsTheSecondBeforeAStallAndIgnoresAnOverwrittenSample(t *test
 	addSeconds := func(first, last int, shards ...protocol.ShardID) (seconds []int) {
 		for second := first; second <= last; second++ {
 			for _, shard := range shards {
-				head := &protocol.HeaderProof{Header: protocol.ShardHeader{Shard: shard}}
-				head.Root.Header.Timestamp = protocol.Timestamp(start + second*1000)
-				line.addDownload(download{head: head})
+				addHeader(line, protocol.ShardHeader{Shard: shard, Timestamp: protocol.Timestamp(start + second*1000)})
 			}
 		}
 		for _, s := range line.listSamples() {
