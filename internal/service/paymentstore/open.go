@@ -11,12 +11,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/connlimit"
@@ -36,6 +38,12 @@ const (
 
 // databaseName is the entry of Config.Directory that holds the database in use.
 const databaseName = "store"
+
+// formatMarkerName names the marker file in which Pebble records its format major version.
+const formatMarkerName = "format-version"
+
+// ErrNewerFormat reports a database that a newer release has written. It is no damage.
+var ErrNewerFormat = errors.New("a newer release has written the database")
 
 // Config holds the settings of a Store.
 type Config struct {
@@ -155,12 +163,25 @@ func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 }
 
 func openPebble(path string, options *pebble.Options) (*pebble.DB, error) {
+	if err := checkPebbleFormat(path); err != nil {
+		return nil, err
+	}
 	db, err := pebble.Open(path, options)
 	// Pebble does not mark every parse error as corruption. A failed system call is no damage, unless a file is missing.
 	if errno, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errno == syscall.ENOENT) && !isLocked(path) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return db, err
+}
+
+// checkPebbleFormat refuses the files of another release. Pebble's own errors do not tell them from damage.
+func checkPebbleFormat(path string) error {
+	marker, _ := atomicfs.ReadMarker(vfs.Default, path, formatMarkerName) // pebble.Open reports a missing or damaged marker.
+	if format, err := strconv.ParseUint(marker, 10, 64); err == nil && format > uint64(databaseFormat) {
+		return fmt.Errorf("%w: its Pebble format is %d, expected at most %d; start the newer release, or use another directory",
+			ErrNewerFormat, format, databaseFormat)
+	}
+	return nil
 }
 
 func isLocked(path string) bool {
