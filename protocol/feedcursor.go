@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	// A cursor's text starts with feedCursorPrefix and its network, or with unnamedCursorPrefix if it has none.
+	// A cursor's text starts with feedCursorPrefix and its network, or with unnamedCursorPrefix if it has none. One with
+	// an AccountCursor starts with accountCursorPrefix, so that a truncated one does not parse.
+	accountCursorPrefix = "c3."
 	feedCursorPrefix    = "c2."
 	unnamedCursorPrefix = "c1."
 	offsetIndexBits     = 16
@@ -36,13 +38,14 @@ func (o TransferOffset) GetIndex() int { return int(o % (1 << offsetIndexBits)) 
 
 // FeedCursor divides all final transfers into earlier and later ones. It holds, by shard, the lowest offset
 // that is later. It depends only on the chains, so it is valid at every gateway, and a client can check
-// that no event repeats.
+// that no event repeats. A cursor from a verifying client also has an AccountCursor.
 type FeedCursor []ShardCursor
 
 // ShardCursor is an offset in the chain of one shard. A migration starts new chains under a new Network.
 type ShardCursor struct {
 	Network NetworkID
 	TransferOffset
+	Account *AccountCursor // Like Network, it is the same in each shard.
 }
 
 // NewGenesisCursor returns the cursor before the first transfer of any network.
@@ -53,40 +56,66 @@ func NewGenesisCursor(shardCount int) FeedCursor {
 // ParseFeedCursor is the inverse of FeedCursor.String. It ignores surrounding whitespace.
 func ParseFeedCursor(text string, shardCount int) (FeedCursor, error) {
 	var network NetworkID
-	offsets, hasPrefix := strings.CutPrefix(strings.TrimSpace(text), unnamedCursorPrefix)
-	if named, isNamed := strings.CutPrefix(strings.TrimSpace(text), feedCursorPrefix); isNamed {
+	position, accountText, hasAccount := strings.Cut(strings.TrimSpace(text), accountFieldSeparator)
+	prefix := feedCursorPrefix
+	if hasAccount {
+		prefix = accountCursorPrefix
+	}
+	offsets, hasPrefix := strings.CutPrefix(position, unnamedCursorPrefix)
+	if named, isNamed := strings.CutPrefix(position, prefix); isNamed || hasAccount {
 		name, rest, _ := strings.Cut(named, ".")
-		offsets, hasPrefix = rest, network.UnmarshalText([]byte(name)) == nil
+		offsets, hasPrefix = rest, isNamed && network.UnmarshalText([]byte(name)) == nil
 	}
-	if !hasPrefix || strings.Count(offsets, ".")+1 != shardCount {
-		return nil, fmt.Errorf("%w %.80q: expected c2.NETWORK and one .HEIGHT-INDEX for each of %d shards", ErrInvalidCursor, text, shardCount)
+	if !hasPrefix {
+		return nil, fmt.Errorf("%w %.80q: expected c2.NETWORK and one .HEIGHT-INDEX for each of %d shards, or a whole c3 cursor", ErrInvalidCursor, text, shardCount)
 	}
-	var cursor FeedCursor
-	for offset := range strings.SplitSeq(offsets, ".") {
+	cursor, err := parseOffsets(offsets, network, shardCount)
+	if err == nil && hasAccount {
+		var account *AccountCursor
+		account, err = parseAccountCursor(accountText, network, shardCount)
+		cursor = cursor.WithAccount(account)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w %.80q: %.200s", ErrInvalidCursor, text, err.Error())
+	}
+	return cursor, nil
+}
+
+func parseOffsets(text string, network NetworkID, shardCount int) (cursor FeedCursor, _ error) {
+	if strings.Count(text, ".")+1 != shardCount {
+		return nil, fmt.Errorf("expected one .HEIGHT-INDEX for each of %d shards", shardCount)
+	}
+	for offset := range strings.SplitSeq(text, ".") {
 		heightText, indexText, _ := strings.Cut(offset, "-")
 		height, heightErr := strconv.ParseUint(heightText, 10, offsetHeightBits)
 		index, indexErr := strconv.ParseUint(indexText, 10, offsetIndexBits)
 		if heightErr != nil || indexErr != nil || height == 0 {
-			return nil, fmt.Errorf("%w: shard %d has offset %.40q, expected HEIGHT-INDEX with a height above 0", ErrInvalidCursor, len(cursor), offset)
+			return nil, fmt.Errorf("shard %d has offset %.40q, expected HEIGHT-INDEX with a height above 0", len(cursor), offset)
 		}
-		cursor = append(cursor, ShardCursor{network, NewTransferOffset(Height(height), int(index))})
+		cursor = append(cursor, ShardCursor{Network: network, TransferOffset: NewTransferOffset(Height(height), int(index))})
 	}
 	return cursor, nil
 }
 
 // String returns the text form, which is empty for a nil cursor.
 func (c FeedCursor) String() string {
-	if len(c) == 0 {
+	switch {
+	case len(c) == 0:
 		return ""
+	case c.GetAccount() != nil:
+		return accountCursorPrefix + c[0].Network.String() + "." + c.formatOffsets() + accountFieldSeparator + c.GetAccount().formatFields()
+	case c[0].Network == NetworkID{}:
+		return unnamedCursorPrefix + c.formatOffsets()
 	}
+	return feedCursorPrefix + c[0].Network.String() + "." + c.formatOffsets()
+}
+
+func (c FeedCursor) formatOffsets() string {
 	offsets := make([]string, len(c))
 	for shard, offset := range c {
 		offsets[shard] = fmt.Sprintf("%d-%d", offset.GetHeight(), offset.GetIndex())
 	}
-	if c[0].Network == (NetworkID{}) {
-		return unnamedCursorPrefix + strings.Join(offsets, ".")
-	}
-	return feedCursorPrefix + c[0].Network.String() + "." + strings.Join(offsets, ".")
+	return strings.Join(offsets, ".")
 }
 
 // CheckNetwork refuses a cursor of another network or of format 1, whose heights would skip events of network.
@@ -103,7 +132,7 @@ func (c FeedCursor) CheckNetwork(network NetworkID) error {
 // MarshalText implements encoding.TextMarshaler.
 func (c FeedCursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
-// Covers reports whether c is at or after other, which has the same length, in every shard.
+// Covers reports whether the offsets of c are at or after those of other, which has the same length, in every shard.
 func (c FeedCursor) Covers(other FeedCursor) bool {
 	return slices.EqualFunc(c, other, func(own, bound ShardCursor) bool { return own.TransferOffset >= bound.TransferOffset })
 }
