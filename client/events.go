@@ -57,10 +57,10 @@ type pageVerifier struct {
 	isDescending bool
 	start        protocol.FeedCursor // Of the request.
 
-	cursor     protocol.FeedCursor   // Beyond the events so far.
-	header     *protocol.ShardHeader // Of the latest event.
-	rootHeight protocol.RootHeight   // At which header is final.
-	body       *protocol.ShardBody   // Of header, without its transfers; nil until an event has proved it.
+	cursor protocol.FeedCursor   // Beyond the events so far.
+	header *protocol.ShardHeader // Of the latest event.
+	root   *protocol.RootHeader  // At which header is final.
+	body   *protocol.ShardBody   // Of header, without its transfers; nil until an event has proved it.
 
 	verifiedCount int // The events and payouts that verifyPage has verified, also if it has failed.
 }
@@ -165,14 +165,14 @@ func (v *pageVerifier) verifyBlock(ctx context.Context, data []byte) (*protocol.
 	if err := v.gateway.client.pastVerifier.verifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
 		return nil, err
 	}
-	v.rootHeight, v.body = proof.Final.Root.Header.Height, nil
+	v.root, v.body = &proof.Final.Root.Header, nil
 	return proof.VerifyAncestry()
 }
 
 // recordWrite makes the client's later reads reflect the latest event's block, and its credits of payments (S11).
 func (v *pageVerifier) recordWrite(payments []protocol.Payment) {
 	session := v.gateway.client.session
-	session.AddTokens(session.GetBlockTokens(v.header, v.rootHeight, payments))
+	session.AddTokens(session.GetBlockTokens(v.header, v.root, payments))
 }
 
 func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEvent, error) {

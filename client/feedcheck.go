@@ -138,7 +138,7 @@ func (f *feedCheck) readBalance(ctx context.Context, sample *balanceSample) erro
 	c.locatePayees(ctx, payments, heads.Headers[heads.GetSlotAuthority()].Slots.Version)
 	var tokens []protocol.Token
 	for _, header := range heads.Headers {
-		tokens = append(tokens, c.session.GetBlockTokens(header, heads.RootHeight, payments)...)
+		tokens = append(tokens, c.session.GetBlockTokens(header, &heads.proofs[0].Root.Header, payments)...)
 	}
 	balance, err := c.GetBalance(ctx, f.address, tokens...)
 	if err == nil {

@@ -31,7 +31,7 @@ func (c *Client) searchArchive(ctx context.Context, subject *receipt.Subject, pr
 	if status.Status == StatusCommitted {
 		transfer, header := status.GetExecution()
 		c.locatePayees(ctx, transfer.Payments, header.Slots.Version)
-		status.Tokens = c.session.GetBlockTokens(header, status.Final.Root.Header.Height, transfer.Payments)
+		status.Tokens = c.session.GetBlockTokens(header, &status.Final.Root.Header, transfer.Payments)
 	}
 	return status
 }

@@ -73,6 +73,7 @@ func TestEncodingVectors(t *testing.T) {
 		"transfer":               encode(transfer),
 		"transfer_key":           transfer.Key().String(),
 		"transfer_body_hash":     transfer.BodyHash().String(),
+		"ancestor_proof":         encode(&protocol.AncestorProof{Hash: protocol.Hash{12}, Path: newExampleAncestors().Prove(2)}),
 		"outcome":                encode(outcome),
 		"outcome_hash":           outcome.Hash().String(),
 		"empty_list_root":        merkle.NewTree(nil).Root().String(),

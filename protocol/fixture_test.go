@@ -68,7 +68,13 @@ func newExampleRootBlock() *protocol.RootBlock {
 		Network: getExampleNetwork(), Epoch: 2, View: 9, Height: 7, Parent: protocol.Hash{1}, ParentView: 8,
 		Timestamp: 1_700_000_000_250, Kind: protocol.RootClosing, BodyHash: body.Hash(), HeadersRoot: newExampleHeadersTree().Root(),
 		NextCommittee: newCommittee(4, 2).Hash(), StateHash: protocol.Hash{3},
+		ProtocolVersion: 4, ParametersHash: protocol.Hash{4}, AncestorsRoot: newExampleAncestors().Root(),
 	}}
+}
+
+// newExampleAncestors is the tree of the blocks before the example root block.
+func newExampleAncestors() *merkle.Tree {
+	return merkle.NewTree([]protocol.Hash{{10}, {11}, {12}, {13}, {14}, {15}, {1}})
 }
 
 // newExampleHeadersTree has the example shard header as the head of shard 1 of 3.

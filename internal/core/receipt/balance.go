@@ -29,14 +29,20 @@ type Balance struct {
 	Shard       protocol.ShardID
 	Height      protocol.Height      // Of the shard block after which the account was read.
 	RootHeight  protocol.RootHeight  // At which that block is its shard's head.
-	Timestamp   protocol.Timestamp   // Of that root block.
+	Timestamp   protocol.Timestamp   // Of that root block: the time as of which the account had Amount.
+	RootID      protocol.RootID      // Of that root block.
 	SlotVersion protocol.SlotVersion // By which Shard owns the account.
 	Confirmed   []protocol.Position  // The staged credits after that block that count, by source; may be empty.
 }
 
+// GetRootBlock returns the root block at which the account had Amount.
+func (b Balance) GetRootBlock() protocol.RootReference {
+	return protocol.RootReference{Height: b.RootHeight, Timestamp: b.Timestamp, ID: b.RootID}
+}
+
 // GetToken returns the token that keeps a later read from being older than b.
 func (b Balance) GetToken() protocol.Token {
-	token := NewHeightToken(b.RootHeight, b.Shard, b.Height)
+	token := NewHeightToken(0, b.Shard, b.Height).WithRootBlock(b.GetRootBlock())
 	token.SlotVersion = b.SlotVersion
 	return token
 }
@@ -84,7 +90,8 @@ func (p *BalanceProof) Verify(address protocol.Address, after []protocol.Token) 
 	return Balance{
 		DebitCount: account.DebitCount, BlockTime: header.Timestamp,
 		Amount: account.Balance + confirmed, Exists: exists || hasConfirmed, Shard: header.Shard, Height: header.Height,
-		RootHeight: root.Height, Timestamp: root.Timestamp, SlotVersion: header.Slots.Version, Confirmed: p.Final.Status.Confirmed,
+		RootHeight: root.Height, Timestamp: root.Timestamp, RootID: protocol.NewRootID(root.Hash()),
+		SlotVersion: header.Slots.Version, Confirmed: p.Final.Status.Confirmed,
 	}, nil
 }
 
@@ -124,7 +131,7 @@ func raiseRootHeight(tokens []protocol.Token, shard protocol.ShardID, height pro
 	if index < 0 {
 		return append(tokens, NewHeightToken(height, shard, 0))
 	}
-	tokens[index].RootHeight = max(tokens[index].RootHeight, height)
+	tokens[index] = tokens[index].WithRootBlock(protocol.RootReference{Height: max(tokens[index].RootHeight, height)})
 	return tokens
 }
 

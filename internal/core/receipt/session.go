@@ -75,9 +75,9 @@ func (s *Session) ListUnlocatedPayees(payments []protocol.Payment, version proto
 }
 
 // GetBlockTokens returns the tokens of payments, which the block of header has executed and which are final at
-// rootHeight. A block does not name the shards that it credits, so the tokens cover all of them while a payee is
+// root. A block does not name the shards that it credits, so the tokens cover all of them while a payee is
 // unlocated. An owner by a later slot version is sufficient, because a move carries all earlier credits (S11).
-func (s *Session) GetBlockTokens(header *protocol.ShardHeader, rootHeight protocol.RootHeight, payments []protocol.Payment) []protocol.Token {
+func (s *Session) GetBlockTokens(header *protocol.ShardHeader, root *protocol.RootHeader, payments []protocol.Payment) []protocol.Token {
 	var outcome protocol.Outcome
 	if len(s.ListUnlocatedPayees(payments, header.Slots.Version)) > 0 {
 		outcome.DestinationMask = math.MaxUint64
@@ -85,9 +85,7 @@ func (s *Session) GetBlockTokens(header *protocol.ShardHeader, rootHeight protoc
 	for _, payment := range payments {
 		outcome.DestinationMask |= protocol.GetDestinationBit(s.GetOwner(payment.Payee))
 	}
-	proof := protocol.HeaderProof{Header: *header}
-	proof.Root.Header.Height = rootHeight
-	return protocol.GetTokens(&proof, &outcome)
+	return protocol.GetTokens(&protocol.HeaderProof{Header: *header, Root: protocol.RootProof{Header: *root}}, &outcome)
 }
 
 // AddTokens records the tokens of a verified write.
@@ -147,7 +145,8 @@ func (s *Session) addToken(token protocol.Token) {
 	if s.tokens[token.Destination] == nil {
 		s.tokens[token.Destination] = make([]protocol.Token, len(s.tokens))
 	}
-	mergeToken(s.tokens[token.Destination], token)
+	// The client links each root block to its chain when it verifies the proof, so the session needs only the height.
+	mergeToken(s.tokens[token.Destination], token.WithRootBlock(protocol.RootReference{Height: token.RootHeight}))
 }
 
 func mergeToken(bySource []protocol.Token, token protocol.Token) {

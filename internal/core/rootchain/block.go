@@ -152,6 +152,7 @@ func newTransition(parent *State, view protocol.View, timestamp protocol.Timesta
 	s := *parent
 	s.Shards = slices.Clone(parent.Shards)
 	s.Height, s.Timestamp, s.lastView = parent.Height+1, timestamp, view
+	s.Ancestors = parent.Ancestors.Append(parent.BlockHash)
 	s.now.uptime += min(timestamp.Sub(parent.Timestamp), s.Parameters.RootTimeout)
 	if view.GetRun() != parent.lastView.GetRun() {
 		s.now.runCount++
@@ -181,7 +182,8 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	header := protocol.RootHeader{
 		Network: s.Network, Epoch: s.Epoch, View: s.lastView, Height: s.Height, Timestamp: s.Timestamp,
 		Parent: t.parent.BlockHash, ParentView: parentView,
-		BodyHash: body.Hash(),
+		BodyHash: body.Hash(), AncestorsRoot: s.Ancestors.Root(),
+		ProtocolVersion: protocol.ProtocolVersion, ParametersHash: t.parent.Parameters.Hash(),
 	}
 	shardCount := protocol.ShardID(len(s.Shards))
 	for shard := range shardCount {

@@ -108,6 +108,9 @@ func TestApplyChecksEveryDerivedField(t *testing.T) {
 		"headers root":   func(h *header) { h.HeadersRoot[0]++ },
 		"next committee": func(h *header) { h.NextCommittee[0]++ },
 		"state hash":     func(h *header) { h.StateHash[0]++ },
+		"version":        func(h *header) { h.ProtocolVersion++ },
+		"parameters":     func(h *header) { h.ParametersHash[0]++ },
+		"ancestors":      func(h *header) { h.AncestorsRoot[0]++ },
 	} {
 		block := *closing
 		mutate(&block.Header)

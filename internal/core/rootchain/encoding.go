@@ -57,6 +57,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.Uint(c, &s.EpochStart)
 	codec.Uint(c, &s.Height)
 	codec.Uint(c, &s.Timestamp)
+	s.Ancestors.Code(c)
 	codec.ListFunc(c, &s.Validators, protocol.MaxValidators, codeValidator)
 	s.Evidence.Code(c)
 	codec.Uint(c, &s.RewardPool)

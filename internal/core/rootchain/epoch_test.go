@@ -176,7 +176,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "3b2b69eef43797c9e86cb505c88df5e3285cbc5e00a7a3f93c11b48361b09bde", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "6ab12af556c4fbf56298d41377d09f55f066ffc0632816f0419738182004ae43", d.State.GetAssignmentHashes()[0].Hash.String())
 	require.Equal(t, "54abcdbd4bf560a2c401702fb7e0c61919108fa54094f7b2b8617d8840f0758b", d.State.Assignment.Hash().String())
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -33,7 +34,8 @@ type State struct {
 	EpochStart protocol.Timestamp // Of the closing block or genesis that opened Epoch.
 	Height     protocol.RootHeight
 	Timestamp  protocol.Timestamp
-	BlockHash  protocol.Hash // At genesis, the hash of the state.
+	BlockHash  protocol.Hash      // At genesis, the hash of the state.
+	Ancestors  merkle.Accumulator // Of the hashes of the blocks below Height.
 
 	Validators     []Validator       // Indexed by ValidatorID.
 	Evidence       reputation.Window // The source of the scores in Validators.

@@ -43,4 +43,5 @@ const (
 	DomainInboxEntries
 	DomainSignedTransfer
 	DomainDeferralTable
+	DomainParameters
 )

@@ -73,6 +73,9 @@ function readRootHeader(reader: Reader) {
     headersRoot: reader.readHash(),
     nextCommittee: reader.readHash(),
     stateHash: reader.readHash(),
+    protocolVersion: reader.readNumber(),
+    parametersHash: reader.readHash(),
+    ancestorsRoot: reader.readHash(),
   }));
 }
 
