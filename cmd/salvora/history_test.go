@@ -48,7 +48,11 @@ func TestHistoryWithFeesRewardsBondsAndAccountPricesSumsToTheBalance(t *testing.
 	key := protocol.DeriveDevelopmentKey(0)
 	payer, newPayee := protocol.Address(key.Public()), protocol.Address(protocol.DeriveDevelopmentKey(1000).Public())
 	for payee, amount := range map[protocol.Address]protocol.Amount{newPayee: 3, payer: 9, protocol.GetBondAddress(): bond} {
-		_, err := f.ledger.Pay(f.ctx, key, payee, amount)
+		transfer, err := f.ledger.NewTransfer(key, nil, protocol.Payment{Payee: payee, Amount: amount})
+		require.NoError(t, err)
+		transfer.MaxCharge += accountPrice
+		transfer.Sign(key)
+		_, err = f.ledger.SubmitAndWait(f.ctx, transfer, client.StatusSettled)
 		require.NoError(t, err)
 	}
 	_, err := f.ledger.Pay(f.ctx, key, newPayee, protocol.MaxAmount/2)

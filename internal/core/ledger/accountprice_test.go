@@ -35,7 +35,7 @@ func TestSmallPaymentToANewPayeeCostsTheAccountPriceOnce(t *testing.T) {
 		debits := forged.Body.Debits
 		debits[0].AccountPrice, debits[1].AccountPrice = debits[1].AccountPrice, debits[0].AccountPrice
 		forged.Header.PayloadRoot, forged.Header.PayloadSize = forged.Body.ComputeHashAndSize()
-		require.ErrorContains(t, verifyBlock(n.States[0], n.Root, &forged), "account charges")
+		require.ErrorContains(t, verifyBlock(n.States[0], n.Root, &forged), "debits[0]")
 
 		n.FinalizeBlock(first)
 		second := n.CommitBlock(0, n.NewBatch(n.Accounts[0][1], small))

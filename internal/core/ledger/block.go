@@ -57,7 +57,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	block.Header.ClaimsHash = protocol.HashClaims(body.ListClaims())
 	var exclusions []Exclusion
 	body.Transfers, exclusions = e.transfers.applyDraft(view, &draft)
-	body.Debits, body.Acknowledged = e.transfers.debits, s.getFinalCursors(view)
+	body.Debits, body.Acknowledged = e.getDebits(), s.getFinalCursors(view)
 	body.Deferrals = s.getDeferrals().buildUpdate(view.GetHead(s.header.Shard).Height, draft.Deferred)
 	block.Header.PayloadRoot, block.Header.PayloadSize = body.DeriveHashAndSize(e.getBodyHashes())
 	block.Header.TransferCount = uint32(len(body.Transfers))

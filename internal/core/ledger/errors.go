@@ -27,7 +27,7 @@ func IsBusy(err error) bool {
 	return errors.Is(err, ErrDestinationBusy) || errors.Is(err, ErrBlockFull) || errors.Is(err, ErrSlotFrozen)
 }
 
-// IsAwaitingCredit reports whether err can end with a credit, or with the decision on a staged one.
-func IsAwaitingCredit(err error) bool {
-	return errors.Is(err, ErrCreditUndecided) || errors.Is(err, ErrUnknownPayer) || errors.Is(err, ErrFeeNotCovered)
+// IsPremature reports whether err can end with a later root block: by its time, a credit, or the decision on a staged one.
+func IsPremature(err error) bool {
+	return errors.Is(err, ErrAnchorAhead) || errors.Is(err, ErrCreditUndecided) || errors.Is(err, ErrUnknownPayer) || errors.Is(err, ErrFeeNotCovered)
 }

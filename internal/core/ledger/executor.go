@@ -42,7 +42,7 @@ func newExecutor(parent *State, now protocol.Timestamp, transferCount int) *exec
 	e := executors.Get().(*executor)
 	e.parent, e.inbox = parent, newInbox(parent)
 	e.balances.resetChanges(parent, accountsPerTransfer*transferCount)
-	e.transfers.resetTransfers(&e.balances, now, make([]protocol.Outcome, 0, transferCount), slices.Grow([]protocol.Debit(nil), transferCount))
+	e.transfers.resetTransfers(&e.balances, now, make([]protocol.Outcome, 0, transferCount), make([]protocol.Debit, 0, transferCount))
 	return e
 }
 
@@ -110,6 +110,14 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 	header.OutcomeRoot, header.StateRoot, header.OutboxRoot = outcomeTree.Root(), roots.StateRoot, roots.OutboxRoot
 	state.setHeader(header)
 	return &Execution{State: state, Outcomes: outcomes, OutcomeTree: outcomeTree}
+}
+
+// getDebits returns nil for a block without transfers, as decoding it does.
+func (e *executor) getDebits() []protocol.Debit {
+	if len(e.transfers.debits) == 0 {
+		return nil
+	}
+	return e.transfers.debits
 }
 
 func (e *executor) getBodyHashes() []protocol.Hash {

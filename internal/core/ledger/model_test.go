@@ -107,7 +107,7 @@ func (m *ledgerModel) commitBlock(t *rapid.T) {
 		}
 	}
 	require.Equal(t, expected.Transfers, execution.Block.Body.Transfers)
-	require.Equal(t, expected.Debits, append([]protocol.Debit(nil), execution.Block.Body.Debits...))
+	require.Equal(t, expected.Debits, execution.Block.Body.Debits)
 	n.FinalizeBlock(execution)
 	m.auditShards(t)
 }

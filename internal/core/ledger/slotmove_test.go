@@ -122,9 +122,9 @@ func TestS17MoveKeepsBalancesAndOutcomesInOneShard(t *testing.T) {
 			state := f.CommitBlock(owner, debit).State
 			proof, err := state.ProveBalance(f.moved.Address)
 			require.NoError(t, err)
-			balance, _, err := proof.VerifyAccount(state.Header(), f.moved.Address)
+			account, _, err := proof.VerifyAccount(state.Header(), f.moved.Address)
 			require.NoError(t, err)
-			require.EqualValues(t, initialBalance-5+20-1, balance)
+			require.EqualValues(t, initialBalance-5+20-1, account.Balance)
 		})
 	}
 }

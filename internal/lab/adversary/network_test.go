@@ -167,7 +167,7 @@ func (n *network) runUntil(condition func() bool, timeout time.Duration) {
 
 func (n *network) newTransfer(payer *crypto.SigningKey) *protocol.Transfer {
 	payment := protocol.Payment{Payee: n.accounts[n.world.Random().IntN(accountCount)].Public(), Amount: 1}
-	validUntil := n.world.Now().Add(protocol.ExecutionWindow - 5*time.Second)
+	validUntil := n.world.Now().Add(ledgertest.MaxValidity)
 	transfer := ledgertest.SignTransfer(n.getRoot().Network, payer, n.world.Random().Uint64(), validUntil, payment)
 	n.model.ObserveTransfer(transfer)
 	return transfer

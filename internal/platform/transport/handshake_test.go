@@ -24,7 +24,7 @@ func TestHandshakeRefusals(t *testing.T) {
 		configureDialer func(*Transport)
 		expectedError   string
 	}{
-		"other network":    {func(transport *Transport) { transport.config.Network[0] = 1 }, "it has protocol version 3 on network 01"},
+		"other network":    {func(transport *Transport) { transport.config.Network[0] = 1 }, "it has protocol version 4 on network 01"},
 		"unregistered key": {useKey(99), "not the identity of another registered validator"},
 		"listener's key":   {useKey(1), "not the identity of another registered validator"},
 		"certificate without its private key": {func(transport *Transport) {

@@ -24,5 +24,5 @@ func TestPeerOfFormat1IsRefusedByName(t *testing.T) {
 		require.ErrorContains(t, nodes[0].runHandshake(t.Context(), conn, dialed), expectedError)
 	}
 	requireRefusal(tls.Client, nil, "it has protocol version 1 on network 0123")
-	requireRefusal(tls.Server, nodes[0].getPeer(1), "peer is incompatible with protocol version 3")
+	requireRefusal(tls.Server, nodes[0].getPeer(1), "peer is incompatible with protocol version 4")
 }

@@ -14,7 +14,8 @@ import (
 // FuzzParseTransfer requires that peers can decode every transfer that the API accepts.
 func FuzzParseTransfer(f *testing.F) {
 	network, address := protocol.NetworkID{1}, protocol.Address(protocol.DeriveDevelopmentKey(0).Public())
-	seed := fmt.Appendf(nil, `{"transfer":{"network_id":%q,"payer":%q,"id":%q,"reference":"YQ==","payments":[{"payee":%q,"amount":"25"}]}}`,
+	seed := fmt.Appendf(nil, `{"transfer":{"network_id":%q,"payer":%q,"id":%q,"anchor_time_ms":1,"max_charge":"0",`+
+		`"reference":"YQ==","payments":[{"payee":%q,"amount":"25"}]}}`,
 		network, address, protocol.TransferID{2}, address)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {

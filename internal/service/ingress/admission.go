@@ -206,7 +206,7 @@ func (a *admitter) admitTransfer(e *entry, state *ledger.State) bool {
 		e.isForwarded = true
 	case err == nil || state.Header().Height != root.GetHead(e.request.Shard).Height || !state.IsOwner(e.Payer):
 		e.isForwarded = true
-	case ledger.IsAwaitingCredit(err) && root.Timestamp < e.request.admissionTimestamp:
+	case ledger.IsPremature(err) && root.Timestamp < e.request.admissionTimestamp:
 		e.request.unfundedEntries = append(e.request.unfundedEntries, e)
 		return false
 	case errors.Is(err, ledger.ErrDuplicate):

@@ -133,10 +133,10 @@ func (f *fixture) verifyEvents(events []Event) (ids []eventID) {
 		require.NoError(f.t, err)
 		var group protocol.TransferGroup
 		require.NoError(f.t, codec.Decode(event.TransferProof, &group))
-		transfer, result, err := group.VerifyTransfer(header, event.Offset.GetIndex())
+		transfer, debit, err := group.VerifyTransfer(header, event.Offset.GetIndex())
 		require.NoError(f.t, err)
 		require.Equal(f.t, transfer, event.Transfer)
-		require.Equal(f.t, result, event.Result)
+		require.Equal(f.t, debit, event.Debit)
 		ids = append(ids, eventID{blockID{header.Shard, header.Height}, event.Offset.GetIndex()})
 	}
 	return ids

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,7 +59,7 @@ func TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock(t *testing.T) {
 		var transfers []*protocol.Transfer
 		for index := range 4 * backlogTicks {
 			key := ledgertest.FindAccount(detector.root.Slots.SlotTable, 0, 100+index)
-			transfers = append(transfers, ledgertest.SignTransfer(detector.network, key, 1, n.Root.Timestamp.Add(time.Minute), protocol.Payment{Payee: funder.Address, Amount: 1}))
+			transfers = append(transfers, ledgertest.SignTransfer(detector.network, key, 1, n.Root.Timestamp.Add(ledgertest.MaxValidity), protocol.Payment{Payee: funder.Address, Amount: 1}))
 			execution := n.CommitBlock(0, n.NewTransfer(funder, key.Public(), 1))
 			if detector.observeTick(); index > delay {
 				detector.reportOverdue(transfers[index-delay], false, 0)

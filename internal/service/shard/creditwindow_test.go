@@ -51,7 +51,7 @@ func (n *network) newLargestTransfer() *protocol.Transfer {
 			payments = append(payments, protocol.Payment{Payee: payee, Amount: 1})
 		}
 	}
-	return ledgertest.SignTransfer(n.root.Network, n.findAccount(0), n.transferCount, n.world.Now().Add(time.Minute), payments...)
+	return ledgertest.SignTransfer(n.root.Network, n.findAccount(0), n.transferCount, n.world.Now().Add(ledgertest.MaxValidity), payments...)
 }
 
 func TestUnboundedGrowthBurstOfPaymentsToASlowCommittee(t *testing.T) {

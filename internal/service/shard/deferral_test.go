@@ -42,7 +42,7 @@ func TestL3PayersThatAreCreatedLateCauseNoVoteAgainstTheLeader(t *testing.T) {
 			return hosttest.DefaultLink()
 		})
 		signPayment := func(payer *protocol.SigningKey, number uint64, payee protocol.Address) *protocol.Transfer {
-			return ledgertest.SignTransfer(n.root.Network, payer, number, n.world.Now().Add(time.Minute), protocol.Payment{Payee: payee, Amount: 1})
+			return ledgertest.SignTransfer(n.root.Network, payer, number, n.world.Now().Add(ledgertest.MaxValidity), protocol.Payment{Payee: payee, Amount: 1})
 		}
 		for number := range uint64(1000) {
 			payer := protocol.DeriveDevelopmentKey(accountCount + number)
@@ -67,7 +67,7 @@ func TestS23SmallPaymentToANewPayeeDoesNotWaitForAStalledCommittee(t *testing.T)
 	term, payee := n.getTerm(), ledgertest.FindAccount(n.root.Slots.SlotTable, 1, accountCount).Public()
 	filterMessages(n, func(packet hosttest.Packet, _ *shard.Vote) bool { return term.Committee.HasMember(packet.From) })
 	signPayment := func(source protocol.ShardID, amount protocol.Amount) *protocol.Transfer {
-		return ledgertest.SignTransfer(n.root.Network, n.findAccount(source), 0, n.world.Now().Add(time.Minute), protocol.Payment{Payee: payee, Amount: amount})
+		return ledgertest.SignTransfer(n.root.Network, n.findAccount(source), 0, n.world.Now().Add(ledgertest.MaxValidity), protocol.Payment{Payee: payee, Amount: amount})
 	}
 	n.forwardTransfer(signPayment(0, accountPrice))
 	isStaged := func() bool { return len(n.final[1].ProveStaged(payee).Bucket) > 0 }
@@ -101,7 +101,7 @@ func TestL3BurstOfOnePayerAtEveryMemberCausesNoWithholdingVote(t *testing.T) {
 	for _, member := range term.Committee.Members {
 		var transfers []*protocol.Transfer
 		for number := range uint64(150) {
-			transfers = append(transfers, ledgertest.SignTransfer(n.root.Network, payer, uint64(member)<<32|number, n.world.Now().Add(time.Minute), payments...))
+			transfers = append(transfers, ledgertest.SignTransfer(n.root.Network, payer, uint64(member)<<32|number, n.world.Now().Add(ledgertest.MaxValidity), payments...))
 		}
 		n.cores[member].Ingress.OpenStream(ingress.StreamOptions{Timeout: query.MaxTimeout, OnReport: func(report *ingress.Report) {
 			if report.Events[0].Status == receipt.StatusBusy {

@@ -118,7 +118,7 @@ func (n *network) findAccount(shard protocol.ShardID) *protocol.SigningKey {
 func (n *network) newTransfer() *protocol.Transfer {
 	n.transferCount++
 	payment := protocol.Payment{Payee: n.findAccount(1).Public(), Amount: 1}
-	return ledgertest.SignTransfer(n.root.Network, n.findAccount(0), n.transferCount, n.world.Now().Add(time.Minute), payment)
+	return ledgertest.SignTransfer(n.root.Network, n.findAccount(0), n.transferCount, n.world.Now().Add(ledgertest.MaxValidity), payment)
 }
 
 // forwardTransfer sends transfers to the newest leader of shard 0.

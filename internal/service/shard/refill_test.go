@@ -25,7 +25,7 @@ func TestL3TransfersThatExcludeEachOtherCauseNoVoteAgainstTheLeader(t *testing.T
 			var number uint64
 			signTransfer := func(payer *protocol.SigningKey, payments ...protocol.Payment) *protocol.Transfer {
 				number++
-				return ledgertest.SignTransfer(n.root.Network, payer, number, n.world.Now().Add(time.Minute), payments...)
+				return ledgertest.SignTransfer(n.root.Network, payer, number, n.world.Now().Add(ledgertest.MaxValidity), payments...)
 			}
 			signBurst := func(payer *protocol.SigningKey, count, payeeCount int, hasEqualIDs bool) (burst []*protocol.Transfer) {
 				for index := range count {

@@ -53,7 +53,7 @@ func TestPaymentToAFrozenSlotExecutesInTheFirstBlockAfterTheMove(t *testing.T) {
 		index++
 	}
 	payer, payment := ledgertest.FindAccount(n.root.Slots.SlotTable, 0, index), protocol.Payment{Payee: moved.Public(), Amount: 1}
-	transfer := ledgertest.SignTransfer(n.root.Network, payer, 0, n.world.Now().Add(time.Minute), payment)
+	transfer := ledgertest.SignTransfer(n.root.Network, payer, 0, n.world.Now().Add(ledgertest.MaxValidity), payment)
 	n.forwardTransfer(transfer) // Only once.
 	n.runUntil(func() bool { return n.final[0].Header().Slots.Version > 0 }, 3*time.Second)
 	_, isExecuted := n.final[0].GetOutcome(transfer.Payer, transfer.Key())

@@ -19,6 +19,8 @@ const (
 	RootInterval = 250 * time.Millisecond
 	// Validity is how long a new transfer stays valid after the root view's time.
 	Validity = 30 * time.Second
+	// MaxValidity is the longest validity that allows for block time to lag the local clock.
+	MaxValidity = protocol.ExecutionWindow - 5*time.Second
 )
 
 // Account is a development account.
