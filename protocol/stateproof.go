@@ -56,13 +56,19 @@ func (p *StateProof) Code(c *codec.Codec) {
 
 // VerifyAccount returns the record of address after the header's block.
 func (p *StateProof) VerifyAccount(header *ShardHeader, address Address) (account Account, exists bool, err error) {
+	account, exists, _, err = p.VerifyAccountAndSlot(header, address)
+	return account, exists, err
+}
+
+// VerifyAccountAndSlot is VerifyAccount, and also returns the record of the account's slot.
+func (p *StateProof) VerifyAccountAndSlot(header *ShardHeader, address Address) (account Account, exists bool, slot SlotRecord, err error) {
 	key := address.AccountKey()
-	record, _, err := p.verifyRecord(header, key.Slot(), TableAccounts, key[:])
+	record, slot, err := p.verifyRecord(header, key.Slot(), TableAccounts, key[:])
 	if err != nil || record == "" {
-		return Account{}, false, err
+		return Account{}, false, slot, err
 	}
 	_, account = ParseAccountRecord(record)
-	return account, true, nil
+	return account, true, slot, nil
 }
 
 // VerifyOutcome returns the outcome that the replay table holds for payer's transfer after the
@@ -73,27 +79,27 @@ func (p *StateProof) VerifyAccount(header *ShardHeader, address Address) (accoun
 func (p *StateProof) VerifyOutcome(header *ShardHeader, payer Address, key TransferKey) (outcome *Outcome, watermark Timestamp, err error) {
 	slot := payer.Slot()
 	replayKey := NewReplayKey(slot, key)
-	record, watermark, err := p.verifyRecord(header, slot, TableReplay, replayKey[:])
+	record, slotRecord, err := p.verifyRecord(header, slot, TableReplay, replayKey[:])
 	if err != nil || record == "" {
-		return nil, watermark, err
+		return nil, slotRecord.Watermark, err
 	}
-	return new(ParseReplayRecord(key, record)), watermark, nil
+	return new(ParseReplayRecord(key, record)), slotRecord.Watermark, nil
 }
 
 // verifyRecord returns an empty record for a proof of absence.
-func (p *StateProof) verifyRecord(header *ShardHeader, slot Slot, table Table, key []byte) (record string, watermark Timestamp, err error) {
+func (p *StateProof) verifyRecord(header *ShardHeader, slot Slot, table Table, key []byte) (record string, _ SlotRecord, err error) {
 	if err := p.Summary.Verify(header); err != nil {
-		return "", 0, err
+		return "", SlotRecord{}, err
 	}
 	slotRecord, found, err := p.Slot.VerifyKey(TableSlots.GetLayout(), p.Summary.Tables[TableSlots], AppendSlotKey(nil, slot))
 	if err != nil {
-		return "", 0, fmt.Errorf("%w: slot %d: %w", ErrInvalidProof, slot, err)
+		return "", SlotRecord{}, fmt.Errorf("%w: slot %d: %w", ErrInvalidProof, slot, err)
 	}
 	if !found || ParseSlotRecord(slotRecord).Owner != header.Shard {
-		return "", 0, fmt.Errorf("%w: %w: shard %d, slot %d", ErrInvalidProof, ErrSlotNotOwned, header.Shard, slot)
+		return "", SlotRecord{}, fmt.Errorf("%w: %w: shard %d, slot %d", ErrInvalidProof, ErrSlotNotOwned, header.Shard, slot)
 	}
 	if record, _, err = p.Record.VerifyKey(table.GetLayout(), p.Summary.Tables[table], key); err != nil {
-		return "", 0, fmt.Errorf("%w: %w", ErrInvalidProof, err)
+		return "", SlotRecord{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
-	return record, ParseSlotRecord(slotRecord).Watermark, nil
+	return record, ParseSlotRecord(slotRecord), nil
 }

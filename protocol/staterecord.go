@@ -41,7 +41,7 @@ func (t Table) GetLayout() trie.Layout {
 		TableAccounts: {KeySize: accountKeySize, RecordSize: accountKeySize + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 20},
 		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 12, IsInsertOnly: true},
 		TablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 7, LeafCapacity: 28, IsInsertOnly: true},
-		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2, PartitionBits: 7, LeafCapacity: 32},
+		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2 + 8, PartitionBits: 7, LeafCapacity: 32},
 	}[t]
 }
 
@@ -137,6 +137,8 @@ type SlotRecord struct {
 	Watermark Timestamp
 	// SweepTime is the block time of the last sweep over the slot.
 	SweepTime Timestamp
+	// OwnedSince is the slot version that last gave the slot to Owner. Only Owner's own record has it.
+	OwnedSince SlotVersion
 }
 
 // AppendSlotKey appends a key of TableSlots to buffer. Its first SlotBits bits are also the prefix of
@@ -150,7 +152,8 @@ func AppendSlotRecord(buffer []byte, record SlotRecord) []byte {
 	buffer = binary.BigEndian.AppendUint64(AppendSlotKey(buffer, record.Slot), uint64(record.Watermark))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(record.SweepTime))
 	buffer = binary.BigEndian.AppendUint32(buffer, record.ReplayCount)
-	return binary.BigEndian.AppendUint16(buffer, uint16(record.Owner))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(record.Owner))
+	return binary.BigEndian.AppendUint64(buffer, uint64(record.OwnedSince))
 }
 
 // ParseSlotRecord is the inverse of AppendSlotRecord.
@@ -161,6 +164,7 @@ func ParseSlotRecord(record string) SlotRecord {
 		SweepTime:   Timestamp(readUint64(record[slotKeySize+8:])),
 		ReplayCount: binary.BigEndian.Uint32([]byte(record[slotKeySize+16:])),
 		Owner:       ShardID(binary.BigEndian.Uint16([]byte(record[slotKeySize+20:]))),
+		OwnedSince:  SlotVersion(readUint64(record[slotKeySize+22:])),
 	}
 }
 

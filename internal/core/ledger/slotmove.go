@@ -135,6 +135,8 @@ func (s *State) applySlotChange(change protocol.SlotChange) {
 			for _, table := range []protocol.Table{protocol.TableAccounts, protocol.TableReplay} {
 				s.tables[table] = s.tables[table].DeleteFunc(getSlotPrefix(slot), func(string) bool { return true })
 			}
+		} else if s.owners[slot] != change.Owner {
+			record.OwnedSince = s.header.Slots.Version + 1
 		}
 		record.Owner = change.Owner
 		slotRecords = protocol.AppendSlotRecord(slotRecords, record)

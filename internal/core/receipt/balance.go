@@ -33,6 +33,7 @@ type Balance struct {
 	RootID      protocol.RootID      // Of that root block.
 	SlotVersion protocol.SlotVersion // By which Shard owns the account.
 	Confirmed   []protocol.Position  // The staged credits after that block that count, by source; may be empty.
+	Coverage    protocol.Coverage    // Of the events that Amount and DebitCount include.
 }
 
 // GetRootBlock returns the root block at which the account had Amount.
@@ -82,13 +83,18 @@ func (p *BalanceProof) Code(c *codec.Codec) {
 func (p *BalanceProof) Verify(address protocol.Address, after []protocol.Token) (Balance, error) {
 	header, root := &p.Final.Header, &p.Final.Root.Header
 	// The state proof also shows that header is of the account's shard, whose tokens are the ones that count.
-	account, exists, err := p.State.VerifyAccount(header, address)
+	account, exists, slot, err := p.State.VerifyAccountAndSlot(header, address)
 	confirmed, hasConfirmed, inboxErr := p.Inbox.SumConfirmed(&p.Final, &p.State.Summary, address)
 	if err := cmp.Or(err, inboxErr, CheckReadable(&p.Final, address, after)); err != nil {
 		return Balance{}, err
 	}
+	coverage := protocol.Coverage{RootHeight: root.Height, Owner: header.Shard, OwnedSince: slot.OwnedSince}
+	for source := range protocol.ShardID(len(header.Cursors)) {
+		coverage.Positions = append(coverage.Positions, p.Final.GetSettledPosition(source))
+	}
+	coverage.Positions[header.Shard] = protocol.Position(header.Height)
 	return Balance{
-		DebitCount: account.DebitCount, BlockTime: header.Timestamp,
+		Coverage: coverage, DebitCount: account.DebitCount, BlockTime: header.Timestamp,
 		Amount: account.Balance + confirmed, Exists: exists || hasConfirmed, Shard: header.Shard, Height: header.Height,
 		RootHeight: root.Height, Timestamp: root.Timestamp, RootID: protocol.NewRootID(root.Hash()),
 		SlotVersion: header.Slots.Version, Confirmed: p.Final.Status.Confirmed,

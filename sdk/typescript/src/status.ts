@@ -16,7 +16,7 @@ const SLOT_KEY_SHIFT = 4n;
 const REPLAY_GRACE_MS = 61_000n;
 
 // The layouts of two state tables, with the byte ranges of the fields in use.
-const SLOTS = { recordSize: 24, partitionBits: 7, leafCapacity: 32, watermark: [2, 10], owner: [22, 24] } as const;
+const SLOTS = { recordSize: 32, partitionBits: 7, leafCapacity: 32, watermark: [2, 10], owner: [22, 24], ownedSince: [24, 32] } as const;
 const REPLAY = {
   recordSize: 72, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, anchorTime: [49, 56], destinationMask: [64, 72],
 } as const;
@@ -97,7 +97,7 @@ export function readSlotProof(reader: Reader, header: ShardHeader, address: stri
   const slot = readProvenRecord(reader, SLOTS, summary.slots, slotKey);
   // Any other shard could prove the record absent.
   assertValid(slot && bytesToNumberBE(slot.subarray(...SLOTS.owner)) === BigInt(header.shard), `shard ${header.shard} does not own the account's slot`);
-  return { summary, slotKey, slot };
+  return { summary, slotKey, slot, ownedSince: bytesToNumberBE(slot.subarray(...SLOTS.ownedSince)) };
 }
 
 function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): TransferResult {
