@@ -64,6 +64,7 @@ type Client struct {
 	tracker      *tracker
 	pastVerifier *pastVerifier
 	segments     *segmentCache
+	payees       *payeeCache
 	survey       survey
 	freshness    freshness
 	cancel       context.CancelFunc
@@ -105,6 +106,7 @@ func New(options Options) (*Client, error) {
 	}
 	c.verifier = newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), c.session, nodes.observeEpoch)
 	c.pastVerifier, c.segments = newPastVerifier(c.verifier, *checkpoint), newSegmentCache(c)
+	c.payees = newPayeeCache()
 	c.getSampleClient = sync.OnceValue(c.newSampleClient)
 	c.tracker = startTracker(ctx, c, options.MaxPending)
 	return c, nil
@@ -143,15 +145,25 @@ func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
 // without paying twice, store it before submitting it. Until the client has verified a recent block, the call
 // waits a few seconds for one: it corrects a local clock that is behind, and fails with ErrClockAhead if it is ahead.
 func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
+	return c.NewTransferWithCharge(key, c.GetFees(len(payments)), reference, payments...)
+}
+
+// NewTransferWithCharge is NewTransfer for a transfer that may cost maxCharge, such as the result of GetRequiredCharge.
+func (c *Client) NewTransferWithCharge(
+	key *protocol.SigningKey, maxCharge protocol.Amount, reference []byte, payments ...protocol.Payment,
+) (*protocol.Transfer, error) {
 	transfer := &protocol.Transfer{Network: c.network, Payer: key.Public(), Reference: slices.Clone(reference), Payments: slices.Clone(payments)}
 	if err := transfer.Validate(c.network); err != nil {
 		return nil, err
+	}
+	if fees := c.GetFees(len(payments)); maxCharge < fees {
+		return nil, &ChargeError{Required: fees, Limit: maxCharge}
 	}
 	now, err := c.getSigningTime()
 	if err != nil {
 		return nil, err
 	}
-	transfer.AnchorTime, transfer.MaxCharge = protocol.GetAnchorTime(now.Add(DefaultValidity)), c.GetFees(len(payments))
+	transfer.AnchorTime, transfer.MaxCharge = protocol.GetAnchorTime(now.Add(DefaultValidity)), maxCharge
 	rand.Read(transfer.ID[:])
 	transfer.Sign(key)
 	return transfer, nil

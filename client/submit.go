@@ -63,6 +63,8 @@ type Receipt struct {
 	SettledRootHeight protocol.RootHeight
 	// Tokens make another client's read or submission reflect the transfer.
 	Tokens []protocol.Token
+
+	outcome protocol.Outcome // See receipt.Result.
 }
 
 // Submit starts to send transfer, which must not be modified afterwards, and never blocks. The payer's
@@ -89,8 +91,8 @@ func (c *Client) Submit(ctx context.Context, transfer *protocol.Transfer, onRece
 // again with the same transfer: a new one could pay twice.
 func (c *Client) SubmitAndWait(ctx context.Context, transfer *protocol.Transfer, until Status, after ...protocol.Token) (Receipt, error) {
 	unsent := Receipt{Transfer: transfer, Status: StatusUnknown}
-	if until != StatusCommitted && until != StatusSettled {
-		return unsent, fmt.Errorf("until is %s, expected committed or settled", until)
+	if err := checkUntil(until); err != nil {
+		return unsent, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -127,9 +129,16 @@ func (c *Client) Pay(ctx context.Context, key *protocol.SigningKey, payee protoc
 	return c.SubmitAndWait(ctx, transfer, StatusSettled, c.session.GetTokens(c.GetShard(transfer.Payer))...)
 }
 
+func checkUntil(until Status) error {
+	if until != StatusCommitted && until != StatusSettled {
+		return fmt.Errorf("until is %s, expected committed or settled", until)
+	}
+	return nil
+}
+
 // setResult takes the header that has proved result, or nil.
 func (r *Receipt) setResult(result receipt.Result, final *protocol.HeaderProof) {
-	r.Status, r.Reason, r.Tokens = result.Status, result.Reason, result.Tokens
+	r.Status, r.Reason, r.Tokens, r.outcome = result.Status, result.Reason, result.Tokens, result.Outcome
 	if final != nil {
 		r.Shard, r.Height, r.RootHeight = final.Header.Shard, final.Header.Height, final.Root.Header.Height
 	}

@@ -40,6 +40,11 @@ func NewIndexedSegment(segment *protocol.Segment) *IndexedSegment {
 	return s
 }
 
+// ShowsOwnership reports whether a block of the segment proves that its shard owned slot at version.
+func (s *IndexedSegment) ShowsOwnership(slot protocol.Slot, version protocol.SlotVersion) bool {
+	return s.ownedSlots[versionedSlot{slot, version}]
+}
+
 // SegmentTimeResolution is the most by which a SegmentReader may round a timestamp up.
 const SegmentTimeResolution = 4096 * time.Millisecond
 
@@ -146,7 +151,7 @@ func (s *archiveSearch) searchShard(shard protocol.ShardID) (isDecided bool, err
 		}
 		for _, block := range segment.Blocks {
 			if version := block.Header.Slots.Version; !isOwner[version] {
-				isOwner[version] = shard == s.owner.Shard && version == s.owner.Slots.Version || segment.ownedSlots[versionedSlot{s.slot, version}]
+				isOwner[version] = shard == s.owner.Shard && version == s.owner.Slots.Version || segment.ShowsOwnership(s.slot, version)
 			}
 		}
 		first := &segment.Blocks[0].Header

@@ -78,14 +78,19 @@ func (s *Session) ListUnlocatedPayees(payments []protocol.Payment, version proto
 // root. A block does not name the shards that it credits, so the tokens cover all of them while a payee is
 // unlocated. An owner by a later slot version is sufficient, because a move carries all earlier credits (S11).
 func (s *Session) GetBlockTokens(header *protocol.ShardHeader, root *protocol.RootHeader, payments []protocol.Payment) []protocol.Token {
-	var outcome protocol.Outcome
-	if len(s.ListUnlocatedPayees(payments, header.Slots.Version)) > 0 {
-		outcome.DestinationMask = math.MaxUint64
+	outcome := protocol.Outcome{DestinationMask: s.GetDestinationMask(payments, header.Slots.Version)}
+	return protocol.GetTokens(&protocol.HeaderProof{Header: *header, Root: protocol.RootProof{Header: *root}}, &outcome)
+}
+
+// GetDestinationMask returns a protocol.Outcome.DestinationMask for payments that have executed at version or before it.
+func (s *Session) GetDestinationMask(payments []protocol.Payment, version protocol.SlotVersion) (mask uint64) {
+	if len(s.ListUnlocatedPayees(payments, version)) > 0 {
+		return math.MaxUint64
 	}
 	for _, payment := range payments {
-		outcome.DestinationMask |= protocol.GetDestinationBit(s.GetOwner(payment.Payee))
+		mask |= protocol.GetDestinationBit(s.GetOwner(payment.Payee))
 	}
-	return protocol.GetTokens(&protocol.HeaderProof{Header: *header, Root: protocol.RootProof{Header: *root}}, &outcome)
+	return mask
 }
 
 // AddTokens records the tokens of a verified write.

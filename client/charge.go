@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxPayeeReads bounds a client's concurrent reads of payees.
+	maxPayeeReads = 64
+	// maxKnownPayees bounds the cache of existing payees.
+	maxKnownPayees = 1 << 20
+)
+
+// ChargeError reports that an order costs more than its limit. The call has signed no transfer with that cost.
+type ChargeError struct{ Required, Limit protocol.Amount }
+
+func (e *ChargeError) Error() string {
+	return fmt.Sprintf("the max charge is %d, expected at least %d for the fees and for the account price of each new payee that gets less than that price",
+		e.Limit, e.Required)
+}
+
+// payeeCache holds addresses that are proved to have an account, which is never deleted. It is safe for concurrent use.
+type payeeCache struct {
+	readSlots *semaphore.Weighted
+	mutex     sync.Mutex
+	existing  map[protocol.Address]bool
+}
+
+func newPayeeCache() *payeeCache {
+	return &payeeCache{readSlots: semaphore.NewWeighted(maxPayeeReads), existing: make(map[protocol.Address]bool)}
+}
+
+func (c *payeeCache) hasPayee(payee protocol.Address) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.existing[payee]
+}
+
+func (c *payeeCache) addPayee(payee protocol.Address) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.existing) == maxKnownPayees {
+		clear(c.existing)
+	}
+	c.existing[payee] = true
+}
+
+// GetRequiredCharge returns the protocol.Transfer.MaxCharge that payments need: the fees, and the account price of each payee that
+// gets less than that price and is proved to have no account.
+func (c *Client) GetRequiredCharge(ctx context.Context, payments ...protocol.Payment) (protocol.Amount, error) {
+	reads, ctx := errgroup.WithContext(ctx)
+	payees := slices.DeleteFunc(c.listSmallPayees(payments), c.payees.hasPayee)
+	exists := make([]bool, len(payees))
+	for index, payee := range payees {
+		reads.Go(func() (err error) {
+			exists[index], err = c.readExistence(ctx, payee)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return 0, err
+	}
+	newPayeeCount := len(slices.DeleteFunc(exists, func(exists bool) bool { return exists }))
+	return c.computeCharge(len(payments), newPayeeCount), nil
+}
+
+func (c *Client) readExistence(ctx context.Context, payee protocol.Address) (bool, error) {
+	if c.payees.readSlots.Acquire(ctx, 1) != nil {
+		return false, context.Cause(ctx)
+	}
+	defer c.payees.readSlots.Release(1)
+	if c.payees.hasPayee(payee) {
+		return true, nil
+	}
+	balance, err := c.GetBalance(ctx, payee)
+	if balance.Exists {
+		c.payees.addPayee(payee)
+	}
+	return balance.Exists, err
+}
+
+// listSmallPayees returns the distinct payees for which payments can cost the account price.
+func (c *Client) listSmallPayees(payments []protocol.Payment) (payees []protocol.Address) {
+	for _, payment := range payments {
+		if payment.Amount < c.genesis.Parameters.AccountPrice && !payment.IsDeposit() && !slices.Contains(payees, payment.Payee) {
+			payees = append(payees, payment.Payee)
+		}
+	}
+	return payees
+}
+
+// listPossibleCharges returns each value that GetRequiredCharge can have for payments.
+func (c *Client) listPossibleCharges(payments []protocol.Payment) (charges []protocol.Amount) {
+	for newPayeeCount := range len(c.listSmallPayees(payments)) + 1 {
+		charges = append(charges, c.computeCharge(len(payments), newPayeeCount))
+	}
+	return charges
+}
+
+func (c *Client) computeCharge(paymentCount, newPayeeCount int) protocol.Amount {
+	return c.GetFees(paymentCount) + c.genesis.Parameters.AccountPrice*protocol.Amount(newPayeeCount)
+}

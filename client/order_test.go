@@ -1,0 +1,277 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// memoryJournal implements client.Journal.
+type memoryJournal struct {
+	mutex   sync.Mutex
+	records [][]byte
+}
+
+func (j *memoryJournal) ReadRecords() ([][]byte, error) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return slices.Clone(j.records), nil
+}
+
+func (j *memoryJournal) AppendRecord(record []byte) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.records = append(j.records, record)
+	return nil
+}
+
+// orderNetwork is a network whose archive can be switched off. Its payer starts in shard 0.
+type orderNetwork struct {
+	*apitest.Network
+	t            *testing.T
+	payer, payee *protocol.SigningKey
+
+	isArchivePruned atomic.Bool
+	segmentCount    atomic.Int64
+	balanceCount    atomic.Int64
+}
+
+func newOrderNetwork(t *testing.T, options apitest.Options) *orderNetwork {
+	t.Parallel()
+	n := &orderNetwork{t: t}
+	options.WrapHandler = func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch request.URL.Path {
+			case salvorav1connect.LedgerServiceGetBalanceProcedure:
+				n.balanceCount.Add(1)
+			case salvorav1connect.ArchiveServiceGetSegmentProcedure:
+				if n.segmentCount.Add(1); n.isArchivePruned.Load() {
+					_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
+					return
+				}
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}
+	n.Network = apitest.NewNetwork(t, options)
+	n.payer, n.payee = n.GetAccount(0, 0), n.GetAccount(1, 0)
+	return n
+}
+
+func (n *orderNetwork) newClient() *client.Client {
+	return apitest.NewClient(n.t, client.Options{Genesis: n.Genesis})
+}
+
+// newPayer returns a Payer with a new client, as in another process. journal may be nil.
+func (n *orderNetwork) newPayer(journal client.Journal) *client.Payer {
+	payer := n.newClient().NewPayer(n.payer, client.PayerOptions{Journal: journal})
+	n.t.Cleanup(func() { require.NoError(n.t, payer.Close()) })
+	return payer
+}
+
+func (n *orderNetwork) newOrder(name string, amount protocol.Amount) client.Order {
+	return client.Order{Name: name, Payments: []protocol.Payment{{Payee: n.payee.Public(), Amount: amount}}}
+}
+
+func (n *orderNetwork) payOrder(payer *client.Payer, order client.Order, expected error) client.OrderResult {
+	n.t.Helper()
+	result, err := payer.PayOrder(n.t.Context(), order, client.StatusSettled)
+	require.ErrorIs(n.t, err, expected)
+	return result
+}
+
+func (n *orderNetwork) requireDebitCount(expected protocol.DebitIndex) {
+	n.t.Helper()
+	balance, err := n.newClient().GetBalance(n.t.Context(), n.payer.Public())
+	require.NoError(n.t, err)
+	require.Equal(n.t, expected, balance.DebitCount)
+}
+
+// executeOrder runs a round with a transfer of the order with name, which is valid for one more second.
+func executeOrder(t *testing.T, simulation *querytest.Network, shard protocol.ShardID, payer *protocol.SigningKey, name string, amount protocol.Amount) {
+	transfer := simulation.NewTransfer(payer, simulation.GetAccount(1, 0), amount, func(transfer *protocol.Transfer) {
+		transfer.ID, transfer.AnchorTime = client.ComputeOrderID(name), protocol.GetAnchorTime(simulation.Chain.State.Timestamp.Add(time.Second))
+	})
+	require.NoError(t, simulation.Shards[shard].QueueTransfer(transfer))
+	simulation.RunRounds(2)
+}
+
+// newPrunedOrderNetwork has executed the orders "paid" and "rejected", and has pruned their replay records.
+func newPrunedOrderNetwork(t *testing.T) *orderNetwork {
+	return newOrderNetwork(t, apitest.Options{
+		Options: querytest.Options{Round: lateRound}, Age: prunedAge + 5*time.Second,
+		RunPast: func(simulation *querytest.Network) {
+			executeOrder(t, simulation, 0, simulation.GetAccount(0, 0), "paid", 5)
+			executeOrder(t, simulation, 0, simulation.GetAccount(0, 0), "rejected", 2*initialBalance)
+		},
+	})
+}
+
+func TestOrderIsNotPaidAgainAfterItsReplayRecordIsPruned(t *testing.T) {
+	n := newPrunedOrderNetwork(t)
+	n.Do(func(simulation *querytest.Network) {
+		_, found := simulation.Shards[0].GetState().GetOutcome(n.payer.Public(), protocol.ComputeTransferKey(n.payer.Public(), client.ComputeOrderID("paid")))
+		require.False(t, found)
+	})
+	repeated := n.payOrder(n.newPayer(nil), n.newOrder("paid", 5), nil)
+	require.True(t, repeated.IsRepeat)
+	require.EqualValues(t, 1, repeated.DebitIndex)
+	_, err := n.newClient().ProvePayment(t.Context(), repeated.Transfer)
+	require.NoError(t, err)
+
+	referenced := n.newOrder("paid", 5)
+	referenced.Reference = []byte("other")
+	n.payOrder(n.newPayer(nil), referenced, client.ErrConflict)
+	n.payOrder(n.newPayer(nil), n.newOrder("paid", 6), client.ErrConflict)
+	n.payOrder(n.newPayer(nil), n.newOrder("rejected", 2*initialBalance), client.ErrRejected)
+	n.payOrder(n.newPayer(nil), n.newOrder("rejected", 5), client.ErrConflict)
+	n.requireDebitCount(2)
+
+	unpaid, err := n.newPayer(nil).FindOrder(t.Context(), n.newOrder("unpaid", 5))
+	require.NoError(t, err)
+	require.Equal(t, client.StatusUnknown, unpaid.Status)
+	require.False(t, n.payOrder(n.newPayer(nil), n.newOrder("unpaid", 5), nil).IsRepeat)
+	debits, err := n.newPayer(nil).ListDebits(t.Context(), time.Time{})
+	require.NoError(t, err)
+	require.Len(t, debits, 3)
+	require.Equal(t, client.ComputeOrderID("unpaid"), debits[2].Transfer.ID)
+}
+
+func TestOrderWithoutItsDebitsStopsUnlessItsCreationTimeExcludesThem(t *testing.T) {
+	n := newPrunedOrderNetwork(t)
+	order := n.newOrder("new", 5)
+	order.CreatedAt = time.Now().Add(-time.Minute)
+	journal := new(memoryJournal)
+	scanning := n.newPayer(journal)
+	result, err := scanning.FindOrder(t.Context(), order)
+	require.NoError(t, errors.Join(err, scanning.Close()))
+	require.Equal(t, client.StatusUnknown, result.Status)
+
+	n.isArchivePruned.Store(true)
+	_, err = n.newPayer(journal).PayOrder(t.Context(), n.newOrder("paid", 5), client.StatusSettled)
+	unchecked, isUnchecked := errors.AsType[*client.UncheckedOrderError](err)
+	require.True(t, isUnchecked, err)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.EqualValues(t, []protocol.DebitIndex{1, 2}, []protocol.DebitIndex{unchecked.FirstMissing, unchecked.LastMissing})
+	require.Regexp(t, "gateway.*creation time", err.Error())
+	n.payOrder(n.newPayer(nil), order, client.ErrOutcomeUnknown)
+	n.requireDebitCount(2)
+
+	segmentCount := n.segmentCount.Load()
+	n.payOrder(n.newPayer(journal), order, nil) // The journal shows that both debits are older.
+	recent, random, future := n.newOrder("recent", 5), n.newOrder("random", 5), n.newOrder("future", 5)
+	recent.CreatedAt, random.IsNew, future.CreatedAt = time.Now(), true, time.Now().Add(time.Minute)
+	n.payOrder(n.newPayer(nil), recent, nil)
+	n.payOrder(n.newPayer(nil), random, nil)
+	n.payOrder(n.newPayer(nil), future, client.ErrInvalidOrder)
+	n.payOrder(n.newPayer(nil), n.newOrder("", 5), client.ErrInvalidOrder)
+	require.Equal(t, segmentCount, n.segmentCount.Load())
+
+	recent.CreatedAt = recent.CreatedAt.Add(-time.Second) // The anchor differs, and the ledger's outcome identifies the order.
+	require.True(t, n.payOrder(n.newPayer(nil), recent, nil).IsRepeat)
+	recent.Payments[0].Amount++
+	n.isArchivePruned.Store(false)
+	n.payOrder(n.newPayer(nil), recent, client.ErrConflict)
+	n.requireDebitCount(5)
+}
+
+func TestDamagedJournalCostsOnlyADownload(t *testing.T) {
+	n := newPrunedOrderNetwork(t)
+	complete := new(memoryJournal)
+	for _, name := range []string{"first", "second"} {
+		payer := n.newPayer(complete)
+		n.payOrder(payer, n.newOrder(name, 5), nil)
+		require.NoError(t, payer.Close())
+	}
+	last := len(complete.records) - 1
+	flipped := slices.Clone(complete.records[last])
+	flipped[len(flipped)/2] ^= 1
+	foreign := new(memoryJournal)
+	other := n.newClient().NewPayer(n.GetAccount(0, 1), client.PayerOptions{Journal: foreign})
+	n.payOrder(other, n.newOrder("second", 6), nil)
+	require.NoError(t, other.Close())
+
+	for name, records := range map[string][][]byte{
+		"rolled back": complete.records[:last], "without its start": complete.records[last:], "foreign": foreign.records,
+		"corrupt": append(slices.Clone(complete.records[:last]), flipped, complete.records[last][:40], nil),
+	} {
+		payer, segmentCount := n.newPayer(&memoryJournal{records: slices.Clone(records)}), n.segmentCount.Load()
+		for _, order := range []string{"paid", "first", "second"} {
+			require.True(t, n.payOrder(payer, n.newOrder(order, 5), nil).IsRepeat, name)
+		}
+		_, err := payer.ListDebits(t.Context(), time.Time{})
+		require.NoError(t, err)
+		require.Greater(t, n.segmentCount.Load(), segmentCount, name)
+	}
+	n.isArchivePruned.Store(true)
+	payer := n.newPayer(complete)
+	require.True(t, n.payOrder(payer, n.newOrder("paid", 5), nil).IsRepeat)
+	require.False(t, n.payOrder(payer, n.newOrder("third", 5), nil).IsRepeat)
+	n.requireDebitCount(5)
+}
+
+func TestArchiveScanFollowsASlotMove(t *testing.T) {
+	var moved *protocol.SigningKey
+	var createdAt time.Time
+	n := newOrderNetwork(t, apitest.Options{
+		Options: querytest.Options{Round: lateRound, MovesSlots: true}, Age: prunedAge + 40*time.Second,
+		RunPast: func(simulation *querytest.Network) {
+			createdAt = simulation.Chain.State.Timestamp.Time()
+			for index := range 4 {
+				executeOrder(t, simulation, 0, simulation.GetAccount(0, index), "before", 5)
+			}
+			moved = simulation.StartMove()
+			simulation.RunRounds(20)
+			executeOrder(t, simulation, 1, moved, "after", 5)
+		},
+	})
+	n.payer = moved
+	balance, err := n.newClient().GetBalance(t.Context(), moved.Public())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, balance.Shard)
+	for _, name := range []string{"before", "after"} {
+		order := n.newOrder(name, 5)
+		order.CreatedAt = createdAt
+		require.True(t, n.payOrder(n.newPayer(nil), order, nil).IsRepeat)
+	}
+	n.payOrder(n.newPayer(nil), n.newOrder("unpaid", 5), nil)
+	n.requireDebitCount(balance.DebitCount + 1)
+}
+
+func TestConcurrentPayersConvergeWithSharedReads(t *testing.T) {
+	const orderCount = 300
+	n := newOrderNetwork(t, apitest.Options{Age: time.Second})
+	var calls errgroup.Group
+	var indexes [3][orderCount]protocol.DebitIndex
+	for process := range indexes {
+		payer := n.newPayer(nil)
+		for index := range orderCount {
+			calls.Go(func() error {
+				result, err := payer.PayOrder(t.Context(), n.newOrder(fmt.Sprint(index), 5), client.StatusSettled)
+				indexes[process][index] = result.DebitIndex
+				return err
+			})
+		}
+		time.Sleep(60 * time.Millisecond) // The next process gets another anchor.
+	}
+	require.NoError(t, calls.Wait())
+	require.Equal(t, indexes[0], indexes[1])
+	require.Equal(t, indexes[0], indexes[2])
+	require.Less(t, n.balanceCount.Load(), int64(orderCount/2))
+	n.requireDebitCount(orderCount)
+}

@@ -1,0 +1,244 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/salvora/salvora/internal/core/orders"
+	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// accountReuseTime is the time for which one account proof serves all orders.
+	accountReuseTime = time.Second
+	// failureReuseTime is the time for which the orders that need the same missing debits fail without a download.
+	failureReuseTime     = time.Second
+	downloadPollInterval = 50 * time.Millisecond
+	// catchUpTimeout bounds a download for which no order waits.
+	catchUpTimeout = 30 * time.Second
+)
+
+// debitQuery is what one order must know about the payer's debits.
+type debitQuery struct {
+	id       *protocol.TransferID // Its debit answers the query. It may be nil.
+	earliest protocol.Timestamp   // Earlier debits do not matter.
+	// needsAll requires every debit of the account proof. Otherwise those before a usable anchor suffice.
+	needsAll bool
+	// minReadTime and after constrain the account proof.
+	minReadTime time.Time
+	after       []protocol.Token
+}
+
+// orderCheck answers a debitQuery with a debit, or else with the anchor that is safe.
+type orderCheck struct {
+	debit   *Debit
+	anchor  protocol.Timestamp
+	account *Balance
+}
+
+// debitTracker keeps what is proved about one payer's debits. Concurrent queries share one read and one download.
+type debitTracker struct {
+	ctx      context.Context // Ends at close.
+	cancel   context.CancelFunc
+	client   *Client
+	payer    protocol.Address
+	gateways []*Gateway
+	journal  *journalWriter
+
+	readLock, downloadLock *semaphore.Weighted
+	loadJournal            func() []protocol.Token
+	isCatchingUp           atomic.Bool
+	catchUps               sync.WaitGroup
+	failure                *UncheckedOrderError // Of the latest download; under downloadLock.
+	failureTime            time.Time
+
+	mutex    sync.Mutex
+	log      orders.Log
+	account  *Balance
+	readTime time.Time // The start of the read of account.
+}
+
+func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) *debitTracker {
+	t := &debitTracker{
+		client: c, payer: key.Public(), gateways: options.Gateways, journal: newJournalWriter(c, key, options.Journal),
+		readLock: semaphore.NewWeighted(1), downloadLock: semaphore.NewWeighted(1),
+	}
+	t.ctx, t.cancel = context.WithCancel(c.directory.ctx)
+	t.loadJournal = sync.OnceValue(func() []protocol.Token {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return t.journal.loadRecords(&t.log)
+	})
+	return t
+}
+
+func (t *debitTracker) close() error {
+	t.cancel()
+	t.catchUps.Wait()
+	return t.journal.flushRecords()
+}
+
+// checkOrder downloads debits until it can answer query.
+func (t *debitTracker) checkOrder(ctx context.Context, query debitQuery) (orderCheck, error) {
+	for {
+		account, err := t.readAccount(ctx, query)
+		if err != nil {
+			return orderCheck{}, err
+		}
+		if check, isAnswered := t.evaluateQuery(query, account); isAnswered {
+			return check, nil
+		}
+		if err := t.completeDebits(ctx, query, account); err != nil {
+			return orderCheck{}, err
+		}
+		// After a long download, a transfer needs a newer proof. The debits of a busy payer would never be all known at one.
+		if check, _ := t.evaluateQuery(query, account); check.debit != nil || query.needsAll {
+			return check, nil
+		}
+	}
+}
+
+func (t *debitTracker) evaluateQuery(query debitQuery, account *Balance) (check orderCheck, isAnswered bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	check.account = account
+	if query.id != nil {
+		check.debit = t.log.FindDebit(*query.id)
+	}
+	if check.anchor, isAnswered = orders.SelectAnchor(&t.log, query.earliest, account.BlockTime, t.client.genesis.Timestamp); query.needsAll {
+		isAnswered = t.log.GetSpan(account.DebitCount).Covers(query.earliest)
+	}
+	return check, isAnswered || check.debit != nil
+}
+
+// readAccount returns an account proof that log holds as a boundary.
+func (t *debitTracker) readAccount(ctx context.Context, query debitQuery) (*Balance, error) {
+	// A proof that arrives during the call is recent enough, however long its read has taken.
+	minReadTime, tokens := query.minReadTime, t.loadJournal()
+	known, readTime := t.getAccount()
+	if known != nil && !readTime.Before(minReadTime) && time.Since(readTime) < accountReuseTime {
+		return known, nil
+	}
+	if err := t.readLock.Acquire(ctx, 1); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer t.readLock.Release(1)
+	if account, readTime := t.getAccount(); account != known && !readTime.Before(minReadTime) {
+		return account, nil
+	}
+	readTime = time.Now()
+	account, err := t.client.GetBalance(ctx, t.payer, append(tokens[:len(tokens):len(tokens)], query.after...)...)
+	if err != nil {
+		return nil, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.account, t.readTime = &account, readTime
+	t.log.AddBoundary(orders.Boundary{Count: account.DebitCount, Timestamp: account.BlockTime})
+	return t.account, nil
+}
+
+func (t *debitTracker) getAccount() (*Balance, time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.account, t.readTime
+}
+
+// completeDebits downloads debits until query has an answer with account. Its only error is an UncheckedOrderError.
+func (t *debitTracker) completeDebits(ctx context.Context, query debitQuery, account *Balance) error {
+	download := &debitDownload{tracker: t, account: account, isComplete: func() bool {
+		_, isAnswered := t.evaluateQuery(query, account)
+		return isAnswered
+	}}
+	for !t.downloadLock.TryAcquire(1) { // Another query's download may answer this one long before it ends.
+		if download.isComplete() {
+			return nil
+		}
+		if !realtime.Sleep(ctx, downloadPollInterval) {
+			return download.newError(context.Cause(ctx))
+		}
+	}
+	defer t.downloadLock.Release(1)
+	if download.isComplete() {
+		return nil
+	}
+	if _, last := t.getGap(account); t.failure != nil && t.failure.LastMissing == last && time.Since(t.failureTime) < failureReuseTime {
+		return t.failure
+	}
+	err := download.run(ctx)
+	if err == nil {
+		return nil
+	}
+	failure := download.newError(err)
+	if ctx.Err() == nil {
+		t.failure, t.failureTime = failure, time.Now()
+	}
+	return failure
+}
+
+// startCatchUp downloads the debits of other processes in the background, so that their orders need not be submitted.
+func (t *debitTracker) startCatchUp(earliest protocol.Timestamp) {
+	if t.isCatchingUp.Swap(true) {
+		return
+	}
+	t.catchUps.Go(func() {
+		defer t.isCatchingUp.Store(false)
+		ctx, cancel := context.WithTimeout(t.ctx, catchUpTimeout)
+		defer cancel()
+		_, _ = t.checkOrder(ctx, debitQuery{earliest: earliest, needsAll: true}) // After a failure, each order gets its own conflict.
+	})
+}
+
+// addDebits records debits that token reflects.
+func (t *debitTracker) addDebits(token protocol.Token, debits ...*Debit) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, debit := range debits {
+		if t.log.AddDebit(debit) {
+			t.journal.addDebit(debit, token)
+		}
+	}
+}
+
+// lowerStart records that the span of account holds every debit after timestamp.
+func (t *debitTracker) lowerStart(account *Balance, timestamp protocol.Timestamp) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if start := t.log.GetSpan(account.DebitCount).Start; timestamp < start.Timestamp {
+		start.Timestamp = timestamp
+		t.log.AddBoundary(start)
+		t.journal.addBoundary(start, account.GetToken())
+	}
+}
+
+func (t *debitTracker) getStart(account *Balance) protocol.Timestamp {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.log.GetSpan(account.DebitCount).Start.Timestamp
+}
+
+func (t *debitTracker) getGap(account *Balance) (first, last protocol.DebitIndex) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.log.GetGap(account.DebitCount)
+}
+
+func (t *debitTracker) getLastIndex() protocol.DebitIndex {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.log.GetLastIndex()
+}
+
+func (t *debitTracker) listDebits(earliest protocol.Timestamp) (debits []Debit) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, debit := range t.log.ListDebits(earliest) {
+		debits = append(debits, *debit)
+	}
+	return debits
+}

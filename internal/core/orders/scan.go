@@ -1,0 +1,108 @@
+package orders
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxKnownPeriod is the length from which a scan skips a period whose debits are known.
+const maxKnownPeriod = time.Minute
+
+// ErrBeforeGenesis reports missing debits that executed before a move to a new genesis.
+var ErrBeforeGenesis = errors.New("the debits precede the genesis")
+
+// SegmentReader supplies verified segments.
+type SegmentReader interface {
+	// ReadThrough returns a segment of shard that has its head, or a block after timestamp.
+	ReadThrough(shard protocol.ShardID, timestamp protocol.Timestamp) (*receipt.IndexedSegment, error)
+	// ReadParent returns a segment with the parent of child.
+	ReadParent(child *protocol.ShardHeader) (*receipt.IndexedSegment, error)
+}
+
+// Scan reads archived blocks backwards from an account proof, to find the debits before a Span. It follows one shard while
+// the blocks show that it owned the payer, and otherwise reads every shard.
+type Scan struct {
+	reader      SegmentReader
+	payer       protocol.Address
+	account     *receipt.Balance
+	genesisTime protocol.Timestamp
+	cursors     []*scanCursor // The latest known owner is first.
+}
+
+// scanCursor is the position of a Scan in one shard.
+type scanCursor struct {
+	shard protocol.ShardID
+	first *protocol.ShardHeader // Of the latest segment, or nil.
+	// timestamp is not before any unread block. It is set with first.
+	timestamp protocol.Timestamp
+	seekTime  protocol.Timestamp // Of the latest ReadThrough.
+	isOwner   bool               // Of the payer, at first.
+	err       error
+}
+
+// NewScan returns a scan for the debits of payer that account counts.
+func NewScan(reader SegmentReader, payer protocol.Address, account *receipt.Balance, shardCount int, genesisTime protocol.Timestamp) *Scan {
+	s := &Scan{reader: reader, payer: payer, account: account, genesisTime: genesisTime}
+	for offset := range shardCount {
+		s.cursors = append(s.cursors, &scanCursor{shard: protocol.ShardID((int(account.Shard) + offset) % shardCount)})
+	}
+	return s
+}
+
+// ReadBefore reads at most one segment, and returns the payer's debits in it. start is that of the Span of the account
+// proof. Once that span has the debits, its start has moved back to the returned time.
+func (s *Scan) ReadBefore(start protocol.Timestamp) (debits []*Debit, newStart protocol.Timestamp, err error) {
+	if start < s.genesisTime {
+		return nil, 0, ErrBeforeGenesis
+	}
+	for index, cursor := range s.cursors {
+		if cursor.err == nil && (cursor.first == nil || cursor.timestamp >= start) {
+			debits, isOwner := s.readSegment(cursor, start)
+			if !isOwner {
+				return debits, start, nil
+			}
+			s.cursors = slices.Insert(slices.Delete(s.cursors, index, index+1), 0, cursor)
+			return debits, min(start, cursor.timestamp), nil
+		}
+		newStart, err = max(newStart, cursor.timestamp), cmp.Or(err, cursor.err)
+	}
+	return nil, newStart, err
+}
+
+// readSegment advances cursor, and reports whether its shard owned the payer from there until start.
+func (s *Scan) readSegment(cursor *scanCursor, start protocol.Timestamp) (debits []*Debit, isOwner bool) {
+	var segment *receipt.IndexedSegment
+	if cursor.first == nil || min(cursor.timestamp, cursor.seekTime).Sub(start) > maxKnownPeriod {
+		segment, cursor.err = s.reader.ReadThrough(cursor.shard, start)
+		// A shard that has no block after start may have lost the slot since its head.
+		cursor.seekTime, isOwner = start, cursor.err == nil && (cursor.shard == s.account.Shard || segment.GetRange().LastTime > start)
+	} else {
+		segment, cursor.err = s.reader.ReadParent(cursor.first)
+		isOwner = cursor.isOwner
+	}
+	if cursor.err != nil {
+		return nil, false
+	}
+	for _, block := range slices.Backward(segment.Blocks) {
+		version := block.Header.Slots.Version
+		// A later version than the proof's is only in blocks that execute none of its debits.
+		cursor.isOwner = cursor.shard == s.account.Shard && version >= s.account.SlotVersion || segment.ShowsOwnership(s.payer.Slot(), version)
+		isOwner = isOwner && cursor.isOwner
+		for index, transfer := range slices.Backward(block.Body.Transfers) {
+			if debit := block.Body.Debits[index]; transfer.Payer == s.payer && debit.Index <= s.account.DebitCount {
+				debits = append(debits, &Debit{codec.Clone(transfer), debit.Index, debit.Result, block.Header.Timestamp})
+			}
+		}
+	}
+	cursor.first = &segment.Blocks[0].Header
+	if cursor.timestamp = cursor.first.Timestamp; cursor.first.Height == 1 {
+		cursor.timestamp = s.genesisTime - 1
+	}
+	return debits, isOwner
+}
