@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	chunkVersion = 3
+	chunkVersion = 4
 	// chunkRecords is the number of records in a table chunk, rounded to leaves. Chunks are ranges of record indices, not
 	// slots, so their size is bounded however the records are distributed over slots.
 	chunkRecords = 2048

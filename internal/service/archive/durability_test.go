@@ -366,20 +366,29 @@ func (f *fixture) listValidatorsWithFile(query protocol.SegmentQuery) (ids []pro
 }
 
 func TestEachExitingHolderIsReplaced(t *testing.T) {
-	// Only 4 of the other 5 validators get a seat in the shard during the test.
-	for exitCount, expectedCopyCount := range map[int]int{1: 5, 4: 5, 5: 4} {
+	for _, exitCount := range []int{1, 4, 5} {
 		t.Run(strconv.Itoa(exitCount), func(t *testing.T) {
 			f := newFixture(t, 10)
 			f.allowsDirectResponses = true
 			query := f.findRemoteQuery()
-			f.runRounds(1500)
+			candidates := map[protocol.ValidatorID]bool{} // Only a validator that has had a seat in the shard takes a copy.
+			runRounds := func(count int) {
+				for range count {
+					for _, id := range f.chain.State.Shards[query.Shard].Term.Committee.Members {
+						candidates[id] = true
+					}
+					f.runRounds(1)
+				}
+			}
+			runRounds(1500)
 			holders := f.listValidatorsWithFile(query)
 			require.Len(t, holders, 5)
 			for _, id := range holders[:exitCount] {
 				f.chain.State.Validators[id].Membership.IsExitRequested = true
 			}
-			f.runRounds(300)
-			require.Len(t, f.listValidatorsWithFile(query), expectedCopyCount)
+			runRounds(300)
+			require.GreaterOrEqual(t, len(candidates), 9)
+			require.Len(t, f.listValidatorsWithFile(query), min(len(candidates)-exitCount, 5))
 		})
 	}
 }

@@ -44,6 +44,14 @@ func TestWatchEndsWhenItsClientLeaves(t *testing.T) {
 func TestPendingTransferSurvivesEviction(t *testing.T) {
 	querytest.RunOnBothNodes(t, func(_ *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		f.Shards[0].Refusal = ingress.BusyOverloaded
+		// The leader would refuse the transfer before it is pending.
+		leader := f.Chain.State.Shards[0].Term.Leader
+		f.World.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+			if node != f.Member && packet.From == node.ID() && packet.To == leader {
+				return hosttest.BlockedLink()
+			}
+			return hosttest.DefaultLink()
+		})
 		// The client that holds the most also has a pending transfer, as a gateway or a proxy may.
 		after := slices.Repeat([]protocol.Token{{Position: 1 << 40}}, receipt.MaxTokens)
 		watchTransfers := func(client query.ClientID, count int) {

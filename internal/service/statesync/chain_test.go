@@ -157,10 +157,15 @@ func TestUnboundedGrowthOverEpochs(t *testing.T) {
 	const roundsPerEpoch = 10
 	for range 30 {
 		n.runEpochs(1, roundsPerEpoch, n.validators[0])
+		stateSize := 0
+		for index := range n.tip.ChunkCount() {
+			stateSize += len(n.tip.EncodeChunk(index))
+		}
+		require.Less(t, stateSize, 7*n.payloadSize)
 		for _, validator := range n.validators {
 			require.LessOrEqual(t, len(validator.listFiles(snapshotSuffix)), 2)
 			require.LessOrEqual(t, len(validator.chain.store.blocks.entries), 2*roundsPerEpoch)
-			require.Less(t, validator.fs.GetUsage().ByteCount, 5*roundsPerEpoch*n.payloadSize)
+			require.Less(t, validator.fs.GetUsage().ByteCount-2*stateSize, (4*roundsPerEpoch+1)*n.payloadSize)
 			require.Empty(t, validator.chain.staged)
 		}
 	}

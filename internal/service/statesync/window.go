@@ -12,7 +12,7 @@ const (
 	// initialCongestionWindow is what an idle TCP connection delivers in its first round trip. It then doubles in each.
 	initialCongestionWindow = 14_000
 	// maxWindowGrowth bounds a window by a multiple of the bytes that have arrived together.
-	maxWindowGrowth = 4
+	maxWindowGrowth = 3
 )
 
 // receiveWindow bounds the response bytes that a chain has asked for. On a slow downlink, more would time out
