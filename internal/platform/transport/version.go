@@ -10,20 +10,22 @@ import (
 )
 
 const (
-	// applicationProtocolFormat holds protocol.GenesisVersion, which covers every frame and message, and the network.
+	// peerProtocolVersion covers every frame and message. It is independent of the rules and of the stored files.
+	peerProtocolVersion = 4
+	// applicationProtocolFormat holds peerProtocolVersion and the network.
 	applicationProtocolFormat = "salvora/%d/%x"
 
 	alertNoApplicationProtocol tls.AlertError = 120 // RFC 7301, section 3.2.
 )
 
 func getApplicationProtocol(network protocol.NetworkID) string {
-	return fmt.Sprintf(applicationProtocolFormat, protocol.GenesisVersion, network[:])
+	return fmt.Sprintf(applicationProtocolFormat, peerProtocolVersion, network[:])
 }
 
 // explainRefusal names the versions if err, from a handshake, is due to an incompatible peer. offered holds
 // the application protocols of a peer that has dialed.
 func explainRefusal(err error, network protocol.NetworkID, offered []string) error {
-	prefix := fmt.Sprintf("peer is incompatible with protocol version %d on network %s", protocol.GenesisVersion, network)
+	prefix := fmt.Sprintf("peer is incompatible with protocol version %d on network %s", peerProtocolVersion, network)
 	if len(offered) == 1 && offered[0] != getApplicationProtocol(network) {
 		var peerVersion int
 		var peerNetwork []byte

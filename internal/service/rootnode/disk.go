@@ -19,7 +19,7 @@ const (
 	leaseFile           = "root/lease"       // The timestamps of the newest leases.
 	resumePermitFile    = "root/resume"      // One ResumePermit.
 
-	diskFormatVersion uint8 = protocol.GenesisVersion
+	diskFormatVersion uint8 = 4
 )
 
 // diskRecord prefixes a value with the version of this package's disk format.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	blockRecordVersion = protocol.GenesisVersion
+	blockRecordVersion = 4
 	// maxGarbageSize bounds the bytes by which discarded blocks may outweigh the retained ones in the log.
 	maxGarbageSize = 8 << 20
 	// compactionStepSize is the number of bytes after which one call of compactLog stops copying.

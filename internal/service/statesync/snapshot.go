@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	snapshotVersion = protocol.GenesisVersion
+	snapshotVersion = 4
 	// firstStateChunk is the index in a snapshot file of the state's chunk 0.
 	firstStateChunk = 1
 )
