@@ -120,3 +120,17 @@ The replacements drop the founder's peer traffic after its bond lock, and keep e
 
 It replaced an expected failure, with 300 MiB instead of 1 GiB, and now allows a copy in flight during its reads. Two independent testers (models) found it looser in these respects.
 It checks all history, and requires no gap and no open attempt afterwards.
+
+## Format 4's transfer
+
+| Test | Change | Reason |
+|---|---|---|
+| The seven tests of dated ids, in Go and TypeScript | Deleted | The mechanism is gone. Orders with a key have their own model and tests. |
+| `TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays`, `TestIDReusedAfterPruningHasOneOutcome` (K5) | `TestS7BodyThatIsAnchoredBeforeAnExecutionOfItsIDNeverPays` | It tests the rule on which orders rest, at the last block time of the window. No bounded table can remember a raw id for ever. |
+| `TestConflictOfAnUndatedIDNeverBecomesExpired` (K5) | `TestS7BodyInConflictNeverPaysWhileItIsResent` | A status describes one signed body. An order's outcome comes from its payer's debits. |
+| Four tests of the recorded conflict | `TestS7BodyThatOutlivesTheOtherOutcomeIsRefusedAndCostsNothing`, `TestS7DebitCountAndOutcomeReachTheDestinationOfASlotMove` | No block records a conflict. |
+| The tests of a debit's body proof | They alter the debit's account price instead | The price is in the transfer group. |
+| `TestEachExitingHolderIsReplaced` | Counts the validators that got a seat, instead of assuming four | Each network id gives other draws. |
+| `TestPendingTransferSurvivesEviction` | The routing node cannot reach the leader directly | With the new draw it asked the leader, which refused before `PENDING`. |
+| `TestUnboundedGrowthOverEpochs` | Bounds the state and the rest of the disk apart: 7 and 41 payloads, against 50 for two states and the rest | Slot and replay records are larger. The rest takes 671,545 bytes, and took 671,249. |
+| `colluders-*.toml` | Validity 55 s instead of 100 | The window is 60 s. No expiry is allowed, so this is stricter. |
