@@ -1,19 +1,20 @@
 package main
 
 import (
+	"encoding/binary"
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
-	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/service/paymentstore"
@@ -22,11 +23,11 @@ import (
 
 type storedHistory struct {
 	Events        []struct{ ID protocol.TransferID }
-	MissingBlocks []paymentstore.BlockRange `json:"missing_blocks"`
+	MissingBlocks []export.BlockRange `json:"missing_blocks"`
 }
 
 func TestHistoryOfEachReleasedFormatHasEveryAcknowledgedTransfer(t *testing.T) {
-	for _, name := range []string{"load", "format-2-load"} {
+	for _, name := range []string{"load", "format-2-load", "format-3-load"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := fixture(legacytest.Extract(t, name))
@@ -36,7 +37,7 @@ func TestHistoryOfEachReleasedFormatHasEveryAcknowledgedTransfer(t *testing.T) {
 				"ledger", "history", "--genesis", f.getPath("cluster/genesis.json"), "--data", f.getPath("store"), getFixturePayee())
 
 			const checkedCount = 12
-			var acknowledged []*protocol.Transfer
+			var acknowledged []*legacy.Transfer
 			for _, sent := range legacytest.ReadTransfers(t, string(f)) {
 				if sent.IsAcknowledged {
 					acknowledged = append(acknowledged, sent.Transfer)
@@ -59,7 +60,7 @@ func TestHistoryCompletesAnEmptyStoreOrNamesTheMissingBlocks(t *testing.T) {
 	for _, directory := range cluster.ListDataDirectories(f.getPath("cluster"), protocol.MaxValidators) {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, "archive")))
 	}
-	expected := []paymentstore.BlockRange{{Shard: 1, FirstHeight: 1, LastHeight: 118}} // The validators have pruned them.
+	expected := []export.BlockRange{{Shard: 1, FirstHeight: 1, LastHeight: 118}} // The validators have pruned them.
 	require.Equal(t, expected, readHistoryWithEmptyStore(t, f).MissingBlocks)
 }
 
@@ -75,7 +76,7 @@ func TestHistoryWithoutAGatewayHasTheArchivedBlocks(t *testing.T) {
 
 func TestConcurrentHistoriesShareAnOldStore(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"load", "format-2-load"} {
+	for _, name := range []string{"load", "format-2-load", "format-3-load"} {
 		f := fixture(legacytest.Extract(t, name))
 		var readers errgroup.Group
 		for range 12 {
@@ -100,10 +101,12 @@ func readHistoryWithEmptyStore(t *testing.T, f fixture) storedHistory {
 	old, err := legacy.ReadGenesis(f.getPath("cluster/genesis.json"))
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(f.getPath("cluster/gateway")))
-	store, err := paymentstore.Open(paymentstore.Config{
-		Directory: f.getPath("cluster/gateway"), Network: old.Network, ShardCount: len(old.Shards), Logger: slog.New(slog.DiscardHandler),
-	})
+	store, err := pebble.Open(paymentstore.GetDatabasePath(f.getPath("cluster/gateway")), nil)
 	require.NoError(t, err)
+	for shard := range uint16(len(old.Shards)) { // Each has a record of format 2 without any stored height.
+		key := append(binary.BigEndian.AppendUint16([]byte{'c'}, shard), make([]byte, 8)...)
+		require.NoError(t, store.Set(key, slices.Concat([]byte{2}, old.Network[:], []byte{0, 0, 0}), nil))
+	}
 	require.NoError(t, store.Close())
 	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
 
@@ -166,10 +169,9 @@ func (f fixture) getHistoryArguments(address string) []string {
 
 // importNetwork returns the path of a genesis that continues the current data of f's cluster.
 func (f fixture) importNetwork(t *testing.T, name string) string {
-	exported, err := migrate.Export(t.Context(), f.getPath("cluster/genesis.json"), f.listDataDirectories())
-	require.NoError(t, err)
-	_, err = migrate.Import(t.Context(), exported, migrate.Changes{}, f.getPath(name))
-	require.NoError(t, err)
+	export := []string{"ledger", "export", "--genesis", f.getPath("cluster/genesis.json"), "--root-height", "0", "--accept-lost-payments", "--out", f.getPath(name + ".export")}
+	clitest.RunCommand(t, append(export, f.listDataDirectories()...)...)
+	clitest.RunCommand(t, "ledger", "import", f.getPath(name+".export"), "--out", f.getPath(name))
 	return getGenesisPath(f.getPath(name))
 }
 

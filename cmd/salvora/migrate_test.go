@@ -19,7 +19,8 @@ import (
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/migrate"
-	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -115,7 +116,7 @@ func TestOldFormatIsRefusedWithItsUpgradeStep(t *testing.T) {
 		{"gateway", "--dir", f.getPath("cluster"), "--listen", "127.0.0.1:0"},
 		{"status", "--genesis", f.getPath("cluster/genesis.json")},
 	} {
-		clitest.RequireFailure(t, `genesis version is 1, expected 3. Convert a cluster with "salvora migrate --dir D"`, arguments...)
+		clitest.RequireFailure(t, `genesis version is 1, expected 4. Convert a cluster with "salvora migrate --dir D"`, arguments...)
 	}
 	clitest.RunCommand(t, "cluster", "down", "--dir", f.getPath("cluster"))
 	require.Equal(t, expected, legacytest.HashFiles(t, string(f)))
@@ -156,10 +157,10 @@ func TestProofFromTheOutcomesFileNeedsACommittedAndSignedTransfer(t *testing.T) 
 	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
 	var record struct{ Transfer []byte }
 	require.NoError(t, json.Unmarshal([]byte(readText(t, f.getPath("paid-payment.json"))), &record))
-	transfer, verify := new(protocol.Transfer), []string{"verify", f.getPath("outcome.proof"), "--genesis", f.getPath("cluster/genesis.json")}
+	transfer, verify := new(legacy.Transfer), []string{"verify", f.getPath("outcome.proof"), "--genesis", f.getPath("cluster/genesis.json")}
 	require.NoError(t, codec.Decode(record.Transfer, transfer))
 	writeProof := func() {
-		text, err := json.Marshal(client.PaymentProof{Version: genesis.OutcomesProofVersion, Transfer: codec.Encode(transfer)})
+		text, err := json.Marshal(client.PaymentProof{Version: export.OutcomesProofVersion, Transfer: codec.Encode(transfer)})
 		require.NoError(t, errors.Join(err, os.WriteFile(f.getPath("outcome.proof"), text, 0o600)))
 	}
 	writeProof()
@@ -204,7 +205,7 @@ func TestProofFromAfterTheExportNeedsItsPaymentInTheNewLedger(t *testing.T) {
 	require.NoError(t, err)
 	clitest.RunCommand(t, "verify", f.getPath("proof.json"), "--genesis", f.getPath("carried/genesis.json"))
 
-	exported.Outcomes[0], source.OutcomesHash = nil, genesis.HashOutcomes(nil)
+	exported.Outcomes[0], source.OutcomesHash = nil, export.HashOutcomes(nil)
 	_, err = migrate.Import(t.Context(), exported, migrate.Changes{}, f.getPath("lost"))
 	require.NoError(t, err)
 	clitest.RequireFailure(t, "only up to root height 0", "verify", f.getPath("proof.json"), "--genesis", f.getPath("lost/genesis.json"))
@@ -219,10 +220,12 @@ func TestProofWithTooManyTransitionsVerifiesWithTheArchive(t *testing.T) {
 	predecessor := &network.Predecessors[0]
 	archive, err := offlinearchive.Open(predecessor, offlinearchive.Source{Directories: []string{f.getPath("cluster/archives/" + predecessor.Network.String())}})
 	require.NoError(t, err)
-	var transfer *protocol.Transfer
-	require.NoError(t, archive.VisitBlocks(t.Context(), func(protocol.SegmentRange) bool { return false }, func(block *protocol.ShardBlock) {
-		if index := slices.IndexFunc(block.Body.Debits, func(debit protocol.Debit) bool { return debit.Result == protocol.ResultCommitted }); index >= 0 && (transfer == nil || block.Body.Transfers[index].GetValidUntil() > transfer.GetValidUntil()) {
-			transfer = block.Body.Transfers[index]
+	transfer := new(export.Transfer)
+	require.NoError(t, archive.VisitBlocks(t.Context(), func(protocol.SegmentRange) bool { return false }, func(block *export.Block) {
+		for _, event := range block.Events {
+			if event.Status == client.StatusCommitted && event.Transfer.ValidUntil > transfer.ValidUntil {
+				transfer = event.Transfer
+			}
 		}
 	}))
 	writeProof := func(maxTransitionBytes int) (transitionBytes int) {

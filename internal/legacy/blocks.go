@@ -1,6 +1,8 @@
 package legacy
 
 import (
+	"slices"
+
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -18,7 +20,9 @@ const (
 )
 
 type shardHeader struct {
-	hash, parent, outcomeRoot, stateRoot protocol.Hash
+	encoding                             []byte
+	hash, parent, payloadRoot            protocol.Hash
+	outcomeRoot, stateRoot               protocol.Hash
 	shard, height, rootHeight, timestamp uint64
 	payoutCursor, slotVersion            uint64
 	fees                                 protocol.Amount
@@ -33,14 +37,17 @@ func readShardHeader(r *reader) *shardHeader {
 	r.skipFields("uu") // Epoch and term.
 	h.height, h.parent = r.readUint(), r.readHash()
 	h.rootHeight, h.timestamp = r.readUint(), r.readUint()
-	r.skipFields("u huu") // Closing flag and payload.
+	r.skipFields("u") // Closing flag.
+	h.payloadRoot = r.readHash()
+	r.skipFields("uu") // Payload size and transfer count.
 	h.outcomeRoot, h.stateRoot = r.readHash(), r.readHash()
 	r.skipByFormat("h", "hh") // Outbox root and claims.
 	h.fees = r.readAmount()
 	r.skipByFormat("", "uu") // Transfer burst and log size.
 	h.sent, h.cursors = readList(r, (*reader).readUint), readList(r, (*reader).readUint)
 	h.readReports(r)
-	h.hash = crypto.Sum(crypto.DomainShardHeader, r.getConsumed(start))
+	h.encoding = slices.Clone(r.getConsumed(start))
+	h.hash = crypto.Sum(crypto.DomainShardHeader, h.encoding)
 	return h
 }
 
@@ -73,18 +80,6 @@ func readPayment(r *reader) protocol.Payment {
 	return protocol.Payment{Payee: r.readAddress(), Amount: r.readAmount()}
 }
 
-func readTransfer(r *reader) *protocol.Transfer {
-	r.readVersion(1)
-	return readTransferFields(r, protocol.NetworkID(r.readFixed(networkIDSize)))
-}
-
-func readTransferFields(r *reader, network protocol.NetworkID) *protocol.Transfer {
-	return &protocol.Transfer{
-		Network: network, Payer: r.readAddress(), ID: protocol.TransferID(r.readFixed(16)), AnchorTime: protocol.GetAnchorTime(protocol.Timestamp(r.readUint())),
-		Reference: r.readBytes(), Payments: readList(r, readPayment), Signature: [64]byte(r.readFixed(64)),
-	}
-}
-
 type delivery struct {
 	source  int
 	height  uint64
@@ -108,27 +103,40 @@ type shardBody struct {
 	resolutions    []resolution
 	deliveries     []delivery
 	staged         []inboxEntry
-	transfers      []*protocol.Transfer
+	transfers      []*Transfer
 	results        []uint64
 	acknowledged   []uint64
 	payouts        []protocol.Payment
 	slotChanges    []slotChange
 	frozenSlots    []int
-	accountCharges []uint64
+	accountCharges []uint64 // The index of a transfer for each price that it paid, ascending.
+	deferrals      *deferralTable
+	remainderHash  protocol.Hash // Of the body without its transfers.
 	imported       [tablePayees][]byte
 }
 
 func readSlot(r *reader) int { return r.readIndex(slotCount) }
 
 func readShardBody(r *reader, shardCount int) *shardBody {
-	b := new(shardBody)
-	if r.format == Format2 {
+	b := readBodyFields(r, shardCount)
+	if len(b.results) != len(b.transfers) || len(b.acknowledged) != shardCount {
+		r.failf("a block has %d transfers, %d results and %d acknowledgments", len(b.transfers), len(b.results), len(b.acknowledged))
+	}
+	return b
+}
+
+// readBodyFields also accepts a body without its transfers.
+func readBodyFields(r *reader, shardCount int) *shardBody {
+	const importBit, deferralsBit = 1, 2
+	b, start := new(shardBody), r.data
+	if r.format >= Format2 {
 		b.resolutions = readList(r, readResolution)
 	}
 	b.deliveries = readList(r, func(r *reader) delivery { return readDelivery(r, shardCount) })
-	if r.format == Format2 {
+	if r.format >= Format2 {
 		b.staged = readStagedDeliveries(r, shardCount)
 	}
+	credits := r.getConsumed(start)
 	for index := range r.readElements() {
 		if index == 0 {
 			b.transfers = append(b.transfers, readTransfer(r))
@@ -136,10 +144,8 @@ func readShardBody(r *reader, shardCount int) *shardBody {
 			b.transfers = append(b.transfers, readTransferFields(r, b.transfers[0].Network))
 		}
 	}
+	start = r.data
 	b.results, b.acknowledged, b.payouts = readList(r, (*reader).readUint), readList(r, (*reader).readUint), readList(r, readPayment)
-	if len(b.results) != len(b.transfers) || len(b.acknowledged) != shardCount {
-		r.failf("a block has %d transfers, %d results and %d acknowledgments", len(b.transfers), len(b.results), len(b.acknowledged))
-	}
 	for range r.readElements() {
 		slots := readList(r, readSlot)
 		r.skipFields("u") // Destination.
@@ -149,7 +155,8 @@ func readShardBody(r *reader, shardCount int) *shardBody {
 		b.frozenSlots = append(b.frozenSlots, readList(r, readSlot)...)
 		r.skipFields("u") // Destination.
 	}
-	for range r.readElements() {
+	mask := r.readIndex(importBit + deferralsBit + 1)
+	if mask&importBit != 0 {
 		r.skipFields("uu[u]") // The move.
 		for table := range b.imported {
 			if b.imported[table] = r.readBytes(); len(b.imported[table])%r.format.getLayout(table).RecordSize != 0 {
@@ -157,9 +164,13 @@ func readShardBody(r *reader, shardCount int) *shardBody {
 			}
 		}
 	}
-	if r.format == Format2 {
+	if mask&deferralsBit != 0 {
+		b.deferrals = readDeferralUpdate(r)
+	}
+	if r.format >= Format2 {
 		b.accountCharges = readList(r, (*reader).readUint)
 	}
+	b.remainderHash = crypto.Sum(crypto.DomainShardBody, credits, []byte{0}, r.getConsumed(start))
 	return b
 }
 
@@ -193,7 +204,7 @@ type rootBlock struct {
 func readRootBody(r *reader, header rootHeader) *rootBlock {
 	b, start := &rootBlock{rootHeader: header}, r.data
 	readHeader := readShardHeader
-	if r.format == Format2 {
+	if r.format >= Format2 {
 		readHeader = new(headerList).readHeader
 	}
 	for range r.readElements() {

@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/protocol"
 )
 
 // VisitFinalBlocks returns the last height of each shard, and passes to visit the final blocks that the data
-// directories of stopped validators still hold. A block has only the fields that a history needs.
-func (g *Genesis) VisitFinalBlocks(stateDirectory string, dataDirectories []string, visit func(*protocol.ShardBlock)) (heights []protocol.Height, _ error) {
+// directories of stopped validators still hold.
+func (g *Genesis) VisitFinalBlocks(stateDirectory string, dataDirectories []string, visit func(*export.Block)) (heights []protocol.Height, _ error) {
 	root, err := readRootState(g, dataDirectories)
 	if err != nil {
 		return nil, fmt.Errorf("read the root chain: %w", err)
@@ -24,7 +25,7 @@ func (g *Genesis) VisitFinalBlocks(stateDirectory string, dataDirectories []stri
 }
 
 // visitAncestors verifies the blocks up to head by executing them from the oldest intact snapshot.
-func (s *shardStore) visitAncestors(head *shardHeader, visit func(*protocol.ShardBlock)) error {
+func (s *shardStore) visitAncestors(head *shardHeader, visit func(*export.Block)) error {
 	var chain []*storedBlock
 	for block := s.blocks[head.hash]; block != nil; block = s.blocks[block.header.parent] {
 		if chain = append(chain, block); len(block.bodies) == 0 {
@@ -42,25 +43,17 @@ func (s *shardStore) visitAncestors(head *shardHeader, visit func(*protocol.Shar
 			return err
 		}
 		current = next
-		visit(convertBlock(block.header, body))
+		visit(s.genesis.GetPrices().describeBlock(block.header, body))
 	}
 	return nil
 }
 
-func convertBlock(header *shardHeader, body *shardBody) *protocol.ShardBlock {
-	block := &protocol.ShardBlock{
-		Header: protocol.ShardHeader{Shard: protocol.ShardID(header.shard), Height: protocol.Height(header.height), Timestamp: protocol.Timestamp(header.timestamp)},
-		Body:   protocol.ShardBody{Transfers: body.transfers, Payouts: body.payouts},
+// ReadReferencedRootHeight returns the highest root height against which a shard block in dataDirectory has executed.
+func (g *Genesis) ReadReferencedRootHeight(dataDirectory string) (height protocol.RootHeight) {
+	for shard := range uint64(len(g.Shards)) {
+		for _, block := range readShardStore(g, shard, "", []string{dataDirectory}).blocks {
+			height = max(height, protocol.RootHeight(block.header.rootHeight))
+		}
 	}
-	for _, result := range body.results {
-		block.Body.Debits = append(block.Body.Debits, protocol.Debit{Result: convertResult(result)})
-	}
-	return block
-}
-
-func convertResult(result uint64) protocol.Result {
-	if result == resultCommitted {
-		return protocol.ResultCommitted
-	}
-	return protocol.ResultInsufficientFunds
+	return height
 }

@@ -59,24 +59,29 @@ type transition struct {
 	next          protocol.Committee
 }
 
-func readTransition(r *reader) transition {
+func readTransition(r *reader) transition { return readTransitionFields(r, readVotingKey) }
+
+func readTransitionFields(r *reader, readKey func(*reader) crypto.BLSPublicKey) transition {
 	start := r.data
 	proof := readRootProof(r)
-	return transition{proof, r.getConsumed(start), protocol.Committee{
-		Members: readList(r, func(r *reader) protocol.ValidatorID { return protocol.ValidatorID(r.readUint()) }),
-		Keys:    readList(r, readVotingKey),
-	}}
+	return transition{proof, r.getConsumed(start), protocol.Committee{Members: readList(r, readValidatorID), Keys: readList(r, readKey)}}
 }
+
+func readValidatorID(r *reader) protocol.ValidatorID { return protocol.ValidatorID(r.readUint()) }
 
 func readVotingKey(r *reader) crypto.BLSPublicKey {
 	return crypto.BLSPublicKey(r.readFixed(blsKeySize))
 }
 
 func hashCommittee(committee protocol.Committee) protocol.Hash {
-	return crypto.SumEncoding(crypto.DomainCommittee, func(c *codec.Codec) {
+	return crypto.Sum(crypto.DomainCommittee, encodeCommittee(committee))
+}
+
+func encodeCommittee(committee protocol.Committee) []byte {
+	return codec.Encode(encoder(func(c *codec.Codec) {
 		codec.UintList(c, &committee.Members, len(committee.Members))
 		codec.List(c, &committee.Keys, len(committee.Keys))
-	})
+	}))
 }
 
 // lightClient follows the root committees from a trusted one.
@@ -111,10 +116,14 @@ func (l *lightClient) verifyCertificate(c certificate) error {
 
 // applyTransition enters the next epoch. It ignores the transition of an earlier one.
 func (l *lightClient) applyTransition(t transition) error {
-	const retainedEpochs = 4
 	if t.header.epoch < l.epoch {
 		return nil
 	}
+	return l.enterNextEpoch(t)
+}
+
+func (l *lightClient) enterNextEpoch(t transition) error {
+	const retainedEpochs = 4
 	if t.header.epoch != l.epoch || t.header.kind != kindClosing || hashCommittee(t.next) != t.header.nextCommittee {
 		return fmt.Errorf("%w: root block %d does not close epoch %d with the given committee", protocol.ErrInvalidProof, t.header.height, l.epoch)
 	}

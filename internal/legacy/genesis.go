@@ -21,7 +21,7 @@ func (f Format) listParameterNames() []string {
 	return strings.Fields("shard_count root_size beacon_size cohort_count window_epochs development " + map[Format]string{
 		Format1: "uniform_assignment fee bond max_credit_backlog min_coded_block_size early_credits max_epoch_moves min_hot_rate epoch_duration_ns",
 		Format2: "fee account_price bond max_credit_backlog fragment_size max_epoch_moves min_hot_rate epoch_duration_ns short_epoch_duration_ns",
-	}[f] + " term_duration_ns sample_interval_ns root_interval_ns root_timeout_ns block_interval_ns idle_block_interval_ns leader_timeout_ns load_window_ns")
+	}[min(f, Format2)] + " term_duration_ns sample_interval_ns root_interval_ns root_timeout_ns block_interval_ns idle_block_interval_ns leader_timeout_ns load_window_ns")
 }
 
 // Parameter is a JSON number, a decimal string, or a boolean as 0 or 1.
@@ -34,7 +34,7 @@ func (p *Parameter) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// Genesis is a genesis file of format 1 or 2.
+// Genesis is a genesis file of format 1, 2 or 3.
 type Genesis struct {
 	Network                 protocol.NetworkID `json:"-"`
 	Version                 Format
@@ -46,6 +46,7 @@ type Genesis struct {
 	Shards                  []genesisShard
 	Predecessors            []protocol.Predecessor
 	RewardPool              protocol.Amount `json:"reward_pool"`
+	Membership              protocol.CarriedMembership
 }
 
 type genesisShard struct {
@@ -63,8 +64,10 @@ func ReadGenesis(path string) (*Genesis, error) {
 	if err := json.Unmarshal(data, g); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if g.Version < Format1 || g.Version > Format2 || len(g.Shards) == 0 || g.getRootSize() < 1 || g.getRootSize() > len(g.Validators) {
-		return nil, fmt.Errorf("%s is not a valid genesis file of version %d or %d", path, Format1, Format2)
+	isUnseated := func(id protocol.ValidatorID) bool { return int(id) >= len(g.Validators) }
+	if g.Version < Format1 || g.Version > Format3 || slices.ContainsFunc(g.Membership.Exiting, isUnseated) ||
+		len(g.Shards) == 0 || g.getRootSize() < 1 || g.getRootSize() > len(g.Validators) {
+		return nil, fmt.Errorf("%s is not a valid genesis file of version %d to %d", path, Format1, Format3)
 	}
 	hash := crypto.SumEncoding(crypto.DomainGenesis, g.encodeFields)
 	g.Network = protocol.NetworkID(hash[:])
@@ -77,25 +80,37 @@ func (g *Genesis) encodeFields(c *codec.Codec) {
 	for _, name := range g.Version.listParameterNames() {
 		codec.Uint(c, new(g.Parameters[name]))
 	}
-	codec.ListFunc(c, &g.Validators, len(g.Validators), func(c *codec.Codec, v *protocol.ValidatorInfo) {
-		c.Fixed(slices.Concat(v.Identity[:], v.VotingKey[:], v.Possession[:]))
-		c.Text(&v.PeerAddress, len(v.PeerAddress))
-		c.Text(&v.APIURL, len(v.APIURL))
-	})
+	encodeValidators(c, g.Validators)
 	codec.Uint(c, &g.Supply)
 	codec.Uint(c, &g.DevelopmentAccountCount)
 	codec.ListFunc(c, &g.Shards, len(g.Shards), func(c *codec.Codec, shard *genesisShard) {
 		c.Fixed(slices.Concat(shard.StateRoot[:], shard.OutboxRoot[:]))
 	})
-	if g.Version == Format2 {
-		codec.List(c, &g.Predecessors, len(g.Predecessors))
+	if g.Version >= Format2 {
+		codec.ListFunc(c, &g.Predecessors, len(g.Predecessors), func(c *codec.Codec, p *protocol.Predecessor) {
+			c.Fixed(slices.Concat(appendIntegers(nil, uint64(p.Version)), p.Network[:], appendIntegers(nil, uint64(p.RootHeight)), p.RootHash[:],
+				p.OutcomesHash[:], appendIntegers(nil, uint64(p.Watermark)), encodeCommittee(p.FirstRoot)))
+		})
 		codec.Uint(c, &g.RewardPool)
+	}
+	if g.Version >= Format3 {
+		codec.UintList(c, &g.Membership.Exiting, len(g.Membership.Exiting))
+		encodeValidators(c, g.Membership.Released)
+		encodeValidators(c, g.Membership.Banned)
 	}
 }
 
-// GetPrices returns parameters in which only Fee and AccountPrice are set.
-func (g *Genesis) GetPrices() *protocol.Parameters {
-	return &protocol.Parameters{Fee: protocol.Amount(g.Parameters["fee"]), AccountPrice: protocol.Amount(g.Parameters["account_price"])}
+func encodeValidators(c *codec.Codec, validators []protocol.ValidatorInfo) {
+	codec.ListFunc(c, &validators, len(validators), func(c *codec.Codec, v *protocol.ValidatorInfo) {
+		c.Fixed(slices.Concat(v.Identity[:], v.VotingKey[:], v.Possession[:]))
+		c.Text(&v.PeerAddress, len(v.PeerAddress))
+		c.Text(&v.APIURL, len(v.APIURL))
+	})
+}
+
+// GetPrices returns the network's fee and account price.
+func (g *Genesis) GetPrices() Prices {
+	return Prices{protocol.Amount(g.Parameters["fee"]), protocol.Amount(g.Parameters["account_price"])}
 }
 
 func (g *Genesis) getRootSize() int {

@@ -16,7 +16,7 @@ func (t *repeatTable) readValue(r *reader, size int) string {
 	return (*t)[len(*t)-1]
 }
 
-// headerList expands the shard headers of a root body of format 2, which omits what they share.
+// headerList expands the shard headers of a root body since format 2, which omits what they share.
 type headerList struct {
 	networks, hashes repeatTable
 	previous         shardHeader

@@ -18,7 +18,7 @@ type claim struct {
 
 func readClaim(r *reader) claim { return claim{r.readUint(), r.readUint(), r.readUint(), r.readHash()} }
 
-// inboxEntry is a batch that a shard of format 2 has staged. Its source keeps the batch until the cursor passes
+// inboxEntry is a batch that a shard has staged. Its source keeps the batch until the cursor passes
 // it, so an export takes it from that outbox.
 type inboxEntry struct {
 	claim

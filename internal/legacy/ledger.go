@@ -56,11 +56,11 @@ func (g *Genesis) ReadLedger(ctx context.Context, stateDirectory string, dataDir
 func (g *Genesis) buildManifest(root *rootState) export.Manifest {
 	p := g.Parameters
 	manifest := export.Manifest{
-		Timestamp: protocol.Timestamp(root.last.timestamp),
+		Timestamp: protocol.Timestamp(root.last.timestamp), StartTime: protocol.Timestamp(g.Timestamp),
 		Shape: genesis.Shape{
 			CommitteeCount: len(g.Shards), EpochDuration: time.Duration(p["epoch_duration_ns"]),
 			RootInterval: time.Duration(p["root_interval_ns"]), Fee: protocol.Amount(p["fee"]), Bond: root.bond,
-			AccountPrice: &g.GetPrices().AccountPrice, HasProductionDefaults: p["development"] == 0,
+			AccountPrice: new(g.GetPrices().AccountPrice), HasProductionDefaults: p["development"] == 0,
 		},
 		IsDevelopment: p["development"] == 1, DevelopmentAccountCount: g.DevelopmentAccountCount, Supply: g.Supply, RewardPool: root.rewardPool,
 		Predecessors: append(g.Predecessors, protocol.Predecessor{
@@ -69,8 +69,10 @@ func (g *Genesis) buildManifest(root *rootState) export.Manifest {
 	}
 	if manifest.Epoch = new(protocol.Epoch(root.last.epoch)); root.last.kind == kindClosing {
 		*manifest.Epoch++
+	} else if g.Version >= Format3 {
+		manifest.View = protocol.View(root.last.view)
 	}
-	if g.Version == Format2 {
+	if g.Version >= Format2 {
 		manifest.Shape.RootSize, manifest.Shape.HasProductionDefaults = int(p["root_size"]), !manifest.IsDevelopment || p["short_epoch_duration_ns"] < p["epoch_duration_ns"]
 		return manifest
 	}
@@ -82,15 +84,16 @@ func (g *Genesis) buildManifest(root *rootState) export.Manifest {
 }
 
 func (s *state) exportShard(heads []*shardHeader) *export.Shard {
-	shard := &export.Shard{SlotVersion: s.header.slotVersion}
+	shard := &export.Shard{Height: protocol.Height(s.header.height), SlotVersion: s.header.slotVersion}
 	for index := range shard.Slots {
 		slot := &shard.Slots[index]
 		slot.Owner, slot.Watermark = protocol.ShardID(s.owners[index]), protocol.Timestamp(s.getSlotRecord(index).watermark)
 		for record := range s.tables[tableAccounts].Records(getSlotPrefix(index)) {
-			slot.Accounts = append(slot.Accounts, record...)
+			slot.Accounts = export.AppendUncountedAccount(slot.Accounts, []byte(record))
 		}
 		for record := range s.tables[tableReplay].Records(getSlotPrefix(index)) {
-			slot.Outcomes = genesis.AppendReplayRecord(slot.Outcomes, record)
+			bodyHash, isCommitted := parseOutcome(record)
+			slot.Outcomes = export.AppendOutcome(slot.Outcomes, []byte(record[:replayKeySize]), bodyHash, isCommitted)
 		}
 	}
 	for peer, head := range heads {

@@ -1,9 +1,9 @@
-// Package legacy reads the stopped validators of formats 1 and 2, and the payment proofs and gateway stores of
-// format 1. It holds frozen decoders and the least replay that verifies that data against its root
-// certificates and state roots, and it never writes to it.
+// Package legacy reads what formats 1 to 3 have stored: the data of stopped validators, archives, gateway stores,
+// transfers and payment proofs. It holds frozen decoders and the least replay that verifies that data against its
+// root certificates and state roots, and it never writes to it.
 //
-// From package protocol it uses only what no format may change: addresses, amounts and the signed transfer,
-// and Committee, ValidatorInfo and Predecessor as plain values. The fixtures in legacytest guard its other imports.
+// It uses no encoding of package protocol, only its types as plain values, the slot of an address and the root's
+// size. The fixtures in legacytest guard those and its other imports.
 package legacy
 
 import (
@@ -18,10 +18,11 @@ import (
 // Format is the genesis version of a released format.
 type Format uint8
 
-// The formats that this package reads. Format1 is also the version of that format's payment proofs.
+// The formats that this package reads.
 const (
 	Format1 = 1 // Release v0.1.0, commit b4ee068.
 	Format2 = 2 // Commit b671b9f.
+	Format3 = 3 // Commit eb550a5.
 )
 
 // reader decodes one format. After an error, it returns zero values and empty lists.
@@ -148,8 +149,16 @@ func (r *reader) skipFields(schema string) {
 	}
 }
 
-// skipByFormat is skipFields for fields that differ between the formats.
-func (r *reader) skipByFormat(schemas ...string) { r.skipFields(schemas[r.format-Format1]) }
+// skipByFormat is skipFields with one schema for each format. The last one also applies to the later formats.
+func (r *reader) skipByFormat(schemas ...string) {
+	r.skipFields(schemas[min(int(r.format), len(schemas))-Format1])
+}
+
+// encoder is a codec.Value that only encodes.
+type encoder func(*codec.Codec)
+
+// Code implements codec.Value.
+func (e encoder) Code(c *codec.Codec) { e(c) }
 
 func findClosingBracket(schema string, index int) int {
 	for index++; schema[index] != ']'; index++ {

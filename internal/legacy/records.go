@@ -12,24 +12,31 @@ const (
 	tableSlots = iota
 	tableAccounts
 	tableReplay
-	tablePayees // Only in format 2. Its records do not move with a slot.
+	tablePayees // Since format 2. Its records do not move with a slot.
 	tableCount
 )
 
 const (
-	slotBits        = 12
-	slotCount       = 1 << slotBits
-	accountKeySize  = 20
-	replayKeySize   = 16
-	resultOffset    = replayKeySize + crypto.HashSize // In a replay record. The 56 bits of ValidUntil follow.
-	resultShift     = 56
-	resultCommitted = 0
+	slotBits          = 12
+	slotCount         = 1 << slotBits
+	accountKeySize    = 20
+	replayKeySize     = 16
+	resultOffset      = replayKeySize + crypto.HashSize // In a replay record. The 56 bits of ValidUntil follow.
+	resultShift       = 56
+	accountRecordSize = accountKeySize + 8
+)
+
+// Results of a transfer.
+const (
+	resultCommitted = iota
+	resultInsufficientFunds
+	resultConflict // Since format 3. The replay record keeps the outcome of the other body, with the later ValidUntil.
 )
 
 func (f Format) getLayout(table int) trie.Layout {
 	return [tableCount]trie.Layout{
 		tableSlots:    {KeySize: 2, RecordSize: 24, PartitionBits: 7, LeafCapacity: 32},
-		tableAccounts: {KeySize: accountKeySize, RecordSize: 28, PartitionBits: slotBits, LeafCapacity: 20},
+		tableAccounts: {KeySize: accountKeySize, RecordSize: accountRecordSize, PartitionBits: slotBits, LeafCapacity: 20},
 		tableReplay:   {KeySize: replayKeySize, RecordSize: 64, PartitionBits: slotBits, LeafCapacity: 12, IsInsertOnly: true, HasUnboundedMerges: f == Format1},
 		tablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 7, LeafCapacity: 28, IsInsertOnly: true},
 	}[table]
@@ -82,8 +89,8 @@ func (s slotRecord) appendTo(records []byte) []byte {
 	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(records, uint32(s.replayCount)), uint16(s.owner))
 }
 
-func getReplayKey(transfer *protocol.Transfer) []byte {
-	key := transfer.Key()
+func getReplayKey(transfer *Transfer) []byte {
+	key := transfer.computeKey()
 	return append(getSlotKey(int(transfer.Payer.Slot())), key[:replayKeySize-2]...)
 }
 

@@ -51,11 +51,20 @@ func newRootState(genesis *Genesis) *rootState {
 	for _, info := range genesis.Validators {
 		s.validators = append(s.validators, export.Validator{ValidatorInfo: info, Bond: s.bond, IsSeated: true})
 	}
+	for _, info := range genesis.Membership.Released {
+		s.validators = append(s.validators, export.Validator{ValidatorInfo: info, Bond: s.bond, IsReleased: true})
+	}
+	for _, info := range genesis.Membership.Banned {
+		s.validators = append(s.validators, export.Validator{ValidatorInfo: info, IsBanned: true})
+	}
+	for _, id := range genesis.Membership.Exiting {
+		s.validators[id].IsExitRequested = true
+	}
 	for shard, roots := range genesis.Shards {
 		positions := append(binary.AppendUvarint(nil, uint64(len(genesis.Shards))), make([]byte, len(genesis.Shards))...)
 		s.heads = append(s.heads, readShardHeader(&reader{format: genesis.Version, data: slices.Concat( // Every other field is zero.
 			genesis.Network[:], binary.AppendUvarint(nil, uint64(shard)), make([]byte, 36), binary.AppendUvarint(nil, genesis.Timestamp),
-			make([]byte, 67), roots.StateRoot[:], roots.OutboxRoot[:], make([]byte, map[Format]int{Format1: 1, Format2: 35}[genesis.Version]), positions, positions, make([]byte, 16),
+			make([]byte, 67), roots.StateRoot[:], roots.OutboxRoot[:], make([]byte, map[Format]int{Format1: 1, Format2: 35, Format3: 35}[genesis.Version]), positions, positions, make([]byte, 16),
 		)}))
 	}
 	return s
@@ -76,13 +85,14 @@ func (s *rootState) readValidator(r *reader, genesis *Genesis) {
 	if status == statusExited {
 		s.unlockEpochs[v.Identity] = seatEpoch + uint64(genesis.Parameters["cohort_count"]+genesis.Parameters["window_epochs"]) + 1
 	}
-	r.skipByFormat("", "u") // Time of the exit.
+	r.skipByFormat("", "u", "uu") // Times of the exit and of the end of the seat.
 	v.Bond, v.Owed = r.readAmount(), r.readAmount()
-	r.skipFields("uuuu uu u u") // Requests, heartbeats, score, cohort and the time of the penalty.
+	r.skipByFormat("", "", "uu") // Join height and queue epoch.
+	r.skipFields("uuuu uu u u")  // Requests, heartbeats, score, cohort and the time of the penalty.
 	v.IsBanned = r.readUint() == 1
 	r.skipFields("u") // Epoch of the conflicting votes.
 	s.hasConflicted[len(s.validators)] = r.readUint() != 0
-	r.skipFields("uu") // Stratum score.
+	r.skipByFormat("uu", "uu", "uu u") // Stratum score, and whether it has sent an invalid operation.
 	s.validators = append(s.validators, v)
 }
 
@@ -102,7 +112,8 @@ func readOpeningState(r *reader, genesis *Genesis) *rootState {
 	}
 	r.skipByFormat("[[uuuuu[uu]]]", "[[uuuuuuu[uu]]]") // Evidence.
 	s.rewardPool = r.readAmount()
-	r.skipFields("uu" + assignment + "[" + assignment + "]")
+	r.skipByFormat("uu", "uu", "uuu") // Counts of seats, absentees and short epochs.
+	r.skipFields(assignment + "[" + assignment + "]")
 	for range r.readElements() {
 		head := readShardHeader(r)
 		r.skipByFormat("hu"+term+"["+term+"]u", "hu"+term+term+"u[uuuuu]["+term+"]u")
@@ -114,7 +125,8 @@ func readOpeningState(r *reader, genesis *Genesis) *rootState {
 		}
 		s.heads, s.queues = append(s.heads, head), append(s.queues, payoutQueue{head.payoutCursor, readList(r, readPayment)})
 		// Traffic, backlog, capacity, lag, activity and evidence.
-		r.skipByFormat("[u[uuu]]uuu u[u]uuuu uuu u bbbbb"+samples+"[uu]uu", "[u[uuu]]uuu u[u]uu uuu u b[u][u] [uuuuuuuu[uu]]")
+		r.skipByFormat("[u[uuu]]uuu u[u]uuuu uuu u bbbbb"+samples+"[uu]uu", "[u[uuu]]uuu u[u]uu uuu u b[u][u] [uuuuuuuu[uu]]",
+			"[u[uuu]]uuu u[u]uu uuu u b[u][u][u] [uuuuuuuu[uu]]")
 	}
 	const beaconKey = "[uu[u][u] [[k]sks[h]] uukuu]"
 	r.skipFields(beaconKey + beaconKey + "uuuuuu ks u [uh]") // Also clocks, seed and assignment hashes.

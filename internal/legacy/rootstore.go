@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/export"
-	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -20,7 +19,8 @@ import (
 type rootStore struct {
 	genesis      *Genesis
 	light        *lightClient
-	transitions  [][]byte // Those that light has applied, encoded.
+	transitions  [][]byte                                     // Those that light has applied, encoded.
+	keys         map[protocol.ValidatorID]crypto.BLSPublicKey // Of the genesis and of transitions.
 	blocks       map[protocol.Hash]*rootBlock
 	states       map[protocol.Hash][]byte // Encoded states, by their own hash.
 	certificates map[certificate]string   // Unverified, each with a directory that holds it.
@@ -30,8 +30,12 @@ type rootStore struct {
 }
 
 func newRootStore(genesis *Genesis) *rootStore {
+	keys := map[protocol.ValidatorID]crypto.BLSPublicKey{}
+	for id, info := range slices.Concat(genesis.Validators, genesis.Membership.Released, genesis.Membership.Banned) {
+		keys[protocol.ValidatorID(id)] = info.VotingKey
+	}
 	return &rootStore{
-		genesis: genesis, light: newLightClient(genesis.Network, 0, genesis.DrawFirstRoot()),
+		genesis: genesis, keys: keys, light: newLightClient(genesis.Network, 0, genesis.DrawFirstRoot()),
 		blocks: map[protocol.Hash]*rootBlock{}, states: map[protocol.Hash][]byte{}, certificates: map[certificate]string{},
 	}
 }
@@ -65,7 +69,7 @@ func (s *rootStore) scanBlocks(filesystem storage.FS, name string, addRecord fun
 	return storage.ScanLog(filesystem, name, addRecord)
 }
 
-// readCompressedBlock reads a block of format 2 that is compressed against the earlier ones of its log.
+// readCompressedBlock reads a block that is compressed against the earlier ones of its log.
 func (s *rootStore) readCompressedBlock(r *reader, read func(*reader) *rootBlock) (block *rootBlock) {
 	if data, isDecoded := s.decoder.Decode(r.readBytes()); isDecoded && r.err == nil {
 		block, r.err = decodeAll(r.format, slices.Clone(data), read)
@@ -87,20 +91,36 @@ func (s *rootStore) addTransition(epoch uint64, data []byte) error {
 	if epoch != s.light.epoch {
 		return nil
 	}
-	stored, err := decodeVersioned(s.genesis.Version, data, readTransition)
-	// Members ascend, and the record omits the keys that the genesis lists.
-	var keys []crypto.BLSPublicKey
-	for _, id := range stored.next.Members {
-		if int(id) < len(s.genesis.Validators) {
-			keys = append(keys, s.genesis.Validators[id].VotingKey)
-		}
-	}
-	stored.next.Keys, s.certificates[stored.certificate] = append(keys, stored.next.Keys...), s.directory
+	// The record omits the keys that the genesis lists. Format 3 also omits those of earlier records, and names each key's member.
+	var owners []protocol.ValidatorID
+	stored, err := decodeVersioned(s.genesis.Version, data, func(r *reader) transition {
+		return readTransitionFields(r, func(r *reader) crypto.BLSPublicKey {
+			if r.format >= Format3 {
+				owners = append(owners, readValidatorID(r))
+			}
+			return readVotingKey(r)
+		})
+	})
 	if err != nil {
 		return err
 	}
+	if s.genesis.Version < Format3 {
+		owners = slices.DeleteFunc(slices.Clone(stored.next.Members), func(id protocol.ValidatorID) bool { return int(id) < len(s.genesis.Validators) })
+	}
+	listedKeys := stored.next.Keys
+	stored.next.Keys, s.certificates[stored.certificate] = nil, s.directory
+	for _, id := range stored.next.Members {
+		key := s.keys[id]
+		if index := slices.Index(owners, id); index >= 0 && index < len(listedKeys) {
+			key = listedKeys[index]
+		}
+		stored.next.Keys = append(stored.next.Keys, key)
+	}
 	if err = s.light.applyTransition(stored); s.light.epoch > epoch {
-		s.transitions = append(s.transitions, slices.Concat(stored.proofEncoding, codec.Encode(&stored.next)))
+		s.transitions = append(s.transitions, slices.Concat(stored.proofEncoding, encodeCommittee(stored.next)))
+		for seat, id := range stored.next.Members {
+			s.keys[id] = stored.next.Keys[seat]
+		}
 	}
 	return err
 }

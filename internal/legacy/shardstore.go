@@ -179,10 +179,13 @@ func (s *state) readChunk(r *reader, index int, tables [tableCount]*trie.Assembl
 		return err
 	}
 	peer := stream{inboundDigest: r.readHash()}
-	if s.format == Format2 {
+	if s.format >= Format2 {
 		peer.inbox = readList(r, readInboxEntry)
 	}
 	peer.prunedDigest, peer.outbox = r.readHash(), readList(r, readBatch)
+	if s.format >= Format3 && r.readIndex(2) == 1 {
+		peer.deferrals = readDeferralTable(r)
+	}
 	s.streams = append(s.streams, peer)
 	readPath(r)
 	return nil

@@ -29,6 +29,7 @@ type stream struct {
 	inboundDigest, prunedDigest protocol.Hash
 	outbox                      []batch
 	inbox                       []inboxEntry
+	deferrals                   *deferralTable // Only in the stream of the shard itself.
 }
 
 func extendDigest(digest protocol.Hash, batches ...batch) protocol.Hash {
@@ -51,7 +52,7 @@ func (s *state) checkRoot() error {
 	var hashes []protocol.Hash
 	for _, peer := range s.streams {
 		outboundDigest := extendDigest(peer.prunedDigest, peer.outbox...)
-		hashes = append(hashes, crypto.Sum(crypto.DomainStreamState, peer.inboundDigest[:], peer.prunedDigest[:], outboundDigest[:], peer.hashInbox()))
+		hashes = append(hashes, crypto.Sum(crypto.DomainStreamState, peer.inboundDigest[:], peer.prunedDigest[:], outboundDigest[:], peer.hashInbox(), peer.deferrals.computeHash()))
 	}
 	var summary []byte
 	for table := range s.format.countTables() {
@@ -75,7 +76,7 @@ func (s *state) getSlotRecord(slot int) slotRecord {
 }
 
 // applyBlock returns the state after the child of s.header, and leaves s unchanged.
-func (s *state) applyBlock(header *shardHeader, body *shardBody, prices *protocol.Parameters) (*state, error) {
+func (s *state) applyBlock(header *shardHeader, body *shardBody, prices Prices) (*state, error) {
 	next := new(*s)
 	next.header, next.streams = header, slices.Clone(s.streams)
 	next.applySlotMoves(body)
@@ -85,11 +86,12 @@ func (s *state) applyBlock(header *shardHeader, body *shardBody, prices *protoco
 	}
 	credits := next.applyPayments(body, inbound, prices)
 	next.sweepSlots(body.frozenSlots)
+	next.streams[header.shard].deferrals = s.streams[header.shard].deferrals.applyUpdate(body.deferrals, header.height)
 	for peer := range next.streams {
 		current, count := &next.streams[peer], s.countAppliedBatches(peer, body.acknowledged[peer])
 		current.prunedDigest, current.outbox = extendDigest(current.prunedDigest, current.outbox[:count]...), slices.Clip(current.outbox[count:])
 		if list := credits[peer]; len(list) > 0 {
-			hash := crypto.SumEncoding(crypto.DomainCreditBatch, func(c *codec.Codec) { codec.List(c, &list, len(list)) })
+			hash := crypto.SumEncoding(crypto.DomainCreditBatch, func(c *codec.Codec) { codec.ListFunc(c, &list, len(list), codePayment) })
 			current.outbox = append(current.outbox, batch{list, hash})
 		}
 	}
@@ -98,6 +100,9 @@ func (s *state) applyBlock(header *shardHeader, body *shardBody, prices *protoco
 
 func (s *state) applySlotMoves(body *shardBody) {
 	for _, change := range body.slotChanges {
+		if s.format >= Format3 {
+			s.recordDepartingAccounts(change)
+		}
 		var records []byte
 		for _, slot := range change.slots {
 			record := s.getSlotRecord(slot)
@@ -145,7 +150,7 @@ func (b *balanceChanges) addPayments(payments ...protocol.Payment) {
 }
 
 // applyPayments returns the outbound credits, by destination.
-func (s *state) applyPayments(body *shardBody, inbound []batch, prices *protocol.Parameters) [][]protocol.Payment {
+func (s *state) applyPayments(body *shardBody, inbound []batch, prices Prices) [][]protocol.Payment {
 	balances := balanceChanges{indices: map[protocol.AccountKey]int{}}
 	balances.addPayments(body.payouts...)
 	for _, b := range inbound {
@@ -154,14 +159,17 @@ func (s *state) applyPayments(body *shardBody, inbound []batch, prices *protocol
 	charges := accountCharges{price: prices.AccountPrice, isCharged: map[protocol.AccountKey]bool{}}
 	var accountRecords, replayRecords []byte
 	for index, transfer := range body.transfers {
-		bodyHash, destinationMask := transfer.BodyHash(), uint64(0)
+		key, bodyHash, result, destinationMask := getReplayKey(transfer), transfer.BodyHash(), body.results[index], uint64(0)
 		balances.addPayments(protocol.Payment{Payee: transfer.Payer, Amount: -prices.Fee * protocol.Amount(len(transfer.Payments))})
-		if body.results[index] == resultCommitted {
+		if result == resultCommitted {
 			charges.chargeNewPayees(s, &balances, transfer)
 			destinationMask = s.applyTransfer(&balances, transfer)
+		} else if other, found := s.tables[tableReplay].Get(key); found && result == resultConflict {
+			bodyHash, _ = parseOutcome(other)
+			result, destinationMask = uint64(other[resultOffset]), parseUint64(other[resultOffset+8:])
 		}
-		replayRecords = append(append(replayRecords, getReplayKey(transfer)...), bodyHash[:]...)
-		replayRecords = binary.BigEndian.AppendUint64(replayRecords, body.results[index]<<resultShift|uint64(transfer.GetValidUntil()))
+		replayRecords = append(append(replayRecords, key...), bodyHash[:]...)
+		replayRecords = binary.BigEndian.AppendUint64(replayRecords, result<<resultShift|uint64(transfer.ValidUntil))
 		replayRecords = binary.BigEndian.AppendUint64(replayRecords, destinationMask)
 	}
 	credits := make([][]protocol.Payment, len(s.streams))
@@ -182,7 +190,7 @@ func (s *state) applyPayments(body *shardBody, inbound []batch, prices *protocol
 	return credits
 }
 
-func (s *state) applyTransfer(balances *balanceChanges, transfer *protocol.Transfer) (destinationMask uint64) {
+func (s *state) applyTransfer(balances *balanceChanges, transfer *Transfer) (destinationMask uint64) {
 	balances.addPayments(protocol.Payment{Payee: transfer.Payer, Amount: -transfer.Total()})
 	for _, payment := range transfer.Payments {
 		if string(payment.Payee[:]) == bondAddress {
@@ -198,7 +206,8 @@ func (s *state) applyTransfer(balances *balanceChanges, transfer *protocol.Trans
 
 // sweepSlots prunes the outcomes of one run of slots, and recounts those of every 16th run.
 func (s *state) sweepSlots(frozenSlots []int) {
-	const runBits, runLength, countPeriod, graceMilliseconds = 7, 32, 16, 60_000
+	const runBits, runLength, countPeriod = 7, 32, 16
+	graceMilliseconds := map[Format]uint64{Format1: 60_000, Format2: 60_000, Format3: 121_000}[s.format]
 	isSwept := func(slot int) bool { return s.owners[slot] == s.header.shard && !slices.Contains(frozenSlots, slot) }
 	run, now := int(s.header.height%(1<<runBits)), s.header.timestamp
 	prefix, watermarks := trie.Prefix{Key: getSlotKey(run * runLength), BitCount: runBits}, map[int]uint64{}

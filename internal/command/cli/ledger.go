@@ -2,15 +2,11 @@ package cli
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/command/migrate"
-	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/storage"
-	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -21,9 +17,9 @@ func newLedgerCommand() *cobra.Command {
 
 func newExportCommand() *cobra.Command {
 	var (
-		genesisPath, outputPath string
-		minRootHeight           uint64
-		asJSON                  bool
+		request       migrate.ExportRequest
+		minRootHeight uint64
+		asJSON        bool
 	)
 	command := &cobra.Command{
 		Use:   "export --genesis FILE --out FILE DATA_DIRECTORY...",
@@ -36,52 +32,35 @@ is sure to be among them if they include over a third of the root committee. Wit
 than all directories, --root-height is required.
 
 The blocks in their archives go to the directory FILE.archives. Keep it beside FILE: it gives
-the outcomes and proofs of the last 24 hours after the move.`,
+the outcomes and proofs of the last 24 hours after the move. The command stops if those blocks
+are incomplete, or if a file shows that the network ran on after the exported ledger.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, dataDirectories []string) error {
-			if err := storage.CheckAbsent(outputPath, outputPath+storage.TemporarySuffix); err != nil {
+			if err := storage.CheckAbsent(request.OutputPath, request.OutputPath+storage.TemporarySuffix); err != nil {
 				return fmt.Errorf("--out: %w", err)
 			}
-			ledger, err := migrate.Export(command.Context(), genesisPath, dataDirectories)
+			if request.DataDirectories = dataDirectories; command.Flags().Changed("root-height") {
+				request.MinRootHeight = new(protocol.RootHeight(minRootHeight))
+			}
+			ledger, err := migrate.WriteExport(command.Context(), request)
 			if err != nil {
 				return err
 			}
 			source := ledger.GetSource()
-			if !command.Flags().Changed("root-height") {
-				if err := migrate.CheckAllDirectories(genesisPath, dataDirectories, ledger); err != nil {
-					return err
-				}
-			}
-			if uint64(source.RootHeight) < minRootHeight {
-				return fmt.Errorf("the data directories end at root height %d, expected at least %d; add those of other validators", source.RootHeight, minRootHeight)
-			}
-			if err := migrate.WriteArchives(command.Context(), ledger, migrate.GetExportArchivesPath(outputPath)); err != nil {
-				return err
-			}
-			if err := ledger.WriteFile(storage.NewUnlockedDirectory(filepath.Dir(outputPath)), filepath.Base(outputPath)); err != nil {
-				return err
-			}
-			text := fmt.Sprintf("Exported %d accounts and %d validators at root height %d to %s", ledger.CountAccounts(), len(ledger.Validators), source.RootHeight, outputPath)
+			text := fmt.Sprintf("Exported %d accounts and %d validators at root height %d to %s", ledger.CountAccounts(), len(ledger.Validators), source.RootHeight, request.OutputPath)
 			return printFields(command, map[string]any{
 				"network": source.Network, "root_height": source.RootHeight, "account_count": ledger.CountAccounts(), "supply": ledger.Supply,
 			}, text, asJSON)
 		},
 	}
-	command.Flags().StringVar(&genesisPath, "genesis", "", "genesis `file` of the stopped network")
-	command.Flags().StringVar(&outputPath, "out", "", "`file` to create")
+	command.Flags().StringVar(&request.GenesisPath, "genesis", "", "genesis `file` of the stopped network")
+	command.Flags().StringVar(&request.OutputPath, "out", "", "`file` to create")
 	command.Flags().Uint64Var(&minRootHeight, "root-height", 0, "fail unless the ledger reaches this root `height`")
+	addLostPaymentsFlag(command, &request.Overrides)
+	addUnknownOutcomesFlag(command, &request.Overrides)
 	AddJSONFlag(command, &asJSON)
 	RequireFlags(command, "genesis", "out")
 	return command
-}
-
-// warnOfMissingArchive tells the operator if directory lacks the archive of the last predecessor of network.
-func warnOfMissingArchive(command *cobra.Command, network *protocol.Genesis, directory string) {
-	old := network.Predecessors[len(network.Predecessors)-1]
-	_, err := os.Stat(offlinearchive.GetDirectory(filepath.Join(directory, offlinearchive.DirectoryName), old.Network))
-	if err != nil && old.Version != legacy.Format1 { // That format has no archive.
-		printWarning(command, fmt.Errorf("no archived block of network %s was found, so only the payments of its last minutes have outcomes and proofs", old.Network))
-	}
 }
 
 func newImportCommand() *cobra.Command {
@@ -109,7 +88,6 @@ with the .outcomes files and archives/ beside it to finish or prove an earlier p
 			if err != nil {
 				return err
 			}
-			warnOfMissingArchive(command, created, outputDirectory)
 			return printNetwork(command, created, outputDirectory, asJSON)
 		},
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/migrate"
-	"github.com/salvora/salvora/internal/service/paymentstore"
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -93,7 +93,7 @@ func readNamedHistory(ctx context.Context, files migrate.HistorySource, newGenes
 // missingBlocksResult is a run of an earlier network's blocks whose events are unknown.
 type missingBlocksResult struct {
 	Network protocol.NetworkID `json:"network"`
-	paymentstore.BlockRange
+	export.BlockRange
 
 	includesHead bool // Retention never deletes the newest block of a shard.
 }
@@ -159,7 +159,7 @@ func newStoredPageResult(address protocol.Address, histories []*migrate.History)
 		if history.RootHeight < history.LastRootHeight {
 			truncatedNetworks = append(truncatedNetworks, truncatedNetworkResult{history.Network, history.RootHeight, history.LastRootHeight})
 		}
-		appendStoredHistory(&page, history.Events, history.Prices, address)
+		appendStoredHistory(&page, history.Events, address)
 		for _, heights := range history.MissingRanges {
 			includesHead := int(heights.Shard) < len(history.ShardHeights) && heights.LastHeight >= history.ShardHeights[heights.Shard]
 			missingBlocks = append(missingBlocks, missingBlocksResult{history.Network, heights, includesHead})
@@ -170,21 +170,22 @@ func newStoredPageResult(address protocol.Address, histories []*migrate.History)
 	return result
 }
 
-func appendStoredHistory(page *client.PaymentPage, stored []paymentstore.Event, parameters *protocol.Parameters, address protocol.Address) {
+func appendStoredHistory(page *client.PaymentPage, stored []export.Event, address protocol.Address) {
 	for _, entry := range stored {
 		if entry.Transfer == nil {
 			page.Payouts = append(page.Payouts, client.PayoutEvent{Amount: entry.Payout.Amount, Shard: entry.Shard, Offset: entry.Offset, Timestamp: entry.Timestamp})
 			continue
 		}
-		event := client.PaymentEvent{Transfer: entry.Transfer, Status: client.StatusRejected, Timestamp: entry.Timestamp, Shard: entry.Shard, Offset: entry.Offset}
-		if entry.Transfer.Payer == address {
-			event.Fee = parameters.Fee * protocol.Amount(len(entry.Transfer.Payments))
-			event.AccountPrice = entry.AccountPrice
+		// These are the fields that a page prints.
+		transfer := &protocol.Transfer{Payer: entry.Transfer.Payer, ID: entry.Transfer.ID, Reference: entry.Transfer.Reference, Payments: entry.Transfer.Payments}
+		event := client.PaymentEvent{Transfer: transfer, Status: client.StatusRejected, Timestamp: entry.Timestamp, Shard: entry.Shard, Offset: entry.Offset}
+		if transfer.Payer == address {
+			event.Fee, event.AccountPrice = entry.Fee, entry.AccountPrice
 		}
-		if entry.Result == protocol.ResultCommitted {
-			event.Status, event.Received = client.StatusCommitted, entry.Transfer.SumPaymentsTo(address)
-			if entry.Transfer.Payer == address {
-				event.Sent = entry.Transfer.Total()
+		if entry.Status == client.StatusCommitted {
+			event.Status, event.Received = client.StatusCommitted, transfer.SumPaymentsTo(address)
+			if transfer.Payer == address {
+				event.Sent = transfer.Total()
 			}
 		}
 		page.Events = append(page.Events, event)

@@ -13,7 +13,16 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+func addLostPaymentsFlag(command *cobra.Command, overrides *migrate.Overrides) {
+	command.Flags().BoolVar(&overrides.AcceptsLostPayments, "accept-lost-payments", false, "continue although a file shows later blocks, whose confirmed payments are then undone")
+}
+
+func addUnknownOutcomesFlag(command *cobra.Command, overrides *migrate.Overrides) {
+	command.Flags().BoolVar(&overrides.AcceptsUnknownOutcomes, "accept-unknown-outcomes", false, "continue although no file will show whether some interrupted payments were paid")
+}
+
 func addChangeFlags(command *cobra.Command, changes *migrate.Changes) {
+	addUnknownOutcomesFlag(command, &changes.Overrides)
 	command.Flags().IntVar(&changes.CommitteeCount, "committees", 0, "new number of committees (default: unchanged)")
 	command.Flags().DurationVar(&changes.EpochDuration, "epoch", 0, "new time between reshuffles (default: unchanged)")
 	addAmountFlag := func(name, usage string, amount **protocol.Amount) {
@@ -25,7 +34,7 @@ func addChangeFlags(command *cobra.Command, changes *migrate.Changes) {
 	addAmountFlag("fee", "new `amount` charged for each payee (default: unchanged)", &changes.Fee)
 	addAmountFlag("account-price", "new `amount` that an account costs (default: unchanged)", &changes.AccountPrice)
 	changes.Now = time.Now()
-	addGenesisTimeFlag(command.Flags(), &changes.GenesisTime, "that of the last root block")
+	addGenesisTimeFlag(command.Flags(), &changes.GenesisTime, "1 ms after the last root block")
 	command.Flags().Func("remove-validator", "identity `address` of a validator that gets no seat, because its keys are lost; repeatable", func(text string) error {
 		var identity protocol.Address
 		err := identity.UnmarshalText([]byte(text))
@@ -86,6 +95,7 @@ parameter. After an interruption, repeat the command.`,
 	command.Flags().StringVar(&directory, "dir", "", "cluster `directory`")
 	command.Flags().StringVar(&exportPath, "from", "", "`file` from \"salvora ledger export\", for a cluster on several machines")
 	addChangeFlags(command, &changes)
+	addLostPaymentsFlag(command, &changes.Overrides)
 	AddJSONFlag(command, &asJSON)
 	RequireFlags(command, "dir")
 	return command

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -70,30 +71,40 @@ func (f *verifyFlags) runVerify(command *cobra.Command, arguments []string) erro
 	return PrintResult(command, &result, f.asJSON)
 }
 
-// verifyProof accepts a proof of any released format.
-func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfer, *protocol.RootHeader, error) {
-	transfer, root := new(protocol.Transfer), new(protocol.RootHeader)
-	decodeErr := codec.Decode(proof.Transfer, transfer)
-	if proof.Version == genesis.OutcomesProofVersion {
-		if decodeErr != nil {
-			return nil, nil, decodeErr
-		}
+// decodeProvedTransfer checks the signature of a transfer of any released format.
+func decodeProvedTransfer(data []byte) (*export.Transfer, error) {
+	if bytes.HasPrefix(data, []byte{legacy.TransferVersion}) {
+		old := new(legacy.Transfer)
+		err := codec.Decode(data, old)
+		return old.Describe(), cmp.Or(err, old.VerifySignature())
+	}
+	transfer := new(protocol.Transfer)
+	err := codec.Decode(data, transfer)
+	return export.DescribeTransfer(transfer), cmp.Or(err, transfer.VerifySignature())
+}
+
+// verifyProof accepts a proof of any released format. It returns the height and the time by which the transfer is final.
+func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*export.Transfer, *protocol.RootHeader, error) {
+	transfer, err := decodeProvedTransfer(proof.Transfer)
+	if err != nil {
+		return nil, nil, err
+	}
+	if proof.Version == export.OutcomesProofVersion {
 		root, err := f.verifyOutcome(transfer)
 		return transfer, root, err
 	}
 	checkpoint, predecessor, err := f.loadCheckpoint(transfer.Network)
-	if err == nil && predecessor != nil && proof.Version != legacy.Format1 {
+	if err == nil && predecessor != nil && predecessor.Version != legacy.Format1 {
 		err = f.advanceCheckpoint(checkpoint, predecessor, proof)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if proof.Version != legacy.Format1 {
-		transfer, root, err = client.VerifyPayment(proof, *checkpoint)
+	root := new(protocol.RootHeader)
+	if legacy.IsProofVersion(proof.Version) {
+		root.Height, root.Timestamp, err = (*legacy.PaymentProof)(proof).Verify(checkpoint.Network, checkpoint.Epoch, checkpoint.Committee)
 	} else {
-		old := legacy.PaymentProof{Transfer: transfer, HeaderProof: proof.HeaderProof, TransferProof: proof.TransferProof, Transitions: proof.Transitions}
-		root.Height, root.Timestamp, err = old.Verify(checkpoint.Network, checkpoint.Epoch, checkpoint.Committee)
-		err = cmp.Or(decodeErr, err)
+		_, root, err = client.VerifyPayment(proof, *checkpoint)
 	}
 	if err == nil && predecessor != nil && root.Height > predecessor.RootHeight {
 		// The proof's root block may be later than the one that finalized the transfer, so the outcomes file decides.
@@ -108,6 +119,9 @@ func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfe
 // advanceCheckpoint follows the transitions in the archive of predecessor up to the first one of proof.
 func (f *verifyFlags) advanceCheckpoint(checkpoint *client.Checkpoint, predecessor *protocol.Predecessor, proof *client.PaymentProof) error {
 	epoch, err := proof.GetFirstEpoch()
+	if legacy.IsProofVersion(proof.Version) {
+		epoch, err = (*legacy.PaymentProof)(proof).GetFirstEpoch()
+	}
 	if err != nil || epoch == checkpoint.Epoch {
 		return err
 	}
@@ -126,7 +140,7 @@ func (f *verifyFlags) advanceCheckpoint(checkpoint *client.Checkpoint, predecess
 
 // verifyOutcome looks for transfer in its network's outcomes file. The header has the last root height of that network,
 // and the time of the trusted genesis.
-func (f *verifyFlags) verifyOutcome(transfer *protocol.Transfer) (*protocol.RootHeader, error) {
+func (f *verifyFlags) verifyOutcome(transfer *export.Transfer) (*protocol.RootHeader, error) {
 	if f.checkpointPath != "" {
 		return nil, errors.New("the proof was written after a migration; pass --genesis instead of --checkpoint")
 	}
@@ -138,8 +152,8 @@ func (f *verifyFlags) verifyOutcome(transfer *protocol.Transfer) (*protocol.Root
 	if predecessor == nil {
 		return nil, fmt.Errorf("%w: the proof needs a genesis that continues network %s", protocol.ErrWrongNetwork, transfer.Network)
 	}
-	outcomes, err := genesis.ReadOutcomes(filepath.Dir(f.getGenesisPath()), predecessor)
-	if err = cmp.Or(err, transfer.Validate(predecessor.Network), transfer.VerifySignature()); err != nil {
+	outcomes, err := export.ReadOutcomes(filepath.Dir(f.getGenesisPath()), predecessor)
+	if err != nil {
 		return nil, err
 	}
 	if status := outcomes.GetStatus(transfer); status != client.StatusCommitted {
@@ -171,7 +185,7 @@ func (f *verifyFlags) loadCheckpoint(network protocol.NetworkID) (*client.Checkp
 }
 
 // checkExpectations treats an empty flag as given, so that an unset shell variable disables no check.
-func (f *verifyFlags) checkExpectations(command *cobra.Command, transfer *protocol.Transfer) error {
+func (f *verifyFlags) checkExpectations(command *cobra.Command, transfer *export.Transfer) error {
 	if command.Flags().Changed("reference") && string(transfer.Reference) != f.reference {
 		return fmt.Errorf("the reference is %q, expected %q", transfer.Reference, f.reference)
 	}

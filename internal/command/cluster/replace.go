@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/node"
@@ -132,7 +133,7 @@ func (r *Replacement) listMoves() (moves []move, err error) {
 	}
 	names, archive := []string{genesis.FileName, genesis.StateDirectoryName, validatorsDirectoryName, GatewayDirectoryName, offlinearchive.DirectoryName}, ""
 	for _, predecessor := range successor.Predecessors {
-		names, archive = append(names, genesis.GetOutcomesFileName(predecessor.Network)), GetPredecessorDirectory(r.directory, predecessor.Network)
+		names, archive = append(names, export.GetOutcomesFileName(predecessor.Network)), GetPredecessorDirectory(r.directory, predecessor.Network)
 	}
 	for _, name := range names[:len(names)-1] { // The last outcomes file is new.
 		if name == GatewayDirectoryName || pathExists(r.staging, name) { // Otherwise the entry is already the successor's.

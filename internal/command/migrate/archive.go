@@ -27,16 +27,18 @@ func (n *network) addLocalArchives(exported *export.Ledger, dataDirectories []st
 	exported.AddArchive(n.id, n.ReadTransitions(dataDirectories), offlinearchive.ListValidatorDirectories(dataDirectories)...)
 }
 
-// WriteArchives stores the verified archives of exported's predecessors in parent.
-func WriteArchives(ctx context.Context, exported *export.Ledger, parent string) error {
+// writeArchives stores the verified archives of exported's predecessors in parent, and returns listUnknownRanges of the last.
+func writeArchives(ctx context.Context, exported *export.Ledger, parent string) ([]export.BlockRange, error) {
+	var ranges []export.BlockRange
 	for _, predecessor := range exported.Predecessors {
-		archive, err := offlinearchive.Open(&predecessor, offlinearchive.Source(exported.Archives[predecessor.Network]))
+		source := exported.Archives[predecessor.Network]
+		archive, err := offlinearchive.Open(&predecessor, offlinearchive.Source{Directories: source.Directories, Transitions: source.Transitions})
 		if err == nil {
-			err = archive.WriteCopy(ctx, parent)
+			ranges, err = archive.WriteCopy(ctx, parent)
 		}
 		if err != nil {
-			return fmt.Errorf("copy the archive of network %s: %w", predecessor.Network, err)
+			return nil, fmt.Errorf("copy the archive of network %s: %w", predecessor.Network, err)
 		}
 	}
-	return nil
+	return listUnknownRanges(exported, ranges), nil
 }

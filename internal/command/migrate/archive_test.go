@@ -3,6 +3,7 @@ package migrate_test
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -25,22 +27,28 @@ import (
 
 // archivedTransfer is an executed transfer in a validator's archive.
 type archivedTransfer struct {
-	*protocol.Transfer
+	*legacy.Transfer
 	status client.Status
+}
+
+func readSegment(t *testing.T, path string) (*export.Segment, []byte) {
+	data, err := storage.ReadFile(storage.NewReadOnlyDirectory(""), path)
+	require.NoError(t, err)
+	segment, err := legacy.ArchiveFormat{}.DecodeSegment(data)
+	require.NoError(t, err)
+	return segment, data
 }
 
 // listArchivedTransfers returns the first transfer of each block in the validators' archives.
 func listArchivedTransfers(t *testing.T, directory string) map[protocol.Hash]archivedTransfer {
 	transfers := map[protocol.Hash]archivedTransfer{}
 	for _, path := range listPaths(t, directory, "validators/*/data/archive/segments/*.segment") {
-		data, err := storage.ReadFile(storage.NewReadOnlyDirectory(""), path)
-		require.NoError(t, err)
-		var segment protocol.Segment
-		require.NoError(t, codec.Decode(data, &segment))
+		segment, _ := readSegment(t, path)
 		for _, block := range segment.Blocks {
-			if body := &block.Body; len(body.Transfers) > 0 {
-				status := map[bool]client.Status{true: client.StatusCommitted, false: client.StatusRejected}[body.Debits[0].Result == protocol.ResultCommitted]
-				transfers[body.Transfers[0].BodyHash()] = archivedTransfer{body.Transfers[0], status}
+			if len(block.Events) > 0 && block.Events[0].Transfer != nil {
+				transfer := new(legacy.Transfer)
+				require.NoError(t, codec.Decode(segment.ProveTransfer(block.Events[0].Offset).Transfer, transfer))
+				transfers[transfer.BodyHash()] = archivedTransfer{transfer, block.Events[0].Status}
 			}
 		}
 	}
@@ -48,39 +56,51 @@ func listArchivedTransfers(t *testing.T, directory string) map[protocol.Hash]arc
 	return transfers
 }
 
+func requireValidProof(t *testing.T, ledger *wallet.Ledger, source *protocol.Predecessor, transfer *legacy.Transfer) {
+	proof, err := ledger.ProveLegacyPayment(t.Context(), transfer)
+	require.NoError(t, err)
+	require.Equal(t, codec.Encode(transfer), proof.Transfer)
+	_, _, err = (*legacy.PaymentProof)(proof).Verify(source.Network, 0, source.FirstRoot)
+	require.NoError(t, err)
+}
+
 // exportWithPrunedOutcomes exports the cluster as if its replay tables had pruned every outcome.
 func exportWithPrunedOutcomes(t *testing.T, directory string) *export.Ledger {
 	exported, err := exportCluster(t, directory)
 	require.NoError(t, err)
 	source := exported.GetSource()
-	exported.Outcomes[0], source.OutcomesHash, source.Watermark = nil, genesis.HashOutcomes(nil), exported.Timestamp.Add(time.Hour)
+	exported.Outcomes[0], source.OutcomesHash, source.Watermark = nil, export.HashOutcomes(nil), exported.Timestamp.Add(time.Hour)
 	return exported
 }
 
 // importLedger returns the payer's view of the new network, and the directory of its genesis.
 func importLedger(t *testing.T, exported *export.Ledger) (*wallet.Ledger, string) {
 	directory := filepath.Join(t.TempDir(), "network")
-	network, err := migrate.Import(t.Context(), exported, migrate.Changes{}, directory)
+	network, err := migrate.Import(t.Context(), exported, migrate.Changes{Overrides: migrate.Overrides{AcceptsUnknownOutcomes: true}}, directory)
 	require.NoError(t, err)
 	return wallet.NewLedger(nil, network, directory), directory
 }
 
-func getOutcome(t *testing.T, ledger *wallet.Ledger, transfer *protocol.Transfer) client.Status {
-	receipt, err := ledger.AwaitOutcome(t.Context(), transfer)
-	require.Equal(t, receipt.Status == client.StatusCommitted, err == nil, err)
-	return receipt.Status
+// getOutcome returns client.StatusUnknown exactly if there is an error.
+func getOutcome(t *testing.T, ledger *wallet.Ledger, transfer *legacy.Transfer) client.Status {
+	status, err := ledger.ResolveLegacyTransfer(t.Context(), transfer, client.StatusUnknown)
+	require.Equal(t, status == client.StatusUnknown, errors.Is(err, client.ErrOutcomeUnknown), err)
+	return status
 }
 
-func signUnsentTransfer(network protocol.NetworkID, payerIndex uint64, validUntil protocol.Timestamp) *protocol.Transfer {
+func signUnsentTransfer(network protocol.NetworkID, payerIndex uint64, validUntil protocol.Timestamp) *legacy.Transfer {
 	key := protocol.DeriveDevelopmentKey(payerIndex)
-	transfer := &protocol.Transfer{Network: network, Payer: key.Public(), AnchorTime: protocol.GetAnchorTime(validUntil), Payments: []protocol.Payment{{Payee: key.Public(), Amount: 1}}}
+	transfer := &legacy.Transfer{Network: network, Payer: key.Public(), ValidUntil: validUntil, Payments: []protocol.Payment{{Payee: key.Public(), Amount: 1}}}
 	transfer.Sign(key)
 	return transfer
 }
 
 func TestArchivedOutcomesAndProofsSurviveTwoMoves(t *testing.T) {
 	// By fixture, a time before the stop that every shard has archived. An idle shard needs longer to fill a segment.
-	for name, archivedAge := range map[string]time.Duration{"format-2-load": 8 * time.Second, "format-2-move": 8 * time.Second, "format-2-membership": time.Minute} {
+	for name, archivedAge := range map[string]time.Duration{
+		"format-2-load": 8 * time.Second, "format-2-move": 8 * time.Second, "format-2-membership": time.Minute,
+		"format-3-load": 8 * time.Second, "format-3-move": 8 * time.Second, "format-3-membership": time.Minute,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			directory := extractCluster(t, name)
@@ -93,17 +113,14 @@ func TestArchivedOutcomesAndProofsSurviveTwoMoves(t *testing.T) {
 
 			for _, archived := range transfers {
 				require.Equal(t, archived.status, getOutcome(t, ledger, archived.Transfer))
-				proof, err := ledger.ProvePayment(t.Context(), archived.Transfer)
-				if archived.status != client.StatusCommitted {
-					require.Error(t, err)
+				if archived.status == client.StatusCommitted {
+					requireValidProof(t, ledger, &source, archived.Transfer)
 					continue
 				}
-				require.NoError(t, err)
-				proved, _, err := client.VerifyPayment(proof, client.Checkpoint{Network: source.Network, Committee: source.FirstRoot})
-				require.NoError(t, err)
-				require.Equal(t, archived.BodyHash(), proved.BodyHash())
+				_, err := ledger.ProveLegacyPayment(t.Context(), archived.Transfer)
+				require.Error(t, err)
 			}
-			require.Equal(t, client.StatusPruned, getOutcome(t, ledger, signUnsentTransfer(source.Network, 2, exported.Timestamp)), "the last blocks are not archived")
+			require.Equal(t, client.StatusUnknown, getOutcome(t, ledger, signUnsentTransfer(source.Network, 2, exported.Timestamp)), "the last blocks are not archived")
 			require.Equal(t, client.StatusExpired, getOutcome(t, ledger, signUnsentTransfer(source.Network, 2, exported.Timestamp.Add(-archivedAge))))
 		})
 	}
@@ -125,7 +142,7 @@ func TestIncompleteArchiveNeverReportsAnExecutedTransferAsExpired(t *testing.T) 
 		ledger := wallet.NewLedger(nil, network, networkDirectory)
 		for _, archived := range transfers {
 			if status := getOutcome(t, ledger, archived.Transfer); status != archived.status {
-				require.Equal(t, client.StatusPruned, status)
+				require.Equal(t, client.StatusUnknown, status)
 				unknownCount++
 			}
 		}
@@ -139,21 +156,15 @@ func TestExportReplacesAForgedSegmentWithAnotherHoldersCopy(t *testing.T) {
 	directory := extractCluster(t, "format-2-load")
 	transfers, files := listArchivedTransfers(t, directory), storage.NewUnlockedDirectory("")
 	for _, path := range listPaths(t, directory, "validators/0/data/archive/segments/*.segment") {
-		data, err := storage.ReadFile(files, path)
-		require.NoError(t, err)
-		var segment protocol.Segment
-		require.NoError(t, codec.Decode(data, &segment))
-		segment.Proof.Final.Root.Header.View++
-		require.NoError(t, storage.WriteFile(files, path, codec.Encode(&segment)))
+		_, data := readSegment(t, path)
+		data[len(data)-1] ^= 1 // In the signature of the root's certificate.
+		require.NoError(t, storage.WriteFile(files, path, data))
 	}
 	exported := exportWithPrunedOutcomes(t, directory)
 	ledger, _ := importLedger(t, exported)
 	for _, archived := range transfers {
 		if archived.status == client.StatusCommitted {
-			proof, err := ledger.ProvePayment(t.Context(), archived.Transfer)
-			require.NoError(t, err)
-			_, _, err = client.VerifyPayment(proof, client.Checkpoint{Network: archived.Network, Committee: exported.GetSource().FirstRoot})
-			require.NoError(t, err)
+			requireValidProof(t, ledger, exported.GetSource(), archived.Transfer)
 		}
 	}
 }
@@ -165,7 +176,7 @@ func TestBlockAfterTheExportProvesNoPayment(t *testing.T) {
 	exported.GetSource().RootHeight = 1
 	ledger, _ := importLedger(t, exported)
 	for _, archived := range listArchivedTransfers(t, directory) {
-		require.Equal(t, client.StatusPruned, getOutcome(t, ledger, archived.Transfer))
+		require.Equal(t, client.StatusUnknown, getOutcome(t, ledger, archived.Transfer))
 	}
 }
 
@@ -178,23 +189,23 @@ func TestWatermarkOfAnotherSlotLeavesNoOutcomeUnknown(t *testing.T) {
 	exported, err := export.Build(source)
 	require.NoError(t, err)
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, genesis.GetOutcomesFileName(protocol.NetworkID{})), exported.Outcomes[0], 0o600))
-	outcomes, err := genesis.ReadOutcomes(directory, exported.GetSource())
+	require.NoError(t, os.WriteFile(filepath.Join(directory, export.GetOutcomesFileName(protocol.NetworkID{})), exported.Outcomes[0], 0o600))
+	outcomes, err := export.ReadOutcomes(directory, exported.GetSource())
 	require.NoError(t, err)
-	require.Equal(t, client.StatusExpired, outcomes.GetStatus(stalled))
-	require.Equal(t, client.StatusPruned, outcomes.GetStatus(running))
-	stalled.AnchorTime--
-	require.Equal(t, client.StatusPruned, outcomes.GetStatus(stalled))
+	require.Equal(t, client.StatusExpired, outcomes.GetStatus(stalled.Describe()))
+	require.Equal(t, client.StatusPruned, outcomes.GetStatus(running.Describe()))
+	stalled.ValidUntil--
+	require.Equal(t, client.StatusPruned, outcomes.GetStatus(stalled.Describe()))
 }
 
 // migratePrunedPayment migrates a cluster of format 1, and returns a paid transfer whose outcome it had pruned.
-func migratePrunedPayment(t *testing.T) (directory string, _ *protocol.Genesis, _ *protocol.Transfer) {
+func migratePrunedPayment(t *testing.T) (directory string, _ *protocol.Genesis, _ *legacy.Transfer) {
 	directory = extractCluster(t, "first-epoch")
 	text, err := os.ReadFile(filepath.Join(directory, "../pruned-payment.json"))
 	require.NoError(t, err)
 	var record struct{ Transfer []byte }
 	require.NoError(t, json.Unmarshal(text, &record))
-	transfer := new(protocol.Transfer)
+	transfer := new(legacy.Transfer)
 	require.NoError(t, codec.Decode(record.Transfer, transfer))
 	return directory, convertCluster(t, directory, migrate.Changes{}), transfer
 }
@@ -211,7 +222,7 @@ func TestPaymentOfFormat1WithoutItsBlockGetsItsOutcome(t *testing.T) {
 func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
 	t.Parallel()
 	directory, network, transfer := migratePrunedPayment(t)
-	unsent := signUnsentTransfer(transfer.Network, 0, transfer.GetValidUntil())
+	unsent := signUnsentTransfer(transfer.Network, 0, transfer.ValidUntil)
 	requireOutcomes := func(expected ...client.Status) {
 		t.Helper()
 		ledger := wallet.NewLedger(nil, network, directory)
@@ -219,10 +230,10 @@ func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
 	}
 	requireOutcomes(client.StatusCommitted, client.StatusExpired)
 
-	network.Predecessors[0].RootHeight++ // The files lack the last root block.
-	requireOutcomes(client.StatusCommitted, client.StatusPruned)
+	network.Predecessors[0].RootHeight++ // The files lack the last root block, which is after the transfers' validity.
+	requireOutcomes(client.StatusCommitted, client.StatusExpired)
 	network.Predecessors[0].RootHeight -= 2 // The files have a root block that the move has lost.
-	requireOutcomes(client.StatusPruned, client.StatusPruned)
+	requireOutcomes(client.StatusUnknown, client.StatusUnknown)
 	network.Predecessors[0].RootHeight++
 	for _, pattern := range []string{"predecessors/*/validators/*/data/shards", "predecessors/*/gateway"} {
 		paths, err := filepath.Glob(filepath.Join(directory, pattern))
@@ -231,7 +242,7 @@ func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
 			require.NoError(t, os.RemoveAll(path))
 		}
 	}
-	requireOutcomes(client.StatusPruned, client.StatusPruned)
+	requireOutcomes(client.StatusUnknown, client.StatusUnknown)
 }
 
 func TestExportReadsCopiesThatHoldOnlyAnArchive(t *testing.T) {
@@ -250,9 +261,9 @@ func TestExportReadsCopiesThatHoldOnlyAnArchive(t *testing.T) {
 	ledger, _ := importLedger(t, exported)
 	for _, archived := range transfers {
 		if archived.status == client.StatusCommitted {
-			proof, err := ledger.ProvePayment(t.Context(), archived.Transfer)
+			proof, err := ledger.ProveLegacyPayment(t.Context(), archived.Transfer)
 			require.NoError(t, err)
-			require.NotEqualValues(t, genesis.OutcomesProofVersion, proof.Version)
+			require.NotEqualValues(t, export.OutcomesProofVersion, proof.Version)
 		}
 	}
 
@@ -276,7 +287,7 @@ func TestBodyWithAUsedIDIsAConflictAfterAMove(t *testing.T) {
 		keys[protocol.DeriveDevelopmentKey(index).Public()] = index
 	}
 	for _, archived := range listArchivedTransfers(t, directory) {
-		other := signUnsentTransfer(archived.Network, keys[archived.Payer], archived.GetValidUntil())
+		other := signUnsentTransfer(archived.Network, keys[archived.Payer], archived.ValidUntil)
 		require.Equal(t, client.StatusExpired, getOutcome(t, ledger, other))
 		other.ID = archived.ID
 		other.Sign(protocol.DeriveDevelopmentKey(keys[archived.Payer]))
@@ -300,8 +311,8 @@ func TestTruncatedTransitionsStopNoMoveAndLoseNoSegment(t *testing.T) {
 		require.Len(t, listPaths(t, secondDirectory, "archives/*/segments/*"), len(listPaths(t, firstDirectory, "archives/*/segments/*")))
 		unknownCount := 0
 		for _, archived := range transfers {
-			if receipt, err := ledger.AwaitOutcome(t.Context(), archived.Transfer); receipt.Status != archived.status {
-				require.Equal(t, client.StatusPruned, receipt.Status)
+			if status, err := ledger.ResolveLegacyTransfer(t.Context(), archived.Transfer, client.StatusUnknown); status != archived.status {
+				require.Equal(t, client.StatusUnknown, status)
 				require.ErrorContains(t, err, `restore the archive's file "transitions"`)
 				unknownCount++
 			}
@@ -344,7 +355,7 @@ func TestOnlyMissingBlocksOfItsValidityPeriodLeaveATransferOfFormat1Unknown(t *t
 	require.NotZero(t, gaps[0].MinTime)
 
 	ledger := wallet.NewLedger(nil, network, directory)
-	for validUntil, expected := range map[protocol.Timestamp]client.Status{lost.Timestamp: client.StatusPruned, gaps[0].MinTime - 1: client.StatusExpired} {
+	for validUntil, expected := range map[protocol.Timestamp]client.Status{lost.Timestamp: client.StatusUnknown, gaps[0].MinTime - 1: client.StatusExpired} {
 		require.Equal(t, expected, getOutcome(t, ledger, signUnsentTransfer(old.Network, 0, validUntil)))
 	}
 }

@@ -48,7 +48,8 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 		return false, err
 	}
 	gatewayDirectory := filepath.Join(directory, cluster.GatewayDirectoryName)
-	for _, path := range []string{gatewayDirectory, paymentstore.GetDatabasePath(gatewayDirectory)} { // Of formats 1 and 2.
+	_, gatewayRanges, _ := old.ReadHistory(gatewayDirectory)                                          // A missing or damaged store shows no later block.
+	for _, path := range []string{gatewayDirectory, paymentstore.GetDatabasePath(gatewayDirectory)} { // Of format 1, and of later ones.
 		if lock, err := pebble.LockDirectory(path, vfs.Default); err == nil {
 			defer lock.Close()
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -62,14 +63,15 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 		err = fmt.Errorf("%s holds only %d of the %d validators; run \"salvora ledger export\" on copies of all their data directories, "+
 			"and pass its file as --from on each machine", directory, localFounderCount, len(old.founders))
 	default:
+		changes.AcceptsUnknownOutcomes = true // The cluster keeps every file that could show one.
 		if err = old.checkRootShare(dataDirectories); err == nil {
 			exported, err = old.exportLedger(ctx, dataDirectories)
 		}
 	}
-	if err != nil {
-		return false, err
+	if err == nil && !changes.AcceptsLostPayments {
+		err = old.checkLaterBlocks(dataDirectories, gatewayRanges, exported)
 	}
-	if err := old.checkEpochMarkers(dataDirectories, exported); err != nil {
+	if err != nil {
 		return false, err
 	}
 	old.addLocalArchives(exported, dataDirectories)

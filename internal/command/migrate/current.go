@@ -45,6 +45,14 @@ func (r currentReader) ReadRootHeight(dataDirectories []string) (protocol.RootHe
 	return root.Height, nil
 }
 
+// ReadReferencedRootHeight implements ledgerReader.
+func (r currentReader) ReadReferencedRootHeight(dataDirectory string) (height protocol.RootHeight) {
+	for shard := range protocol.ShardID(len(r.genesis.Shards)) {
+		height = max(height, statesync.ReadReferencedRootHeight(shard, storage.NewReadOnlyDirectory(dataDirectory)))
+	}
+	return height
+}
+
 // ReadTransitions implements ledgerReader.
 func (r currentReader) ReadTransitions(dataDirectories []string) [][]byte {
 	return rootnode.ReadTransitions(schedule.NewGenesisState(r.genesis), openReadOnly(dataDirectories))
@@ -91,6 +99,7 @@ func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
 	g, p := r.genesis, r.genesis.Parameters
 	return export.Manifest{
 		Timestamp:     root.Timestamp,
+		StartTime:     g.Timestamp,
 		Epoch:         &root.Epoch,
 		View:          root.GetLastView(),
 		Shape:         getShape(p),
@@ -122,7 +131,7 @@ func listRegistry(root *rootchain.State) (registry []export.Validator) {
 
 func exportShard(root *rootchain.State, state *ledger.State) (*export.Shard, error) {
 	header := state.Header()
-	shard := &export.Shard{SlotVersion: uint64(header.Slots.Version)}
+	shard := &export.Shard{Height: header.Height, SlotVersion: uint64(header.Slots.Version)}
 	for slot, owner := range protocol.NewSlotTable(len(root.Shards)) {
 		shard.Slots[slot].Owner = owner
 	}
@@ -153,6 +162,7 @@ func addRecords(shard *export.Shard, reader *ledger.ChunkReader, chunk *ledger.C
 	}
 	for record := range reader.ReadRecords(chunk, protocol.TableReplay) {
 		slot := &shard.Slots[protocol.GetRecordSlot(record)]
-		slot.Outcomes = genesis.AppendReplayRecord(slot.Outcomes, record)
+		outcome, key := protocol.ParseReplayRecord(protocol.TransferKey{}, record), record[:len(protocol.ReplayKey{})]
+		slot.Outcomes = export.AppendOutcome(slot.Outcomes, []byte(key), outcome.BodyHash, outcome.Result == protocol.ResultCommitted)
 	}
 }

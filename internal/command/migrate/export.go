@@ -28,6 +28,7 @@ import (
 type ledgerReader interface {
 	historyReader
 	ReadRootHeight(dataDirectories []string) (protocol.RootHeight, error)
+	ReadReferencedRootHeight(dataDirectory string) protocol.RootHeight
 	DrawFirstRoot() protocol.Committee
 	ReadLastRoot(dataDirectories []string) (protocol.Committee, error)
 	ReadTransitions(dataDirectories []string) [][]byte
@@ -37,17 +38,18 @@ type ledgerReader interface {
 // network is a genesis of any released format.
 type network struct {
 	ledgerReader
-	id        protocol.NetworkID
-	founders  []protocol.ValidatorInfo
-	directory string            // Of the genesis file.
-	current   *protocol.Genesis // Nil for an old format.
+	id                  protocol.NetworkID
+	version, shardCount int
+	founders            []protocol.ValidatorInfo
+	directory           string            // Of the genesis file.
+	current             *protocol.Genesis // Nil for an old format.
 }
 
 func openNetwork(genesisPath string) (*network, error) {
 	directory := filepath.Dir(genesisPath)
 	current, err := protocol.ReadGenesis(genesisPath)
 	if err == nil {
-		return &network{currentReader{current}, current.NetworkID(), current.Validators, directory, current}, nil
+		return &network{currentReader{current}, current.NetworkID(), current.Version, len(current.Shards), current.Validators, directory, current}, nil
 	} else if !errors.Is(err, protocol.ErrOldFormat) {
 		return nil, err
 	}
@@ -55,7 +57,7 @@ func openNetwork(genesisPath string) (*network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &network{old, old.Network, old.Validators, directory, nil}, nil
+	return &network{old, old.Network, int(old.Version), len(old.Shards), old.Validators, directory, nil}, nil
 }
 
 func (n *network) exportLedger(ctx context.Context, dataDirectories []string) (*export.Ledger, error) {
@@ -64,7 +66,7 @@ func (n *network) exportLedger(ctx context.Context, dataDirectories []string) (*
 		return nil, err
 	}
 	for _, predecessor := range source.Predecessors[:len(source.Predecessors)-1] {
-		outcomes, err := genesis.ReadOutcomes(n.directory, &predecessor)
+		outcomes, err := export.ReadOutcomes(n.directory, &predecessor)
 		if err != nil {
 			return nil, err
 		}
@@ -76,6 +78,55 @@ func (n *network) exportLedger(ctx context.Context, dataDirectories []string) (*
 // Export returns the verified ledger of a stopped network from the data directories of its validators. It
 // holds every acknowledged transfer if they include those of over a third of the root committee.
 func Export(ctx context.Context, genesisPath string, dataDirectories []string) (*export.Ledger, error) {
+	return readExport(ctx, ExportRequest{GenesisPath: genesisPath, DataDirectories: dataDirectories})
+}
+
+// Overrides lets a move continue after an error that only other files could remove.
+type Overrides struct {
+	AcceptsLostPayments    bool // After ErrLaterBlocks.
+	AcceptsUnknownOutcomes bool // After ErrUnknownOutcomes.
+}
+
+// ExportRequest holds the arguments of WriteExport.
+type ExportRequest struct {
+	GenesisPath, OutputPath string
+	DataDirectories         []string
+	// MinRootHeight may be nil if DataDirectories are those of all validators.
+	MinRootHeight *protocol.RootHeight
+	Overrides
+}
+
+// WriteExport stores the result of Export in a new file, and its archives in GetExportArchivesPath.
+func WriteExport(ctx context.Context, request ExportRequest) (*export.Ledger, error) {
+	exported, err := readExport(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if height := exported.GetSource().RootHeight; request.MinRootHeight == nil {
+		err = CheckAllDirectories(request.GenesisPath, request.DataDirectories, exported)
+	} else if height < *request.MinRootHeight {
+		err = fmt.Errorf("the data directories end at root height %d, expected at least %d; add those of other validators", height, *request.MinRootHeight)
+	}
+	if err != nil {
+		return nil, err
+	}
+	unknown, err := writeArchives(ctx, exported, GetExportArchivesPath(request.OutputPath))
+	if err != nil {
+		return nil, err
+	}
+	if exported.UnknownBlockCount = countBlocks(unknown); len(unknown) > 0 && !request.AcceptsUnknownOutcomes {
+		nextStep := "add the archive/ of other validators, or else "
+		if exported.GetSource().Version == legacy.Format1 {
+			nextStep = "this format has no archive, so "
+		}
+		return nil, newUnknownOutcomesError(exported, unknown, nextStep+"let payers finish their payments and payouts on the old network, "+
+			"keep the gateways' stores, and pass --accept-unknown-outcomes")
+	}
+	return exported, exported.WriteFile(storage.NewUnlockedDirectory(filepath.Dir(request.OutputPath)), filepath.Base(request.OutputPath))
+}
+
+func readExport(ctx context.Context, request ExportRequest) (*export.Ledger, error) {
+	genesisPath, dataDirectories := request.GenesisPath, request.DataDirectories
 	source, err := openNetwork(genesisPath)
 	if err != nil {
 		return nil, err
@@ -93,7 +144,10 @@ func Export(ctx context.Context, genesisPath string, dataDirectories []string) (
 		return nil, err
 	}
 	source.addLocalArchives(exported, dataDirectories)
-	return exported, source.checkEpochMarkers(dataDirectories, exported)
+	if request.AcceptsLostPayments {
+		return exported, nil
+	}
+	return exported, source.checkLaterBlocks(dataDirectories, nil, exported)
 }
 
 // CheckDataDirectories fails unless each of dataDirectories has a root chain or an archive, and one has a root chain.

@@ -14,7 +14,9 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/internal/service/statesync"
@@ -23,22 +25,21 @@ import (
 
 // historyReader is the part of a ledgerReader that histories need.
 type historyReader interface {
-	// GetPrices returns parameters with at least the fee and the account price.
-	GetPrices() *protocol.Parameters
+	// GetPrices returns offlinearchive.Source.Prices.
+	GetPrices() legacy.Prices
 	// ReadHistory is paymentstore.ReadHistory for the reader's format and network.
-	ReadHistory(gatewayDirectory string, address protocol.Address) ([]paymentstore.Event, []paymentstore.BlockRange, error)
+	ReadHistory(gatewayDirectory string, addresses ...protocol.Address) ([]export.Event, []export.BlockRange, error)
 	// VisitFinalBlocks returns the last height of each shard, and passes to visit the final blocks in dataDirectories.
-	VisitFinalBlocks(stateDirectory string, dataDirectories []string, visit func(*protocol.ShardBlock)) ([]protocol.Height, error)
+	VisitFinalBlocks(stateDirectory string, dataDirectories []string, visit func(*export.Block)) ([]protocol.Height, error)
 }
 
 // History is what the files of a stopped network hold about one account.
 type History struct {
 	Network protocol.NetworkID
-	Prices  *protocol.Parameters
-	Events  []paymentstore.Event // Newest first.
+	Events  []export.Event // Newest first.
 	// MissingRanges lists the final blocks that no file holds. Without validators' data it cannot list those
 	// after the gateway's newest block.
-	MissingRanges []paymentstore.BlockRange
+	MissingRanges []export.BlockRange
 	// RootHeight is the last one in the validators' data, and ShardHeights are the heads of that root block.
 	RootHeight   protocol.RootHeight
 	ShardHeights []protocol.Height
@@ -47,6 +48,14 @@ type History struct {
 	LastRootHeight protocol.RootHeight
 	// IsMissing tells that no file of the network was found. Only Network is then set.
 	IsMissing bool
+
+	// unreadRanges is MissingRanges, and the heights after the last known block of each shard.
+	unreadRanges []export.BlockRange
+}
+
+// IsComplete reports whether Events has all events of the blocks in period.
+func (h *History) IsComplete(period export.Period) bool {
+	return !h.IsMissing && !slices.ContainsFunc(h.unreadRanges, func(unread export.BlockRange) bool { return unread.MayOverlap(period) })
 }
 
 // HistorySource names the files of a stopped network. Only GenesisPath is required.
@@ -80,22 +89,21 @@ func ReadHistory(ctx context.Context, files HistorySource, address protocol.Addr
 	if err != nil {
 		return nil, err
 	}
-	var events []paymentstore.Event
-	var ranges []paymentstore.BlockRange
+	var events []export.Event
+	var ranges []export.BlockRange
 	if files.GatewayDirectory != "" {
 		if events, ranges, err = source.readStore(ctx, files.GatewayDirectory, address); err != nil {
 			return nil, fmt.Errorf("read %s with the genesis %s: %w", files.GatewayDirectory, files.GenesisPath, err)
 		}
 	}
 	storedRanges := slices.Clone(ranges)
-	addBlock := func(block *protocol.ShardBlock) {
-		events = append(events, paymentstore.ListEvents(block, address)...)
-		header := &block.Header
-		ranges = append(ranges, paymentstore.BlockRange{
-			Shard: header.Shard, FirstHeight: header.Height, LastHeight: header.Height, MinTime: header.Timestamp, MaxTime: header.Timestamp,
+	addBlock := func(block *export.Block) {
+		events = append(events, block.ListEvents(address)...)
+		ranges = append(ranges, export.BlockRange{
+			Shard: block.Shard, FirstHeight: block.Height, LastHeight: block.Height, MinTime: block.Timestamp, MaxTime: block.Timestamp,
 		})
 	}
-	history := &History{Network: source.id, Prices: source.GetPrices()}
+	history := &History{Network: source.id}
 	if len(files.DataDirectories) > 0 {
 		history.ShardHeights, err = source.VisitFinalBlocks(filepath.Join(source.directory, genesis.StateDirectoryName), files.DataDirectories, addBlock)
 		if err == nil {
@@ -112,23 +120,27 @@ func ReadHistory(ctx context.Context, files HistorySource, address protocol.Addr
 		return nil, err
 	}
 	if files.Successor != nil && history.RootHeight == history.LastRootHeight { // The move has lost a gateway's later blocks.
-		events = slices.DeleteFunc(events, func(event paymentstore.Event) bool { return !history.HasBlock(event.Shard, event.Offset.GetHeight()) })
-		ranges = slices.DeleteFunc(ranges, func(stored paymentstore.BlockRange) bool { return !history.HasBlock(stored.Shard, stored.FirstHeight) })
+		events = slices.DeleteFunc(events, func(event export.Event) bool { return !history.hasBlock(event.Shard, event.Offset.GetHeight()) })
+		ranges = slices.DeleteFunc(ranges, func(stored export.BlockRange) bool { return !history.hasBlock(stored.Shard, stored.FirstHeight) })
 	}
-	for shard, height := range history.ShardHeights { // An empty range marks the end of the chain.
-		ranges = append(ranges, paymentstore.BlockRange{Shard: protocol.ShardID(shard), FirstHeight: height + 1, LastHeight: height})
+	openRanges := slices.Clone(ranges)
+	for shard := range source.shardCount {
+		openRanges = append(openRanges, newEndMarker(shard, export.UnknownHeight))
 	}
-	compareEvents := func(a, b paymentstore.Event) int {
+	for shard, height := range history.ShardHeights {
+		ranges = append(ranges, newEndMarker(shard, height))
+	}
+	compareEvents := func(a, b export.Event) int {
 		return cmp.Or(cmp.Compare(b.Timestamp, a.Timestamp), cmp.Compare(b.Shard, a.Shard), cmp.Compare(b.Offset, a.Offset))
 	}
 	slices.SortFunc(events, compareEvents)
-	history.Events = slices.CompactFunc(events, func(a, b paymentstore.Event) bool { return compareEvents(a, b) == 0 })
-	history.MissingRanges = listMissingRanges(ranges)
+	history.Events = slices.CompactFunc(events, func(a, b export.Event) bool { return compareEvents(a, b) == 0 })
+	history.MissingRanges, history.unreadRanges = listMissingRanges(ranges), listMissingRanges(openRanges)
 	return history, nil
 }
 
-// HasBlock reports whether the root block at RootHeight has finalized height of shard.
-func (h *History) HasBlock(shard protocol.ShardID, height protocol.Height) bool {
+// hasBlock reports whether the root block at RootHeight has finalized height of shard.
+func (h *History) hasBlock(shard protocol.ShardID, height protocol.Height) bool {
 	return int(shard) < len(h.ShardHeights) && height <= h.ShardHeights[shard]
 }
 
@@ -149,7 +161,7 @@ func (h *History) setLastRootHeight(successor *protocol.Genesis) error {
 }
 
 // readStore is ReadHistory after the other readers of gatewayDirectory have ended. Pebble locks even a read-only store.
-func (n *network) readStore(ctx context.Context, gatewayDirectory string, address protocol.Address) ([]paymentstore.Event, []paymentstore.BlockRange, error) {
+func (n *network) readStore(ctx context.Context, gatewayDirectory string, address protocol.Address) ([]export.Event, []export.BlockRange, error) {
 	const retryInterval = 20 * time.Millisecond
 	lock := flock.New(gatewayDirectory, flock.SetFlag(os.O_RDONLY))
 	defer lock.Close()
@@ -160,36 +172,41 @@ func (n *network) readStore(ctx context.Context, gatewayDirectory string, addres
 }
 
 // visitArchivedBlocks skips the segments within storedRanges, and those after rootHeight.
-func (n *network) visitArchivedBlocks(ctx context.Context, files HistorySource, rootHeight protocol.RootHeight, storedRanges []paymentstore.BlockRange, visit func(*protocol.ShardBlock)) error {
-	var source offlinearchive.Source
+func (n *network) visitArchivedBlocks(ctx context.Context, files HistorySource, rootHeight protocol.RootHeight, storedRanges []export.BlockRange, visit func(*export.Block)) error {
+	source := offlinearchive.Source{Prices: n.GetPrices()}
 	if len(files.DataDirectories) > 0 {
-		source = offlinearchive.Source{Directories: offlinearchive.ListValidatorDirectories(files.DataDirectories), Transitions: n.ReadTransitions(files.DataDirectories)}
+		source.Directories, source.Transitions = offlinearchive.ListValidatorDirectories(files.DataDirectories), n.ReadTransitions(files.DataDirectories)
 	}
 	if files.Successor != nil {
 		source.Directories = append(source.Directories, offlinearchive.GetDirectory(filepath.Join(files.SuccessorDirectory, offlinearchive.DirectoryName), n.id))
 	}
-	archive, err := offlinearchive.Open(&protocol.Predecessor{Network: n.id, RootHeight: rootHeight, FirstRoot: n.DrawFirstRoot()}, source)
+	archive, err := offlinearchive.Open(&protocol.Predecessor{Version: n.version, Network: n.id, RootHeight: rootHeight, FirstRoot: n.DrawFirstRoot()}, source)
 	if err != nil {
 		return err
 	}
 	return archive.VisitBlocks(ctx, func(segment protocol.SegmentRange) bool {
-		return slices.ContainsFunc(storedRanges, func(stored paymentstore.BlockRange) bool {
+		return slices.ContainsFunc(storedRanges, func(stored export.BlockRange) bool {
 			return stored.Shard == segment.Shard && stored.FirstHeight <= segment.FirstHeight && segment.LastHeight <= stored.LastHeight
 		})
 	}, visit)
 }
 
+// newEndMarker returns the empty range after height, which makes listMissingRanges report the blocks up to it.
+func newEndMarker(shard int, height protocol.Height) export.BlockRange {
+	return export.BlockRange{Shard: protocol.ShardID(shard), FirstHeight: height + 1, LastHeight: height}
+}
+
 // listMissingRanges returns the heights before and between ranges, which may overlap. A shard's block times never
 // decrease, so the adjacent blocks bound theirs.
-func listMissingRanges(ranges []paymentstore.BlockRange) (missing []paymentstore.BlockRange) {
-	slices.SortFunc(ranges, func(a, b paymentstore.BlockRange) int {
+func listMissingRanges(ranges []export.BlockRange) (missing []export.BlockRange) {
+	slices.SortFunc(ranges, func(a, b export.BlockRange) int {
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.FirstHeight, b.FirstHeight))
 	})
-	highest := make(map[protocol.ShardID]paymentstore.BlockRange)
+	highest := make(map[protocol.ShardID]export.BlockRange)
 	for _, r := range ranges {
 		previous := highest[r.Shard]
 		if next := previous.LastHeight + 1; next < r.FirstHeight {
-			missing = append(missing, paymentstore.BlockRange{Shard: r.Shard, FirstHeight: next, LastHeight: r.FirstHeight - 1, MinTime: previous.MaxTime, MaxTime: r.MinTime})
+			missing = append(missing, export.BlockRange{Shard: r.Shard, FirstHeight: next, LastHeight: r.FirstHeight - 1, MinTime: previous.MaxTime, MaxTime: r.MinTime})
 		}
 		if r.LastHeight > previous.LastHeight {
 			highest[r.Shard] = r
@@ -199,21 +216,21 @@ func listMissingRanges(ranges []paymentstore.BlockRange) (missing []paymentstore
 }
 
 // GetPrices implements historyReader.
-func (r currentReader) GetPrices() *protocol.Parameters { return &r.genesis.Parameters }
+func (currentReader) GetPrices() legacy.Prices { return legacy.Prices{} }
 
 // ReadHistory implements historyReader.
-func (r currentReader) ReadHistory(gatewayDirectory string, address protocol.Address) ([]paymentstore.Event, []paymentstore.BlockRange, error) {
-	return paymentstore.ReadHistory(gatewayDirectory, r.genesis.NetworkID(), len(r.genesis.Shards), address)
+func (r currentReader) ReadHistory(gatewayDirectory string, addresses ...protocol.Address) ([]export.Event, []export.BlockRange, error) {
+	return paymentstore.ReadHistory(gatewayDirectory, r.genesis.NetworkID(), len(r.genesis.Shards), addresses...)
 }
 
 // VisitFinalBlocks implements historyReader.
-func (r currentReader) VisitFinalBlocks(_ string, dataDirectories []string, visit func(*protocol.ShardBlock)) (heights []protocol.Height, _ error) {
+func (r currentReader) VisitFinalBlocks(_ string, dataDirectories []string, visit func(*export.Block)) (heights []protocol.Height, _ error) {
 	root, err := r.readRootState(dataDirectories)
 	if err != nil {
 		return nil, err
 	}
 	for shard := range protocol.ShardID(len(root.Shards)) {
-		statesync.VisitAncestors(root.GetHead(shard), openReadOnly(dataDirectories), visit)
+		statesync.VisitAncestors(root.GetHead(shard), openReadOnly(dataDirectories), func(block *protocol.ShardBlock) { visit(export.DescribeBlock(block)) })
 		heights = append(heights, root.GetHead(shard).Height)
 	}
 	return heights, nil

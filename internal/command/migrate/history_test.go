@@ -5,12 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/service/paymentstore"
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestAdjacentBlocksBoundTheTransfersOfAMissingRange(t *testing.T) {
-	gaps := listMissingRanges([]paymentstore.BlockRange{
+	gaps := listMissingRanges([]export.BlockRange{
 		{FirstHeight: 5, LastHeight: 20, MinTime: 1_000_000, MaxTime: 2_000_000},
 		{FirstHeight: 9, LastHeight: 9, MinTime: 1_500_000, MaxTime: 1_500_000},
 		{FirstHeight: 30, LastHeight: 40, MinTime: 3_000_000, MaxTime: 4_000_000},
@@ -21,7 +22,7 @@ func TestAdjacentBlocksBoundTheTransfersOfAMissingRange(t *testing.T) {
 	} {
 		var actual []protocol.Height
 		for _, gap := range gaps {
-			if gap.MayHoldTransfer(validUntil) {
+			if gap.MayOverlap((&legacy.Transfer{ValidUntil: validUntil}).Describe().GetExecutionPeriod()) {
 				actual = append(actual, gap.FirstHeight)
 			}
 		}

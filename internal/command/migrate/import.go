@@ -29,17 +29,27 @@ type Changes struct {
 	RemovedValidators []protocol.Address
 	// Now, unless zero, is the local time against which the genesis time is checked.
 	Now time.Time
+	Overrides
 }
 
-// getTimestamp refuses a genesis time that the local clock contradicts, because no block could follow it.
+// getTimestamp returns a genesis time after last, the time of the last root block, so that the times of a payer's debits
+// ascend across the move. Only a ledger whose time is in the future may step back. It refuses a time that the local clock
+// contradicts, because no block could follow it.
 func (c Changes) getTimestamp(last protocol.Timestamp) (protocol.Timestamp, error) {
-	timestamp, name := last, "the ledger's time"
+	isFuture := func(timestamp protocol.Timestamp) bool {
+		return !c.Now.IsZero() && timestamp.Time().Sub(c.Now) > simplex.MaxTimestampLead
+	}
+	timestamp, name := last+1, "the ledger's time"
 	if !c.GenesisTime.IsZero() {
 		timestamp, name = protocol.NewTimestamp(c.GenesisTime), "--genesis-time"
 	}
-	if !c.Now.IsZero() && timestamp.Time().Sub(c.Now) > simplex.MaxTimestampLead {
+	switch {
+	case isFuture(timestamp):
 		return 0, fmt.Errorf("%s is %s, which is in the future, and the new network would wait for it; check this machine's clock, "+
 			"or pass the current time as --genesis-time, with one value on every machine", name, timestamp.Time().Format(time.RFC3339))
+	case timestamp <= last && !isFuture(last):
+		return 0, fmt.Errorf("--genesis-time is %s, expected a time after the last root block, %s, or else an order could be paid twice; omit it, or pass the current time",
+			timestamp.Time().Format(time.RFC3339Nano), last.Time().Format(time.RFC3339Nano))
 	}
 	return timestamp, nil
 }
@@ -82,11 +92,16 @@ func writeNetwork(ctx context.Context, source *export.Ledger, changes Changes, d
 		return nil, err
 	}
 	for index, predecessor := range source.Predecessors {
-		if err := storage.WritePlainFile(filepath.Join(directory, genesis.GetOutcomesFileName(predecessor.Network)), source.Outcomes[index]); err != nil {
+		if err := storage.WritePlainFile(filepath.Join(directory, export.GetOutcomesFileName(predecessor.Network)), source.Outcomes[index]); err != nil {
 			return nil, err
 		}
 	}
-	if err := WriteArchives(ctx, source, filepath.Join(directory, offlinearchive.DirectoryName)); err != nil {
+	unknown, err := writeArchives(ctx, source, filepath.Join(directory, offlinearchive.DirectoryName))
+	if err == nil && countBlocks(unknown) > source.UnknownBlockCount && !changes.AcceptsUnknownOutcomes {
+		err = newUnknownOutcomesError(source, unknown, "put the directory FILE.archives, which \"salvora ledger export\" wrote, beside the export file, "+
+			"or pass --accept-unknown-outcomes if payers get their files from another machine")
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := genesisfiles.WriteNetwork(ctx, built, directory); err != nil {
@@ -105,7 +120,7 @@ func verifyNetwork(directory string, expectedSupply protocol.Amount) (*protocol.
 		return nil, fmt.Errorf("the imported supply is %d, expected %d", written.Supply, expectedSupply)
 	}
 	for index := range written.Predecessors {
-		if _, err := genesis.ReadOutcomes(directory, &written.Predecessors[index]); err != nil {
+		if _, err := export.ReadOutcomes(directory, &written.Predecessors[index]); err != nil {
 			return nil, err
 		}
 	}

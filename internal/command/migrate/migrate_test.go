@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -52,6 +53,13 @@ func exportCluster(t *testing.T, directory string) (*export.Ledger, error) {
 	return migrate.Export(t.Context(), filepath.Join(directory, genesis.FileName), listPaths(t, directory, "validators/*/data"))
 }
 
+func newExportRequest(t *testing.T, directory string, overrides migrate.Overrides) migrate.ExportRequest {
+	return migrate.ExportRequest{
+		GenesisPath: filepath.Join(directory, genesis.FileName), OutputPath: filepath.Join(t.TempDir(), "export"),
+		DataDirectories: listPaths(t, directory, "validators/*/data"), MinRootHeight: new(protocol.RootHeight), Overrides: overrides,
+	}
+}
+
 func convertCluster(t *testing.T, directory string, changes migrate.Changes) *protocol.Genesis {
 	isReplaced, err := migrate.ConvertCluster(t.Context(), directory, nil, changes)
 	require.NoError(t, err)
@@ -79,7 +87,7 @@ func getAccountKey(index uint64) protocol.AccountKey {
 
 func TestKilledClusterKeepsEveryAcknowledgedTransfer(t *testing.T) {
 	t.Parallel()
-	for name, fee := range map[string]protocol.Amount{"load": 1, "move": 0} {
+	for name, fee := range map[string]protocol.Amount{"load": 1, "move": 0, "format-2-move": 0, "format-3-move": 0} {
 		directory := extractCluster(t, name)
 		network := convertCluster(t, directory, migrate.Changes{CommitteeCount: 3, Fee: new(protocol.Amount(5))})
 		require.Len(t, network.Shards, 3)
@@ -87,13 +95,13 @@ func TestKilledClusterKeepsEveryAcknowledgedTransfer(t *testing.T) {
 		require.EqualValues(t, 5, network.Parameters.Fee)
 		require.Equal(t, 200*protocol.DevelopmentBalance+6*network.Parameters.Bond, network.Supply)
 
-		outcomes, err := genesis.ReadOutcomes(directory, &network.Predecessors[0])
+		outcomes, err := export.ReadOutcomes(directory, &network.Predecessors[0])
 		require.NoError(t, err)
 		changes, counts := map[protocol.AccountKey]protocol.Amount{}, map[receipt.Status]int{}
 		for _, sent := range legacytest.ReadTransfers(t, filepath.Dir(directory)) {
-			status, payer, payment := outcomes.GetStatus(sent.Transfer), sent.Transfer.Payer.AccountKey(), sent.Transfer.Payments[0]
+			status, payer, payment := outcomes.GetStatus(sent.Transfer.Describe()), sent.Transfer.Payer.AccountKey(), sent.Transfer.Payments[0]
 			require.True(t, status == receipt.StatusCommitted || !sent.IsAcknowledged, status)
-			require.ErrorIs(t, sent.Transfer.Validate(network.NetworkID()), protocol.ErrWrongNetwork)
+			require.NotEqual(t, network.NetworkID(), sent.Transfer.Network)
 			if counts[status]++; status != receipt.StatusExpired {
 				changes[payer] -= fee
 			}
@@ -146,7 +154,7 @@ func TestMigrationContinuesAfterACrashAtEachRename(t *testing.T) {
 	for _, name := range []string{"genesis.json", "genesis-state", "validators", "gateway"} {
 		moves = append(moves, [2]string{filepath.Join(directory, name), filepath.Join(cluster.GetPredecessorDirectory(directory, old), name)})
 	}
-	for _, name := range []string{genesis.GetOutcomesFileName(old), "validators", "genesis-state", "genesis.json"} {
+	for _, name := range []string{export.GetOutcomesFileName(old), "validators", "genesis-state", "genesis.json"} {
 		moves = append(moves, [2]string{filepath.Join(directory, "migration", name), filepath.Join(directory, name)})
 	}
 	for completedCount := range moves {
@@ -261,10 +269,10 @@ func TestMigrationCarriesTheRegistryAndTheTreasury(t *testing.T) {
 		require.Less(t, balances[banned.AccountKey()], protocol.Amount(bond))
 		require.EqualValues(t, protocol.DevelopmentBalance-joinerFunds-2*fee, balances[getAccountKey(0)], "its deposit is refunded")
 
-		outcomes, err := genesis.ReadOutcomes(directory, &network.Predecessors[0])
+		outcomes, err := export.ReadOutcomes(directory, &network.Predecessors[0])
 		require.NoError(t, err)
-		require.Equal(t, receipt.StatusPruned, outcomes.GetStatus(&protocol.Transfer{AnchorTime: protocol.GetAnchorTime(network.Timestamp.Add(-150 * time.Second))}))
-		require.Equal(t, receipt.StatusExpired, outcomes.GetStatus(&protocol.Transfer{AnchorTime: protocol.GetAnchorTime(network.Timestamp.Add(-59 * time.Second))}))
+		require.Equal(t, receipt.StatusPruned, outcomes.GetStatus((&legacy.Transfer{ValidUntil: network.Timestamp.Add(-150 * time.Second)}).Describe()))
+		require.Equal(t, receipt.StatusExpired, outcomes.GetStatus((&legacy.Transfer{ValidUntil: network.Timestamp.Add(-59 * time.Second)}).Describe()))
 	}
 }
 
@@ -297,7 +305,7 @@ func TestExportHoldsTheSupplyAtEachStepOfASlotMove(t *testing.T) {
 	removePaths(t, directory, "validators/*/data/simplex")
 	heights := map[protocol.RootHeight]bool{}
 	for len(heights) < 16 { // The move takes about 10 root blocks.
-		exported, err := exportCluster(t, directory)
+		exported, err := migrate.WriteExport(t.Context(), newExportRequest(t, directory, migrate.Overrides{AcceptsLostPayments: true}))
 		require.NoError(t, err)
 		require.Equal(t, 200, exported.CountAccounts())
 		heights[exported.GetSource().RootHeight] = true

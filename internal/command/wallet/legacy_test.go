@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/protocol"
 )
@@ -50,22 +50,22 @@ func TestRecordedPaymentThatAMoveHasLostIsNotPaid(t *testing.T) {
 	transfer.Payer, transfer.AnchorTime = key.Public(), 2000
 	transfer.Sign(key)
 	recordedStatus := client.StatusSettled
-	checkPaid := func(watermark protocol.Timestamp, records ...genesis.OutcomeRecord) error {
-		data := genesis.EncodeOutcomes(records)
-		require.NoError(t, os.WriteFile(genesis.GetOutcomesFileName(transfer.Network), data, 0o600))
-		predecessor := protocol.Predecessor{Network: transfer.Network, OutcomesHash: genesis.HashOutcomes(data), Watermark: watermark}
+	checkPaid := func(watermark protocol.Timestamp, records ...export.OutcomeRecord) error {
+		data := export.EncodeOutcomes(records)
+		require.NoError(t, os.WriteFile(export.GetOutcomesFileName(transfer.Network), data, 0o600))
+		predecessor := protocol.Predecessor{Network: transfer.Network, OutcomesHash: export.HashOutcomes(data), Watermark: watermark}
 		payment := &Payment{transfer: transfer, result: &Result{IsFinal: true, Status: recordedStatus.String()}}
 		result, err := new(Store).Complete(t.Context(), payment, NewLedger(nil, &protocol.Genesis{Predecessors: []protocol.Predecessor{predecessor}}, ""))
 		require.NoError(t, err)
 		return result.CheckPaid()
 	}
 	require.ErrorIs(t, checkPaid(1999), ErrNotPaid)
-	require.NoError(t, checkPaid(1999, genesis.NewOutcomeRecord(transfer.BodyHash(), true)))
+	require.NoError(t, checkPaid(1999, export.NewOutcomeRecord(transfer.BodyHash(), true)))
 	require.NoError(t, checkPaid(2000), "the outcome was pruned before the move")
 
 	recordedStatus = client.StatusExpired // From a move that was then repeated with complete data.
 	require.ErrorIs(t, checkPaid(1999), ErrNotPaid)
-	require.NoError(t, checkPaid(1999, genesis.NewOutcomeRecord(transfer.BodyHash(), true)))
+	require.NoError(t, checkPaid(1999, export.NewOutcomeRecord(transfer.BodyHash(), true)))
 }
 
 func TestExpiryFromAnotherGenesisIsUnknownWithoutTheFilesOfThisOne(t *testing.T) {
@@ -73,7 +73,7 @@ func TestExpiryFromAnotherGenesisIsUnknownWithoutTheFilesOfThisOne(t *testing.T)
 	key, transfer := protocol.DeriveDevelopmentKey(0), newTransfer(1)
 	transfer.Payer, transfer.AnchorTime = key.Public(), 2000
 	transfer.Sign(key)
-	require.NoError(t, os.WriteFile(genesis.GetOutcomesFileName(transfer.Network), nil, 0o600))
+	require.NoError(t, os.WriteFile(export.GetOutcomesFileName(transfer.Network), nil, 0o600))
 	require.NoError(t, (&Payment{transfer: transfer}).writeRecord(t.Context(), "record.json", nil))
 	checkPaid := func(outcomesHash protocol.Hash, watermark protocol.Timestamp) error {
 		payment, err := readRecord("record.json")
@@ -83,12 +83,12 @@ func TestExpiryFromAnotherGenesisIsUnknownWithoutTheFilesOfThisOne(t *testing.T)
 		require.NoError(t, err)
 		return result.CheckPaid()
 	}
-	require.ErrorIs(t, checkPaid(genesis.HashOutcomes(nil), 0), ErrNotPaid)
+	require.ErrorIs(t, checkPaid(export.HashOutcomes(nil), 0), ErrNotPaid)
 	require.ErrorIs(t, checkPaid(protocol.Hash{1}, 0), client.ErrOutcomeUnknown, "the outcomes file is stale")
-	require.ErrorIs(t, checkPaid(genesis.HashOutcomes(nil), 2000), client.ErrOutcomeUnknown, "the archive is missing")
+	require.ErrorIs(t, checkPaid(export.HashOutcomes(nil), 2000), client.ErrOutcomeUnknown, "the archive is missing")
 
-	require.NoError(t, os.Remove(genesis.GetOutcomesFileName(transfer.Network)))
-	require.ErrorIs(t, checkPaid(genesis.HashOutcomes(nil), 0), ErrNotPaid, "the first genesis needs no file again")
+	require.NoError(t, os.Remove(export.GetOutcomesFileName(transfer.Network)))
+	require.ErrorIs(t, checkPaid(export.HashOutcomes(nil), 0), ErrNotPaid, "the first genesis needs no file again")
 }
 
 func TestExpiryThatAnEarlierReleaseTookFromAMoveIsUnknownWithoutTheFilesOfThisOne(t *testing.T) {

@@ -4,17 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/migrate"
-	"github.com/salvora/salvora/internal/service/paymentstore"
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/protocol"
 )
-
-var errNoArchive = errors.New("the transfer is from over a minute before the migration of a v0.1.0 network, which had no archive")
 
 // storedHistories gives the outcomes of one predecessor from the gateway store and the block logs that a migration has
 // left in a cluster's directory. It is safe for concurrent use.
@@ -28,63 +26,51 @@ type storedHistories struct {
 
 // payerHistory indexes a payer's executed transfers.
 type payerHistory struct {
-	statuses map[protocol.Hash]client.Status // By body hash.
-	usedIDs  map[protocol.TransferID]bool
-	gapErr   error // Nil if gaps lists all missing blocks.
-	gaps     []paymentstore.BlockRange
-}
-
-// checkComplete fails if transfer may be in a missing block.
-func (h *payerHistory) checkComplete(transfer *protocol.Transfer) error {
-	if slices.ContainsFunc(h.gaps, func(gap paymentstore.BlockRange) bool { return gap.MayHoldTransfer(transfer.GetValidUntil()) }) {
-		return errors.New("blocks of its validity period are missing")
-	}
-	return h.gapErr
+	*migrate.History
+	readErr error
+	events  map[protocol.TransferID][]export.Event
 }
 
 func newStoredHistories(successor *protocol.Genesis, clusterDirectory string) *storedHistories {
 	return &storedHistories{successor: successor, clusterDirectory: clusterDirectory, byPayer: make(map[protocol.Address]*payerHistory)}
 }
 
-// getStatus returns an error only with StatusPruned.
-func (s *storedHistories) getStatus(ctx context.Context, transfer *protocol.Transfer) (client.Status, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.byPayer[transfer.Payer] == nil {
-		s.byPayer[transfer.Payer] = s.readHistory(ctx, transfer.Network, transfer.Payer)
-	}
-	history := s.byPayer[transfer.Payer]
-	gapErr := history.checkComplete(transfer)
-	switch status, isExecuted := history.statuses[transfer.BodyHash()]; {
-	case isExecuted:
-		return status, nil
-	case gapErr != nil:
-		return client.StatusPruned, fmt.Errorf(`%w, and %s does not show it: %w; "salvora ledger history" shows it from a gateway's old store if it was paid`,
-			errNoArchive, cluster.GetPredecessorDirectory(s.clusterDirectory, transfer.Network), gapErr)
-	case history.usedIDs[transfer.ID]:
-		return client.StatusConflict, nil
-	}
-	return client.StatusExpired, nil
-}
-
-func (s *storedHistories) readHistory(ctx context.Context, network protocol.NetworkID, payer protocol.Address) *payerHistory {
-	stored, err := migrate.ReadPredecessorHistory(ctx, s.successor, s.clusterDirectory, network, payer)
-	if err != nil {
-		return &payerHistory{gapErr: err}
-	}
-	history := &payerHistory{statuses: make(map[protocol.Hash]client.Status), usedIDs: make(map[protocol.TransferID]bool), gaps: stored.MissingRanges}
-	if len(stored.ShardHeights) == 0 || stored.RootHeight < stored.LastRootHeight {
-		history.gapErr = errors.New("blocks are missing")
-	}
-	for _, event := range stored.Events {
-		if event.Transfer == nil || event.Transfer.Payer != payer || !stored.HasBlock(event.Shard, event.Offset.GetHeight()) {
+// getStatus is offlinearchive.Searcher.SearchTransfer. The move has included every block up to watermark.
+func (s *storedHistories) getStatus(ctx context.Context, transfer *export.Transfer, watermark protocol.Timestamp) (client.Status, error) {
+	history, status := s.loadHistory(ctx, transfer.Network, transfer.Payer), client.StatusExpired
+	for _, event := range history.events[transfer.ID] {
+		if event.Timestamp > watermark {
 			continue
 		}
-		status := client.StatusRejected
-		if event.Result == protocol.ResultCommitted {
-			status = client.StatusCommitted
+		if status = client.StatusConflict; event.Transfer.BodyHash == transfer.BodyHash {
+			return event.Status, nil
 		}
-		history.statuses[event.Transfer.BodyHash()], history.usedIDs[event.Transfer.ID] = status, true
 	}
+	period, err := transfer.GetIDPeriod(), history.readErr
+	if period.Last = min(period.Last, watermark); err == nil && !history.IsComplete(period) {
+		err = errors.New("blocks of its validity period are missing")
+	}
+	if err != nil {
+		return client.StatusPruned, fmt.Errorf(`%s does not show it either: %w; copy the old genesis.json there, with the store of a gateway that ran at %s as gateway/, `+
+			`or ask the payee whether it was paid`, cluster.GetPredecessorDirectory(s.clusterDirectory, transfer.Network), err, transfer.ValidUntil.Time().Format(time.RFC3339))
+	}
+	return status, nil
+}
+
+func (s *storedHistories) loadHistory(ctx context.Context, network protocol.NetworkID, payer protocol.Address) *payerHistory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byPayer[payer] != nil {
+		return s.byPayer[payer]
+	}
+	history := &payerHistory{events: make(map[protocol.TransferID][]export.Event)}
+	if history.History, history.readErr = migrate.ReadPredecessorHistory(ctx, s.successor, s.clusterDirectory, network, payer); history.readErr == nil {
+		for _, event := range history.Events {
+			if event.Transfer != nil && event.Transfer.Payer == payer {
+				history.events[event.Transfer.ID] = append(history.events[event.Transfer.ID], event)
+			}
+		}
+	}
+	s.byPayer[payer] = history
 	return history
 }

@@ -18,7 +18,7 @@ var ErrUnreadableTail = errors.New("that file may hold the last root blocks; rep
 type Manifest struct {
 	Timestamp               protocol.Timestamp // Of the last root block.
 	Epoch                   *protocol.Epoch    // Of the block that would follow it. Nil in a file that commit b671b9f wrote.
-	View                    protocol.View      // Of the last root block, if it is of Epoch and of the current format, and otherwise 0.
+	View                    protocol.View      // Of the last root block, if it is of Epoch and of format 3 or later, and otherwise 0.
 	Shape                   genesis.Shape
 	IsDevelopment           bool
 	DevelopmentAccountCount uint64
@@ -26,6 +26,21 @@ type Manifest struct {
 	Validators              []protocol.ValidatorInfo // Each has one bond in the treasury.
 	Membership              protocol.CarriedMembership
 	Predecessors            []protocol.Predecessor // The last one is the exported network.
+
+	// A file of version 1 lacks the other fields.
+	StartTime protocol.Timestamp // Of the exported network's genesis.
+	ShardEnds []ShardEnd
+	// UnknownBlockCount is the number of blocks with pruned outcomes that the export has accepted to be missing from its archive.
+	UnknownBlockCount uint64
+}
+
+// UnknownHeight is the ShardEnd.Height of a file of version 1. It exceeds every height.
+const UnknownHeight = 1 << 48
+
+// ShardEnd describes a shard's last block.
+type ShardEnd struct {
+	Height    protocol.Height
+	Watermark protocol.Timestamp // The highest one of its slots.
 }
 
 // GetSource returns the exported network.
@@ -63,11 +78,12 @@ type Slot struct {
 	Owner     protocol.ShardID
 	Watermark protocol.Timestamp
 	Accounts  []byte
-	Outcomes  []genesis.OutcomeRecord
+	Outcomes  []OutcomeRecord
 }
 
 // Shard is the verified state after a shard's last block.
 type Shard struct {
+	Height      protocol.Height
 	SlotVersion uint64
 	Slots       [protocol.SlotCount]Slot
 	Credits     []protocol.Payment // Those of its outboxes that their destinations have not applied.
@@ -88,25 +104,28 @@ func Build(source *Source) (*Ledger, error) {
 	credits := append(l.settleRegistry(source.Registry), source.Payouts...)
 	authority := source.Shards[0]
 	for _, shard := range source.Shards {
+		l.ShardEnds = append(l.ShardEnds, ShardEnd{Height: shard.Height})
 		if credits = append(credits, shard.Credits...); shard.SlotVersion > authority.SlotVersion {
 			authority = shard
 		}
 	}
-	var outcomes []genesis.OutcomeRecord
+	var outcomes []OutcomeRecord
 	predecessor := l.GetSource()
 	for slot := range l.Accounts {
 		owned := &source.Shards[authority.Slots[slot].Owner].Slots[slot]
 		l.Accounts[slot], outcomes = owned.Accounts, append(outcomes, owned.Outcomes...)
+		end := &l.ShardEnds[authority.Slots[slot].Owner]
+		end.Watermark = max(end.Watermark, owned.Watermark)
 		predecessor.Watermark = max(predecessor.Watermark, owned.Watermark)
 	}
 	for slot := range protocol.Slot(protocol.SlotCount) {
 		if watermark := source.Shards[authority.Slots[slot].Owner].Slots[slot].Watermark; watermark < predecessor.Watermark {
-			outcomes = append(outcomes, genesis.NewWatermarkRecord(slot, watermark))
+			outcomes = append(outcomes, NewWatermarkRecord(slot, watermark))
 		}
 	}
 	l.applyCredits(credits)
-	data := genesis.EncodeOutcomes(outcomes)
-	l.Outcomes, predecessor.OutcomesHash = append(slices.Clip(source.EarlierOutcomes), data), genesis.HashOutcomes(data)
+	data := EncodeOutcomes(outcomes)
+	l.Outcomes, predecessor.OutcomesHash = append(slices.Clip(source.EarlierOutcomes), data), HashOutcomes(data)
 	return l, l.checkSupply()
 }
 

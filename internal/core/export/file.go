@@ -1,6 +1,7 @@
 package export
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -9,7 +10,19 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const fileVersion = 1
+const (
+	fileVersion = 2
+	// uncountedVersion is the file version that formats 2 and 3 wrote.
+	uncountedVersion = 1
+	// uncountedRecordSize covers the key and the balance of an account before format 4.
+	uncountedRecordSize = len(protocol.AccountKey{}) + 8
+)
+
+// AppendUncountedAccount converts an account record from before format 4, whose debit count starts at 0.
+func AppendUncountedAccount(records, record []byte) []byte {
+	balance := binary.BigEndian.Uint64(record[len(protocol.AccountKey{}):])
+	return protocol.AppendAccountRecord(records, protocol.AccountKey(record), protocol.Account{Balance: protocol.Amount(balance)})
+}
 
 // fileHeader is chunk 0 of an export file, in JSON. Ledger.Accounts and Ledger.Outcomes follow.
 type fileHeader struct {
@@ -42,12 +55,23 @@ func ReadFile(filesystem storage.FS, name string) (*Ledger, error) {
 	}
 	var header fileHeader
 	const outcomesStart = 1 + protocol.SlotCount
-	if len(chunks) <= outcomesStart || json.Unmarshal(chunks[0], &header) != nil || header.ExportVersion != fileVersion {
-		return nil, fmt.Errorf("%s is not a ledger export of version %d", name, fileVersion)
+	if len(chunks) <= outcomesStart || json.Unmarshal(chunks[0], &header) != nil || header.ExportVersion != fileVersion && header.ExportVersion != uncountedVersion {
+		return nil, fmt.Errorf("%s is not a ledger export of version %d or %d", name, uncountedVersion, fileVersion)
 	}
 	l := &Ledger{Manifest: header.Manifest, Accounts: chunks[1:outcomesStart], Outcomes: chunks[outcomesStart:]}
-	if len(l.Outcomes) != len(l.Predecessors) || slices.ContainsFunc(l.Accounts, func(records []byte) bool { return len(records)%getRecordSize() != 0 }) {
+	recordSize := map[int]int{uncountedVersion: uncountedRecordSize, fileVersion: getRecordSize()}[header.ExportVersion]
+	if len(l.Outcomes) != len(l.Predecessors) || slices.ContainsFunc(l.Accounts, func(records []byte) bool { return len(records)%recordSize != 0 }) {
 		return nil, fmt.Errorf("%w: the chunks of %s do not match its header", storage.ErrCorrupt, name)
+	}
+	for slot := 0; slot < len(l.Accounts) && header.ExportVersion == uncountedVersion; slot++ {
+		var converted []byte
+		for record := range slices.Chunk(l.Accounts[slot], recordSize) {
+			converted = AppendUncountedAccount(converted, record)
+		}
+		l.Accounts[slot] = converted
+	}
+	if header.ExportVersion == uncountedVersion {
+		l.ShardEnds = slices.Repeat([]ShardEnd{{UnknownHeight, l.GetSource().Watermark}}, min(max(l.Shape.CommitteeCount, 0), protocol.MaxShards))
 	}
 	return l, l.checkSupply()
 }

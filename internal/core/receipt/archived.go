@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -79,11 +78,7 @@ func (s *ArchivedStatus) ProvePayment() *PaymentProof {
 	if !hasRootProof(s.segment) {
 		return nil
 	}
-	body, index := &s.segment.Blocks[s.location.blockIndex].Body, s.location.index
-	return &PaymentProof{
-		Version: paymentProofVersion, Transfer: codec.Encode(body.Transfers[index]),
-		BlockProof: codec.Encode(new(s.segment.ProveBlock(s.location.blockIndex))), TransferGroup: codec.Encode(new(body.ProveTransfer(index))),
-	}
+	return NewSegmentProof(s.segment, s.location.blockIndex, s.location.index)
 }
 
 // hasRootProof is false for a segment that a SegmentReader has verified by the hash in its child.

@@ -41,6 +41,15 @@ func NewPaymentProof(transfer *protocol.Transfer, final *protocol.HeaderProof, s
 	}
 }
 
+// NewSegmentProof returns the proof, without transitions, of the transfer at index in the block at blockIndex of segment.
+func NewSegmentProof(segment *protocol.Segment, blockIndex, index int) *PaymentProof {
+	body := &segment.Blocks[blockIndex].Body
+	return &PaymentProof{
+		Version: paymentProofVersion, Transfer: codec.Encode(body.Transfers[index]),
+		BlockProof: codec.Encode(new(segment.ProveBlock(blockIndex))), TransferGroup: codec.Encode(new(body.ProveTransfer(index))),
+	}
+}
+
 // ReadPaymentProof parses the JSON text of a proof. It does not verify it.
 func ReadPaymentProof(reader io.Reader) (*PaymentProof, error) {
 	text, err := io.ReadAll(io.LimitReader(reader, MaxPaymentProofBytes+1))

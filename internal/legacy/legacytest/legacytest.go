@@ -10,6 +10,10 @@
 // Those are of format 1. "format-2-load", "format-2-move" and "format-2-membership" are their counterparts, the first with an
 // account price, and "format-2-continued" is "load" after a migration to format 2. Each of these four also holds
 // expected.ledger, which "salvora ledger export" of that format wrote.
+//
+// Format 3 has the same four, with the replicas of the payer's index. "format-3-continued" follows "format-2-load", and has
+// the default records of an interrupted payment and payout. "format-3-rules" has reused ids, deferred account prices and a
+// completed slot move, and lists their outcomes in outcomes.json.
 package legacytest
 
 import (
@@ -26,6 +30,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -57,7 +62,7 @@ func Extract(t testing.TB, name string) string {
 
 // SentTransfer is a transfer of the load, without its signature.
 type SentTransfer struct {
-	Transfer       *protocol.Transfer
+	Transfer       *legacy.Transfer
 	IsAcknowledged bool // Its client saw it committed.
 }
 

@@ -16,8 +16,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/salvora/salvora/internal/platform/codec"
-	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -42,6 +42,8 @@ type Source struct {
 	Directories []string
 	// Transitions are encoded, from epoch 0. A longer list in one of Directories replaces them.
 	Transitions [][]byte
+	// Prices gives the cost of the events of formats 2 and 3, whose blocks do not state it.
+	Prices legacy.Prices
 }
 
 // GetDirectory returns the archive of network in parent, which is a DirectoryName or a copy of one.
@@ -66,6 +68,7 @@ type segmentFile struct {
 // Archive reads the union of a Source. It is safe for concurrent use.
 type Archive struct {
 	predecessor *protocol.Predecessor
+	format      format
 	files       [][]segmentFile // By shard, ordered by their heights.
 	transitions [][]byte
 
@@ -73,9 +76,12 @@ type Archive struct {
 	committees     []*protocol.Committee // Verified, by epoch.
 }
 
-// Open lists the files of source. Of predecessor, it uses Network, RootHeight and FirstRoot.
+// Open lists the files of source. Of predecessor, it uses Version, Network, RootHeight and FirstRoot.
 func Open(predecessor *protocol.Predecessor, source Source) (*Archive, error) {
 	a := &Archive{predecessor: predecessor, transitions: slices.Clip(source.Transitions), committees: []*protocol.Committee{&predecessor.FirstRoot}}
+	if a.format = (currentFormat{}); predecessor.Version <= legacy.Format3 {
+		a.format = legacy.ArchiveFormat{Prices: source.Prices}
+	}
 	for _, directory := range source.Directories {
 		if err := cmp.Or(a.addSegmentFiles(filepath.Join(directory, segmentDirectoryName)), a.addTransitions(filepath.Join(directory, transitionsFileName))); err != nil {
 			return nil, fmt.Errorf("read the archive %s: %w", directory, err)
@@ -134,26 +140,22 @@ func (a *Archive) GetCommittee(epoch protocol.Epoch) (*protocol.Committee, error
 		return nil, fmt.Errorf("the transitions end before epoch %d: %w", epoch, errMissingTransitions)
 	}
 	for index := len(a.committees) - 1; protocol.Epoch(index) < epoch; index++ {
-		transition := new(protocol.EpochTransition)
-		err := codec.Decode(a.transitions[index], transition)
-		if err == nil && transition.Proof.Header.Epoch != protocol.Epoch(index) {
-			err = fmt.Errorf("%w: it closes epoch %d", protocol.ErrInvalidProof, transition.Proof.Header.Epoch)
-		}
-		if err = cmp.Or(err, transition.Verify(crypto.NewBLS(), a.predecessor.Network, a.committees[index])); err != nil {
+		next, err := a.format.VerifyTransition(a.transitions[index], a.predecessor.Network, protocol.Epoch(index), a.committees[index])
+		if err != nil {
 			return nil, fmt.Errorf("transition %d: %w", index, err)
 		}
-		a.committees = append(a.committees, &transition.Next)
+		a.committees = append(a.committees, next)
 	}
 	return a.committees[epoch], nil
 }
 
 // readSegment returns the verified segment in file, and its encoding. With errMissingTransitions, it returns the
 // encoding of a segment that is valid but for its certificate.
-func (a *Archive) readSegment(file segmentFile) (*protocol.Segment, []byte, error) {
-	segment := new(protocol.Segment)
+func (a *Archive) readSegment(file segmentFile) (*export.Segment, []byte, error) {
+	var segment *export.Segment
 	data, err := storage.ReadFile(storage.NewReadOnlyDirectory(""), file.path)
 	if err == nil {
-		err = codec.Decode(data, segment)
+		segment, err = a.format.DecodeSegment(data)
 	}
 	if err == nil {
 		err = a.verifySegment(segment, file.SegmentRange)
@@ -164,28 +166,24 @@ func (a *Archive) readSegment(file segmentFile) (*protocol.Segment, []byte, erro
 	return segment, data, nil
 }
 
-func (a *Archive) verifySegment(segment *protocol.Segment, expected protocol.SegmentRange) error {
-	final := &segment.Proof.Final
-	if err := cmp.Or(segment.VerifyBlocks(), final.VerifyInclusion()); err != nil {
-		return err
-	}
-	if actual := segment.GetRange(); actual != expected {
-		return fmt.Errorf("%w: the segment has the range %v, expected %v", protocol.ErrInvalidProof, actual, expected)
+func (a *Archive) verifySegment(segment *export.Segment, expected protocol.SegmentRange) error {
+	if segment.Range != expected {
+		return fmt.Errorf("%w: the segment has the range %v, expected %v", protocol.ErrInvalidProof, segment.Range, expected)
 	}
 	// The new genesis has no effect of a later block, so that block must prove no payment.
-	if height := final.Root.Header.Height; height > a.predecessor.RootHeight {
+	if height := segment.RootHeight; height > a.predecessor.RootHeight {
 		return fmt.Errorf("%w: root height %d is after the network's last one, %d", protocol.ErrInvalidProof, height, a.predecessor.RootHeight)
 	}
-	committee, err := a.GetCommittee(final.Root.Header.Epoch)
+	committee, err := a.GetCommittee(segment.Epoch)
 	if err != nil {
 		return err
 	}
-	return final.Root.Verify(crypto.NewBLS(), a.predecessor.Network, committee)
+	return segment.VerifyFinality(a.predecessor.Network, committee)
 }
 
 // visitShard passes to visit one valid copy of each block of shard, and skips the ranges for which isKnown is true.
 // The segment is nil if the transitions end before it.
-func (a *Archive) visitShard(ctx context.Context, shard int, isKnown func(protocol.SegmentRange) bool, visit func(segmentFile, *protocol.Segment, []byte) error) error {
+func (a *Archive) visitShard(ctx context.Context, shard int, isKnown func(protocol.SegmentRange) bool, visit func(segmentFile, *export.Segment, []byte) error) error {
 	var lastHeight protocol.Height
 	for _, file := range a.files[shard] {
 		if file.LastHeight <= lastHeight || isKnown(file.SegmentRange) {
@@ -209,9 +207,9 @@ func (a *Archive) visitShard(ctx context.Context, shard int, isKnown func(protoc
 }
 
 // VisitBlocks passes the verified blocks to visit, some of them twice. It skips a segment if isKnown is true for its range.
-func (a *Archive) VisitBlocks(ctx context.Context, isKnown func(protocol.SegmentRange) bool, visit func(*protocol.ShardBlock)) error {
+func (a *Archive) VisitBlocks(ctx context.Context, isKnown func(protocol.SegmentRange) bool, visit func(*export.Block)) error {
 	for shard := range a.files {
-		err := a.visitShard(ctx, shard, isKnown, func(_ segmentFile, segment *protocol.Segment, _ []byte) error {
+		err := a.visitShard(ctx, shard, isKnown, func(_ segmentFile, segment *export.Segment, _ []byte) error {
 			if segment != nil {
 				for _, block := range segment.Blocks {
 					visit(block)
@@ -226,19 +224,35 @@ func (a *Archive) VisitBlocks(ctx context.Context, isKnown func(protocol.Segment
 	return nil
 }
 
-// WriteCopy durably stores the transitions and one verified copy of each block in GetDirectory of parent. It writes
-// nothing if there is no segment. It keeps the segments after the last transition, which a restored file can verify.
-func (a *Archive) WriteCopy(ctx context.Context, parent string) error {
+// WriteCopy durably stores the transitions and one verified copy of each block in GetDirectory of parent, and returns
+// the verified ranges. It writes nothing if there is no segment. It keeps the segments after the last transition, which a
+// restored file can verify.
+func (a *Archive) WriteCopy(ctx context.Context, parent string) ([]export.BlockRange, error) {
 	if len(a.files) == 0 {
-		return nil
+		return nil, nil
 	}
 	output := storage.NewUnlockedDirectory(GetDirectory(parent, a.predecessor.Network))
 	if err := storage.WriteChunkFile(output, transitionsFileName, len(a.transitions), func(index int) []byte { return a.transitions[index] }); err != nil {
-		return err
+		return nil, err
 	}
-	return parallel.Run(ctx, len(a.files), func(shard int) error {
-		return a.visitShard(ctx, shard, func(protocol.SegmentRange) bool { return false }, func(file segmentFile, _ *protocol.Segment, data []byte) error {
+	ranges := make([][]export.BlockRange, len(a.files))
+	err := parallel.Run(ctx, len(a.files), func(shard int) error {
+		return a.visitShard(ctx, shard, func(protocol.SegmentRange) bool { return false }, func(file segmentFile, segment *export.Segment, data []byte) error {
+			if segment != nil {
+				ranges[shard] = append(ranges[shard], export.BlockRange{
+					Shard: file.Shard, FirstHeight: file.FirstHeight, LastHeight: file.LastHeight, MinTime: segment.Blocks[0].Timestamp, MaxTime: file.LastTime,
+				})
+			}
 			return storage.WriteFile(output, segmentDirectoryName+"/"+filepath.Base(file.path), data)
 		})
 	})
+	return slices.Concat(ranges...), err
+}
+
+// ListClaimedRanges returns the ranges in the names of the segments, which it does not verify.
+func (a *Archive) ListClaimedRanges() (ranges []export.BlockRange) {
+	for _, file := range slices.Concat(a.files...) {
+		ranges = append(ranges, export.BlockRange{Shard: file.Shard, FirstHeight: file.FirstHeight, LastHeight: file.LastHeight})
+	}
+	return ranges
 }

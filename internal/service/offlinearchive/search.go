@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
+	"slices"
 	"sync"
 
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/protocol"
 )
@@ -16,38 +18,81 @@ const maxCachedSegments = 64
 
 var errNoSegment = errors.New("the archive has no such segment")
 
+// indexedSegment is a verified segment with an index of its transfers.
+type indexedSegment struct {
+	*export.Segment
+	events map[payerID][]*export.Event
+	// ownedSlots holds the slots of the payers: a shard executes only the transfers of a slot that it owns.
+	ownedSlots map[versionedSlot]bool
+}
+
+type payerID struct {
+	payer protocol.Address
+	id    protocol.TransferID
+}
+
+type versionedSlot struct {
+	slot    protocol.Slot
+	version uint64
+}
+
+func newIndexedSegment(segment *export.Segment) *indexedSegment {
+	s := &indexedSegment{segment, make(map[payerID][]*export.Event), make(map[versionedSlot]bool)}
+	for _, block := range segment.Blocks {
+		for index := range block.Events {
+			if transfer := block.Events[index].Transfer; transfer != nil {
+				key := payerID{transfer.Payer, transfer.ID}
+				s.events[key], s.ownedSlots[versionedSlot{transfer.Payer.Slot(), block.SlotVersion}] = append(s.events[key], &block.Events[index]), true
+			}
+		}
+	}
+	return s
+}
+
 // Searcher finds transfers in an Archive. It is safe for concurrent use.
 type Searcher struct {
-	mutex  sync.Mutex
-	reader segmentReader
+	archive *Archive
+
+	mutex      sync.Mutex
+	cache      map[string]*indexedSegment // By path.
+	shardCount int                        // 0 until a segment has been read.
 }
 
 // NewSearcher returns the Searcher of archive.
 func NewSearcher(archive *Archive) *Searcher {
-	return &Searcher{reader: segmentReader{archive, make(map[string]*receipt.IndexedSegment)}}
+	return &Searcher{archive: archive, cache: make(map[string]*indexedSegment)}
 }
 
-// SearchTransfer returns what the blocks up to the time watermark show of transfer's id. The status is StatusPruned if a
-// missing block could hold it.
-func (s *Searcher) SearchTransfer(transfer *protocol.Transfer, watermark protocol.Timestamp) receipt.ArchivedStatus {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	owner, err := s.reader.findOwner(transfer.Payer, min(transfer.GetValidUntil(), watermark))
-	if err != nil {
-		return receipt.ArchivedStatus{Result: receipt.Result{Status: receipt.StatusPruned, Reason: err.Error()}}
+// SearchTransfer returns what the blocks up to the time watermark show of transfer's id: committed, rejected, conflict,
+// or expired if none has it. It returns an error if a missing block could hold it.
+func (s *Searcher) SearchTransfer(transfer *export.Transfer, watermark protocol.Timestamp) (receipt.Status, error) {
+	// An executed transfer needs no block outside its own period.
+	for _, period := range slices.Compact([]export.Period{transfer.GetExecutionPeriod(), transfer.GetIDPeriod()}) {
+		period.Last = min(period.Last, watermark)
+		switch found, err := s.searchPeriod(transfer, period); {
+		case err != nil:
+			return receipt.StatusPruned, err
+		case found.event != nil:
+			return found.event.Status, nil
+		case found.isIDUsed:
+			return receipt.StatusConflict, nil
+		}
 	}
-	return receipt.SearchArchive(s.reader, new(receipt.NewSubject(transfer)), owner, watermark)
+	return receipt.StatusExpired, nil
 }
 
 // ProvePayment returns the proof of a committed transfer, with the newest transitions that fit in maxTransitionBytes. Its
 // verifier needs a checkpoint, or Archive.GetCommittee, in place of any earlier ones.
-func (s *Searcher) ProvePayment(transfer *protocol.Transfer, maxTransitionBytes int) (*receipt.PaymentProof, error) {
-	status := s.SearchTransfer(transfer, transfer.GetValidUntil())
-	if status.Status != receipt.StatusCommitted {
-		return nil, fmt.Errorf("transfer %s is %s: %s", transfer.ID, status.Status, status.Reason)
+func (s *Searcher) ProvePayment(transfer *export.Transfer, maxTransitionBytes int) (*receipt.PaymentProof, error) {
+	found, err := s.searchPeriod(transfer, transfer.GetExecutionPeriod())
+	if err != nil {
+		return nil, err
 	}
-	proof, byteCount := status.ProvePayment(), 0
-	proof.Transitions = s.reader.transitions[:status.Final.Root.Header.Epoch]
+	if found.event == nil || found.event.Status != receipt.StatusCommitted {
+		return nil, fmt.Errorf("transfer %s is not committed", transfer.ID)
+	}
+	proof, byteCount := found.segment.ProveTransfer(found.event.Offset), 0
+	proof.Transitions = s.archive.transitions[:found.segment.Epoch]
 	for _, transition := range proof.Transitions {
 		byteCount += len(transition)
 	}
@@ -57,69 +102,108 @@ func (s *Searcher) ProvePayment(transfer *protocol.Transfer, maxTransitionBytes 
 	return proof, nil
 }
 
-// segmentReader implements receipt.SegmentReader.
-type segmentReader struct {
-	*Archive
-	cache map[string]*receipt.IndexedSegment // By path.
+// finding is what a search has seen of one transfer.
+type finding struct {
+	event    *export.Event // Its execution, or nil.
+	segment  *indexedSegment
+	isIDUsed bool // By another body.
 }
 
-// findOwner replaces the state proof that receipt.SearchArchive expects. If no slot has moved by endTime, the payer's first
-// shard is its owner. Otherwise the header has a slot version of no block, so that only the blocks show the owner.
-func (r segmentReader) findOwner(payer protocol.Address, endTime protocol.Timestamp) (*protocol.HeaderProof, error) {
-	err := errNoSegment
-	for shard := range protocol.ShardID(len(r.files)) {
-		var segment *receipt.IndexedSegment
-		if segment, err = r.ReadAfter(shard, 0); err != nil {
-			continue
-		}
-		shardCount := len(segment.Blocks[0].Header.Sent)
-		later, err := r.ReadAfter(protocol.NewSlotTable(shardCount)[payer.Slot()], endTime)
-		if err == nil && later.Blocks[len(later.Blocks)-1].Header.Slots.Version == 0 {
-			return &protocol.HeaderProof{Header: later.Blocks[len(later.Blocks)-1].Header}, nil
-		}
-		unknown := &protocol.HeaderProof{Header: protocol.ShardHeader{Sent: segment.Blocks[0].Header.Sent}}
-		unknown.Header.Slots.Version = math.MaxUint64
-		return unknown, nil
+// searchPeriod returns an error unless it has found transfer, or has read every block of period that can hold it: those of
+// one shard that owned the payer throughout, or else those of all shards.
+func (s *Searcher) searchPeriod(transfer *export.Transfer, period export.Period) (found finding, firstErr error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if period.First > period.Last {
+		return found, nil
 	}
-	return nil, err
+	if err := s.readShardCount(); err != nil {
+		return found, err
+	}
+	firstOwner := int(transfer.Payer.Slot()) % s.shardCount
+	for step := range s.shardCount {
+		isOwner, err := s.searchShard((firstOwner+step)%s.shardCount, transfer, period, &found)
+		if found.event != nil || err == nil && isOwner {
+			return found, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return found, firstErr
 }
 
-// findSegment returns the valid segment of the lowest height among those of shard for which isMatch is true.
-func (r segmentReader) findSegment(query protocol.SegmentQuery, isMatch func(protocol.SegmentRange) bool) (*receipt.IndexedSegment, error) {
+func (s *Searcher) readShardCount() error {
 	var firstErr error
-	for index := 0; int(query.Shard) < len(r.files) && index < len(r.files[query.Shard]); index++ {
-		file := r.files[query.Shard][index]
-		if !isMatch(file.SegmentRange) {
+	for _, files := range s.archive.files {
+		for index := 0; index < len(files) && s.shardCount == 0; index++ {
+			segment, err := s.readSegment(files[index])
+			if firstErr = cmp.Or(firstErr, err); err == nil {
+				s.shardCount = segment.ShardCount
+			}
+		}
+	}
+	if s.shardCount == 0 {
+		return cmp.Or(firstErr, errNoSegment)
+	}
+	return nil
+}
+
+// searchShard reads from a block before period to one after it, and returns an error if a block between is missing. It
+// reports whether shard has owned the payer at each slot version of those blocks.
+func (s *Searcher) searchShard(shard int, transfer *export.Transfer, period export.Period, found *finding) (isOwner bool, gapErr error) {
+	var files []segmentFile
+	if shard < len(s.archive.files) {
+		files = s.archive.files[shard]
+	}
+	nextHeight := protocol.Height(1) // Names choose where to start, and only verified segments count as read.
+	for _, file := range files {
+		if file.FirstTime < period.First {
+			nextHeight = file.FirstHeight
+		}
+	}
+	var readErr error
+	newGapError := func() error {
+		return cmp.Or(gapErr, fmt.Errorf("read height %d of shard %d: %w", nextHeight, shard, cmp.Or(readErr, errNoSegment)))
+	}
+	slot, ownership := transfer.Payer.Slot(), map[uint64]bool{}
+	for _, file := range files {
+		if file.LastHeight < nextHeight || file.FirstHeight > nextHeight && file.FirstTime > period.Last {
 			continue
 		}
-		if r.cache[file.path] == nil {
-			segment, _, err := r.readSegment(file)
-			if firstErr = cmp.Or(firstErr, err); err != nil {
-				continue
-			}
-			if len(r.cache) == maxCachedSegments {
-				clear(r.cache)
-			}
-			r.cache[file.path] = receipt.NewIndexedSegment(segment)
+		segment, err := s.readSegment(file)
+		if readErr = cmp.Or(readErr, err); err != nil {
+			continue
 		}
-		return r.cache[file.path], nil
+		if isFirst := len(ownership) == 0; file.FirstHeight > nextHeight || isFirst && file.FirstHeight > 1 && file.FirstTime >= period.First {
+			gapErr = newGapError()
+		}
+		for _, event := range segment.events[payerID{transfer.Payer, transfer.ID}] {
+			if event.Transfer.BodyHash == transfer.BodyHash {
+				found.event, found.segment = event, segment
+				return true, nil
+			}
+			found.isIDUsed = true
+		}
+		for _, block := range segment.Blocks {
+			version := block.SlotVersion
+			ownership[version] = ownership[version] || version == 0 && int(slot)%s.shardCount == shard || segment.ownedSlots[versionedSlot{slot, version}]
+		}
+		if nextHeight, readErr = file.LastHeight+1, nil; file.LastTime > period.Last {
+			return !slices.Contains(slices.Collect(maps.Values(ownership)), false), gapErr
+		}
 	}
-	return nil, fmt.Errorf("read %s: %w", query, cmp.Or(firstErr, errNoSegment))
+	return false, newGapError()
 }
 
-// ReadAfter implements receipt.SegmentReader.
-func (r segmentReader) ReadAfter(shard protocol.ShardID, timestamp protocol.Timestamp) (*receipt.IndexedSegment, error) {
-	return r.findSegment(protocol.SegmentQuery{Shard: shard, Timestamp: timestamp}, func(heights protocol.SegmentRange) bool { return heights.LastTime > timestamp })
-}
-
-// ReadParent implements receipt.SegmentReader. Both blocks are final, so their heights link them.
-func (r segmentReader) ReadParent(child *protocol.ShardHeader) (*receipt.IndexedSegment, error) {
-	query := protocol.SegmentQuery{Shard: child.Shard, Height: child.Height - 1}
-	return r.findSegment(query, query.MatchesRange)
-}
-
-// ReadChild implements receipt.SegmentReader.
-func (r segmentReader) ReadChild(parent *protocol.ShardHeader) (*receipt.IndexedSegment, error) {
-	query := protocol.SegmentQuery{Shard: parent.Shard, Height: parent.Height + 1}
-	return r.findSegment(query, query.MatchesRange)
+func (s *Searcher) readSegment(file segmentFile) (*indexedSegment, error) {
+	if s.cache[file.path] == nil {
+		segment, _, err := s.archive.readSegment(file)
+		if err != nil {
+			return nil, err
+		}
+		if len(s.cache) == maxCachedSegments {
+			clear(s.cache)
+		}
+		s.cache[file.path] = newIndexedSegment(segment)
+	}
+	return s.cache[file.path], nil
 }

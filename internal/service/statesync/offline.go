@@ -84,3 +84,16 @@ func (s *offlineShard) addBlock(_ uint64, data []byte) error {
 	}
 	return nil
 }
+
+// ReadReferencedRootHeight returns the highest root height against which a block of shard in the data directory of a stopped
+// validator has executed. It skips what is unreadable.
+func ReadReferencedRootHeight(shard protocol.ShardID, directory storage.FS) (height protocol.RootHeight) {
+	_ = storage.ScanLog(directory, getShardDirectory(shard), func(_ uint64, data []byte) error {
+		var record blockRecord
+		if codec.DecodeShared(data, &record) == nil {
+			height = max(height, record.header.RootHeight)
+		}
+		return nil
+	})
+	return height
+}

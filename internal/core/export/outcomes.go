@@ -1,4 +1,4 @@
-package genesis
+package export
 
 import (
 	"bytes"
@@ -41,18 +41,17 @@ func NewOutcomeRecord(bodyHash protocol.Hash, isCommitted bool) (record OutcomeR
 	return record
 }
 
-// newUsedIDRecord returns the record that makes every other body with the payer and id of an outcome a conflict: key,
-// zeros and usedIDKind.
-func newUsedIDRecord(key protocol.ReplayKey) (record OutcomeRecord) {
-	copy(record[:], key[:])
+// newUsedIDRecord returns the record that makes every other body with the payer and id of an outcome a conflict: its
+// protocol.ReplayKey, zeros and usedIDKind.
+func newUsedIDRecord(replayKey []byte) (record OutcomeRecord) {
+	copy(record[:], replayKey)
 	record[outcomeKeySize] = usedIDKind
 	return record
 }
 
-// AppendReplayRecord appends to records those of an entry of protocol.TableReplay, which is the same in every format.
-func AppendReplayRecord(records []OutcomeRecord, entry string) []OutcomeRecord {
-	outcome := protocol.ParseReplayRecord(protocol.TransferKey{}, entry)
-	return append(records, NewOutcomeRecord(outcome.BodyHash, outcome.Result == protocol.ResultCommitted), newUsedIDRecord(protocol.ReplayKey([]byte(entry))))
+// AppendOutcome appends to records those of one entry of a replay table.
+func AppendOutcome(records []OutcomeRecord, replayKey []byte, bodyHash protocol.Hash, isCommitted bool) []OutcomeRecord {
+	return append(records, NewOutcomeRecord(bodyHash, isCommitted), newUsedIDRecord(replayKey))
 }
 
 // NewWatermarkRecord returns the record of a slot whose watermark is below the predecessor's, as in a shard that had
@@ -101,24 +100,26 @@ func ReadOutcomes(directory string, predecessor *protocol.Predecessor) (*Outcome
 
 // GetStatus returns the final status of a transfer of the predecessor: committed (and then also settled),
 // rejected, pruned if the predecessor can have forgotten its id, conflict if another body has its id, or else expired.
-func (o *Outcomes) GetStatus(transfer *protocol.Transfer) receipt.Status {
-	hash, watermark := transfer.BodyHash(), o.GetWatermark(transfer.Payer.Slot())
+func (o *Outcomes) GetStatus(transfer *Transfer) receipt.Status {
+	hash, watermark := transfer.BodyHash, o.GetWatermark(transfer.Payer.Slot())
 	switch record := o.findRecord(hash[:]); {
 	case record != nil && record[outcomeKeySize] == 1:
 		return receipt.StatusCommitted
 	case record != nil:
 		return receipt.StatusRejected
-	case transfer.GetValidUntil() <= watermark:
+	case transfer.ValidUntil <= watermark:
 		return receipt.StatusPruned
 	case o.IsIDUsed(transfer):
 		return receipt.StatusConflict
+	case transfer.IDWindow.First <= watermark:
+		return receipt.StatusPruned
 	}
 	return receipt.StatusExpired
 }
 
 // IsIDUsed reports whether the file has the outcome of any body with the payer and id of transfer.
-func (o *Outcomes) IsIDUsed(transfer *protocol.Transfer) bool {
-	record := newUsedIDRecord(protocol.NewReplayKey(transfer.Payer.Slot(), transfer.Key()))
+func (o *Outcomes) IsIDUsed(transfer *Transfer) bool {
+	record := newUsedIDRecord(new(protocol.NewReplayKey(transfer.Payer.Slot(), protocol.ComputeTransferKey(transfer.Payer, transfer.ID)))[:])
 	return o.findRecord(record[:]) != nil
 }
 

@@ -1,0 +1,41 @@
+package migrate
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/protocol"
+)
+
+// ErrUnknownOutcomes reports that neither the outcomes file nor the archive of a move would show whether some transfers
+// of the last protocol.HistoryDuration were paid.
+var ErrUnknownOutcomes = errors.New("the move would leave the outcomes of interrupted payments unknown")
+
+// listUnknownRanges returns the blocks of exported's last day that are not in archived, and whose outcomes may be pruned.
+func listUnknownRanges(exported *export.Ledger, archived []export.BlockRange) (unknown []export.BlockRange) {
+	for shard, end := range exported.ShardEnds {
+		archived = append(archived, newEndMarker(shard, end.Height))
+	}
+	for _, missing := range listMissingRanges(archived) {
+		period := export.Period{First: max(exported.StartTime, exported.Timestamp.Add(-protocol.HistoryDuration)), Last: exported.ShardEnds[missing.Shard].Watermark}
+		if period.First <= period.Last && missing.MayOverlap(period) {
+			unknown = append(unknown, missing)
+		}
+	}
+	return unknown
+}
+
+func countBlocks(ranges []export.BlockRange) (count uint64) {
+	for _, r := range ranges {
+		count += uint64(r.LastHeight - r.FirstHeight + 1)
+	}
+	return count
+}
+
+// newUnknownOutcomesError takes a result of listUnknownRanges that is not empty.
+func newUnknownOutcomesError(exported *export.Ledger, unknown []export.BlockRange, nextStep string) error {
+	return fmt.Errorf("%w: the outcomes of transfers up to %s are pruned, and no archive has heights %d to %d of shard %d; %s", ErrUnknownOutcomes,
+		exported.GetSource().Watermark.Time().Format(time.RFC3339), unknown[0].FirstHeight, unknown[0].LastHeight, unknown[0].Shard, nextStep)
+}
