@@ -145,16 +145,13 @@ func (b *relayedBatch) runCall(ctx context.Context, node *endpoint, hashes []pro
 func (b *relayedBatch) verifyMessage(
 	ctx context.Context, node *endpoint, message *salvorav1.SubmitStreamResponse, positions *receipt.SettledPositions,
 ) (*salvorav1.SubmitStreamResponse, error) {
-	heads, rootHeight, err := b.relay.client.verifySettledHeads(ctx, node, message.GetHeads(), positions)
+	heads, err := b.relay.client.verifySettledHeads(ctx, node, message.GetHeads(), positions)
 	if err != nil {
 		return nil, err
 	}
 	final, events, err := b.relay.client.decodeReport(ctx, node, message, !b.options.GetEndAtCommit())
 	if err != nil {
 		return nil, err
-	}
-	if final != nil {
-		rootHeight = max(rootHeight, final.Root.Header.Height)
 	}
 	verified := &salvorav1.SubmitStreamResponse{HeaderProof: message.GetHeaderProof(), Heads: heads}
 	updates, hasDroppedPath := make(map[protocol.Hash]relayedTransfer), false
@@ -184,8 +181,8 @@ func (b *relayedBatch) verifyMessage(
 			b.selector.avoidNode(node)
 		}
 	}
-	if rootHeight > 0 {
-		if err := b.relay.storeRootHeight(rootHeight); err != nil {
+	if final != nil || len(heads) > 0 {
+		if err := b.relay.storeSession(b.relay.client.GetRootBlock()); err != nil {
 			return nil, err
 		}
 	}

@@ -45,7 +45,7 @@ func (c *Client) GetProvenBlocks(
 	})
 	r.timeout *= bulkTimeoutFactor
 	r.prunedQuorum = 1 // The caller then asks the archive.
-	if err := c.runCurrentRead(ctx, r); err != nil {
+	if err := c.directory.runRead(ctx, r); err != nil {
 		return nil, nil, fmt.Errorf("read the blocks of shard %d from height %d: %w", shard, from, err)
 	}
 	return blocks, head, nil
@@ -58,13 +58,16 @@ func (c *Client) fetchBlocks(
 	fetchPage := func(height protocol.Height) (*salvorav1.GetFinalBlocksResponse, error) {
 		return node.getService().GetFinalBlocks(ctx, &salvorav1.GetFinalBlocksRequest{Shard: uint32(shard), FromHeight: uint64(height)})
 	}
-	minRootHeight := c.GetMinRootHeight()
+	minRootHeight, startTime := c.GetMinRootHeight(), time.Now() // A page may take long on a slow link.
 	page, err := fetchPage(from)
 	if err != nil {
 		return nil, nil, err
 	}
-	proof, err := c.verifier.decodeHeader(ctx, node, page.GetHead().GetProof())
-	if err != nil {
+	proof := new(protocol.HeaderProof)
+	if err := codec.Decode(page.GetHead().GetProof(), proof); err != nil {
+		return nil, nil, err
+	}
+	if err := c.verifier.verifyCurrentHeader(ctx, node, proof, startTime); err != nil {
 		return nil, nil, err
 	}
 	head := &proof.Header

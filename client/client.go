@@ -14,8 +14,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -42,9 +43,13 @@ type Options struct {
 	URLs []string
 	// DisableDirect sends every request to an entry node, and none to a member of the owning committee.
 	DisableDirect bool
-	// AcceptFrozen lets a read return the newest state that any node proves, however old it is. By default it waits
-	// while that state is over 10 s old and does not advance, unless root members confirm a halt.
+	// MaxAge bounds the distance between the local clock and the root time of a read. Beyond it, the read tries other nodes,
+	// and ends with ErrStale. The default is DefaultMaxAge, or 12 root intervals if that is longer.
+	MaxAge time.Duration
+	// AcceptFrozen is a MaxAge without limit, to read a halted network.
 	AcceptFrozen bool
+	// OnStale, if set, is called once by each read that keeps waiting after several stale answers. It must not block.
+	OnStale func(*StaleError)
 	// MaxPending bounds the unresolved transfers.
 	MaxPending int
 	// LocalAddress is the source of all connections, as in net.Dialer. By default the system selects it.
@@ -65,9 +70,7 @@ type Client struct {
 	pastVerifier *pastVerifier
 	segments     *segmentCache
 	payees       *payeeCache
-	survey       survey
-	freshness    freshness
-	cancel       context.CancelFunc
+	tokenChecks  singleflight.Group
 
 	getSampleClient func() *Client // Calls newSampleClient once.
 }
@@ -81,6 +84,9 @@ func New(options Options) (*Client, error) {
 	if options.MaxPending < 0 {
 		return nil, fmt.Errorf("the MaxPending option is %d, expected 0 or more", options.MaxPending)
 	}
+	if options.MaxAge < 0 {
+		return nil, fmt.Errorf("the MaxAge option is %v, expected 0 or more", options.MaxAge)
+	}
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
@@ -91,20 +97,21 @@ func New(options Options) (*Client, error) {
 		return nil, err
 	}
 
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancelCause(context.Background())
 	nodes, err := newDirectory(ctx, options)
 	if err != nil {
-		cancel()
+		cancel(err)
 		return nil, err
 	}
 	shardCount := genesis.Parameters.ShardCount
 	c := &Client{
 		network: checkpoint.Network, shardCount: shardCount,
 		genesis: genesis, initialCheckpoint: *checkpoint,
-		session: receipt.NewSession(shardCount), directory: nodes, cancel: cancel,
-		freshness: freshness{isDisabled: options.AcceptFrozen},
+		session: receipt.NewSession(shardCount), directory: nodes,
 	}
-	c.verifier = newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), c.session, nodes.observeEpoch)
+	c.verifier = newVerifier(c, options, cancel)
+	nodes.verifier = c.verifier
+	c.ResumeSession(checkpoint.RootBlock)
 	c.pastVerifier, c.segments = newPastVerifier(c.verifier, *checkpoint), newSegmentCache(c)
 	c.payees = newPayeeCache()
 	c.getSampleClient = sync.OnceValue(c.newSampleClient)
@@ -115,14 +122,16 @@ func New(options Options) (*Client, error) {
 // Close ends every unresolved transfer with ErrClosed, and closes all connections. Those transfers may
 // still commit.
 func (c *Client) Close() {
-	c.cancel()
+	c.verifier.closeClient(ErrClosed)
 	<-c.tracker.stopped
 	c.directory.httpClient.CloseIdleConnections()
 }
 
-// GetCheckpoint returns the newest verified root committee, from which a later Client can start.
+// GetCheckpoint returns the newest verified root committee and root block, from which a later Client can start.
 func (c *Client) GetCheckpoint() Checkpoint {
+	root := c.GetRootBlock() // Read first, so that the committee is not older.
 	checkpoint := c.verifier.light.GetCheckpoint()
+	checkpoint.RootBlock, checkpoint.GenesisCommittee = root, new(c.verifier.getGenesisCheckpoint().Committee).Hash()
 	checkpoint.Fee, checkpoint.AccountPrice = c.genesis.Parameters.Fee, c.genesis.Parameters.AccountPrice
 	return checkpoint
 }
@@ -143,7 +152,7 @@ func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
 
 // NewTransfer returns a signed transfer with a random id, valid for DefaultValidity, that may cost only its fees. To survive a crash
 // without paying twice, store it before submitting it. Until the client has verified a recent block, the call
-// waits a few seconds for one: it corrects a local clock that is behind, and fails with ErrClockAhead if it is ahead.
+// waits a few seconds for one: the anchor follows block time, and a local clock beyond Options.MaxAge of it gives ErrStale.
 func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
 	return c.NewTransferWithCharge(key, c.GetFees(len(payments)), reference, payments...)
 }

@@ -18,12 +18,22 @@ import (
 
 func TestPayerWithAWrongClockPaysOrSignsNothing(t *testing.T) {
 	t.Parallel()
-	for offset, expected := range map[time.Duration]error{time.Hour: nil, 45 * time.Second: nil, -time.Hour: client.ErrClockAhead} {
+	for offset, expected := range map[time.Duration]string{
+		time.Hour: "the local clock is wrong", 45 * time.Second: "the local clock is wrong", -time.Hour: client.ErrClockAhead.Error(),
+	} {
 		network := apitest.NewNetwork(t, apitest.Options{ClockOffset: offset})
+		payer, payee := network.GetAccount(0, 0), network.GetAccount(1, 0).Public()
 		c := apitest.NewClient(t, client.Options{Genesis: network.Genesis})
-		result, err := c.Pay(t.Context(), network.GetAccount(0, 0), network.GetAccount(1, 0).Public(), 1)
-		require.ErrorIs(t, err, expected, "network clock offset %v", offset)
-		require.Equal(t, expected == nil, result.Transfer != nil)
+		result, err := c.Pay(t.Context(), payer, payee, 1)
+		require.ErrorIs(t, err, client.ErrStale, "network clock offset %v", offset)
+		require.ErrorContains(t, err, expected)
+		require.Nil(t, result.Transfer)
+		_, err = c.NewTransfer(payer, nil, protocol.Payment{Payee: payee, Amount: 1})
+		require.ErrorIs(t, err, client.ErrStale)
+
+		// The anchor follows block time, so the clock matters only for the age.
+		_, err = apitest.NewClient(t, client.Options{Genesis: network.Genesis, MaxAge: 2 * time.Hour}).Pay(t.Context(), payer, payee, 1)
+		require.NoError(t, err, "network clock offset %v", offset)
 	}
 }
 

@@ -18,7 +18,8 @@ import (
 // directory chooses the node for each request. What nodes say about committees is only a hint: every
 // node routes every request, and the client dials only the URLs of its options and its genesis.
 type directory struct {
-	ctx           context.Context // Ends at Close.
+	ctx           context.Context // Ends at Close or at a fork, with that cause.
+	verifier      *verifier
 	httpClient    *http.Client
 	answerTimeout time.Duration
 	endpoints     []*endpoint // All entry nodes and validators.

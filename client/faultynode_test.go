@@ -36,8 +36,9 @@ func TestNewClientLeavesANodeThatReplaysAnOldEpoch(t *testing.T) {
 		})
 	f.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = true })
 	f.waitUntil(func(simulation *querytest.Network) bool { return simulation.Chain.State.Epoch >= 2 })
+	time.Sleep(shortMaxAge)
 	for _, ids := range [][]protocol.ValidatorID{{0, 1, 2}, {1, 0, 2}, {1, 2, 0}} { // In one order, the first read goes to validator 0.
-		state, err := f.newEntryClient(ids...).AwaitEpochState(f.ctx, func(*client.EpochState) (bool, error) { return true, nil })
+		state, err := f.newShortAgeClient(ids...).AwaitEpochState(f.ctx, func(*client.EpochState) (bool, error) { return true, nil })
 		require.NoError(t, err)
 		require.NotZero(t, state.Epoch, "entry nodes %v", ids)
 	}
@@ -78,7 +79,8 @@ func TestBlockDownloadLeavesAFrozenNode(t *testing.T) {
 		})
 	paid, err := f.newEntryClient(1).Pay(f.ctx, f.payer, f.payee.Public(), 1)
 	require.NoError(t, err)
-	blocks, err := f.newEntryClient(0, 1).GetFinalBlocks(f.ctx, 0, paid.Height)
+	time.Sleep(shortMaxAge)
+	blocks, err := f.newShortAgeClient(0, 1).GetFinalBlocks(f.ctx, 0, paid.Height)
 	require.NoError(t, err)
 	require.NotEmpty(t, blocks)
 }

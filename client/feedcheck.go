@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
@@ -66,8 +65,7 @@ func (c *Client) newSampleClient() *Client {
 	}
 	return &Client{
 		network: c.network, shardCount: c.shardCount, genesis: c.genesis, session: c.session, directory: c.directory,
-		verifier:  newVerifier(receipt.NewLightClient(crypto.NewBLS(), c.GetCheckpoint()), c.session, c.directory.observeEpoch),
-		freshness: freshness{isDisabled: c.freshness.isDisabled},
+		verifier: c.verifier.withCheckpoint(c.GetCheckpoint()),
 	}
 }
 

@@ -18,7 +18,10 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const initialBalance = protocol.DevelopmentBalance
+const (
+	initialBalance = protocol.DevelopmentBalance
+	shortMaxAge    = 2 * time.Second
+)
 
 // fixture is a running network with a payer in shard 0 and a payee in shard 1.
 type fixture struct {
@@ -66,7 +69,16 @@ func (f *fixture) newClient(options client.Options) *client.Client {
 
 // newEntryClient returns a client that uses only the given validators, in that order.
 func (f *fixture) newEntryClient(ids ...protocol.ValidatorID) *client.Client {
-	options := client.Options{DisableDirect: true}
+	return f.newEntryClientWith(client.Options{}, ids)
+}
+
+// newShortAgeClient is newEntryClient with a MaxAge of shortMaxAge.
+func (f *fixture) newShortAgeClient(ids ...protocol.ValidatorID) *client.Client {
+	return f.newEntryClientWith(client.Options{MaxAge: shortMaxAge}, ids)
+}
+
+func (f *fixture) newEntryClientWith(options client.Options, ids []protocol.ValidatorID) *client.Client {
+	options.DisableDirect = true
 	for _, id := range ids {
 		options.URLs = append(options.URLs, f.GetURL(id))
 	}

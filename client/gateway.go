@@ -163,7 +163,7 @@ func (g *Gateway) checkCursor(cursor protocol.FeedCursor) error {
 func (g *Gateway) retryCall(ctx context.Context, call func(ctx context.Context, silence *silenceTimer) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(g.client.directory.ctx, func() { cancel(ErrClosed) })()
+	defer context.AfterFunc(g.client.directory.ctx, func() { cancel(context.Cause(g.client.directory.ctx)) })()
 	silence := startSilenceTimer(g.timeout, func() { cancel(fmt.Errorf("%w: no answer for %v", context.DeadlineExceeded, g.timeout)) })
 	defer silence.timer.Stop()
 	var cause string

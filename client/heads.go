@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -14,6 +16,7 @@ import (
 // Heads holds the newest final header of every shard at one root height.
 type Heads struct {
 	RootHeight protocol.RootHeight
+	Timestamp  protocol.Timestamp // Of that root block: the time as of which Headers are the heads.
 	Epoch      protocol.Epoch
 	Headers    []*protocol.ShardHeader // By shard.
 
@@ -29,8 +32,8 @@ func (h *Heads) GetSlotAuthority() protocol.ShardID {
 
 // GetHeads returns verified heads that reflect after and every root block that this client has verified.
 func (c *Client) GetHeads(ctx context.Context, after ...protocol.Token) (heads *Heads, err error) {
-	if err := receipt.ValidateTokens(after, c.shardCount); err != nil {
-		return nil, err
+	if after, err = c.checkTokens(ctx, after); err != nil {
+		return nil, fmt.Errorf("check the tokens: %w", err)
 	}
 	// A download must start while members still hold these states, so members are found first.
 	c.directory.waitForMembers(ctx)
@@ -38,10 +41,10 @@ func (c *Client) GetHeads(ctx context.Context, after ...protocol.Token) (heads *
 }
 
 func (c *Client) readHeads(ctx context.Context, after []protocol.Token) (heads *Heads, err error) {
-	err = c.runFreshRead(ctx, c.directory.newRootRead(c.directory.selectAny, func(ctx context.Context, node *endpoint) (err error) {
+	err = c.directory.runRead(ctx, c.directory.newRootRead(c.directory.selectAny, func(ctx context.Context, node *endpoint) (err error) {
 		heads, err = c.fetchHeads(ctx, node, max(c.session.GetRootHeight(), receipt.GetRootHeight(after)), after)
 		return err
-	}), func() protocol.Timestamp { return heads.proofs[0].Root.Header.Timestamp })
+	}))
 	if err != nil {
 		return nil, fmt.Errorf("read the shard heads: %w", err)
 	}
@@ -54,8 +57,11 @@ func (c *Client) verifyHeads(ctx context.Context, node *endpoint, response *salv
 	}
 	heads := &Heads{RootHeight: protocol.RootHeight(response.GetRootHeight()), source: node}
 	for shard, head := range response.GetHeads() {
-		proof, err := c.verifier.decodeHeader(ctx, node, head.GetProof())
-		if err != nil {
+		proof := new(protocol.HeaderProof)
+		if err := codec.Decode(head.GetProof(), proof); err != nil {
+			return nil, err
+		}
+		if err := c.verifier.verifyCurrentHeader(ctx, node, proof, time.Now()); err != nil {
 			return nil, err
 		}
 		if int(proof.Header.Shard) != shard || !proof.IsHead() || proof.Root.Header.Height != heads.RootHeight {
@@ -65,13 +71,13 @@ func (c *Client) verifyHeads(ctx context.Context, node *endpoint, response *salv
 			return nil, err
 		}
 		heads.Epoch, heads.Headers = proof.Root.Header.Epoch, append(heads.Headers, &proof.Header)
-		heads.proofs = append(heads.proofs, proof)
+		heads.Timestamp, heads.proofs = proof.Root.Header.Timestamp, append(heads.proofs, proof)
 	}
 	return heads, nil
 }
 
 func (c *Client) fetchHeads(ctx context.Context, node *endpoint, minHeight protocol.RootHeight, required []protocol.Token) (*Heads, error) {
-	response, err := node.getService().GetHeads(ctx, &salvorav1.GetHeadsRequest{MinRootHeight: uint64(minHeight)})
+	response, err := node.getService().GetHeads(ctx, &salvorav1.GetHeadsRequest{MinRootHeight: uint64(minHeight), MaxAgeMs: receipt.UnlimitedAgeMs})
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,14 @@ func newPastVerifier(recent *verifier, initial Checkpoint) *pastVerifier {
 
 // verifyHeader checks that proof.Header is final. node, which sent the proof, must also show its epoch.
 func (v *pastVerifier) verifyHeader(ctx context.Context, node *endpoint, proof *protocol.HeaderProof) error {
-	err := v.recent.verifyWith(ctx, node, proof, v.recent.light.VerifyPastHeader)
+	if err := v.verifyFinality(ctx, node, proof); err != nil {
+		return err
+	}
+	return v.recent.acceptRoot(ctx, node, &proof.Root.Header)
+}
+
+func (v *pastVerifier) verifyFinality(ctx context.Context, node *endpoint, proof *protocol.HeaderProof) error {
+	err := v.recent.verifyFinality(ctx, node, proof, v.recent.light.VerifyPastHeader)
 	if !errors.Is(err, receipt.ErrRetiredEpoch) {
 		return err
 	}

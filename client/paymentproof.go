@@ -60,6 +60,19 @@ func VerifyPayment(proof *PaymentProof, checkpoint Checkpoint) (*protocol.Transf
 	return proof.Verify(crypto.NewBLS(), checkpoint)
 }
 
+// CheckPayment is VerifyPayment from the client's Options.Checkpoint, or else the genesis. It also fails with ErrForked unless
+// the live chain contains the proof's root block, which no offline check can show.
+func (c *Client) CheckPayment(ctx context.Context, proof *PaymentProof) (*protocol.Transfer, error) {
+	transfer, root, err := VerifyPayment(proof, c.initialCheckpoint)
+	if err == nil {
+		err = c.CheckRootBlock(ctx, root.GetReference())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return transfer, nil
+}
+
 func (c *Client) fetchProvenStatus(ctx context.Context, transfer *protocol.Transfer) (status *provenStatus, err error) {
 	// A proof of absence says nothing about a transfer of another network, such as one from before a migration.
 	if err := transfer.Validate(c.network); err != nil {

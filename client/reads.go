@@ -18,18 +18,21 @@ const maxNodeWait = 10 * time.Second
 type Balance = receipt.Balance
 
 // GetBalance returns a verified balance that reflects after, every transfer that this client has seen
-// committed, and every root block that it has verified. Like all reads, it tries other nodes until ctx ends.
+// committed, and every root block that it has verified. Like all reads, it tries other nodes until ctx ends,
+// and then fails with ErrStale if none has proved a root block within Options.MaxAge.
 func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after ...protocol.Token) (Balance, error) {
-	if err := receipt.ValidateTokens(after, c.shardCount); err != nil {
-		return Balance{}, err
+	after, err := c.checkTokens(ctx, after)
+	if err != nil {
+		return Balance{}, fmt.Errorf("check the tokens: %w", err)
 	}
 	var balance Balance
-	err := c.runFreshRead(ctx, c.directory.newShardRead(c.GetShard(address), func(ctx context.Context, node *endpoint) error {
+	err = c.directory.runRead(ctx, c.directory.newShardRead(c.GetShard(address), func(ctx context.Context, node *endpoint) error {
 		attempt := receipt.NewRead(c.session, address, after...)
 		response, err := node.getService().GetBalance(ctx, &salvorav1.GetBalanceRequest{
 			Address:   address.String(),
 			After:     formatTokens(attempt.Tokens),
 			TimeoutMs: c.getNodeWaitMs(),
+			MaxAgeMs:  receipt.UnlimitedAgeMs, // Only the local clock counts.
 		})
 		if err != nil {
 			return err
@@ -38,12 +41,12 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 		if err := codec.Decode(response.GetProof(), &proof); err != nil {
 			return err
 		}
-		if err := c.verifier.verifyHeader(ctx, node, &proof.Final); err != nil {
+		if err := c.verifier.verifyCurrentHeader(ctx, node, &proof.Final, time.Now()); err != nil {
 			return err
 		}
 		balance, err = attempt.AcceptProof(&proof)
 		return err
-	}), func() protocol.Timestamp { return balance.Timestamp })
+	}))
 	if err != nil {
 		return Balance{}, fmt.Errorf("read the balance of %s: %w", address, err)
 	}
@@ -56,11 +59,21 @@ func (c *Client) getNodeWaitMs() uint32 {
 }
 
 // GetNetworkStatus returns one entry node's view of the network, which is not verified. Its problems, repairs
-// and conditions are safe to print.
+// and conditions are safe to print. If that view is stale, it returns the newest of several nodes' views, which names the
+// cause of a halt; CheckAge judges its root time.
 func (c *Client) GetNetworkStatus(ctx context.Context, includeValidators bool) (*salvorav1.GetNetworkStatusResponse, error) {
 	status, err := c.directory.fetchStatus(ctx, includeValidators, c.directory.selectEntry)
 	if err != nil {
 		return nil, fmt.Errorf("read the network status: %w", err)
+	}
+	for range min(len(c.directory.entries.endpoints), maxRefusals) - 1 {
+		if c.CheckAge(protocol.Timestamp(status.GetRootTimestampMs())) == nil {
+			break
+		}
+		c.directory.advanceEntry()
+		if other, err := c.directory.fetchStatus(ctx, includeValidators, c.directory.selectEntry); err == nil && other.GetRootTimestampMs() > status.GetRootTimestampMs() {
+			status = other
+		}
 	}
 	for _, texts := range [][]string{status.GetProblems(), status.GetRepairs()} {
 		for index, text := range texts {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,27 +24,38 @@ const (
 	maxRootLag = 4
 )
 
-// NewRelay returns GetBalance, GetHeads, GetFinalBlocks and GetEpochTransitions for a proxy of LedgerService, which must have
-// validated the requests. It passes on a node's answer only if that is not older than what the client has verified, and after
-// storeRootHeight has accepted its root height. Its GetGenesis and GetNetworkStatus agree with the client's own genesis.
-func (c *Client) NewRelay(storeRootHeight func(protocol.RootHeight) error) salvorav1connect.LedgerServiceHandler {
-	return relay{client: c, storeRootHeight: storeRootHeight, getGenesisJSON: sync.OnceValues(c.genesis.Marshal)}
+// NewRelay returns the reads of LedgerService but GetGenesis, for a proxy that must have validated the requests. It passes on a
+// node's answer only if that is within the request's max_age_ms and not older than what the client has verified, and after
+// storeSession has accepted the client's GetRootBlock. Its GetNetworkStatus agrees with the client's own genesis.
+func (c *Client) NewRelay(storeSession func(protocol.RootReference) error) salvorav1connect.LedgerServiceHandler {
+	return relay{client: c, storeSession: storeSession}
 }
 
 type relay struct {
 	salvorav1connect.UnimplementedLedgerServiceHandler
-	client          *Client
-	storeRootHeight func(protocol.RootHeight) error
-	getGenesisJSON  func() ([]byte, error)
+	client       *Client
+	storeSession func(protocol.RootReference) error
 }
 
-func (r relay) GetGenesis(context.Context, *salvorav1.GetGenesisRequest) (*salvorav1.GetGenesisResponse, error) {
-	data, err := r.getGenesisJSON()
-	return &salvorav1.GetGenesisResponse{NetworkId: r.client.network.String(), GenesisJson: string(data)}, err
+// withMaxAge makes runCallFrom judge answers by the max_age_ms of a request.
+func (r relay) withMaxAge(ctx context.Context, milliseconds uint64) context.Context {
+	ctx, _ = withStaleAnswers(ctx, receipt.ParseMaxAge(milliseconds, &r.client.genesis.Parameters))
+	return ctx
+}
+
+func (r relay) GetRootAncestors(
+	ctx context.Context, request *salvorav1.GetRootAncestorsRequest,
+) (response *salvorav1.GetRootAncestorsResponse, err error) {
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
+		response, _, err = requestAncestors(ctx, node, request)
+		return err
+	})
+	return response, err
 }
 
 func (r relay) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (response *salvorav1.GetBalanceResponse, err error) {
-	minHeight := r.client.GetMinRootHeight()
+	ctx, minHeight := r.withMaxAge(ctx, request.GetMaxAgeMs()), r.client.GetMinRootHeight()
+	request.MaxAgeMs = receipt.UnlimitedAgeMs
 	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
 		if response, err = node.getService().GetBalance(ctx, request); err != nil {
 			return err
@@ -54,7 +64,10 @@ func (r relay) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequ
 		if err := codec.Decode(response.GetProof(), &proof); err != nil {
 			return err
 		}
-		if err := r.client.verifier.verifyHeader(ctx, node, &proof.Final); err != nil {
+		if err := r.client.checkLag(node, &proof.Final, minHeight); err != nil {
+			return err
+		}
+		if err := r.client.verifier.verifyCurrentHeader(ctx, node, &proof.Final, time.Now()); err != nil {
 			return err
 		}
 		balance, err := r.verifyBalance(request, &proof)
@@ -63,9 +76,10 @@ func (r relay) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequ
 		}
 		response = &salvorav1.GetBalanceResponse{
 			Balance: balance.Amount.String(), Exists: balance.Exists, Shard: uint32(balance.Shard), Height: uint64(balance.Height),
-			RootHeight: uint64(balance.RootHeight), Token: balance.GetToken().String(), Proof: response.GetProof(),
+			RootHeight: uint64(balance.RootHeight), AsOfMs: uint64(balance.Timestamp),
+			Token: balance.GetToken().String(), Proof: response.GetProof(),
 		}
-		return r.acceptProof(node, &proof.Final, minHeight)
+		return r.storeSession(r.client.GetRootBlock())
 	})
 	return response, err
 }
@@ -86,7 +100,8 @@ func (r relay) verifyBalance(request *salvorav1.GetBalanceRequest, proof *receip
 }
 
 func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest) (response *salvorav1.GetHeadsResponse, err error) {
-	minHeight := r.client.GetMinRootHeight()
+	ctx, minHeight := r.withMaxAge(ctx, request.GetMaxAgeMs()), r.client.GetMinRootHeight()
+	request.MaxAgeMs = receipt.UnlimitedAgeMs
 	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
 		if response, err = node.getService().GetHeads(ctx, request); err != nil {
 			return err
@@ -98,6 +113,7 @@ func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest)
 		if err := receipt.CheckRootHeight(heads.proofs[0], protocol.RootHeight(request.GetMinRootHeight())); err != nil {
 			return err
 		}
+		response.AsOfMs = uint64(heads.Timestamp)
 		for shard, header := range heads.Headers {
 			response.Heads[shard].Shard, response.Heads[shard].Height = uint32(header.Shard), uint64(header.Height)
 		}
@@ -158,7 +174,7 @@ func (r relay) acceptProof(node *endpoint, proof *protocol.HeaderProof, minHeigh
 	if err := r.client.checkLag(node, proof, minHeight); err != nil {
 		return err
 	}
-	return r.storeRootHeight(proof.Root.Header.Height)
+	return r.storeSession(r.client.GetRootBlock())
 }
 
 // runRead moves on to other nodes while they fail, lag, are unavailable or refuse the read for load. The request is valid, so
@@ -176,6 +192,10 @@ func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint)
 
 // runCallFrom is the loop of runRead. Its first attempt goes to node.
 func (r relay) runCallFrom(ctx context.Context, node *endpoint, run func(context.Context, *endpoint) error, finalCodes ...connect.Code) error {
+	staleAnswers, hasMaxAge := ctx.Value(staleAnswersKey{}).(*staleAnswers)
+	if !hasMaxAge {
+		ctx, staleAnswers = withStaleAnswers(ctx, 0)
+	}
 	for attempt, startTime := 1, time.Now(); ; attempt++ {
 		attemptCtx, stopWatch := r.client.directory.watchLiveness(ctx, node)
 		err := run(attemptCtx, node)
@@ -183,16 +203,19 @@ func (r relay) runCallFrom(ctx context.Context, node *endpoint, run func(context
 		if err == nil {
 			return nil
 		}
-		code := connect.CodeOf(err)
+		code, isStale := connect.CodeOf(err), staleAnswers.recordError(err)
 		if connect.IsWireError(err) && (code == connect.CodeResourceExhausted || code == connect.CodeUnavailable || slices.Contains(finalCodes, code)) {
 			isRetryable := code == connect.CodeResourceExhausted || code == connect.CodeUnavailable && r.client.directory.canRetryUnavailable(startTime)
 			if !isRetryable || attempt >= maxRefusals {
 				return err
 			}
-		} else if !errors.Is(err, receipt.ErrBehind) && ctx.Err() == nil {
+		} else if (isStale || !errors.Is(err, receipt.ErrBehind)) && ctx.Err() == nil {
 			r.client.directory.penalize(node, conditionSlow, time.Now())
 		}
 		if attempt == maxRelayAttempts || !realtime.Sleep(ctx, computeRetryDelay(attempt-1)) {
+			if isStale {
+				return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w (judged by the gateway's clock)", staleAnswers.newest))
+			}
 			return newUnavailableError(node, err)
 		}
 		node = r.client.directory.selectAny(node, time.Now())
@@ -209,7 +232,7 @@ func (d *directory) canRetryUnavailable(callStartTime time.Time) bool {
 	return time.Since(callStartTime) < d.answerTimeout
 }
 
-// checkLag returns receipt.ErrBehind if node's verified proof is below minHeight.
+// checkLag returns receipt.ErrBehind if node's proof is below minHeight.
 func (c *Client) checkLag(node *endpoint, proof *protocol.HeaderProof, minHeight protocol.RootHeight) error {
 	if proof.Root.Header.Height+maxRootLag < minHeight {
 		c.directory.penalize(node, conditionSlow, time.Now())

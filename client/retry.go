@@ -62,11 +62,12 @@ func (d *directory) newShardRead(shard protocol.ShardID, run func(context.Contex
 // runRead repeats r until an attempt succeeds or ctx ends. One node's error is never final: it may lie.
 func (d *directory) runRead(ctx context.Context, r read) error {
 	if d.ctx.Err() != nil {
-		return ErrClosed
+		return context.Cause(d.ctx)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(d.ctx, func() { cancel(ErrClosed) })()
+	defer context.AfterFunc(d.ctx, func() { cancel(context.Cause(d.ctx)) })()
+	ctx, staleAnswers := withStaleAnswers(ctx, 0)
 
 	var node *endpoint
 	var err error
@@ -78,9 +79,22 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 		attemptCtx, cancelAttempt := context.WithTimeout(ctx, r.timeout<<timeoutCount)
 		var hasReceived atomic.Bool
 		err = r.run(withProgressCallback(attemptCtx, func() { hasReceived.Store(true) }), node)
+		d.verifier.probeFork(attemptCtx, node, err)
 		cancelAttempt()
 		if err == nil {
 			return nil
+		}
+		if d.ctx.Err() != nil {
+			return context.Cause(d.ctx)
+		}
+		isStale := staleAnswers.recordError(err)
+		if isStale {
+			if err := staleAnswers.getFinalError(d.answerTimeout); err != nil {
+				return err
+			}
+			if staleAnswers.count == maxRelayAttempts && d.verifier.onStale != nil {
+				d.verifier.onStale(staleAnswers.newest)
+			}
 		}
 		isTimeout := connect.CodeOf(err) == connect.CodeDeadlineExceeded || errors.Is(err, context.DeadlineExceeded)
 		if cause == "" || !isTimeout && ctx.Err() == nil {
@@ -88,6 +102,8 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 		}
 		switch {
 		case ctx.Err() != nil:
+		case isStale:
+			d.penalize(node, conditionSlow, time.Now())
 		case isTimeout:
 			if timeoutCount < retry.MaxTimeoutDoublings || hasReceived.Load() { // A slow link gets the time that its download needs.
 				timeoutCount++
@@ -108,6 +124,9 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 			return fmt.Errorf("%w: %s", errUnavailable, cause)
 		}
 		if !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
+			if staleAnswers.newest != nil && !d.verifier.isTipRecent(d.verifier.maxAge) {
+				return fmt.Errorf("%w (%w after %d stale answers)", staleAnswers.newest, context.Cause(ctx), staleAnswers.count)
+			}
 			return fmt.Errorf("%w (last failure: %s)", context.Cause(ctx), cause)
 		}
 	}

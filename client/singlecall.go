@@ -50,7 +50,7 @@ func (c *Client) verifySettlement(ctx context.Context, node *endpoint, claim *sa
 		latest.setResult(result, final)
 	}
 	var positions receipt.SettledPositions
-	if _, _, err := c.verifySettledHeads(ctx, node, claim.GetHeads(), &positions); err != nil {
+	if _, err := c.verifySettledHeads(ctx, node, claim.GetHeads(), &positions); err != nil {
 		return err
 	}
 	if latest.Status == StatusCommitted {
@@ -75,18 +75,17 @@ func (c *Client) verifyOutcome(
 	return result, final, err
 }
 
-// verifySettledHeads adds claims to positions. It returns them with the plain fields of their proofs, and their highest root height.
+// verifySettledHeads adds claims to positions. It returns them with the plain fields of their proofs.
 func (c *Client) verifySettledHeads(
 	ctx context.Context, node *endpoint, claims []*salvorav1.ShardHead, positions *receipt.SettledPositions,
-) (heads []*salvorav1.ShardHead, rootHeight protocol.RootHeight, _ error) {
+) (heads []*salvorav1.ShardHead, _ error) {
 	for _, claim := range claims {
 		head, err := c.verifier.decodeHeader(ctx, node, claim.GetProof())
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		positions.AddProof(head)
 		heads = append(heads, &salvorav1.ShardHead{Shard: uint32(head.Header.Shard), Height: uint64(head.Header.Height), Proof: claim.GetProof()})
-		rootHeight = max(rootHeight, head.Root.Header.Height)
 	}
-	return heads, rootHeight, nil
+	return heads, nil
 }

@@ -22,14 +22,20 @@ type StatusRelay struct {
 	selector *relaySelector
 }
 
-// NewStatusRelay returns a StatusRelay that passes on a proof only after storeRootHeight has accepted its root height.
-func (c *Client) NewStatusRelay(storeRootHeight func(protocol.RootHeight) error) StatusRelay {
-	return StatusRelay{relay{client: c, storeRootHeight: storeRootHeight}, &relaySelector{directory: c.directory}}
+// NewStatusRelay returns a StatusRelay that passes on a proof only after storeSession has accepted the client's GetRootBlock.
+func (c *Client) NewStatusRelay(storeSession func(protocol.RootReference) error) StatusRelay {
+	return StatusRelay{relay{client: c, storeSession: storeSession}, &relaySelector{directory: c.directory}}
 }
 
 // GetShard is Client.GetShard.
 func (s StatusRelay) GetShard(address protocol.Address) protocol.ShardID {
 	return s.relay.client.GetShard(address)
+}
+
+// CheckTokens returns ErrForked if the live chain lacks a root block of tokens.
+func (s StatusRelay) CheckTokens(ctx context.Context, tokens []protocol.Token) error {
+	_, err := s.relay.client.checkTokens(ctx, tokens)
+	return err
 }
 
 // FetchStatus returns the verified answer of call, a Submit or AwaitStatus of transfer that a node may hold for timeout.
@@ -91,18 +97,18 @@ func (r relay) verifyStatus(ctx context.Context, node *endpoint, transfer *proto
 		status.Reason, status.BusyReason, status.RetryAfterMs = receipt.SanitizeReason(claim.GetReason()), claim.GetBusyReason(), claim.GetRetryAfterMs()
 		return status, nil
 	}
-	result, final, err := r.client.verifyOutcome(ctx, node, claim, transfer)
+	result, _, err := r.client.verifyOutcome(ctx, node, claim, transfer)
 	if err != nil {
 		return nil, err
 	}
 	var positions receipt.SettledPositions
-	heads, rootHeight, err := r.client.verifySettledHeads(ctx, node, claim.GetHeads(), &positions)
+	heads, err := r.client.verifySettledHeads(ctx, node, claim.GetHeads(), &positions)
 	if err := cmp.Or(err, checkClaimedStatus(claim.GetStatus(), result, &positions)); err != nil {
 		return nil, err
 	}
 	status.Reason, status.HeaderProof, status.TransferProof, status.Heads = result.Reason, claim.GetHeaderProof(), claim.GetTransferProof(), heads
 	status.Tokens = formatTokens(result.Tokens)
-	return status, r.storeRootHeight(max(rootHeight, final.Root.Header.Height))
+	return status, r.storeSession(r.client.GetRootBlock())
 }
 
 // checkClaimedStatus fails unless the verified result and positions prove claimed.

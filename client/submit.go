@@ -52,7 +52,7 @@ type Receipt struct {
 	Reason string
 	// Done marks the last Receipt of the transfer.
 	Done bool
-	// Err is set with Done if no proof ended the transfer: the context's error, ErrClosed or
+	// Err is set with Done if no proof ended the transfer: the context's error, ErrClosed, ErrForked or
 	// protocol.ErrInvalidSignature.
 	Err error
 
@@ -79,8 +79,9 @@ func (c *Client) Submit(ctx context.Context, transfer *protocol.Transfer, onRece
 	}
 	s := &submission{
 		Transfer: retry.Transfer{Subject: receipt.NewSubject(transfer), Signed: transfer, Shard: c.GetShard(transfer.Payer)},
-		ctx:      ctx, onReceipt: onReceipt, after: formatTokens(after),
+		ctx:      ctx, onReceipt: onReceipt,
 	}
+	c.watchTokens(s, after)
 	s.Owner = s
 	codec.WithEncoding(transfer.Code, func(encoding []byte) { s.encoding = append(s.encoding, encoding...) })
 	return c.tracker.enqueue(s)

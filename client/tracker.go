@@ -81,7 +81,7 @@ func (t *tracker) enqueue(s *submission) error {
 	t.inboxMutex.Lock()
 	defer t.inboxMutex.Unlock()
 	if t.ctx.Err() != nil {
-		return ErrClosed
+		return context.Cause(t.ctx)
 	}
 	if t.pendingCount.Load() >= int64(t.maxPending) {
 		return fmt.Errorf("%w: MaxPending is %d", ErrTooManyPending, t.maxPending)
@@ -181,7 +181,7 @@ func (t *tracker) cancelGroup(group *contextGroup) {
 	for len(group.submissions) > 0 {
 		s := group.submissions[0]
 		t.core.CancelTransfer(&s.Transfer)
-		t.finishSubmission(s, cmp.Or(context.Cause(s.ctx), ErrClosed))
+		t.finishSubmission(s, cmp.Or(context.Cause(s.ctx), context.Cause(t.ctx)))
 	}
 }
 
@@ -200,6 +200,7 @@ func (t *tracker) pollHeads(node retry.NodeID, minHeight protocol.RootHeight) {
 		ctx, cancel := context.WithTimeout(t.ctx, timeout)
 		defer cancel()
 		heads, err := t.client.fetchHeads(ctx, t.client.directory.endpoints[node], minHeight, nil)
+		t.client.verifier.probeFork(ctx, t.client.directory.endpoints[node], err)
 		t.postTask(func() {
 			if t.pollDuration = time.Since(startTime); err == nil {
 				t.core.HandleHeads(node, heads.proofs, t.getElapsed())

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -23,19 +26,41 @@ const (
 // errFollowEpochs marks a failure of a node's transitions, which says nothing about the proof that needs them.
 var errFollowEpochs = errors.New("follow epochs")
 
-// verifier supplies the light client with the epoch transitions that a proof needs. Each root block that it
-// verifies raises the root height of session.
+// verifier checks that a proof is final, and of the client's chain. It supplies the light client with the epoch transitions
+// that a proof needs. Each root block that it accepts raises the root height of session.
 type verifier struct {
-	light   *receipt.LightClient
-	session *receipt.Session
-	clock   networkClock
-	onEpoch func(protocol.Epoch)
+	light     *receipt.LightClient
+	initial   Checkpoint // From which light has started.
+	chain     *rootChain
+	session   *receipt.Session
+	directory *directory
+	clock     *networkClock
+
+	maxAge, defaultMaxAge time.Duration
+	getGenesisCheckpoint  func() Checkpoint
+	onStale               func(*StaleError)
+	closeClient           context.CancelCauseFunc
 	// downloadLock keeps all streams from fetching the same transition at the start of an epoch.
 	downloadLock chan struct{}
 }
 
-func newVerifier(light *receipt.LightClient, session *receipt.Session, onEpoch func(protocol.Epoch)) *verifier {
-	return &verifier{light: light, session: session, onEpoch: onEpoch, downloadLock: make(chan struct{}, 1)}
+func newVerifier(c *Client, options Options, closeClient context.CancelCauseFunc) *verifier {
+	v := &verifier{
+		chain: newRootChain(), session: c.session, directory: c.directory, clock: new(networkClock), closeClient: closeClient,
+		onStale:              options.OnStale,
+		defaultMaxAge:        receipt.GetDefaultMaxAge(&c.genesis.Parameters),
+		getGenesisCheckpoint: sync.OnceValue(func() Checkpoint { return receipt.NewGenesisCheckpoint(c.genesis) }),
+	}
+	if v.maxAge = cmp.Or(options.MaxAge, v.defaultMaxAge); options.AcceptFrozen {
+		v.maxAge = receipt.UnlimitedAge
+	}
+	return v.withCheckpoint(c.initialCheckpoint)
+}
+
+// withCheckpoint returns a verifier of the same chain whose light client starts from checkpoint.
+func (v verifier) withCheckpoint(checkpoint Checkpoint) *verifier {
+	v.light, v.initial, v.downloadLock = receipt.NewLightClient(crypto.NewBLS(), checkpoint), checkpoint, make(chan struct{}, 1)
+	return &v
 }
 
 // decodeHeader decodes and verifies a header proof from node.
@@ -47,29 +72,49 @@ func (v *verifier) decodeHeader(ctx context.Context, node *endpoint, data []byte
 	return proof, v.verifyHeader(ctx, node, proof)
 }
 
-// verifyHeader checks that proof.Header is final. node, which sent the proof, must also show its epoch.
+// verifyHeader checks that proof.Header is final. node, which sent the proof, must also show its epoch and its ancestry.
 func (v *verifier) verifyHeader(ctx context.Context, node *endpoint, proof *protocol.HeaderProof) error {
-	err := v.verifyWith(ctx, node, proof, v.light.VerifyHeader)
+	if err := v.verifyFinality(ctx, node, proof, v.light.VerifyHeader); err != nil {
+		return err
+	}
+	return v.acceptRoot(ctx, node, &proof.Root.Header)
+}
+
+// verifyCurrentHeader is verifyHeader for a read of the present. It also fails with ErrStale, by the clock at readTime.
+func (v *verifier) verifyCurrentHeader(ctx context.Context, node *endpoint, proof *protocol.HeaderProof, readTime time.Time) error {
+	if err := v.verifyFinality(ctx, node, proof, v.light.VerifyHeader); err != nil {
+		return err
+	}
+	if err := v.checkAge(ctx, proof.Root.Header.Timestamp, readTime); err != nil {
+		return err
+	}
+	return v.acceptRoot(ctx, node, &proof.Root.Header)
+}
+
+// acceptRoot takes a final header.
+func (v *verifier) acceptRoot(ctx context.Context, node *endpoint, header *protocol.RootHeader) error {
+	err := v.linkRoot(ctx, node, header)
 	if err == nil {
-		v.clock.observeBlock(proof.Root.Header.Timestamp)
+		v.session.RaiseRootHeight(header.Height)
 	}
 	return err
 }
 
-// verifyWith calls verify, a method of the light client, once that knows the epoch of proof.
-func (v *verifier) verifyWith(ctx context.Context, node *endpoint, proof *protocol.HeaderProof, verify func(*protocol.HeaderProof) error) (err error) {
-	defer func() {
-		if err == nil {
-			v.session.RaiseRootHeight(proof.Root.Header.Height)
+// verifyFinality calls verify, a method of the light client, once that knows the epoch of proof. The proof may be of any chain.
+func (v *verifier) verifyFinality(ctx context.Context, node *endpoint, proof *protocol.HeaderProof, verify func(*protocol.HeaderProof) error) error {
+	err := verify(proof)
+	if errors.Is(err, receipt.ErrFutureEpoch) {
+		if err = v.followEpochs(ctx, node, proof.Root.Header.Epoch); err == nil {
+			err = verify(proof)
 		}
-	}()
-	if err := verify(proof); !errors.Is(err, receipt.ErrFutureEpoch) {
-		return err
 	}
-	if err := v.followEpochs(ctx, node, proof.Root.Header.Epoch); err != nil {
-		return err
+	if errors.Is(err, protocol.ErrInvalidProof) || errors.Is(err, receipt.ErrRetiredEpoch) {
+		err = v.verifyBranch(ctx, node, proof, err)
 	}
-	return verify(proof)
+	if err == nil {
+		v.clock.observeBlock(proof.Root.Header.Timestamp)
+	}
+	return err
 }
 
 // followEpochs applies the transitions of node until the light client has reached target.
@@ -92,19 +137,9 @@ func (v *verifier) followPage(ctx context.Context, node *endpoint, epoch protoco
 	if v.light.GetEpoch() > epoch {
 		return nil
 	}
-	err := fetchTransitions(ctx, node, v, epoch, math.MaxUint64)
+	err := fetchTransitions(ctx, node, v.light, epoch, math.MaxUint64)
 	if err == nil {
-		v.onEpoch(v.light.GetEpoch())
-	}
-	return err
-}
-
-// ApplyTransition implements transitionApplier.
-func (v *verifier) ApplyTransition(transition *protocol.EpochTransition) error {
-	err := v.light.ApplyTransition(transition)
-	// The light client does not verify a transition of a past epoch, so only its own copy counts.
-	if verified := v.light.FindTransition(transition.Proof.Header.Epoch); verified != nil {
-		v.session.RaiseRootHeight(verified.Proof.Header.Height)
+		v.directory.observeEpoch(v.light.GetEpoch())
 	}
 	return err
 }

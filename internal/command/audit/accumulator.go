@@ -37,7 +37,9 @@ func (s *amountSum) addAmount(amount protocol.Amount) {
 }
 
 func newAccumulator(heads *client.Heads, genesis *protocol.Genesis, accounts *AccountIndex) *accumulator {
-	a := &accumulator{heads: heads, accounts: accounts, report: Report{RootHeight: heads.RootHeight, Epoch: heads.Epoch, Supply: genesis.Supply}}
+	a := &accumulator{heads: heads, accounts: accounts, report: Report{
+		RootHeight: heads.RootHeight, AsOf: heads.Timestamp.Time(), Epoch: heads.Epoch, Supply: genesis.Supply,
+	}}
 	a.owners, a.report.MovedSlots = protocol.NewSlotTable(len(heads.Headers)), map[protocol.Slot]protocol.ShardID{}
 	if accounts != nil {
 		a.report.Balances = make([]protocol.Amount, len(accounts.addresses))

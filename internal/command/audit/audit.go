@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/protocol"
@@ -16,6 +17,7 @@ import (
 // Report describes the ledger at one root height.
 type Report struct {
 	RootHeight protocol.RootHeight `json:"root_height"`
+	AsOf       time.Time           `json:"as_of"`
 	Epoch      protocol.Epoch      `json:"epoch"`
 	Heights    []protocol.Height   `json:"heights"` // Of each shard's head.
 	// AccountCount omits an account whose first credit is still pending.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,7 @@ type assignmentFlags struct {
 
 type assignmentResult struct {
 	Epoch      protocol.Epoch           `json:"epoch"`
+	AsOf       time.Time                `json:"as_of,omitzero"`
 	Hash       protocol.Hash            `json:"hash"`
 	Seed       protocol.Hash            `json:"seed"`
 	IsVerified bool                     `json:"verified"`
@@ -47,7 +49,7 @@ func (f *assignmentFlags) runAssignment(ctx context.Context, command *cobra.Comm
 		}
 	}
 	result := &assignmentResult{
-		Epoch: state.Epoch, Hash: assignment.Hash(), Seed: protocol.Hash(assignment.Seed),
+		Epoch: state.Epoch, AsOf: f.getAsOf(), Hash: assignment.Hash(), Seed: protocol.Hash(assignment.Seed),
 		IsVerified: f.mustVerify, Root: assignment.Root.Members,
 	}
 	for _, committee := range assignment.Shards {

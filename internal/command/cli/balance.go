@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,7 @@ type balanceResult struct {
 	Shard      protocol.ShardID    `json:"shard"`
 	Height     protocol.Height     `json:"height"`
 	RootHeight protocol.RootHeight `json:"root_height"`
+	AsOf       time.Time           `json:"as_of"`
 	Token      protocol.Token      `json:"token"`
 }
 
@@ -42,7 +44,7 @@ func newBalanceCommand() *cobra.Command {
 			}
 			return PrintResult(command, &balanceResult{
 				Address: address, Balance: balance.Amount, Exists: balance.Exists,
-				Shard: balance.Shard, Height: balance.Height, RootHeight: balance.RootHeight, Token: balance.GetToken(),
+				Shard: balance.Shard, Height: balance.Height, RootHeight: balance.RootHeight, AsOf: balance.Timestamp.Time(), Token: balance.GetToken(),
 			}, c.asJSON)
 		})
 	command.Args = cobra.ExactArgs(1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +18,10 @@ import (
 // defaultReadTimeout is the default of --timeout for a single read.
 const defaultReadTimeout = 15 * time.Second
 
-const acceptFrozenFlag = "accept-frozen"
+const (
+	acceptFrozenFlag = "accept-frozen"
+	maxAgeFlag       = "max-age"
+)
 
 // connection is a command's access to a network, and the flags that configure it.
 type connection struct {
@@ -29,6 +33,8 @@ type connection struct {
 	cluster        *cluster.Cluster // Nil with --genesis.
 	checkpointPath string
 	acceptsFrozen  bool
+	maxAge         time.Duration
+	onStale        func(*client.StaleError)
 	after          []protocol.Token
 	timeout        time.Duration
 }
@@ -43,28 +49,61 @@ func (c *connection) newCommand(use, summary string, timeout time.Duration, run 
 			if err := checkPositiveFlags(command, "timeout"); err != nil {
 				return err
 			}
+			if err := checkMaxAgeFlag(command); err != nil {
+				return err
+			}
+			var warning sync.Once
+			c.onStale = func(stale *client.StaleError) { warning.Do(func() { command.PrintErrln("Waiting:", stale) }) }
 			if err := c.openClient(); err != nil {
 				return err
 			}
 			defer c.client.Close()
 			ctx, cancel := applyTimeoutFlag(command, c.timeout)
 			defer cancel()
-			err := run(ctx, command)
-			if errors.Is(err, client.ErrFrozen) && command.Flags().Lookup(acceptFrozenFlag) != nil {
-				return fmt.Errorf("%w. To read that state although it may be outdated, add --%s", err, acceptFrozenFlag)
-			}
-			return err
+			return addNextStep(command, run(ctx, command))
 		},
 	}
 	c.addSourceFlags(command)
 	command.Flags().DurationVar(&c.timeout, "timeout", timeout, "time after which the command stops waiting")
+	addMaxAgeFlag(command, &c.maxAge)
 	AddJSONFlag(command, &c.asJSON)
 	return command
+}
+
+func addMaxAgeFlag(command *cobra.Command, maxAge *time.Duration) {
+	command.Flags().DurationVar(maxAge, maxAgeFlag, 0, fmt.Sprintf("fail as stale if the proved root time is further from the local clock (default %v)", client.DefaultMaxAge))
+}
+
+func checkMaxAgeFlag(command *cobra.Command) error {
+	if !command.Flags().Changed(maxAgeFlag) {
+		return nil
+	}
+	return checkPositiveFlags(command, maxAgeFlag)
+}
+
+// addNextStep names what the user can do about a stale or forked read.
+func addNextStep(command *cobra.Command, err error) error {
+	switch {
+	case errors.Is(err, client.ErrForked):
+		return fmt.Errorf("%w. A root quorum has been reverted: check each recent payment again, and replace old tokens, cursors and checkpoints", err)
+	case errors.Is(err, client.ErrStale) && command.Flags().Lookup(acceptFrozenFlag) != nil:
+		return fmt.Errorf("%w. To read that state although it may be outdated, add --%s, or raise --%s", err, acceptFrozenFlag, maxAgeFlag)
+	}
+	return err
+}
+
+// getAsOf returns the time of the newest root block that the client has accepted, or zero.
+func (c *connection) getAsOf() time.Time {
+	if root := c.client.GetRootBlock(); !root.IsZero() {
+		return root.Timestamp.Time()
+	}
+	return time.Time{}
 }
 
 // addAcceptFrozenFlag is for commands that only print a state.
 func (c *connection) addAcceptFrozenFlag(command *cobra.Command) {
 	command.Flags().BoolVar(&c.acceptsFrozen, acceptFrozenFlag, false, "read the nodes' newest state however old it is, as during a halt of the network")
+	command.MarkFlagsMutuallyExclusive(acceptFrozenFlag, maxAgeFlag)
 }
 
 func (c *connection) addAfterFlag(command *cobra.Command) {
@@ -95,7 +134,8 @@ func (c *connection) openClient() (err error) {
 	}
 	if err == nil {
 		c.client, err = client.New(client.Options{
-			Genesis: c.genesis, Checkpoint: checkpoint, URLs: c.urls, DisableDirect: len(c.urls) > 0, AcceptFrozen: c.acceptsFrozen,
+			Genesis: c.genesis, Checkpoint: checkpoint, URLs: c.urls, DisableDirect: len(c.urls) > 0,
+			MaxAge: c.maxAge, AcceptFrozen: c.acceptsFrozen, OnStale: c.onStale,
 		})
 	}
 	return err

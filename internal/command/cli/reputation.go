@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,7 @@ type reputationResult struct {
 	Validator    protocol.ValidatorID `json:"validator"`
 	Address      protocol.Address     `json:"address"`
 	Epoch        protocol.Epoch       `json:"epoch"`
+	AsOf         time.Time            `json:"as_of,omitzero"`
 	Committee    protocol.ShardID     `json:"committee"`
 	HasSeat      bool                 `json:"has_seat"` // Without one, Committee means nothing.
 	Cohort       int                  `json:"cohort"`
@@ -45,7 +47,9 @@ func newReputationCommand() *cobra.Command {
 			if err = cmp.Or(err, state.VerifyScores()); err != nil {
 				return err
 			}
-			return PrintResult(command, describeReputation(state, id), f.asJSON)
+			result := describeReputation(state, id)
+			result.AsOf = f.getAsOf()
+			return PrintResult(command, result, f.asJSON)
 		})
 	command.Args = cobra.ExactArgs(1)
 	return command

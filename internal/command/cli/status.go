@@ -7,11 +7,13 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -27,9 +29,11 @@ func newStatusCommand() *cobra.Command {
 			if expected := c.client.GetNetworkID().String(); status.GetNetworkId() != expected {
 				return fmt.Errorf("the node serves network %.64q, expected %q", status.GetNetworkId(), expected)
 			}
-			return PrintResult(command, statusResult{status}, c.asJSON)
+			// A stale view is printed too, because it names the cause of a halt.
+			return cmp.Or(PrintResult(command, statusResult{status}, c.asJSON), c.client.CheckAge(protocol.Timestamp(status.GetRootTimestampMs())))
 		})
 	command.Flags().BoolVar(&includeValidators, "validators", false, "list each validator's committee, trust and capacity")
+	c.addAcceptFrozenFlag(command)
 	return command
 }
 
@@ -56,7 +60,8 @@ func (r statusResult) WriteText(writer io.Writer) error {
 	}
 	fmt.Fprintf(table, "Repair in progress: %s\n", cmp.Or(strings.Join(r.GetRepairs(), "; "), "none"))
 	fmt.Fprintf(table, "Network %s, according to validator %d (%s)\n", r.GetNetworkId(), r.GetValidator(), state)
-	fmt.Fprintf(table, "Epoch %d, root height %d, root leader %d\n", r.GetEpoch(), r.GetRootHeight(), r.GetRootLeader())
+	fmt.Fprintf(table, "Epoch %d, root height %d, root leader %d, as of %s\n",
+		r.GetEpoch(), r.GetRootHeight(), r.GetRootLeader(), protocol.Timestamp(r.GetRootTimestampMs()).Time().Format(time.RFC3339))
 	if !r.GetStale() {
 		writeHealthTable(table, r.GetHealth())
 	}

@@ -21,17 +21,17 @@ import (
 )
 
 type verifyFlags struct {
-	networkSource
-	checkpointPath           string
+	connection
+	isOnline                 bool
+	asOf                     time.Time // Of the live chain, with isOnline.
 	payee, amount, reference string
-	asJSON                   bool
 }
 
 func newVerifyCommand() *cobra.Command {
 	var f verifyFlags
 	command := &cobra.Command{
-		Use:   "verify PROOF --genesis FILE [--to ADDRESS --amount N] [--reference TEXT]",
-		Short: "Check a payment proof, without contacting any node",
+		Use:   "verify PROOF --genesis FILE [--to ADDRESS --amount N] [--reference TEXT] [--online]",
+		Short: "Check a payment proof, without contacting any node unless --online is given",
 		Args:  cobra.ExactArgs(1),
 		RunE:  f.runVerify,
 	}
@@ -43,6 +43,7 @@ func newVerifyCommand() *cobra.Command {
 	flags.StringVar(&f.amount, "amount", "", "exact `units` that --to must have received")
 	flags.StringVar(&f.reference, "reference", "", "fail unless the payment has this `text` as its reference")
 	AddJSONFlag(command, &f.asJSON)
+	f.addOnlineFlags(command)
 	command.MarkFlagsOneRequired("dir", "genesis", "checkpoint")
 	command.MarkFlagsMutuallyExclusive("dir", "genesis", "checkpoint")
 	command.MarkFlagsRequiredTogether("to", "amount")
@@ -58,11 +59,15 @@ func (f *verifyFlags) runVerify(command *cobra.Command, arguments []string) erro
 	if err == nil {
 		err = f.checkExpectations(command, transfer)
 	}
+	if err == nil && f.isOnline {
+		err = f.checkLiveChain(command, root)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", arguments[0], err)
 	}
 	result := verifiedPayment{
 		Status: client.StatusCommitted.String(), Payer: transfer.Payer, ID: transfer.ID, RootHeight: root.Height, Time: root.Timestamp.Time(),
+		AsOf:            f.asOf,
 		referenceResult: newReferenceResult(transfer.Reference),
 	}
 	for _, payment := range transfer.Payments {
@@ -210,6 +215,7 @@ type verifiedPayment struct {
 	referenceResult
 	RootHeight protocol.RootHeight `json:"root_height"`
 	Time       time.Time           `json:"time"`
+	AsOf       time.Time           `json:"as_of,omitzero"`
 }
 
 type paymentResult struct {

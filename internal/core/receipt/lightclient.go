@@ -35,6 +35,10 @@ type Checkpoint struct {
 	Network   protocol.NetworkID `json:"network_id"`
 	Epoch     protocol.Epoch     `json:"epoch"`
 	Committee protocol.Committee `json:"root_committee"`
+	// RootBlock, if it is set, is a block that the chain must contain. Otherwise a client fails with protocol.ErrForked.
+	RootBlock protocol.RootReference `json:"root_block,omitzero"`
+	// GenesisCommittee is the hash of the root committee of epoch 0, from which a client without the genesis proves a fork.
+	GenesisCommittee protocol.Hash `json:"genesis_committee,omitzero"`
 	// Fee and AccountPrice repeat the parameters, for a client that has no genesis.
 	Fee          protocol.Amount `json:"fee"`
 	AccountPrice protocol.Amount `json:"account_price"`
@@ -91,11 +95,32 @@ func (l *LightClient) GetEpoch() protocol.Epoch {
 func (l *LightClient) GetCheckpoint() Checkpoint {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	committee := l.committees[l.epoch]
-	return Checkpoint{
-		Network: l.network, Epoch: l.epoch,
+	return *l.findCheckpoint(l.epoch)
+}
+
+// FindCheckpoint returns the Checkpoint of epoch, or nil if its committee is not retained.
+func (l *LightClient) FindCheckpoint(epoch protocol.Epoch) *Checkpoint {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findCheckpoint(epoch)
+}
+
+func (l *LightClient) findCheckpoint(epoch protocol.Epoch) *Checkpoint {
+	committee := l.committees[epoch]
+	if committee == nil {
+		return nil
+	}
+	return &Checkpoint{
+		Network: l.network, Epoch: epoch,
 		Committee: protocol.Committee{Members: slices.Clone(committee.Members), Keys: slices.Clone(committee.Keys)},
 	}
+}
+
+// Replace makes l continue as branch, which the caller must not use afterwards.
+func (l *LightClient) Replace(branch *LightClient) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.epoch, l.committees, l.transitions, l.verifiedRoots = branch.epoch, branch.committees, branch.transitions, branch.verifiedRoots
 }
 
 // ApplyTransition verifies the transition that closes the newest known epoch, and enters the next. It

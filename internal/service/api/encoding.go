@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/query"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -37,13 +38,16 @@ func newInvalidArgument(err error) error { return connect.NewError(connect.CodeI
 // convertError gives an error of the query loop its code. Connect itself converts context errors.
 func convertError(err error) error {
 	switch {
+	case connect.CodeOf(err) != connect.CodeUnknown:
 	case errors.Is(err, query.ErrBusy):
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	case errors.Is(err, query.ErrPruned):
 		return connect.NewError(connect.CodeNotFound, err)
-	case errors.Is(err, query.ErrOutOfRange):
+	case errors.Is(err, protocol.ErrForked):
+		return connect.NewError(connect.CodeDataLoss, err)
+	case errors.Is(err, query.ErrOutOfRange), errors.Is(err, receipt.ErrBeyondHorizon):
 		return connect.NewError(connect.CodeOutOfRange, err)
-	case errors.Is(err, query.ErrUnavailable), errors.Is(err, receipt.ErrBehind):
+	case errors.Is(err, query.ErrUnavailable), errors.Is(err, ancestry.ErrUnavailable), errors.Is(err, receipt.ErrBehind):
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	return err

@@ -32,8 +32,12 @@ func LimitWriteTime(next http.Handler) http.Handler { return limitWriteTime(next
 
 // WriteUnavailable answers a call with the code unavailable, in the caller's protocol.
 func WriteUnavailable(writer http.ResponseWriter, request *http.Request, cause error) {
-	err := convertError(fmt.Errorf("%w: %w", query.ErrUnavailable, cause))
-	_ = connect.NewErrorWriter().Write(writer, request, err) // Fails only if the client has gone.
+	WriteError(writer, request, fmt.Errorf("%w: %w", query.ErrUnavailable, cause))
+}
+
+// WriteError ends a call with the code of err.
+func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
+	_ = connect.NewErrorWriter().Write(writer, request, convertError(err)) // Fails only if the client has gone.
 }
 
 // writeOversized refuses a call with a code that no client retries.

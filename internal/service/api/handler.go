@@ -15,9 +15,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
@@ -48,7 +50,8 @@ type Config struct {
 	QueryLoop Loop
 	Query     *query.Service
 	Ingress   *ingress.Service
-	Archive   *archive.Service // Runs on QueryLoop.
+	Archive   *archive.Service  // Runs on QueryLoop.
+	Ancestry  *ancestry.Service // Runs on QueryLoop.
 	Genesis   *protocol.Genesis
 	// GetTransitions returns the transitions that close consecutive epochs. It must be thread-safe.
 	GetTransitions func(from protocol.Epoch, limit int) []*protocol.EpochTransition
@@ -60,16 +63,16 @@ type Config struct {
 // service implements salvorav1connect.LedgerServiceHandler.
 type service struct {
 	Config
-	network        protocol.NetworkID
-	refusals       *refusalLimiter
-	getGenesisJSON func() ([]byte, error)
+	network    protocol.NetworkID
+	refusals   *refusalLimiter
+	getGenesis func() (*salvorav1.GetGenesisResponse, error)
 
 	membershipLimiter *membershipLimiter
 }
 
 // NewHandler returns the handler of all public endpoints.
 func NewHandler(config Config) http.Handler {
-	s := &service{Config: config, refusals: newRefusalLimiter(), network: config.Genesis.NetworkID(), getGenesisJSON: sync.OnceValues(config.Genesis.Marshal)}
+	s := &service{Config: config, refusals: newRefusalLimiter(), network: config.Genesis.NetworkID(), getGenesis: newGenesisResponse(config.Genesis)}
 	s.membershipLimiter = newMembershipLimiter()
 	_, handler := salvorav1connect.NewLedgerServiceHandler(s, newHandlerOptions())
 	mux := newLedgerMux(handler)
@@ -103,6 +106,7 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 	mux.Handle(salvorav1connect.LedgerServiceGetStateChunkProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetFinalBlocksProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetEpochTransitionsProcedure, limitConcurrency(unary, "transition reads", maxStreams))
+	mux.Handle(salvorav1connect.LedgerServiceGetRootAncestorsProcedure, limitConcurrency(unary, "ancestor reads", maxStreams))
 	mux.Handle(salvorav1connect.LedgerServicePinStateProcedure, limitConcurrency(limitUnaryCall(handler, maxStreamMessageBytes), "pins", maxPins))
 	return mux
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
@@ -32,8 +33,17 @@ func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceR
 	if err != nil {
 		return nil, newInvalidArgument(err)
 	}
+	deadline := time.Now().Add(timeout)
+	if err := s.checkTokens(ctx, after, timeout); err != nil {
+		return nil, err
+	}
 	balance, err := callLoop(ctx, s.QueryLoop, func(done func(*query.ProvenBalance, error)) {
-		s.Query.GetBalance(getCaller(ctx), address, after, timeout, done)
+		s.Query.GetBalance(getCaller(ctx), address, after, max(time.Until(deadline), timeout/2), func(balance *query.ProvenBalance, err error) {
+			if err == nil {
+				err = s.checkAge(balance.Timestamp, request.GetMaxAgeMs())
+			}
+			done(balance, err)
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -44,14 +54,24 @@ func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceR
 		Shard:      uint32(balance.Shard),
 		Height:     uint64(balance.Height),
 		RootHeight: uint64(balance.RootHeight),
+		AsOfMs:     uint64(balance.Timestamp),
 		Token:      balance.GetToken().String(),
 		Proof:      encodeOptional(balance.Proof),
 	}, nil
 }
 
 func (s *service) GetGenesis(context.Context, *salvorav1.GetGenesisRequest) (*salvorav1.GetGenesisResponse, error) {
-	data, err := s.getGenesisJSON()
-	return &salvorav1.GetGenesisResponse{NetworkId: s.network.String(), GenesisJson: string(data)}, err
+	return s.getGenesis()
+}
+
+// newGenesisResponse returns a function that builds the answer of GetGenesis once.
+func newGenesisResponse(genesis *protocol.Genesis) func() (*salvorav1.GetGenesisResponse, error) {
+	return sync.OnceValues(func() (*salvorav1.GetGenesisResponse, error) {
+		data, err := genesis.Marshal()
+		return &salvorav1.GetGenesisResponse{
+			NetworkId: genesis.NetworkID().String(), GenesisJson: string(data), RootCommittee: encodeOptional(rootchain.DrawGenesisRoot(genesis)),
+		}, err
+	})
 }
 
 func (s *service) GetEpochTransitions(_ context.Context, request *salvorav1.GetEpochTransitionsRequest) (*salvorav1.GetEpochTransitionsResponse, error) {
@@ -77,27 +97,30 @@ func (s *service) GetEpochState(ctx context.Context, request *salvorav1.GetEpoch
 }
 
 func (s *service) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest) (*salvorav1.GetHeadsResponse, error) {
-	for timeout := time.After(headsTimeout); ; {
-		var rootSignal <-chan struct{}
-		heads, err := callLoop(ctx, s.QueryLoop, func(done func([]*protocol.HeaderProof, error)) {
-			rootSignal = s.Query.GetRootSignal()
-			done(s.Query.GetHeads())
-		})
-		if err != nil {
-			return nil, err
-		}
-		height := uint64(heads[0].Root.Header.Height)
-		if height >= request.GetMinRootHeight() {
-			return &salvorav1.GetHeadsResponse{RootHeight: height, Heads: encodeHeads(heads)}, nil
-		}
-		select {
-		case <-rootSignal:
-		case <-timeout:
-			return nil, convertError(fmt.Errorf("%w: root height is %d, and min_root_height is %d", receipt.ErrBehind, height, request.GetMinRootHeight()))
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	if _, err := s.waitForRoot(ctx, headsTimeout, protocol.RootHeight(request.GetMinRootHeight()), 0); err != nil {
+		return nil, err
 	}
+	heads, err := callLoop(ctx, s.QueryLoop, func(done func([]*protocol.HeaderProof, error)) {
+		heads, err := s.Query.GetHeads()
+		if err == nil {
+			err = s.checkAge(heads[0].Root.Header.Timestamp, request.GetMaxAgeMs())
+		}
+		done(heads, err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	root := &heads[0].Root.Header
+	return &salvorav1.GetHeadsResponse{RootHeight: uint64(root.Height), AsOfMs: uint64(root.Timestamp), Heads: encodeHeads(heads)}, nil
+}
+
+// checkAge judges a read by this node's clock. It runs on QueryLoop.
+func (s *service) checkAge(asOf protocol.Timestamp, maxAgeMs uint64) error {
+	err := receipt.CheckAge(asOf, s.Query.GetTime(), receipt.ParseMaxAge(maxAgeMs, &s.Genesis.Parameters))
+	if err != nil {
+		return fmt.Errorf("%w (judged by the node's clock)", err)
+	}
+	return nil
 }
 
 func (s *service) GetStateChunk(ctx context.Context, request *salvorav1.GetStateChunkRequest) (*salvorav1.GetStateChunkResponse, error) {

@@ -2,10 +2,14 @@ package api
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/service/query"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
@@ -19,13 +23,17 @@ type StatusRelay interface {
 		reserve func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent), send func(*salvorav1.SubmitStreamResponse)) error
 	RelayStream(ctx context.Context, receive func() (*salvorav1.SubmitStreamRequest, []*protocol.Transfer, error),
 		reserve func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent), send func(*salvorav1.SubmitStreamResponse) error) error
+	CheckTokens(ctx context.Context, tokens []protocol.Token) error
 	GetShard(address protocol.Address) protocol.ShardID
 }
 
-// NewStatusProxy adds Submit, AwaitStatus, SubmitBatch and SubmitStream to reads. It validates requests as a
+// NewStatusProxy adds GetGenesis, Submit, AwaitStatus, SubmitBatch and SubmitStream to reads. It validates requests as a
 // validator does, so that relay need not trust a node's invalid_argument.
-func NewStatusProxy(reads salvorav1connect.LedgerServiceHandler, relay StatusRelay, shardCount int) salvorav1connect.LedgerServiceHandler {
-	return &statusProxy{LedgerServiceHandler: reads, relay: relay, shardCount: shardCount, quota: newRelayQuota(maxRelayedBytes, shardCount)}
+func NewStatusProxy(reads salvorav1connect.LedgerServiceHandler, relay StatusRelay, genesis *protocol.Genesis) salvorav1connect.LedgerServiceHandler {
+	shardCount := len(genesis.Shards)
+	return &statusProxy{
+		LedgerServiceHandler: reads, relay: relay, shardCount: shardCount, quota: newRelayQuota(maxRelayedBytes, shardCount), getGenesis: newGenesisResponse(genesis),
+	}
 }
 
 type statusProxy struct {
@@ -33,11 +41,38 @@ type statusProxy struct {
 	relay      StatusRelay
 	shardCount int
 	quota      *relayQuota
+	getGenesis func() (*salvorav1.GetGenesisResponse, error)
+}
+
+func (p *statusProxy) GetGenesis(context.Context, *salvorav1.GetGenesisRequest) (*salvorav1.GetGenesisResponse, error) {
+	return p.getGenesis()
+}
+
+// checkTokens is service.checkTokens, so that no validator's `forked` needs trust.
+func (p *statusProxy) checkTokens(ctx context.Context, tokens []protocol.Token, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := p.relay.CheckTokens(ctx, tokens)
+	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, receipt.ErrBehind) {
+		err = fmt.Errorf("%w: no validator has proved the root block of a token: %w", receipt.ErrBehind, err)
+	}
+	return convertError(err)
+}
+
+func (p *statusProxy) GetRootAncestors(ctx context.Context, request *salvorav1.GetRootAncestorsRequest) (*salvorav1.GetRootAncestorsResponse, error) {
+	if _, err := parseAncestorsRequest(request); err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	return p.LedgerServiceHandler.GetRootAncestors(ctx, request)
 }
 
 func (p *statusProxy) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (*salvorav1.GetBalanceResponse, error) {
-	if _, _, _, err := parseBalanceRequest(request, p.shardCount); err != nil {
+	_, after, timeout, err := parseBalanceRequest(request, p.shardCount)
+	if err != nil {
 		return nil, newInvalidArgument(err)
+	}
+	if err := p.checkTokens(ctx, after, timeout); err != nil {
+		return nil, err
 	}
 	return p.LedgerServiceHandler.GetBalance(ctx, request)
 }
@@ -51,6 +86,9 @@ func (p *statusProxy) GetFinalBlocks(ctx context.Context, request *salvorav1.Get
 
 func (p *statusProxy) Submit(ctx context.Context, request *salvorav1.SubmitRequest) (*salvorav1.SubmitResponse, error) {
 	parsed, err := parseTransferRequest(request, request.GetAfter(), p.shardCount)
+	if err == nil {
+		err = p.checkTokens(ctx, parsed.tokens, parsed.timeout)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +119,7 @@ func (p *statusProxy) SubmitStream(ctx context.Context, stream *submitStream) er
 		if err != nil {
 			return nil, nil, err
 		}
-		transfers, _, err := parseBatch(request, p.shardCount)
+		transfers, err := p.checkBatch(ctx, request)
 		return request, transfers, err
 	}
 	reserve := func(transfer *protocol.Transfer) (func(), *salvorav1.TransferEvent) {
@@ -91,7 +129,7 @@ func (p *statusProxy) SubmitStream(ctx context.Context, stream *submitStream) er
 }
 
 func (p *statusProxy) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
-	transfers, _, err := parseBatch(request, p.shardCount)
+	transfers, err := p.checkBatch(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -107,6 +145,14 @@ func (p *statusProxy) SubmitBatch(ctx context.Context, request *salvorav1.Submit
 	}
 	request.Transfers = nil
 	return p.relay.RelayBatch(ctx, transfers, request, reserve, send)
+}
+
+func (p *statusProxy) checkBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest) ([]*protocol.Transfer, error) {
+	transfers, after, err := parseBatch(request, p.shardCount)
+	if err == nil {
+		err = p.checkTokens(ctx, after, query.DefaultTimeout)
+	}
+	return transfers, err
 }
 
 // reserveTransfer returns either the function that frees the quota of transfer, or the event that refuses it.

@@ -153,6 +153,9 @@ func (s *service) submitBatch(ctx context.Context, follower *ingress.Stream, req
 		return err
 	}
 	transfers, after, err := parseBatch(request, len(s.Genesis.Shards))
+	if err == nil {
+		err = s.checkTokens(ctx, after, query.DefaultTimeout)
+	}
 	if err != nil {
 		return err
 	}

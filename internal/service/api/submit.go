@@ -55,6 +55,9 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkTokens(ctx, parsed.tokens, parsed.timeout); err != nil {
+		return nil, err
+	}
 	// A submission outlives its call, so that a pending transfer is still forwarded.
 	client := getClient(ctx)
 	options := ingress.StreamOptions{Client: getCaller(ctx).ID, Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}

@@ -88,6 +88,9 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 			store, damage, err = g.openStore(err)
 		}
 	}
+	if errors.Is(err, client.ErrForked) {
+		err = g.serveFork(runCtx, err)
+	}
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -130,7 +133,7 @@ func (g *gateway) openStore(cause error) (*paymentstore.Store, <-chan error, err
 func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, damage <-chan error, onServing func()) (err error) {
 	defer func() { err = errors.Join(err, store.Close()) }()
 	progress, err := store.GetProgress()
-	if err := cmp.Or(err, g.restoreRootHeight(store)); err != nil {
+	if err := cmp.Or(err, g.resumeSession(store)); err != nil {
 		return err
 	}
 	s := &service{
@@ -141,7 +144,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 		s.backfillers = append(s.backfillers, &backfiller{config: &g.Config, sources: g.sources, store: store, pruner: p, shard: shard})
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	mux := api.NewGatewayMux(s, newLedgerProxy(s.ledger, store, len(g.Genesis.Shards), g.Logger))
+	mux := api.NewGatewayMux(s, newLedgerProxy(s.ledger, store, g.Genesis, g.Logger))
 	api.AddArchiveRoute(mux, len(progress.Cursor), s.fetchSegment)
 	mux.HandleFunc("GET /ready", s.serveReady)
 	defer g.handler.serveUntil(ctx, mux)()
@@ -155,7 +158,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 		workers.Go(func() error { return s.backfillers[shard].fillGaps(ctx) })
 	}
 	workers.Go(func() error {
-		err := cmp.Or(store.SalvageBlocks(ctx), g.restoreRootHeight(store))
+		err := cmp.Or(store.SalvageBlocks(ctx), g.resumeSession(store))
 		s.isSalvaged.Store(err == nil)
 		return err
 	})
@@ -167,14 +170,15 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 			return nil
 		}
 	})
+	workers.Go(func() error { return g.ledger.WaitUntilClosed(ctx) })
 	_ = workers.Wait()
 	return context.Cause(ctx)
 }
 
-// restoreRootHeight keeps the gateway's reads from being older than those of an earlier process.
-func (g *gateway) restoreRootHeight(store *paymentstore.Store) error {
-	height, err := store.GetRootHeight()
-	g.ledger.RaiseMinRootHeight(height)
+// resumeSession keeps the gateway's reads from being older than those of an earlier process, or of another chain than its store.
+func (g *gateway) resumeSession(store *paymentstore.Store) error {
+	root, err := store.GetRootBlock()
+	g.ledger.ResumeSession(root)
 	return err
 }
 

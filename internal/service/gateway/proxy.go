@@ -12,12 +12,13 @@ import (
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
 )
 
 // newLedgerProxy serves LedgerService from validators. No read of the present is older than the gateway's blocks
 // or than its earlier answers, also after a restart.
-func newLedgerProxy(ledger *client.Client, store *paymentstore.Store, shardCount int, logger *slog.Logger) http.Handler {
-	relay := api.NewLedgerHandler(api.NewStatusProxy(ledger.NewRelay(store.RaiseRootHeight), ledger.NewStatusRelay(store.RaiseRootHeight), shardCount))
+func newLedgerProxy(ledger *client.Client, store *paymentstore.Store, genesis *protocol.Genesis, logger *slog.Logger) http.Handler {
+	relay := api.NewLedgerHandler(api.NewStatusProxy(ledger.NewRelay(store.RaiseRootBlock), ledger.NewStatusRelay(store.RaiseRootBlock), genesis))
 	mux := http.NewServeMux()
 	mux.Handle("/", newReverseProxy(ledger.NewForwarder(), logger))
 	for _, procedure := range []string{
@@ -28,6 +29,7 @@ func newLedgerProxy(ledger *client.Client, store *paymentstore.Store, shardCount
 		salvorav1connect.LedgerServiceGetGenesisProcedure,
 		salvorav1connect.LedgerServiceGetBalanceProcedure,
 		salvorav1connect.LedgerServiceGetHeadsProcedure,
+		salvorav1connect.LedgerServiceGetRootAncestorsProcedure,
 		salvorav1connect.LedgerServiceGetEpochTransitionsProcedure,
 		salvorav1connect.LedgerServiceGetNetworkStatusProcedure,
 		salvorav1connect.LedgerServiceGetFinalBlocksProcedure,

@@ -24,7 +24,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// recordedNetwork makes all validators repeat one answer to GetBalance, and refuse other calls if isCutOff.
+// recordedNetwork makes all validators repeat one answer to GetBalance, and if isCutOff refuse the other calls that show a new block.
 type recordedNetwork struct {
 	answer   atomic.Pointer[salvorav1.GetBalanceResponse]
 	isCutOff atomic.Bool
@@ -37,7 +37,7 @@ func (r *recordedNetwork) wrapHandler(_ protocol.ValidatorID, next http.Handler)
 			data, _ := proto.Marshal(answer)
 			writer.Header().Set("Content-Type", "application/proto")
 			_, _ = writer.Write(data)
-		case r.isCutOff.Load():
+		case r.isCutOff.Load() && request.URL.Path != salvorav1connect.LedgerServiceGetRootAncestorsProcedure:
 			writer.WriteHeader(http.StatusBadGateway)
 		default:
 			next.ServeHTTP(writer, request)

@@ -29,7 +29,7 @@ func TestRetryAfterAlteredTransitionsGetsAnotherValidator(t *testing.T) {
 		})
 	}})
 	ledger := f.newClient(client.Options{URLs: []string{f.network.GetURL(0), f.network.GetURL(1)}, DisableDirect: true})
-	relay := ledger.NewRelay(func(protocol.RootHeight) error { return nil })
+	relay := ledger.NewRelay(func(protocol.RootReference) error { return nil })
 	var transitions [][]byte
 	for range 2 {
 		response, err := relay.GetEpochTransitions(f.ctx, &salvorav1.GetEpochTransitionsRequest{})

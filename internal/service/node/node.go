@@ -331,6 +331,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		QueryLoop:      config.QueryLoop,
 		Query:          cores.Query,
 		Archive:        cores.Archive,
+		Ancestry:       cores.Ancestry,
 		Ingress:        cores.Ingress,
 		Genesis:        n.identity.Genesis,
 		RootLoop:       config.RootLoop,

@@ -87,8 +87,8 @@ func (s *Store) copyDatabase(ctx context.Context, path string) (blockCount int, 
 		return 0, err
 	}
 	defer source.Close()
-	if height, err := readRootHeight(source); err == nil {
-		if err := s.RaiseRootHeight(height); err != nil {
+	if root, err := readRootBlock(source); err == nil {
+		if err := s.RaiseRootBlock(root); err != nil {
 			return 0, err
 		}
 	}

@@ -19,7 +19,7 @@ type table byte
 const (
 	tableCoverage   table = 'c' // The number is 0.
 	tableRetention  table = 't' // The shard and the number are 0: Config.Retention of the latest start.
-	tableRootHeight table = 'h' // The shard and the number are 0: the highest argument of RaiseRootHeight.
+	tableRootHeight table = 'h' // The shard and the number are 0: the highest argument of RaiseRootBlock.
 	tableBlocks     table = 'b' // By height: a blockRecord.
 	tableLeaves     table = 'l' // By height: payloadLeaves.
 	tableBodies     table = 'r' // By height: the ShardBody without its transfers.

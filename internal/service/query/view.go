@@ -26,6 +26,9 @@ type Observer struct {
 // SetObserver must precede the first ObserveRoot.
 func (s *Service) SetObserver(observer Observer) { s.server.observer = observer }
 
+// GetTime returns the node's clock.
+func (s *Service) GetTime() protocol.Timestamp { return s.config.Loop.Now() }
+
 // GetUpdate returns the newest final root state, or nil until the node has recovered one.
 func (s *Service) GetUpdate() *rootchain.Update { return s.roots.getLatest() }
 

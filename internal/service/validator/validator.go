@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/probe"
@@ -66,6 +67,8 @@ type Validator struct {
 	Query   *query.Service
 	Ingress *ingress.Service // Runs on the query loop.
 	Archive *archive.Service // Runs on the query loop.
+
+	Ancestry *ancestry.Service // Runs on the query loop.
 }
 
 // New recovers a validator from config.FS. Call it before the loops run; it starts when they do.
@@ -77,6 +80,7 @@ func New(config Config) (*Validator, error) {
 	queryConfig := v.buildQueryConfig(&config, ledgerConfig)
 	v.Query = query.New(queryConfig)
 	v.Ingress = ingress.New(v.buildIngressConfig(&config, ledgerConfig))
+	v.Ancestry = ancestry.New(ancestry.Config{Loop: config.QueryLoop, FS: config.FS, Self: config.ID, Horizon: protocol.AncestryHorizon})
 	// On the shard loop, a probe would wait for blocks, and measure the load instead of the machine.
 	probes := probe.NewService(probe.Config{
 		Loop: config.RootLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
@@ -112,6 +116,7 @@ func New(config Config) (*Validator, error) {
 		OnWait:                func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() {
+				v.Ancestry.ObserveRoot(update.State)
 				v.Query.ObserveRoot(update)
 				v.Archive.ObserveRoot(update)
 			})

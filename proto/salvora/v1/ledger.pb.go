@@ -1034,9 +1034,12 @@ type GetBalanceRequest struct {
 	// A bech32m address.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// Tokens that the balance must reflect. If it does not by the timeout, the call fails with `behind`.
+	// If the node's chain lacks the root block of one, it fails with `forked`.
 	After []string `protobuf:"bytes,2,rep,name=after,proto3" json:"after,omitempty"`
 	// The default is 10,000 and the limit 30,000.
-	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The call fails with `stale` if as_of_ms is further than this from the node's clock. The default is 10,000.
+	MaxAgeMs      uint64 `protobuf:"varint,4,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,6 +1095,13 @@ func (x *GetBalanceRequest) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *GetBalanceRequest) GetMaxAgeMs() uint64 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
+}
+
 type GetBalanceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A decimal integer.
@@ -1103,7 +1113,9 @@ type GetBalanceResponse struct {
 	// A value for `after` that keeps a later read from being older than this one.
 	Token string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
 	// A BalanceProof.
-	Proof         []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The time of the root block at which the account had this balance, in Unix milliseconds.
+	AsOfMs        uint64 `protobuf:"varint,15,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1197,13 @@ func (x *GetBalanceResponse) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *GetBalanceResponse) GetAsOfMs() uint64 {
+	if x != nil {
+		return x.AsOfMs
+	}
+	return 0
 }
 
 type GetNetworkStatusRequest struct {
@@ -2158,7 +2177,9 @@ type GetGenesisResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId string                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	// The text of the genesis file.
-	GenesisJson   string `protobuf:"bytes,2,opt,name=genesis_json,json=genesisJson,proto3" json:"genesis_json,omitempty"`
+	GenesisJson string `protobuf:"bytes,2,opt,name=genesis_json,json=genesisJson,proto3" json:"genesis_json,omitempty"`
+	// The root Committee of epoch 0, which follows from that text.
+	RootCommittee []byte `protobuf:"bytes,3,opt,name=root_committee,json=rootCommittee,proto3" json:"root_committee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2205,6 +2226,13 @@ func (x *GetGenesisResponse) GetGenesisJson() string {
 		return x.GenesisJson
 	}
 	return ""
+}
+
+func (x *GetGenesisResponse) GetRootCommittee() []byte {
+	if x != nil {
+		return x.RootCommittee
+	}
+	return nil
 }
 
 type GetEpochTransitionsRequest struct {
@@ -2399,6 +2427,8 @@ type GetHeadsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node waits up to 1 s for this root height, and then fails with `behind`.
 	MinRootHeight uint64 `protobuf:"varint,1,opt,name=min_root_height,json=minRootHeight,proto3" json:"min_root_height,omitempty"`
+	// As in GetBalanceRequest.
+	MaxAgeMs      uint64 `protobuf:"varint,2,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2440,11 +2470,20 @@ func (x *GetHeadsRequest) GetMinRootHeight() uint64 {
 	return 0
 }
 
+func (x *GetHeadsRequest) GetMaxAgeMs() uint64 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
+}
+
 type GetHeadsResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RootHeight uint64                 `protobuf:"varint,1,opt,name=root_height,json=rootHeight,proto3" json:"root_height,omitempty"`
 	// Indexed by shard.
-	Heads         []*ShardHead `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
+	Heads []*ShardHead `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
+	// The time of the root block, in Unix milliseconds.
+	AsOfMs        uint64 `protobuf:"varint,3,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2493,6 +2532,120 @@ func (x *GetHeadsResponse) GetHeads() []*ShardHead {
 	return nil
 }
 
+func (x *GetHeadsResponse) GetAsOfMs() uint64 {
+	if x != nil {
+		return x.AsOfMs
+	}
+	return 0
+}
+
+type GetRootAncestorsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The height and ancestors_root of the header. The node waits up to 1 s for that height.
+	RootHeight    uint64 `protobuf:"varint,1,opt,name=root_height,json=rootHeight,proto3" json:"root_height,omitempty"`
+	AncestorsRoot []byte `protobuf:"bytes,2,opt,name=ancestors_root,json=ancestorsRoot,proto3" json:"ancestors_root,omitempty"`
+	// 1 to 256 heights below root_height.
+	Heights       []uint64 `protobuf:"varint,3,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRootAncestorsRequest) Reset() {
+	*x = GetRootAncestorsRequest{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRootAncestorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRootAncestorsRequest) ProtoMessage() {}
+
+func (x *GetRootAncestorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRootAncestorsRequest.ProtoReflect.Descriptor instead.
+func (*GetRootAncestorsRequest) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GetRootAncestorsRequest) GetRootHeight() uint64 {
+	if x != nil {
+		return x.RootHeight
+	}
+	return 0
+}
+
+func (x *GetRootAncestorsRequest) GetAncestorsRoot() []byte {
+	if x != nil {
+		return x.AncestorsRoot
+	}
+	return nil
+}
+
+func (x *GetRootAncestorsRequest) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+type GetRootAncestorsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An AncestorProof for each of heights.
+	Proofs        [][]byte `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRootAncestorsResponse) Reset() {
+	*x = GetRootAncestorsResponse{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRootAncestorsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRootAncestorsResponse) ProtoMessage() {}
+
+func (x *GetRootAncestorsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRootAncestorsResponse.ProtoReflect.Descriptor instead.
+func (*GetRootAncestorsResponse) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *GetRootAncestorsResponse) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
 type GetStateChunkRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2505,7 +2658,7 @@ type GetStateChunkRequest struct {
 
 func (x *GetStateChunkRequest) Reset() {
 	*x = GetStateChunkRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2670,7 @@ func (x *GetStateChunkRequest) String() string {
 func (*GetStateChunkRequest) ProtoMessage() {}
 
 func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2683,7 @@ func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetStateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetStateChunkRequest) GetShard() uint32 {
@@ -2564,7 +2717,7 @@ type GetStateChunkResponse struct {
 
 func (x *GetStateChunkResponse) Reset() {
 	*x = GetStateChunkResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2729,7 @@ func (x *GetStateChunkResponse) String() string {
 func (*GetStateChunkResponse) ProtoMessage() {}
 
 func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2742,7 @@ func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetStateChunkResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStateChunkResponse) GetChunk() []byte {
@@ -2611,7 +2764,7 @@ type PinStateRequest struct {
 
 func (x *PinStateRequest) Reset() {
 	*x = PinStateRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2776,7 @@ func (x *PinStateRequest) String() string {
 func (*PinStateRequest) ProtoMessage() {}
 
 func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2789,7 @@ func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
 func (*PinStateRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PinStateRequest) GetHeaderProof() []byte {
@@ -2661,7 +2814,7 @@ type PinStateResponse struct {
 
 func (x *PinStateResponse) Reset() {
 	*x = PinStateResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2826,7 @@ func (x *PinStateResponse) String() string {
 func (*PinStateResponse) ProtoMessage() {}
 
 func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2839,7 @@ func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
 func (*PinStateResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 type GetFinalBlocksRequest struct {
@@ -2700,7 +2853,7 @@ type GetFinalBlocksRequest struct {
 
 func (x *GetFinalBlocksRequest) Reset() {
 	*x = GetFinalBlocksRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2865,7 @@ func (x *GetFinalBlocksRequest) String() string {
 func (*GetFinalBlocksRequest) ProtoMessage() {}
 
 func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2878,7 @@ func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetFinalBlocksRequest) GetShard() uint32 {
@@ -2754,7 +2907,7 @@ type GetFinalBlocksResponse struct {
 
 func (x *GetFinalBlocksResponse) Reset() {
 	*x = GetFinalBlocksResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2919,7 @@ func (x *GetFinalBlocksResponse) String() string {
 func (*GetFinalBlocksResponse) ProtoMessage() {}
 
 func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2932,7 @@ func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetFinalBlocksResponse) GetBlocks() [][]byte {
@@ -2865,12 +3018,14 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x14SubmitStreamResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.salvora.v1.TransferEventR\x06events\x12!\n" +
 	"\fheader_proof\x18\x02 \x01(\fR\vheaderProof\x12+\n" +
-	"\x05heads\x18\x03 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"b\n" +
+	"\x05heads\x18\x03 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"\x80\x01\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05after\x18\x02 \x03(\tR\x05after\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xc1\x01\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x04 \x01(\x04R\bmaxAgeMs\"\xdb\x01\n" +
 	"\x12GetBalanceResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\tR\abalance\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x14\n" +
@@ -2879,7 +3034,8 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\vroot_height\x18\x05 \x01(\x04R\n" +
 	"rootHeight\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x14\n" +
-	"\x05proof\x18\a \x01(\fR\x05proof\"w\n" +
+	"\x05proof\x18\a \x01(\fR\x05proof\x12\x18\n" +
+	"\bas_of_ms\x18\x0f \x01(\x04R\x06asOfMs\"w\n" +
 	"\x17GetNetworkStatusRequest\x12-\n" +
 	"\x12include_validators\x18\x01 \x01(\bR\x11includeValidators\x12-\n" +
 	"\x12describe_validator\x18\x02 \x01(\tR\x11describeValidator\":\n" +
@@ -2969,11 +3125,12 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x17SubmitMembershipRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\x1a\n" +
 	"\x18SubmitMembershipResponse\"\x13\n" +
-	"\x11GetGenesisRequest\"V\n" +
+	"\x11GetGenesisRequest\"}\n" +
 	"\x12GetGenesisResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12!\n" +
-	"\fgenesis_json\x18\x02 \x01(\tR\vgenesisJson\";\n" +
+	"\fgenesis_json\x18\x02 \x01(\tR\vgenesisJson\x12%\n" +
+	"\x0eroot_committee\x18\x03 \x01(\fR\rrootCommittee\";\n" +
 	"\x1aGetEpochTransitionsRequest\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\"?\n" +
@@ -2983,13 +3140,23 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"A\n" +
 	"\x15GetEpochStateResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\fR\x04seed\"9\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"W\n" +
 	"\x0fGetHeadsRequest\x12&\n" +
-	"\x0fmin_root_height\x18\x01 \x01(\x04R\rminRootHeight\"`\n" +
+	"\x0fmin_root_height\x18\x01 \x01(\x04R\rminRootHeight\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x02 \x01(\x04R\bmaxAgeMs\"z\n" +
 	"\x10GetHeadsResponse\x12\x1f\n" +
 	"\vroot_height\x18\x01 \x01(\x04R\n" +
 	"rootHeight\x12+\n" +
-	"\x05heads\x18\x02 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"Z\n" +
+	"\x05heads\x18\x02 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\x12\x18\n" +
+	"\bas_of_ms\x18\x03 \x01(\x04R\x06asOfMs\"{\n" +
+	"\x17GetRootAncestorsRequest\x12\x1f\n" +
+	"\vroot_height\x18\x01 \x01(\x04R\n" +
+	"rootHeight\x12%\n" +
+	"\x0eancestors_root\x18\x02 \x01(\fR\rancestorsRoot\x12\x18\n" +
+	"\aheights\x18\x03 \x03(\x04R\aheights\"2\n" +
+	"\x18GetRootAncestorsResponse\x12\x16\n" +
+	"\x06proofs\x18\x01 \x03(\fR\x06proofs\"Z\n" +
 	"\x14GetStateChunkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
@@ -3028,7 +3195,8 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x1cBUSY_REASON_PAYER_OVER_SHARE\x10\x02\x12\x1b\n" +
 	"\x17BUSY_REASON_DESTINATION\x10\x03\x12\x19\n" +
 	"\x15BUSY_REASON_NODE_FULL\x10\x04\x12\x1e\n" +
-	"\x1aBUSY_REASON_NOT_EXECUTABLE\x10\x052\xdf\t\n" +
+	"\x1aBUSY_REASON_NOT_EXECUTABLE\x10\x052\xc3\n" +
+	"\n" +
 	"\rLedgerService\x12D\n" +
 	"\x06Submit\x12\x19.salvora.v1.SubmitRequest\x1a\x1a.salvora.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.salvora.v1.SubmitStreamRequest\x1a .salvora.v1.SubmitStreamResponse(\x010\x01\x12W\n" +
@@ -3042,7 +3210,8 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"GetGenesis\x12\x1d.salvora.v1.GetGenesisRequest\x1a\x1e.salvora.v1.GetGenesisResponse\"\x03\x90\x02\x01\x12k\n" +
 	"\x13GetEpochTransitions\x12&.salvora.v1.GetEpochTransitionsRequest\x1a'.salvora.v1.GetEpochTransitionsResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetEpochState\x12 .salvora.v1.GetEpochStateRequest\x1a!.salvora.v1.GetEpochStateResponse\"\x03\x90\x02\x01\x12J\n" +
-	"\bGetHeads\x12\x1b.salvora.v1.GetHeadsRequest\x1a\x1c.salvora.v1.GetHeadsResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\bGetHeads\x12\x1b.salvora.v1.GetHeadsRequest\x1a\x1c.salvora.v1.GetHeadsResponse\"\x03\x90\x02\x01\x12b\n" +
+	"\x10GetRootAncestors\x12#.salvora.v1.GetRootAncestorsRequest\x1a$.salvora.v1.GetRootAncestorsResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetStateChunk\x12 .salvora.v1.GetStateChunkRequest\x1a!.salvora.v1.GetStateChunkResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bPinState\x12\x1b.salvora.v1.PinStateRequest\x1a\x1c.salvora.v1.PinStateResponse\"\x03\x90\x02\x02\x12\\\n" +
 	"\x0eGetFinalBlocks\x12!.salvora.v1.GetFinalBlocksRequest\x1a\".salvora.v1.GetFinalBlocksResponse\"\x03\x90\x02\x01B7Z5github.com/salvora/salvora/proto/salvora/v1;salvorav1b\x06proto3"
@@ -3060,7 +3229,7 @@ func file_salvora_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_salvora_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                         // 0: salvora.v1.Status
 	(BusyReason)(0),                     // 1: salvora.v1.BusyReason
@@ -3095,12 +3264,14 @@ var file_salvora_v1_ledger_proto_goTypes = []any{
 	(*GetEpochStateResponse)(nil),       // 30: salvora.v1.GetEpochStateResponse
 	(*GetHeadsRequest)(nil),             // 31: salvora.v1.GetHeadsRequest
 	(*GetHeadsResponse)(nil),            // 32: salvora.v1.GetHeadsResponse
-	(*GetStateChunkRequest)(nil),        // 33: salvora.v1.GetStateChunkRequest
-	(*GetStateChunkResponse)(nil),       // 34: salvora.v1.GetStateChunkResponse
-	(*PinStateRequest)(nil),             // 35: salvora.v1.PinStateRequest
-	(*PinStateResponse)(nil),            // 36: salvora.v1.PinStateResponse
-	(*GetFinalBlocksRequest)(nil),       // 37: salvora.v1.GetFinalBlocksRequest
-	(*GetFinalBlocksResponse)(nil),      // 38: salvora.v1.GetFinalBlocksResponse
+	(*GetRootAncestorsRequest)(nil),     // 33: salvora.v1.GetRootAncestorsRequest
+	(*GetRootAncestorsResponse)(nil),    // 34: salvora.v1.GetRootAncestorsResponse
+	(*GetStateChunkRequest)(nil),        // 35: salvora.v1.GetStateChunkRequest
+	(*GetStateChunkResponse)(nil),       // 36: salvora.v1.GetStateChunkResponse
+	(*PinStateRequest)(nil),             // 37: salvora.v1.PinStateRequest
+	(*PinStateResponse)(nil),            // 38: salvora.v1.PinStateResponse
+	(*GetFinalBlocksRequest)(nil),       // 39: salvora.v1.GetFinalBlocksRequest
+	(*GetFinalBlocksResponse)(nil),      // 40: salvora.v1.GetFinalBlocksResponse
 }
 var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
@@ -3137,25 +3308,27 @@ var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	27, // 31: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
 	29, // 32: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
 	31, // 33: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
-	33, // 34: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	35, // 35: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
-	37, // 36: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	7,  // 37: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	12, // 38: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	12, // 39: salvora.v1.LedgerService.SubmitBatch:output_type -> salvora.v1.SubmitStreamResponse
-	24, // 40: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
-	9,  // 41: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	14, // 42: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	22, // 43: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	26, // 44: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	28, // 45: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	30, // 46: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
-	32, // 47: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	34, // 48: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	36, // 49: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
-	38, // 50: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	37, // [37:51] is the sub-list for method output_type
-	23, // [23:37] is the sub-list for method input_type
+	33, // 34: salvora.v1.LedgerService.GetRootAncestors:input_type -> salvora.v1.GetRootAncestorsRequest
+	35, // 35: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
+	37, // 36: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
+	39, // 37: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	7,  // 38: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	12, // 39: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	12, // 40: salvora.v1.LedgerService.SubmitBatch:output_type -> salvora.v1.SubmitStreamResponse
+	24, // 41: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
+	9,  // 42: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	14, // 43: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	22, // 44: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	26, // 45: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	28, // 46: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	30, // 47: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	32, // 48: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	34, // 49: salvora.v1.LedgerService.GetRootAncestors:output_type -> salvora.v1.GetRootAncestorsResponse
+	36, // 50: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	38, // 51: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
+	40, // 52: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	38, // [38:53] is the sub-list for method output_type
+	23, // [23:38] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -3180,7 +3353,7 @@ func file_salvora_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_ledger_proto_rawDesc), len(file_salvora_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

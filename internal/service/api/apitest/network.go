@@ -65,7 +65,8 @@ func NewNetwork(t testing.TB, options Options) *Network {
 
 	for _, node := range n.simulation.Nodes {
 		handler := api.NewHandler(api.Config{
-			QueryLoop: lockedLoop{n, node}, Query: node.Service, Ingress: node.Ingress, Archive: node.Archive, Genesis: n.Genesis, GetTransitions: n.getTransitions,
+			QueryLoop: lockedLoop{n, node}, Query: node.Service, Ingress: node.Ingress, Archive: node.Archive, Ancestry: node.Ancestry,
+			Genesis: n.Genesis, GetTransitions: n.getTransitions,
 		})
 		if options.WrapHandler != nil {
 			handler = options.WrapHandler(node.ID(), handler)

@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
@@ -27,6 +28,9 @@ type Node struct {
 	Ignored []*protocol.Transfer // Those with isIgnored.
 	Archive *archive.Service
 	FS      *storagetest.MemoryFS // Of Archive.
+
+	Ancestry   *ancestry.Service
+	AncestryFS *storagetest.MemoryFS
 
 	RootDelay     time.Duration // Of each root block.
 	IsRootFrozen  bool          // The node gets no root block; afterwards it jumps to the newest.
@@ -82,6 +86,8 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 		},
 		VerifyRootProof: func(*protocol.RootProof) error { return nil }, // Clients under test must reject forged proofs themselves.
 	})
+	n.AncestryFS = storagetest.NewMemoryFS()
+	n.Ancestry = ancestry.New(ancestry.Config{Loop: editingHost{n.Loop, n}, FS: n.AncestryFS, Self: id, Horizon: protocol.AncestryHorizon})
 	host.Handle(n.Loop, n.handleForward)
 	n.observeRoot(network.Chain.Updates[0])
 	return n
@@ -100,6 +106,7 @@ func (n *Node) observeRoot(update *rootchain.Update) {
 	if n.IsShardFirst {
 		n.observeShards(update.State)
 	}
+	n.Ancestry.ObserveRoot(update.State)
 	n.Service.ObserveRoot(update)
 	n.Archive.ObserveRoot(update)
 	n.observeShards(update.State)

@@ -64,6 +64,9 @@ const (
 	LedgerServiceGetEpochStateProcedure = "/salvora.v1.LedgerService/GetEpochState"
 	// LedgerServiceGetHeadsProcedure is the fully-qualified name of the LedgerService's GetHeads RPC.
 	LedgerServiceGetHeadsProcedure = "/salvora.v1.LedgerService/GetHeads"
+	// LedgerServiceGetRootAncestorsProcedure is the fully-qualified name of the LedgerService's
+	// GetRootAncestors RPC.
+	LedgerServiceGetRootAncestorsProcedure = "/salvora.v1.LedgerService/GetRootAncestors"
 	// LedgerServiceGetStateChunkProcedure is the fully-qualified name of the LedgerService's
 	// GetStateChunk RPC.
 	LedgerServiceGetStateChunkProcedure = "/salvora.v1.LedgerService/GetStateChunk"
@@ -101,6 +104,8 @@ type LedgerServiceClient interface {
 	GetEpochState(context.Context, *v1.GetEpochStateRequest) (*v1.GetEpochStateResponse, error)
 	// GetHeads proves the newest final header of every shard at one root height.
 	GetHeads(context.Context, *v1.GetHeadsRequest) (*v1.GetHeadsResponse, error)
+	// GetRootAncestors proves which blocks a root header has as its ancestors.
+	GetRootAncestors(context.Context, *v1.GetRootAncestorsRequest) (*v1.GetRootAncestorsResponse, error)
 	// GetStateChunk returns one chunk of a recent final state, and pins that state for later calls.
 	GetStateChunk(context.Context, *v1.GetStateChunkRequest) (*v1.GetStateChunkResponse, error)
 	// PinState proves to a member that is cut off from the root that a state which it holds is final, so that
@@ -197,6 +202,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getRootAncestors: connect.NewClient[v1.GetRootAncestorsRequest, v1.GetRootAncestorsResponse](
+			httpClient,
+			baseURL+LedgerServiceGetRootAncestorsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetRootAncestors")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getStateChunk: connect.NewClient[v1.GetStateChunkRequest, v1.GetStateChunkResponse](
 			httpClient,
 			baseURL+LedgerServiceGetStateChunkProcedure,
@@ -234,6 +246,7 @@ type ledgerServiceClient struct {
 	getEpochTransitions *connect.Client[v1.GetEpochTransitionsRequest, v1.GetEpochTransitionsResponse]
 	getEpochState       *connect.Client[v1.GetEpochStateRequest, v1.GetEpochStateResponse]
 	getHeads            *connect.Client[v1.GetHeadsRequest, v1.GetHeadsResponse]
+	getRootAncestors    *connect.Client[v1.GetRootAncestorsRequest, v1.GetRootAncestorsResponse]
 	getStateChunk       *connect.Client[v1.GetStateChunkRequest, v1.GetStateChunkResponse]
 	pinState            *connect.Client[v1.PinStateRequest, v1.PinStateResponse]
 	getFinalBlocks      *connect.Client[v1.GetFinalBlocksRequest, v1.GetFinalBlocksResponse]
@@ -330,6 +343,15 @@ func (c *ledgerServiceClient) GetHeads(ctx context.Context, req *v1.GetHeadsRequ
 	return nil, err
 }
 
+// GetRootAncestors calls salvora.v1.LedgerService.GetRootAncestors.
+func (c *ledgerServiceClient) GetRootAncestors(ctx context.Context, req *v1.GetRootAncestorsRequest) (*v1.GetRootAncestorsResponse, error) {
+	response, err := c.getRootAncestors.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStateChunk calls salvora.v1.LedgerService.GetStateChunk.
 func (c *ledgerServiceClient) GetStateChunk(ctx context.Context, req *v1.GetStateChunkRequest) (*v1.GetStateChunkResponse, error) {
 	response, err := c.getStateChunk.CallUnary(ctx, connect.NewRequest(req))
@@ -384,6 +406,8 @@ type LedgerServiceHandler interface {
 	GetEpochState(context.Context, *v1.GetEpochStateRequest) (*v1.GetEpochStateResponse, error)
 	// GetHeads proves the newest final header of every shard at one root height.
 	GetHeads(context.Context, *v1.GetHeadsRequest) (*v1.GetHeadsResponse, error)
+	// GetRootAncestors proves which blocks a root header has as its ancestors.
+	GetRootAncestors(context.Context, *v1.GetRootAncestorsRequest) (*v1.GetRootAncestorsResponse, error)
 	// GetStateChunk returns one chunk of a recent final state, and pins that state for later calls.
 	GetStateChunk(context.Context, *v1.GetStateChunkRequest) (*v1.GetStateChunkResponse, error)
 	// PinState proves to a member that is cut off from the root that a state which it holds is final, so that
@@ -476,6 +500,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetRootAncestorsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetRootAncestorsProcedure,
+		svc.GetRootAncestors,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetRootAncestors")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetStateChunkHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetStateChunkProcedure,
 		svc.GetStateChunk,
@@ -521,6 +552,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetEpochStateHandler.ServeHTTP(w, r)
 		case LedgerServiceGetHeadsProcedure:
 			ledgerServiceGetHeadsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetRootAncestorsProcedure:
+			ledgerServiceGetRootAncestorsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStateChunkProcedure:
 			ledgerServiceGetStateChunkHandler.ServeHTTP(w, r)
 		case LedgerServicePinStateProcedure:
@@ -578,6 +611,10 @@ func (UnimplementedLedgerServiceHandler) GetEpochState(context.Context, *v1.GetE
 
 func (UnimplementedLedgerServiceHandler) GetHeads(context.Context, *v1.GetHeadsRequest) (*v1.GetHeadsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.GetHeads is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetRootAncestors(context.Context, *v1.GetRootAncestorsRequest) (*v1.GetRootAncestorsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.GetRootAncestors is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetStateChunk(context.Context, *v1.GetStateChunkRequest) (*v1.GetStateChunkResponse, error) {
