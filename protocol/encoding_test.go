@@ -63,9 +63,9 @@ func TestEncodingVectors(t *testing.T) {
 	network, transfer, outcome := getExampleNetwork(), newExampleTransfer(), newExampleOutcome()
 	shardBlock, rootBlock, genesis := newExampleShardBlock(), newExampleRootBlock(), newExampleGenesis()
 	reference := shardBlock.Header.Reference()
-	deferringBody := protocol.ShardBody{
+	provedBody := protocol.ShardBody{
 		Debits: shardBlock.Body.Debits, Payouts: transfer.Payments[:1],
-		SlotImport: new(protocol.SlotImport), Deferrals: &protocol.DeferralUpdate{FinalHeight: 300, Transfers: []protocol.Hash{transfer.ComputeSignedHash()}},
+		SlotImport: new(protocol.SlotImport), WitnessHash: &protocol.Hash{7},
 	}
 	actual := map[string]string{
 		"address":                transfer.Payer.String(),
@@ -77,8 +77,8 @@ func TestEncodingVectors(t *testing.T) {
 		"outcome":                encode(outcome),
 		"outcome_hash":           outcome.Hash().String(),
 		"empty_list_root":        merkle.NewTree(nil).Root().String(),
-		"body_proof":             encode(&protocol.BodyProof{Body: deferringBody, Path: merkle.NewTree(deferringBody.ComputePayloadLeaves()).Prove(0)}),
-		"body_payload_root":      deferringBody.Hash().String(),
+		"body_proof":             encode(&protocol.BodyProof{Body: provedBody, Path: merkle.NewTree(provedBody.ComputePayloadLeaves()).Prove(0)}),
+		"body_payload_root":      provedBody.Hash().String(),
 		"shard_block":            encode(shardBlock),
 		"shard_body_hash":        shardBlock.Body.Hash().String(),
 		"shard_header_hash":      reference.Hash.String(),

@@ -49,11 +49,8 @@ func (p *InboxProof) Code(c *codec.Codec) {
 // SumConfirmed returns the sum of payee's confirmed credits, and whether there is one. The caller must have
 // verified final, and that summary is the state after its header.
 func (p *InboxProof) SumConfirmed(final *HeaderProof, summary *StateSummary, payee Address) (sum Amount, found bool, err error) {
-	if err := p.Path.Verify(crypto.SumEncoding(crypto.DomainInboxBucket, p.Bucket.Code), summary.InboxRoot); err != nil {
-		return 0, false, fmt.Errorf("%w of the staged credits: %w", ErrInvalidProof, err)
-	}
-	if expected := GetBucketIndex(&payee, p.Path.Count); p.Path.Index != expected {
-		return 0, false, fmt.Errorf("%w: inbox bucket index is %d, expected %d", ErrInvalidProof, p.Path.Index, expected)
+	if err := p.verifyBucket(summary, payee); err != nil {
+		return 0, false, err
 	}
 	for _, credit := range p.Bucket {
 		if credit.Payee == payee && credit.Position < final.GetSettledPosition(credit.Source) {
@@ -61,4 +58,15 @@ func (p *InboxProof) SumConfirmed(final *HeaderProof, summary *StateSummary, pay
 		}
 	}
 	return sum, found, nil
+}
+
+// verifyBucket checks that Bucket holds all staged credits of payee in the state of summary.
+func (p *InboxProof) verifyBucket(summary *StateSummary, payee Address) error {
+	if err := p.Path.Verify(crypto.SumEncoding(crypto.DomainInboxBucket, p.Bucket.Code), summary.InboxRoot); err != nil {
+		return fmt.Errorf("%w of the staged credits: %w", ErrInvalidProof, err)
+	}
+	if expected := GetBucketIndex(&payee, p.Path.Count); p.Path.Index != expected {
+		return fmt.Errorf("%w: inbox bucket index is %d, expected %d", ErrInvalidProof, p.Path.Index, expected)
+	}
+	return nil
 }

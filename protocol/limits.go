@@ -21,7 +21,7 @@ const (
 
 // Limits on blocks, proofs and messages.
 const (
-	// MaxBlockPayments bounds the payees of all transfers in a shard block.
+	// MaxBlockPayments bounds the sum of Transfer.GetWeight in a shard block, and so its payees.
 	MaxBlockPayments = 8192
 	// MaxBlockCredits bounds the credits of all deliveries in a shard block.
 	MaxBlockCredits = 32768

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -147,6 +148,8 @@ func NewCheckedBlock(b *ShardBlock) (*CheckedBlock, error) {
 		return nil, fmt.Errorf("%w: size is %d bytes, expected %d", ErrInvalidPayload, size, b.Header.PayloadSize)
 	case hash != b.Header.PayloadRoot:
 		return nil, fmt.Errorf("%w: hash is %s, expected %s", ErrInvalidPayload, hash, b.Header.PayloadRoot)
+	case !reflect.DeepEqual(b.Body.WitnessHash, HashWitnesses(b.Body.Transfers)):
+		return nil, fmt.Errorf("%w: the witnesses do not have the hash %v", ErrInvalidPayload, b.Body.WitnessHash)
 	}
 	return &CheckedBlock{ShardBlock: b, bodyHashes: bodyHashes}, nil
 }

@@ -155,13 +155,13 @@ type ShardBody struct {
 	Deliveries   []*Delivery
 	Staged       []*StagedDelivery
 	Transfers    []*Transfer
-	Debits       []Debit         // One for each transfer.
-	Acknowledged []Position      // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
-	Payouts      []Payment       // From the treasury: those that the root chain has queued at RootHeight.
-	SlotChanges  []SlotChange    // Those that the root chain has made since the parent's RootHeight.
-	SlotExports  []SlotExport    // Of the moves from the shard that are frozen at RootHeight.
-	SlotImport   *SlotImport     // May be nil.
-	Deferrals    *DeferralUpdate // May be nil.
+	Debits       []Debit      // One for each transfer.
+	Acknowledged []Position   // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
+	Payouts      []Payment    // From the treasury: those that the root chain has queued at RootHeight.
+	SlotChanges  []SlotChange // Those that the root chain has made since the parent's RootHeight.
+	SlotExports  []SlotExport // Of the moves from the shard that are frozen at RootHeight.
+	SlotImport   *SlotImport  // May be nil.
+	WitnessHash  *Hash        // HashWitnesses of Transfers; nil if none has a Witness.
 }
 
 // Code implements codec.Value.
@@ -175,27 +175,9 @@ func (b *ShardBody) Code(c *codec.Codec) {
 	codec.List(c, &b.Payouts, MaxBlockPayouts)
 	codec.List(c, &b.SlotChanges, MaxConcurrentMoves)
 	codec.List(c, &b.SlotExports, MaxConcurrentMoves)
-	b.codeOptionalFields(c)
-}
-
-// codeOptionalFields uses one presence mask, so that a stored body of format 2, which has no Deferrals, still decodes.
-func (b *ShardBody) codeOptionalFields(c *codec.Codec) {
-	const slotImportBit, deferralsBit = 1, 2
-	var mask uint8
-	if b.SlotImport != nil {
-		mask |= slotImportBit
-	}
-	if b.Deferrals != nil {
-		mask |= deferralsBit
-	}
-	if codec.Enum(c, &mask, slotImportBit|deferralsBit); c.IsDecoding() {
-		b.SlotImport, b.Deferrals = nil, nil
-	}
-	if mask&slotImportBit != 0 {
-		codec.Required(c, &b.SlotImport)
-	}
-	if mask&deferralsBit != 0 {
-		codec.Required(c, &b.Deferrals)
+	codec.Optional(c, &b.SlotImport)
+	if codec.Optional(c, &b.WitnessHash); b.WitnessHash != nil {
+		CodeWitnesses(c, b.Transfers)
 	}
 }
 

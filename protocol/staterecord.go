@@ -19,8 +19,8 @@ const (
 	TableAccounts
 	// TableReplay maps a ReplayKey to the other fields of the Outcome.
 	TableReplay
-	// TablePayees is the set of AccountKeys in other shards for which this shard has charged the account price,
-	// or whose account it has owned.
+	// TablePayees is a bounded cache of AccountKeys in other shards that a Witness has proved to exist, or for which
+	// this shard has charged the account price.
 	TablePayees
 	// TableCount is the number of tables.
 	TableCount

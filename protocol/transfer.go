@@ -82,6 +82,8 @@ type Transfer struct {
 	Reference []byte // Opaque to the ledger.
 	Payments  []Payment
 	Signature [64]byte
+	// Witness is not signed, and Code omits it. Only validators set it.
+	Witness *Witness
 }
 
 // Code implements codec.Value.

@@ -1,19 +1,24 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/platform/trie"
 	"github.com/salvora/salvora/protocol"
 )
 
-// Every record that a payer can add to a state costs Parameters.AccountPrice, paid or locked for good:
+// Every account that a payer can create costs Parameters.AccountPrice, paid or locked for good:
 //
 //   - No debit leaves less than the price in an account, so a payment of at least the price covers the
 //     account that it may create.
 //   - A smaller payment to a new payee costs its payer the price, which goes to the treasury. A payee is new
-//     unless it has or had an account in the payer's shard, or that shard has already charged for it.
+//     unless it has an account or a settled credit, or the shard remembers that it has charged for it.
 //
 // Credits arrive whole either way (S8).
+
+// maxPartitionPayees bounds each of the 128 partitions of protocol.TablePayees, and so the table to 5 MiB.
+const maxPartitionPayees = 2048
 
 // getSpendableBalance returns the part of the payer's balance that debits may take, and whether the account exists.
 func (t *transferSet) getSpendableBalance(payer *account) (protocol.Amount, bool) {
@@ -21,11 +26,15 @@ func (t *transferSet) getSpendableBalance(payer *account) (protocol.Amount, bool
 	return t.parent.config.Parameters.GetSpendableAmount(balance), exists
 }
 
-// listNewPayees returns the distinct payees for which transfer must pay the account price.
-func (t *transferSet) listNewPayees(transfer *loadedTransfer) (payees []*account) {
+func (s *State) isBelowAccountPrice(payment protocol.Payment) bool {
+	return payment.Amount < s.config.Parameters.AccountPrice && !payment.IsDeposit()
+}
+
+// listUnknownPayees returns the distinct payees that get less than the account price from transfer, and for which the
+// state has neither an account nor a record in protocol.TablePayees.
+func (t *transferSet) listUnknownPayees(transfer *loadedTransfer) (payees []*account) {
 	for index, payee := range transfer.payees {
-		if payment := &transfer.Payments[index]; payment.Amount < t.parent.config.Parameters.AccountPrice &&
-			!payment.IsDeposit() && !t.isKnownPayee(payee) && !slices.Contains(payees, payee) {
+		if t.parent.isBelowAccountPrice(transfer.Payments[index]) && !t.isKnownPayee(payee) && !slices.Contains(payees, payee) {
 			payees = append(payees, payee)
 		}
 	}
@@ -33,36 +42,72 @@ func (t *transferSet) listNewPayees(transfer *loadedTransfer) (payees []*account
 }
 
 func (t *transferSet) isKnownPayee(payee *account) bool {
-	if _, exists := t.balances.getBalance(payee); exists || payee.isPaidFor {
+	if _, exists := t.balances.getBalance(payee); exists || payee.isRemembered {
 		return true
 	}
-	_, payee.isPaidFor = t.parent.tables[protocol.TablePayees].Get(payee.key[:])
-	return payee.isPaidFor
+	_, payee.isRemembered = t.parent.tables[protocol.TablePayees].Get(payee.key[:])
+	return payee.isRemembered
 }
 
-// recordNewPayees notes that payer has paid the account price of each of payees.
-func (t *transferSet) recordNewPayees(payer *account, payees []*account) {
+// needsProof takes an unknown payee. The state lacks the accounts of other shards, and a staged credit may have settled
+// after the block's root height.
+func (t *transferSet) needsProof(payee *account) bool {
+	return payee.owner != t.parent.header.Shard || t.hasStagedCredit(payee)
+}
+
+// selectNewPayees returns those of unknownPayees that cost the account price, and an error for one that lacks a proof.
+func (t *transferSet) selectNewPayees(transfer *loadedTransfer, unknownPayees []*account) (newPayees []*account, err error) {
+	for _, payee := range unknownPayees {
+		switch proof := transfer.Witness.FindProof(payee.address); {
+		case proof == nil && t.needsProof(payee):
+			if err == nil {
+				err = fmt.Errorf("%w: %s in shard %d", ErrPayeeUnproved, payee.address, payee.owner)
+			}
+		case proof == nil || !proof.Exists:
+			newPayees = append(newPayees, payee)
+		}
+	}
+	return newPayees, err
+}
+
+// newDebit returns the debit of transfer if it commits, or ErrChargeTooHigh.
+func (t *transferSet) newDebit(transfer *protocol.Transfer, newPayees []*account) (protocol.Debit, error) {
+	parameters := &t.parent.config.Parameters
+	debit := protocol.Debit{
+		Result: protocol.ResultCommitted, Fee: parameters.GetFees(len(transfer.Payments)),
+		AccountPrice: parameters.AccountPrice * protocol.Amount(len(newPayees)),
+	}
+	if debit.GetCharge() <= transfer.MaxCharge {
+		return debit, nil
+	}
+	cause := fmt.Sprintf("max_charge is %d, expected at least %d", transfer.MaxCharge, debit.GetCharge())
+	switch len(newPayees) {
+	case 0:
+		return debit, fmt.Errorf("%w: %s for the fees", ErrChargeTooHigh, cause)
+	case 1:
+		return debit, fmt.Errorf("%w: %s: %d in fees and %d for %w %s", ErrChargeTooHigh, cause, debit.Fee, debit.AccountPrice, errNewPayee, newPayees[0].address)
+	}
+	return debit, fmt.Errorf("%w: %s: %d in fees and %d for %w %s and %d more",
+		ErrChargeTooHigh, cause, debit.Fee, debit.AccountPrice, errNewPayee, newPayees[0].address, len(newPayees)-1)
+}
+
+// rememberPayees takes the unknown payees of a committed transfer, each of which exists or is now paid for.
+func (t *transferSet) rememberPayees(payees []*account) {
 	for _, payee := range payees {
-		if payee.isPaidFor = true; payee.owner != payer.owner {
+		if payee.isRemembered = true; payee.owner != t.parent.header.Shard {
 			t.payeeRecords = append(t.payeeRecords, payee.key[:]...)
 		}
 	}
 }
 
-// recordDepartingAccounts keeps the accounts that change takes from a State under construction as known payees.
-// The copies of an aborted import do not count, because they were never checked against the source's final digest.
-func (s *State) recordDepartingAccounts(change protocol.SlotChange) {
-	var records []byte
-	for _, slot := range change.Slots {
-		if s.owners[slot] != s.header.Shard || change.Owner == s.header.Shard {
-			continue
-		}
-		for record := range s.tables[protocol.TableAccounts].Records(getSlotPrefix(slot)) {
-			key, _ := protocol.ParseAccountRecord(record)
-			if _, isKnown := s.tables[protocol.TablePayees].Get(key[:]); !isKnown {
-				records = append(records, key[:]...)
-			}
+// putPayees adds records to protocol.TablePayees in a State under construction, and empties each partition that
+// overflows. A forgotten payee costs only another proof.
+func (s *State) putPayees(records []byte) {
+	s.putRecords(protocol.TablePayees, records)
+	table, layout := &s.tables[protocol.TablePayees], protocol.TablePayees.GetLayout()
+	for record := range slices.Chunk(records, layout.RecordSize) {
+		if partition := (trie.Prefix{Key: record, BitCount: layout.PartitionBits}); table.CountRecords(partition) > maxPartitionPayees {
+			*table = table.DeleteFunc(partition, func(string) bool { return true })
 		}
 	}
-	s.putRecords(protocol.TablePayees, records)
 }

@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,7 +94,7 @@ func TestS23StagedFirstCreditDefersTheAccountPrice(t *testing.T) {
 		n := newPricedNetwork()
 		payment := newPayments(n, 0, 1, 1)[0]
 		source, transfer := stagePayment(t, n, payment.Payee, accountPrice), n.NewBatch(n.Accounts[0][0], payment)
-		requireInadmissible(t, n, transfer, ledger.ErrCreditUndecided)
+		requireInadmissible(t, n, transfer, ledger.ErrPayeeUnproved)
 		if !isRecorded {
 			source = n.BuildBlock(1)
 		}
@@ -103,93 +105,162 @@ func TestS23StagedFirstCreditDefersTheAccountPrice(t *testing.T) {
 	}
 }
 
-// buildDeferral returns the block after parent that records transfers as deferred.
-func buildDeferral(t *testing.T, n *ledgertest.Network, parent *ledger.State, transfers ...*protocol.Transfer) *ledger.Execution {
-	execution, _ := parent.Build(n.Root, ledger.Draft{Deferred: transfers})
-	require.NoError(t, verifyBlock(parent, n.Root, codec.Clone(execution.Block)))
-	return execution
-}
-
-// finalizeDeferral commits a block that records transfers as deferred, and one that shows it to be final.
-func finalizeDeferral(t *testing.T, n *ledgertest.Network, transfers ...*protocol.Transfer) {
-	for range 2 {
-		requireInadmissible(t, n, transfers[0], ledger.ErrCreditUndecided)
-		n.FinalizeBlock(buildDeferral(t, n, n.States[0], transfers...))
-	}
-}
-
 func TestS23CreditOfAStalledCommitteeDelaysNoFundedPayment(t *testing.T) {
 	n := newPricedNetwork()
 	payment := newPayments(n, 0, 1, 1)[0]
-	source, transfer := stagePayment(t, n, payment.Payee, accountPrice), n.NewBatch(n.Accounts[0][0], payment)
-	finalizeDeferral(t, n, transfer)
+	source := stagePayment(t, n, payment.Payee, accountPrice)
+	transfer := n.AttachWitness(n.NewBatch(n.Accounts[0][0], payment))
 	n.States[0] = importChunks(t, n.Config, n.States[0].Header(), encodeChunks(n.States[0]))
 	require.NoError(t, n.States[0].CheckAdmission(n.Root, transfer))
 	execution := n.BuildBlock(0, transfer)
-	require.NoError(t, verifyBlock(n.States[0], n.Root, execution.Block))
+	require.NoError(t, verifyBlock(n.States[0], n.Root, codec.Clone(execution.Block)))
 	require.Equal(t, []uint32{0}, listChargedTransfers(execution.Block.Body))
-	require.Nil(t, execution.Block.Body.Deferrals)
 	n.FinalizeBlock(execution)
 	n.FinalizeBlock(source)
 	n.CommitBlock(0)
 	requireBalance(t, n, payment.Payee, accountPrice+payment.Amount)
 }
 
-// The credit has settled before the transfer is sent. The leader lags or cheats, and builds on the root block before.
-func TestS23LeaderOnAnOldRootBlockCannotChargeForASettledPayee(t *testing.T) {
-	n := newPricedNetwork()
-	payment := newPayments(n, 0, 1, 1)[0]
-	source, transfer := stagePayment(t, n, payment.Payee, accountPrice), n.NewBatch(n.Accounts[0][0], payment)
-	guessed := *transfer
-	guessed.Signature = [64]byte{}
-	finalizeDeferral(t, n, &guessed, n.NewBatch(n.Accounts[0][1], payment))
-	requireInadmissible(t, n, transfer, ledger.ErrPriceUndecided)
-
-	first := buildDeferral(t, n, n.States[0], transfer)
-	second := buildDeferral(t, n, first.State, transfer)
-	_, err := second.State.Execute(appendTransfer(buildDeferral(t, n, second.State).Block, transfer))
-	require.ErrorIs(t, err, ledger.ErrPriceUndecided)
-	second.Block.Body.Deferrals = &protocol.DeferralUpdate{FinalHeight: first.Block.Header.Height}
-	require.ErrorContains(t, first.State.Validate(n.Root, second.Block), "final height of deferrals")
-
-	n.FinalizeBlock(source)
-	n.FinalizeBlock(first)
-	n.FinalizeBlock(buildDeferral(t, n, n.States[0]))
-	require.Empty(t, listChargedTransfers(n.CommitBlock(0, transfer).Block.Body))
+// newAnchoredBatch returns a transfer whose anchor is the time of the newest root block.
+func newAnchoredBatch(n *ledgertest.Network, payer ledgertest.Account, maxCharge protocol.Amount, payments ...protocol.Payment) *protocol.Transfer {
+	transfer := n.NewBatch(payer, payments...)
+	transfer.AnchorTime, transfer.MaxCharge = n.Root.Timestamp, maxCharge
+	transfer.Sign(payer.Key)
+	return transfer
 }
 
-func TestS23FinalDeferralAllowsNoRejection(t *testing.T) {
+// The payee's first credit has settled at the transfer's anchor. The leader lags or cheats, and builds on the root block
+// before, or uses a proof from there.
+func TestS23LeaderOnAnOldRootBlockCannotChargeForASettledPayee(t *testing.T) {
+	for payerShard := range protocol.ShardID(2) {
+		n := newPricedNetwork()
+		payer, payment := n.Accounts[payerShard][1], newPayments(n, 0, 1, 1)[0]
+		source := stagePayment(t, n, payment.Payee, accountPrice)
+		oldRoot, absence := *n.Root, n.AttachWitness(n.NewBatch(payer, payment)).Witness.GetProofs()[0]
+		oldRoot.Headers = slices.Clone(oldRoot.Headers)
+		n.FinalizeBlock(source)
+		transfer, parent := newAnchoredBatch(n, payer, protocol.MaxAmount, payment), n.States[payerShard]
+		for view, expected := range map[ledger.RootView]error{&oldRoot: ledger.ErrAnchorAhead, n.Root: ledger.ErrUnusableWitness} {
+			empty, exclusions := parent.Build(view, ledger.Draft{Transfers: []*protocol.Transfer{transfer.WithWitness(absence)}})
+			require.ErrorIs(t, exclusions[0].Err, expected)
+			require.ErrorIs(t, verifyBlock(parent, view, appendTransfer(empty.Block, transfer.WithWitness(absence))), ledger.ErrUnusableWitness)
+		}
+		n.CommitBlock(0)
+		require.Empty(t, listChargedTransfers(n.CommitBlock(payerShard, transfer).Block.Body))
+	}
+}
+
+func TestS23ProofOfAbsenceAllowsNoRejectionThatAStagedCreditWouldPrevent(t *testing.T) {
 	n := newPricedNetwork()
 	payer, payment := n.Accounts[0][0], newPayments(n, 0, 1, 1)[0]
 	n.CommitBlock(0, n.NewTransfer(payer, n.Accounts[0][1].Address, initialBalance-2*accountPrice))
-	source, transfer := stagePayment(t, n, payment.Payee, accountPrice), n.NewBatch(payer, payment)
-	finalizeDeferral(t, n, transfer)
+	source := stagePayment(t, n, payment.Payee, accountPrice)
+	transfer := n.AttachWitness(n.NewBatch(payer, payment))
 	requireInadmissible(t, n, transfer, ledger.ErrCreditUndecided)
 	n.FinalizeBlock(source)
 	require.Equal(t, []protocol.Result{protocol.ResultCommitted}, listResults(n.CommitBlock(0, transfer).Block.Body))
 }
 
-func TestS23DeferralTableIsBoundedAndAuthenticated(t *testing.T) {
+func TestS23ExistingPayeeOfAnotherShardCostsOneProofAndNoAccountPrice(t *testing.T) {
 	n := newPricedNetwork()
-	payment := newPayments(n, 0, 1, 1)[0]
-	stagePayment(t, n, payment.Payee, accountPrice)
-	oldest := n.NewBatch(n.Accounts[0][0], payment)
-	finalizeDeferral(t, n, oldest)
-	chunk := n.States[0].EncodeChunk(n.States[0].ChunkCount() - len(n.States))
-	for offset := range chunk {
-		chunk[offset] ^= 1
-		_, err := ledger.DecodeChunk(n.States[0].Header(), chunk)
-		require.ErrorIs(t, err, ledger.ErrInvalidChunk, "offset %d", offset)
-		chunk[offset] ^= 1
+	payment := protocol.Payment{Payee: n.Accounts[1][0].Address, Amount: 5}
+	first := newAnchoredBatch(n, n.Accounts[0][0], pricedFee, payment)
+	requireInadmissible(t, n, first, ledger.ErrPayeeUnproved)
+	execution := n.BuildBlock(0, first)
+	require.NoError(t, verifyBlock(n.States[0], n.Root, codec.Clone(execution.Block)))
+	n.FinalizeBlock(execution)
+	n.States[0] = importChunks(t, n.Config, n.States[0].Header(), encodeChunks(n.States[0]))
+	second := n.CommitBlock(0, newAnchoredBatch(n, n.Accounts[0][1], pricedFee, payment))
+	require.Nil(t, second.Block.Body.WitnessHash)
+	require.Equal(t, 2*pricedFee, second.Block.Header.Fees)
+}
+
+func TestS23NewPayeeAboveMaxChargeIsNotAdmitted(t *testing.T) {
+	for payeeShard := range protocol.ShardID(2) {
+		n := newPricedNetwork()
+		n.CommitBlock(0)
+		payments := append(newPayments(n, payeeShard, 2, 5), protocol.Payment{Payee: n.Accounts[1][0].Address, Amount: 5})
+		transfer := n.AttachWitness(newAnchoredBatch(n, n.Accounts[0][0], 2005, payments...))
+		requireInadmissible(t, n, transfer, ledger.ErrChargeTooHigh)
+		require.ErrorContains(t, n.States[0].CheckAdmission(n.Root, transfer),
+			"max_charge is 2005, expected at least 2006: 6 in fees and 2000 for the new account of "+payments[0].Payee.String()+" and 1 more")
+		require.EqualValues(t, 2006, n.CommitBlock(0, newAnchoredBatch(n, n.Accounts[0][0], 2006, payments...)).Block.Header.Fees)
 	}
-	for range 32 {
-		require.NoError(t, n.States[0].CheckAdmission(n.Root, oldest))
-		var transfers []*protocol.Transfer
-		for range protocol.MaxBlockDeferrals + 1 {
-			transfers = append(transfers, n.NewBatch(n.Accounts[0][1], payment))
+}
+
+// A false presence would create an account for free, and a false absence would overcharge.
+func TestS23VoterRefusesAFalseOrExpiredProofOfAPayee(t *testing.T) {
+	n := newPricedNetwork()
+	n.CommitBlock(1)
+	payer, existing, absent := n.Accounts[0][0], n.Accounts[1][0].Address, newPayments(n, 1, 1, 1)[0].Payee
+	getProof := func(payee protocol.Address) *protocol.PayeeProof {
+		return codec.Clone(n.AttachWitness(n.NewTransfer(payer, payee, 1)).Witness.GetProofs()[0])
+	}
+	// The payer's own shard has no record of a remote payee, which must not pass for absence.
+	wrongShard := n.States[0].ProvePayees(&protocol.HeaderProof{Root: protocol.RootProof{Header: protocol.RootHeader{Height: n.Root.Height}}}, []protocol.Address{existing})[0]
+	for name, test := range map[string]struct {
+		payee protocol.Address
+		alter func(*protocol.PayeeProof)
+	}{
+		"absent payee exists":      {absent, func(p *protocol.PayeeProof) { p.Exists = true }},
+		"absence without an inbox": {absent, func(p *protocol.PayeeProof) { p.Exists, p.Inbox = true, nil }},
+		"record of another payee":  {absent, func(p *protocol.PayeeProof) { *p = *getProof(existing); p.Payee = absent }},
+		"invented staged credit": {absent, func(p *protocol.PayeeProof) {
+			p.Inbox.Bucket = protocol.InboxBucket{{Payment: protocol.Payment{Payee: absent, Amount: 1}}}
+		}},
+		"existing payee is absent": {existing, func(p *protocol.PayeeProof) { p.Exists = false }},
+		"record beside an inbox":   {existing, func(p *protocol.PayeeProof) { p.Exists, p.Inbox = false, getProof(absent).Inbox }},
+		"state of another shard":   {existing, func(p *protocol.PayeeProof) { *p = *wrongShard }},
+		"later root block":         {existing, func(p *protocol.PayeeProof) { p.RootHeight++ }},
+	} {
+		proof := getProof(test.payee)
+		test.alter(proof)
+		block := appendTransfer(n.BuildBlock(0).Block, n.NewTransfer(payer, test.payee, 1).WithWitness(proof))
+		require.ErrorIs(t, n.States[0].Validate(n.Root, block), ledger.ErrInvalidBlock, name)
+	}
+
+	transfer := n.AttachWitness(n.NewTransfer(payer, absent, 1))
+	replaced := codec.Clone(n.BuildBlock(0, transfer).Block)
+	replaced.Body.Transfers[0].Witness.GetProofs()[0].Exists = true
+	require.ErrorContains(t, replaced.CheckPayload(), "the witnesses do not have the hash")
+	for range protocol.MaxPayeeProofAge {
+		require.NoError(t, n.States[0].CheckAdmission(n.Root, transfer))
+		n.Root.AddBlock(time.Millisecond)
+	}
+	requireInadmissible(t, n, transfer, ledger.ErrUnusableWitness)
+}
+
+func TestS23WitnessesCountAgainstTheBlockLimit(t *testing.T) {
+	n := newPricedNetwork()
+	var draft ledger.Draft
+	for _, transfer := range newBatches(n, n.Accounts[0][0], newPayments(n, 1, protocol.MaxBlockPayments, 1)) {
+		draft.Transfers = append(draft.Transfers, n.AttachWitness(transfer))
+	}
+	execution, exclusions := n.States[0].Build(n.Root, draft)
+	require.ErrorIs(t, exclusions[0].Err, ledger.ErrBlockFull)
+	require.Less(t, execution.Block.Header.PayloadSize, uint32(2<<20))
+	require.ErrorIs(t, verifyBlock(n.States[0], n.Root, appendTransfer(execution.Block, exclusions[0].Transfer)), ledger.ErrBlockFull)
+}
+
+// All payees are in one of the table's 128 partitions.
+func TestS23PayeesTableIsBounded(t *testing.T) {
+	const partitionCapacity = 2048
+	n := newPricedNetwork()
+	n.Genesis.Parameters.AccountPrice = 2
+	n.BindGenesis()
+	var payments []protocol.Payment
+	for number := uint64(0); len(payments) <= partitionCapacity; number++ {
+		if payee := newAddress(number); payee.AccountKey()[0] >= 254 && n.Root.Slots.GetOwner(payee) == 1 {
+			payments = append(payments, protocol.Payment{Payee: payee, Amount: 1})
 		}
-		n.FinalizeBlock(buildDeferral(t, n, n.States[0], transfers...))
 	}
-	finalizeDeferral(t, n, oldest) // Its entry was evicted.
-	require.NoError(t, n.States[0].CheckAdmission(n.Root, oldest))
+	for _, transfer := range newBatches(n, n.Accounts[0][0], payments[:partitionCapacity]) {
+		n.CommitBlock(0, transfer)
+	}
+	require.Equal(t, partitionCapacity, n.States[0].CountRecords(protocol.TablePayees))
+	require.Zero(t, n.CommitBlock(0, n.NewBatch(n.Accounts[0][0], payments[partitionCapacity])).State.CountRecords(protocol.TablePayees))
+	n.CommitBlock(1)
+	forgotten := n.NewBatch(n.Accounts[0][1], payments[0])
+	requireInadmissible(t, n, forgotten, ledger.ErrPayeeUnproved)
+	require.Empty(t, listChargedTransfers(n.CommitBlock(0, forgotten).Block.Body))
 }

@@ -18,10 +18,16 @@ type admissionCheck struct {
 // admissionChecks recycles buffers. It carries no state from one use to the next.
 var admissionChecks = sync.Pool{New: func() any { return new(admissionCheck) }}
 
-// CheckAdmission returns nil if transfer could be the first of the block after s. It does not verify
-// the signature. Insufficient funds are no error: they lead to a recorded rejection. Neither is a
+// CheckAdmission returns nil if transfer could be the first of the block after s. It verifies neither
+// the signature nor Transfer.VerifyWitness. Insufficient funds are no error: they lead to a recorded rejection. Neither is a
 // frozen slot: the transfer waits at the leader until the move ends.
-func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error {
+func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) (err error) {
+	s.withLoadedTransfer(view, transfer, func(t *transferSet, loaded *loadedTransfer) { err = t.applyTransfer(view, loaded) })
+	return err
+}
+
+// withLoadedTransfer calls use with transfer as the first of the block after s. Its arguments are valid until it returns.
+func (s *State) withLoadedTransfer(view RootView, transfer *protocol.Transfer, use func(*transferSet, *loadedTransfer)) {
 	check := admissionChecks.Get().(*admissionCheck)
 	defer admissionChecks.Put(check)
 	t := &check.transfers
@@ -29,5 +35,5 @@ func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error
 	check.balances.resetChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 1+len(transfer.Payments))
 	t.resetTransfers(&check.balances, view.GetTimestamp(), check.outcomes[:0], check.debits[:0])
 	t.loadTransfers(check.loaded[:], []*protocol.Transfer{transfer})
-	return t.applyTransfer(view, &check.loaded[0])
+	use(t, &check.loaded[0])
 }

@@ -24,15 +24,15 @@ type balanceChanges struct {
 }
 
 type account struct {
-	address    protocol.Address
-	delta      protocol.Amount     // wraps around for a net debit
-	stored     protocol.Amount     // balance in the parent state, if isStored
-	debitCount protocol.DebitIndex // as of the latest transfer of the block
-	key        protocol.AccountKey
-	owner      protocol.ShardID
-	isStored   bool
-	isModified bool
-	isPaidFor  bool // known to be covered by an account price
+	address      protocol.Address
+	delta        protocol.Amount     // wraps around for a net debit
+	stored       protocol.Amount     // balance in the parent state, if isStored
+	debitCount   protocol.DebitIndex // as of the latest transfer of the block
+	key          protocol.AccountKey
+	owner        protocol.ShardID
+	isStored     bool
+	isModified   bool
+	isRemembered bool // in protocol.TablePayees, or about to be
 }
 
 // resetChanges prepares b, which may be the zero value, for the block after parent.

@@ -7,7 +7,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Draft is a leader's input to Build. The transfers' signatures must be valid.
+// Draft is a leader's input to Build. The transfers must have passed VerifySignature and VerifyWitness.
 type Draft struct {
 	Epoch       protocol.Epoch
 	Term        protocol.TermNumber
@@ -15,8 +15,7 @@ type Draft struct {
 	Deliveries  []*protocol.Delivery
 	Staged      []*protocol.StagedDelivery
 	Transfers   []*protocol.Transfer
-	Deferred    []*protocol.Transfer // Those with ErrPriceUndecided, which the block records but does not execute.
-	SlotRecords *SlotRecords         // Of the move to the shard; may be nil.
+	SlotRecords *SlotRecords // Of the move to the shard; may be nil.
 	Load        protocol.ShardLoad
 	// CreditLimit, if positive, is the number of credits in the body after which a stream stages nothing, and
 	// delivers at most its first batch.
@@ -58,7 +57,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	var exclusions []Exclusion
 	body.Transfers, exclusions = e.transfers.applyDraft(view, &draft)
 	body.Debits, body.Acknowledged = e.getDebits(), s.getFinalCursors(view)
-	body.Deferrals = s.getDeferrals().buildUpdate(view.GetHead(s.header.Shard).Height, draft.Deferred)
+	body.WitnessHash = protocol.HashWitnesses(body.Transfers)
 	block.Header.PayloadRoot, block.Header.PayloadSize = body.DeriveHashAndSize(e.getBodyHashes())
 	block.Header.TransferCount = uint32(len(body.Transfers))
 
@@ -88,12 +87,11 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
 		newInbox(s).applyCredits(view, &block.Body),
-		s.validateDeferrals(view, block.Body.Deferrals),
 		s.validateSlotFields(view.GetSlotMap(), &block.Body),
 	); err != nil {
 		return wrapBlockError(block, err)
 	}
-	return s.validateDestinations(view, block)
+	return cmp.Or(s.validateDestinations(view, block), validateWitnesses(view, block))
 }
 
 // Execute applies block to s, and checks its payload, the admissibility and results of its transfers

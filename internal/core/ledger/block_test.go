@@ -69,7 +69,7 @@ func TestBodyAtEveryLimitFitsInPayload(t *testing.T) {
 		Transfers: slices.Repeat([]*protocol.Transfer{{
 			AnchorTime: math.MaxUint64, MaxCharge: protocol.MaxAmount, Reference: make([]byte, protocol.MaxReferenceSize), Payments: []protocol.Payment{payment},
 		}}, protocol.MaxBlockPayments),
-		Deferrals:    &protocol.DeferralUpdate{FinalHeight: math.MaxUint64, Transfers: make([]protocol.Hash, protocol.MaxBlockDeferrals)},
+		WitnessHash:  new(protocol.Hash),
 		Debits:       slices.Repeat([]protocol.Debit{{Index: math.MaxUint64, Fee: protocol.MaxAmount, AccountPrice: protocol.MaxAmount}}, protocol.MaxBlockPayments),
 		Acknowledged: slices.Repeat([]protocol.Position{math.MaxUint64}, protocol.MaxShards),
 	}

@@ -70,7 +70,6 @@ type encodedStream struct {
 	Staged        []*inboxEntry
 	PrunedDigest  protocol.Hash
 	Batches       [][]protocol.Payment
-	Deferrals     *deferralTable
 	Path          merkle.Path
 }
 
@@ -79,7 +78,6 @@ func (e *encodedStream) Code(c *codec.Codec) {
 	codec.PointerList(c, &e.Staged, MaxStagedBatches)
 	e.PrunedDigest.Code(c)
 	codec.ListFunc(c, &e.Batches, MaxOutboxBatches, codeBatch)
-	codec.Optional(c, &e.Deferrals)
 	e.Path.Code(c)
 }
 
@@ -120,7 +118,6 @@ func (s *State) buildChunk(index int) *encodedChunk {
 		InboundDigest: source.inbound.digest,
 		Staged:        source.inbound.entries,
 		PrunedDigest:  source.prunedDigest,
-		Deferrals:     source.deferrals,
 		Path:          s.streamsTree.Prove(location.offset),
 	}
 	for _, b := range source.batches {
@@ -190,7 +187,7 @@ func (c *Chunk) decodeContents(header *protocol.ShardHeader, data []byte) (err e
 
 // rebuildStream returns the stream whose last batch ends at position end.
 func (e *encodedStream) rebuildStream(end protocol.Position) stream {
-	rebuilt := stream{inbound: inboundStream{digest: e.InboundDigest}, prunedDigest: e.PrunedDigest, outboundDigest: e.PrunedDigest, deferrals: e.Deferrals}
+	rebuilt := stream{inbound: inboundStream{digest: e.InboundDigest}, prunedDigest: e.PrunedDigest, outboundDigest: e.PrunedDigest}
 	for _, entry := range e.Staged {
 		rebuilt.inbound.appendEntry(entry.claim, entry.credits)
 	}

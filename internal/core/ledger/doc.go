@@ -35,7 +35,7 @@
 //  5. Measure the load of 256 slots, and sweep the replay entries of 32.
 //
 // Execute checks the parent, the payload, admission, the results and every derived header field. Validate checks
-// what needs the root chain: block time, delivery proofs, acknowledged cursors and backpressure. Build leaves out
+// what needs the root chain: block time, delivery proofs, witnesses, acknowledged cursors and backpressure. Build leaves out
 // what would fail either. The caller verifies payer signatures.
 //
 // # Transfers
@@ -48,6 +48,8 @@
 //   - anchor_time is over 60 s before block time: ErrExpired.
 //   - anchor_time is after block time: ErrAnchorAhead.
 //   - The fees and account prices exceed max_charge: ErrChargeTooHigh.
+//   - The witness lacks a proof, or has one of a later root block: ErrPayeeUnproved.
+//   - A proof is false or expired, or shows an absence before anchor_time: ErrUnusableWitness.
 //   - The payer has no account in this shard: ErrUnknownPayer.
 //   - The balance is below the fee: ErrFeeNotCovered.
 //   - A payment to the bond address is part of a batch, or is not exactly the bond: ErrInvalidDeposit.
@@ -57,12 +59,14 @@
 //
 // Build and CheckAdmission also answer ErrDestinationBusy while a slow shard's credit window is full. Voters do not check that.
 //
-// An admitted transfer pays Parameters.Fee for each payee. A payment below Parameters.AccountPrice to a payee that
-// is new to the shard also costs that price, and no debit leaves less than it. If the balance covers the total, all
-// payments apply. Otherwise none does, and the result is insufficient funds. Both results take the payer's next debit index, and enter the replay table. A
-// transfer that only undecided credits would fund, or spare an account price, is left out instead (S23). If its balance
-// covers that price, a block records its hash in a DeferralUpdate. Once a later update shows that this block is final,
-// the transfer is admitted and charged: no credit that is still undecided had settled when it was sent.
+// An admitted transfer pays Parameters.Fee for each payee. A payment below Parameters.AccountPrice to a new payee also
+// costs that price, and no debit leaves less than it. If the balance covers the total, all payments apply. Otherwise none
+// does, and the result is insufficient funds. Both results take the payer's next debit index, and enter the replay table.
+// A transfer that only undecided credits would fund is left out instead (S23).
+//
+// The state decides whether a payee is new only if the shard owns its slot and has no staged credit for it, or if the
+// payees table has it. For each other payee of a small payment, the transfer's protocol.Witness has a proof under a
+// recent head of the payee's shard. Validate checks these proofs, and Execute uses their results.
 //
 // At every root height, account balances + the treasury + outbox credits beyond their destination's cursor = supply.
 //

@@ -8,6 +8,8 @@ var (
 	ErrExpired         = errors.New("the execution window has passed")
 	ErrAnchorAhead     = errors.New("anchor_time is after block time")
 	ErrChargeTooHigh   = errors.New("the charge exceeds max_charge")
+	ErrPayeeUnproved   = errors.New("no proof shows whether a payee exists")
+	ErrUnusableWitness = errors.New("the proof of a payee does not match the root chain")
 	ErrUnknownPayer    = errors.New("payer account does not exist")
 	ErrFeeNotCovered   = errors.New("payer balance does not cover the fee")
 	ErrInvalidDeposit  = errors.New("a deposit must be one payment of exactly the bond")
@@ -15,6 +17,9 @@ var (
 	ErrBlockFull       = errors.New("block is full")
 	ErrSlotFrozen      = errors.New("slot of the payer or of a payee is moving to another shard")
 )
+
+// errNewPayee is a cause of ErrChargeTooHigh.
+var errNewPayee = errors.New("the new account of")
 
 // Errors that wrap every refusal of a peer's data.
 var (
@@ -29,5 +34,10 @@ func IsBusy(err error) bool {
 
 // IsPremature reports whether err can end with a later root block: by its time, a credit, or the decision on a staged one.
 func IsPremature(err error) bool {
-	return errors.Is(err, ErrAnchorAhead) || errors.Is(err, ErrCreditUndecided) || errors.Is(err, ErrUnknownPayer) || errors.Is(err, ErrFeeNotCovered)
+	return errors.Is(err, ErrAnchorAhead) || errors.Is(err, ErrCreditUndecided) || errors.Is(err, ErrUnknownPayer) || errors.Is(err, ErrFeeNotCovered) || errors.Is(err, errNewPayee)
+}
+
+// IsAwaitingWitness reports whether err can end with new proofs of the payees.
+func IsAwaitingWitness(err error) bool {
+	return errors.Is(err, ErrPayeeUnproved) || errors.Is(err, ErrUnusableWitness)
 }

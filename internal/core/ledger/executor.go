@@ -90,7 +90,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 	accountRecords, credits := e.balances.splitChanges()
 	state.putRecords(protocol.TableAccounts, accountRecords)
 	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
-	state.putRecords(protocol.TablePayees, e.transfers.payeeRecords)
+	state.putPayees(e.transfers.payeeRecords)
 	header.Slots = state.finishSlots(header.Height, header.Timestamp)
 	for peer := range state.streams {
 		next := parent.streams[peer].pruneBatches(body.Acknowledged[peer])
@@ -100,7 +100,6 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 		}
 		state.streams[peer] = next
 	}
-	state.streams[header.Shard].deferrals = parent.getDeferrals().applyUpdate(body.Deferrals, header.Height)
 	state.computeRoots()
 
 	outcomes := e.transfers.outcomes

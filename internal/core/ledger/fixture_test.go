@@ -29,6 +29,7 @@ func newBatches(n *ledgertest.Network, payer ledgertest.Account, payments []prot
 
 // sealPayload makes the header commit to an altered body.
 func sealPayload(block *protocol.ShardBlock) {
+	block.Body.WitnessHash = protocol.HashWitnesses(block.Body.Transfers)
 	block.Header.PayloadRoot, block.Header.PayloadSize = block.Body.ComputeHashAndSize()
 	block.Header.TransferCount = uint32(len(block.Body.Transfers))
 }

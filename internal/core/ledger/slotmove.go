@@ -126,7 +126,6 @@ func (s *State) isSwept(slot protocol.Slot) bool {
 }
 
 func (s *State) applySlotChange(change protocol.SlotChange) {
-	s.recordDepartingAccounts(change)
 	var slotRecords []byte
 	for _, slot := range change.Slots {
 		record := s.getSlotRecord(slot)

@@ -274,8 +274,8 @@ func TestHeadersReportEachTransferOnceDespitePruning(t *testing.T) {
 	require.ErrorContains(t, verifyBlock(n.States[0], n.Root, block), "slot loads")
 }
 
-func TestPayeeStaysKnownToEveryShardThatHasOwnedItsAccount(t *testing.T) {
-	for owner, expectedChargeCounts := range map[protocol.ShardID][]int{0: {0, 1}, 1: {0, 0}} {
+func TestMovedPayeeCostsNoAccountPriceInAnyShard(t *testing.T) {
+	for owner := range protocol.ShardID(2) {
 		n := newPricedNetwork()
 		n.Root.Slots.Moves = []protocol.SlotMove{{Source: 0, Destination: 1, Slots: []protocol.Slot{n.Accounts[0][0].Address.Slot()}, StartHeight: 1}}
 		f := &moveFixture{Network: n, t: t, moved: n.Accounts[0][0], move: &n.Root.Slots.Moves[0]}
@@ -285,9 +285,9 @@ func TestPayeeStaysKnownToEveryShardThatHasOwnedItsAccount(t *testing.T) {
 		f.requireImport(protocol.ImportSealed)
 		f.endMove(owner)
 		for shard := range protocol.ShardID(2) {
-			for _, expectedCount := range []int{expectedChargeCounts[shard], 0} {
+			for range 2 {
 				execution := f.BuildBlock(shard, f.NewTransfer(f.Accounts[shard][1], f.moved.Address, 1))
-				require.Len(t, listChargedTransfers(execution.Block.Body), expectedCount, "owner %d, shard %d", owner, shard)
+				require.Empty(t, listChargedTransfers(execution.Block.Body), "owner %d, shard %d", owner, shard)
 				f.finalizeVerified(execution)
 			}
 		}

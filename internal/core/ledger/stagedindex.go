@@ -14,9 +14,9 @@ import (
 // meanBucketCredits trades the size of an InboxProof against the hashes of each block.
 const meanBucketCredits = 16
 
-// ErrCreditUndecided excludes a transfer from a block that would otherwise reject it, or charge it an account price,
-// only for lack of a staged credit (S23). A settled credit may still be undecided at the block's root height.
-var ErrCreditUndecided = errors.New("the transfer's result or cost depends on credits that are not yet final")
+// ErrCreditUndecided excludes a transfer from a block that would otherwise reject it only for lack of a staged credit
+// (S23). A settled credit may still be undecided at the block's root height.
+var ErrCreditUndecided = errors.New("the transfer's result depends on credits that are not yet final")
 
 // stagedIndex groups the staged credits of a State by payee. It is safe for concurrent use.
 type stagedIndex struct {
@@ -49,14 +49,19 @@ func newStagedIndex(cursors []protocol.Position, streams []inboundStream) *stage
 			buckets[bucket] = nil
 		}
 	}
-	for credit := range index.iterateCredits() {
-		bucket := protocol.GetBucketIndex(&credit.Payee, len(buckets))
-		buckets[bucket] = append(buckets[bucket], credit)
-	}
+	index.fillBuckets(buckets)
 	hashes := make([]protocol.Hash, len(buckets))
 	crypto.SumEncodings(crypto.DomainInboxBucket, hashes, func(c *codec.Codec, bucket int) { buckets[bucket].Code(c) })
 	index.tree = merkle.NewTree(hashes)
 	return index
+}
+
+// fillBuckets appends each credit to its element of buckets, which has bucketCount of them.
+func (i *stagedIndex) fillBuckets(buckets []protocol.InboxBucket) {
+	for credit := range i.iterateCredits() {
+		bucket := protocol.GetBucketIndex(&credit.Payee, len(buckets))
+		buckets[bucket] = append(buckets[bucket], credit)
+	}
 }
 
 func (i *stagedIndex) iterateCredits() iter.Seq[protocol.StagedCredit] {
@@ -108,10 +113,15 @@ func (t *transferSet) getStagedBalance(payer *account) (protocol.Amount, bool) {
 	return t.parent.config.Parameters.GetSpendableAmount(balance), found
 }
 
-// countStagedPayees returns how many of newPayees a staged credit would give an account in the shard of payer.
-func (t *transferSet) countStagedPayees(payer *account, newPayees []*account) (count int) {
+func (t *transferSet) hasStagedCredit(payee *account) bool {
+	_, found := t.staged.addStaged(0, payee.address)
+	return found && payee.owner == t.parent.header.Shard
+}
+
+// countStagedPayees returns how many of newPayees a staged credit would give an account in this shard.
+func (t *transferSet) countStagedPayees(newPayees []*account) (count int) {
 	for _, payee := range newPayees {
-		if _, found := t.staged.addStaged(0, payee.address); found && payee.owner == payer.owner {
+		if t.hasStagedCredit(payee) {
 			count++
 		}
 	}

@@ -33,6 +33,9 @@ type RootView interface {
 	GetHead(shard protocol.ShardID) *protocol.ShardHeader
 	// FindOutboxRoot returns the OutboxRoot of a recent final header.
 	FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool)
+	// FindHeadState returns the head of shard at a recent root height and the time of that root block, unless shard has
+	// gained a slot since.
+	FindHeadState(shard protocol.ShardID, height protocol.RootHeight) (protocol.HeadState, protocol.Timestamp, bool)
 	// IsAcceptingCredits reports whether other shards may debit payments to shard.
 	IsAcceptingCredits(shard protocol.ShardID) bool
 	// IsSlow reports whether leaders should limit the unsettled credits of shard.
@@ -56,7 +59,7 @@ type State struct {
 	headerHash protocol.Hash
 
 	tables  [protocol.TableCount]trie.Trie
-	streams []stream              // by peer shard; the entry of the shard itself has only deferrals
+	streams []stream              // by peer shard; the entry of the shard itself is empty
 	staged  *stagedIndex          // of the inbound streams
 	owners  *protocol.SlotTable   // the genesis table, changed by the Owner of each record of TableSlots
 	exports []protocol.SlotExport // of the block under construction

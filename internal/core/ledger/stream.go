@@ -14,10 +14,9 @@ import (
 // chain of batches that starts at the zero digest. The positions are in the header.
 type stream struct {
 	inbound        inboundStream
-	prunedDigest   protocol.Hash  // after the last outbound batch that the peer acknowledged
-	outboundDigest protocol.Hash  // after the last outbound batch
-	batches        []*batch       // the outbox: the chain from prunedDigest to outboundDigest
-	deferrals      *deferralTable // only in the entry of the shard itself, whose chunk is otherwise empty
+	prunedDigest   protocol.Hash // after the last outbound batch that the peer acknowledged
+	outboundDigest protocol.Hash // after the last outbound batch
+	batches        []*batch      // the outbox: the chain from prunedDigest to outboundDigest
 }
 
 // batch is the credits of one block for one destination, netted per payee (S8). It is never empty.
@@ -41,17 +40,13 @@ func extendDigest(digest, batchHash protocol.Hash) protocol.Hash {
 	return crypto.Sum(crypto.DomainStreamDigest, digest[:], batchHash[:])
 }
 
-// computeHash appends the hashes of the inbox entries and of the deferrals as separate fields, so that neither can
-// pass for a digest. Their domains differ.
+// computeHash appends the hash of the inbox entries as a separate field, so that it cannot pass for a digest.
 func (s *stream) computeHash() protocol.Hash {
-	var entriesHash, deferralsHash []byte
+	var entriesHash []byte
 	if len(s.inbound.entries) > 0 {
 		entriesHash = new(s.inbound.hashEntries())[:]
 	}
-	if s.deferrals != nil {
-		deferralsHash = s.deferrals.hash[:]
-	}
-	return crypto.Sum(crypto.DomainStreamState, s.inbound.digest[:], s.prunedDigest[:], s.outboundDigest[:], entriesHash, deferralsHash)
+	return crypto.Sum(crypto.DomainStreamState, s.inbound.digest[:], s.prunedDigest[:], s.outboundDigest[:], entriesHash)
 }
 
 // appendBatch writes to spare capacity of s.batches, which no other State may share.

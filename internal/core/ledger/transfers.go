@@ -23,7 +23,7 @@ type transferSet struct {
 	replayRecords []byte
 	payeeRecords  []byte
 	rateLimit     int // transfers that the block may hold
-	paymentCount  int
+	weight        int
 	fees          protocol.Amount
 	depositors    []protocol.Address
 	addresses     []protocol.Address // the payer and payees of each transfer of one group
@@ -122,42 +122,36 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	if err := t.checkTransfer(loaded); err != nil {
 		return err
 	}
+	if err := checkWitness(view, transfer); err != nil {
+		return err
+	}
 	balance, exists := t.getSpendableBalance(payer)
 	stagedBalance, hasStaged := balance, false // With the staged credits, which only an unfunded transfer looks up.
-	newPayees := t.listNewPayees(loaded)
+	unknownPayees := t.listUnknownPayees(loaded)
+	newPayees, proofErr := t.selectNewPayees(loaded, unknownPayees)
 	isFunded := t.coversCost(balance, transfer, len(newPayees))
 	if !isFunded {
 		stagedBalance, hasStaged = t.getStagedBalance(payer)
 	}
 	payeeCount, feePerPayee := protocol.Amount(len(transfer.Payments)), t.parent.config.Parameters.Fee
-	stagedCount := t.countStagedPayees(payer, newPayees)
 	switch canPayFee := exists && t.coversFee(balance, transfer); {
 	case !canPayFee && hasStaged && t.coversFee(stagedBalance, transfer),
-		!isFunded && t.coversCost(stagedBalance, transfer, len(newPayees)-stagedCount):
+		!isFunded && t.coversCost(stagedBalance, transfer, len(newPayees)-t.countStagedPayees(newPayees)):
 		return ErrCreditUndecided
-	case isFunded && stagedCount > 0 && !t.parent.getDeferrals().hasFinalEntry(transfer):
-		return ErrPriceUndecided
 	case !exists:
 		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
 	case !canPayFee:
 		return fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
 	}
-	if err := t.checkPayees(view, loaded); err != nil {
+	debit, chargeErr := t.newDebit(transfer, newPayees)
+	if err := cmp.Or(t.checkPayees(view, loaded), proofErr, chargeErr); err != nil {
 		return err
-	}
-
-	parameters := &t.parent.config.Parameters
-	debit := protocol.Debit{Result: protocol.ResultCommitted, Fee: parameters.GetFees(len(transfer.Payments))}
-	debit.AccountPrice = parameters.AccountPrice * protocol.Amount(len(newPayees))
-	if charge := debit.GetCharge(); charge > transfer.MaxCharge {
-		return fmt.Errorf("%w: max_charge is %d, expected %d for the fees and %d for %d new payees",
-			ErrChargeTooHigh, transfer.MaxCharge, debit.Fee, debit.AccountPrice, len(newPayees))
 	}
 	if !isFunded {
 		t.recordDebit(loaded, protocol.Debit{Result: protocol.ResultInsufficientFunds, Fee: debit.Fee}, 0)
 		return nil
 	}
-	t.recordNewPayees(payer, newPayees)
+	t.rememberPayees(unknownPayees)
 	t.recordDebit(loaded, debit, t.applyPayments(loaded))
 	return nil
 }
@@ -185,7 +179,7 @@ func (t *transferSet) recordDebit(transfer *loadedTransfer, debit protocol.Debit
 	debit.Index = transfer.payer.debitCount
 	t.balances.addDelta(transfer.payer, -debit.GetCharge())
 	t.fees += debit.GetCharge()
-	t.paymentCount += len(transfer.Payments)
+	t.weight += transfer.GetWeight()
 	t.keys[transfer.replayKey] = struct{}{}
 	t.debits = append(t.debits, debit)
 	t.outcomes = append(t.outcomes, protocol.Outcome{
@@ -221,8 +215,8 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 		return fmt.Errorf("%w: anchor_time is %d, block time is %d", ErrAnchorAhead, transfer.AnchorTime, t.now)
 	case len(t.outcomes) >= t.rateLimit:
 		return fmt.Errorf("%w: a shard admits %d transfers per second", ErrBlockFull, MaxTransferRate)
-	case t.paymentCount+len(transfer.Payments) > protocol.MaxBlockPayments:
-		return fmt.Errorf("%w: the limit is %d payments", ErrBlockFull, protocol.MaxBlockPayments)
+	case t.weight+transfer.GetWeight() > protocol.MaxBlockPayments:
+		return fmt.Errorf("%w: the limit is the weight of %d payments", ErrBlockFull, protocol.MaxBlockPayments)
 	}
 	return nil
 }

@@ -203,6 +203,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	for shard := range shardCount {
 		advanceTerm(t, shard)
 	}
+	recordHeads(t)
 	header.HeadersRoot = newHeaderTree(s, body).tree.Root()
 	if header.Kind == protocol.RootClosing {
 		header.NextCommittee = s.Assignment.Root.Hash()

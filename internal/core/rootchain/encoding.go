@@ -58,6 +58,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.Uint(c, &s.Height)
 	codec.Uint(c, &s.Timestamp)
 	s.Ancestors.Code(c)
+	codec.PointerList(c, &s.recentHeads, protocol.MaxPayeeProofAge)
 	codec.ListFunc(c, &s.Validators, protocol.MaxValidators, codeValidator)
 	s.Evidence.Code(c)
 	codec.Uint(c, &s.RewardPool)

@@ -177,7 +177,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
 	require.Equal(t, "6ab12af556c4fbf56298d41377d09f55f066ffc0632816f0419738182004ae43", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "54abcdbd4bf560a2c401702fb7e0c61919108fa54094f7b2b8617d8840f0758b", d.State.Assignment.Hash().String())
+	require.Equal(t, "089799d74e503dc75367cd905b9044d0116d8a0a8a24b7ddc4a68ff27cdce307", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

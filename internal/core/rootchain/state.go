@@ -63,7 +63,8 @@ type State struct {
 	seedSignature     crypto.BLSSignature // The latest seed.
 	lastView          protocol.View       // 0 at the start of an epoch.
 	assignmentHashes  []AssignmentHash
-	exclusions        []exclusion // Oldest first.
+	exclusions        []exclusion     // Oldest first.
+	recentHeads       []*headSnapshot // Of the blocks up to Height.
 }
 
 // instant is a reading of the clock by which every deadline is measured. The clock stands still

@@ -77,6 +77,9 @@ func Clone[T any, P Pointer[T]](value P) P {
 // IsDecoding reports the direction of the pass.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 
+// IsValid reports whether no error has occurred, so that the values decoded so far are complete.
+func (c *Codec) IsValid() bool { return c.err == nil }
+
 // Failf records a decoding error. The first error stands.
 func (c *Codec) Failf(format string, arguments ...any) {
 	if c.decoding && c.err == nil {

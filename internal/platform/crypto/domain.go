@@ -44,4 +44,5 @@ const (
 	DomainSignedTransfer
 	DomainDeferralTable
 	DomainParameters
+	DomainWitnesses
 )

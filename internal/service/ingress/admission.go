@@ -40,7 +40,7 @@ type admitter struct {
 
 func (a *admitter) getForwarder(shard protocol.ShardID) *forwarder {
 	if a.forwarders[shard] == nil {
-		a.forwarders[shard] = &forwarder{table: a.table, shard: shard}
+		a.forwarders[shard] = &forwarder{table: a.table, shard: shard, renewWitness: a.renewWitness}
 		a.forwarders[shard].followTerm()
 	}
 	return a.forwarders[shard]
@@ -171,17 +171,19 @@ func (a *admitter) admitIfReady(r *request) {
 		return
 	}
 	forwarder, entries := a.getForwarder(r.Shard), slices.Collect(r.listOpenEntries())
-	r.stage, r.admissionTime, r.admissionTimestamp, r.unfundedEntries = stageAdmitted, a.Loop.Elapsed(), a.Loop.Now(), nil
+	r.stage, r.admissionTime, r.admissionTimestamp, r.waitingEntries = stageAdmitted, a.Loop.Elapsed(), a.Loop.Now(), nil
+	var batch witnessBatch
 	for index := range state.PrefetchTransfers(listTransfers(entries)) {
 		switch e := entries[index]; {
 		case r.stream == nil && a.getRoot().Slots.GetOwner(e.Payer) != r.Shard:
 			a.finishEntry(e) // The requester learns of the slot move from the root.
 		case a.prover.reportIfProvable(e, state, final):
-		case r.WatchOnly || a.admitTransfer(e, state):
+		case r.WatchOnly || a.admitTransfer(e, state, &batch):
 			a.reportPending(e)
 		}
 	}
 	forwarder.addEntries(entries)
+	a.fetchWitnesses(r, &batch)
 }
 
 func isReflected(r *request, final *protocol.HeaderProof) bool {
@@ -194,7 +196,7 @@ func isReflected(r *request, final *protocol.HeaderProof) bool {
 
 // admitTransfer reports whether it has accepted e. Only the head, with the payer's slot, can show that a transfer is
 // inadmissible. An older state may lack the account, so the leader then decides.
-func (a *admitter) admitTransfer(e *entry, state *ledger.State) bool {
+func (a *admitter) admitTransfer(e *entry, state *ledger.State, batch *witnessBatch) bool {
 	root := a.getRoot()
 	switch err := state.CheckAdmission(root, e.transfer); {
 	case slices.ContainsFunc(a.entries[e.Key], func(other *entry) bool { return other.isForwarded && other.BodyHash != e.BodyHash }):
@@ -202,12 +204,16 @@ func (a *admitter) admitTransfer(e *entry, state *ledger.State) bool {
 	case errors.Is(err, ledger.ErrExpired): // The shard's next blocks prove whether the transfer executed in time.
 	case errors.Is(err, ledger.ErrDestinationBusy):
 		a.reportBusy(e, BusyDestination)
-	case ledger.IsBusy(err) || errors.Is(err, ledger.ErrCreditUndecided):
+	case err == nil:
 		e.isForwarded = true
-	case err == nil || state.Header().Height != root.GetHead(e.request.Shard).Height || !state.IsOwner(e.Payer):
+	case ledger.IsBusy(err) || errors.Is(err, ledger.ErrCreditUndecided) || ledger.IsAwaitingWitness(err),
+		state.Header().Height != root.GetHead(e.request.Shard).Height || !state.IsOwner(e.Payer):
+		if a.needsWitness(e, state, batch) {
+			return false
+		}
 		e.isForwarded = true
 	case ledger.IsPremature(err) && root.Timestamp < e.request.admissionTimestamp:
-		e.request.unfundedEntries = append(e.request.unfundedEntries, e)
+		e.request.waitingEntries = append(e.request.waitingEntries, e)
 		return false
 	case errors.Is(err, ledger.ErrDuplicate):
 		a.reportFailure(e, receipt.StatusRefused, errKeyUsed)
@@ -217,23 +223,34 @@ func (a *admitter) admitTransfer(e *entry, state *ledger.State) bool {
 	return e.isOpen
 }
 
-// recheckUnfunded judges r.unfundedEntries by the head at a root block that was proposed after r arrived. An earlier
+// recheckWaiting judges r.waitingEntries by the head at a root block that was proposed after r arrived. An earlier
 // one may lack a credit that had already settled, and a lagging node cannot tell.
-func (a *admitter) recheckUnfunded(r *request) {
-	if len(r.unfundedEntries) == 0 || r.stage != stageAdmitted || a.getRoot().Timestamp < r.admissionTimestamp {
+func (a *admitter) recheckWaiting(r *request) {
+	if len(r.waitingEntries) == 0 || r.stage != stageAdmitted || a.getRoot().Timestamp < r.admissionTimestamp {
 		return
 	}
 	state, _ := a.View.GetCurrentState(r.Shard)
-	if header := state.Header(); header.Height != a.getRoot().GetHead(r.Shard).Height && header.Timestamp < r.admissionTimestamp {
+	if state == nil || state.Header().Height != a.getRoot().GetHead(r.Shard).Height && state.Header().Timestamp < r.admissionTimestamp {
 		return
 	}
-	entries := r.unfundedEntries
-	r.unfundedEntries = nil
+	entries := r.waitingEntries
+	r.waitingEntries = nil
+	a.admitAgain(r, entries)
+}
+
+// admitAgain takes entries of r that have waited for a root block or for proofs.
+func (a *admitter) admitAgain(r *request, entries []*entry) {
+	state, _ := a.View.GetCurrentState(r.Shard)
+	if state == nil || len(entries) == 0 {
+		return // advanceRequests gives up a request that this node cannot serve.
+	}
+	var batch witnessBatch
 	for _, e := range entries {
-		if e.isOpen && a.admitTransfer(e, state) {
+		if e.isOpen && a.admitTransfer(e, state, &batch) {
 			r.admissionTime = a.Loop.Elapsed() // The wait does not count against the leader (L3).
 			a.reportPending(e)
 		}
 	}
 	a.getForwarder(r.Shard).addEntries(entries)
+	a.fetchWitnesses(r, &batch)
 }

@@ -31,8 +31,8 @@ func (b *backlog) pushTransfer(source *senderQueue, item queuedTransfer) {
 	if source.GetTotalWeight() == 0 {
 		b.turns = append(b.turns, source)
 	}
-	source.Push(item.Payer, item, len(item.Payments))
-	b.weight += len(item.Payments)
+	source.Push(item.Payer, item, item.GetWeight())
+	b.weight += item.GetWeight()
 }
 
 // popTransfer removes the next transfer of the senders that have a payer for which isEligible returns true.
@@ -48,10 +48,10 @@ func (b *backlog) popTransfer(isEligible, isSelectable func(protocol.Address) bo
 			remainingCount = len(b.turns)
 		default:
 			item, _ = source.PopFunc(isSelectable)
-			if source.skipCount = len(item.Payments) - 1; source.GetTotalWeight() == 0 {
+			if source.skipCount = item.GetWeight() - 1; source.GetTotalWeight() == 0 {
 				b.turns = b.turns[:len(b.turns)-1]
 			}
-			b.weight -= len(item.Payments)
+			b.weight -= item.GetWeight()
 			return item, true
 		}
 	}
@@ -88,10 +88,10 @@ func (s *senderQueue) trimToWeight(maxWeight int, onRemoved func(queuedTransfer,
 	keptWeights := make(map[protocol.Address]int, len(weights))
 	s.DeleteFunc(func(item queuedTransfer) bool {
 		keptWeight := keptWeights[item.Payer]
-		excess := max(keptWeight+len(item.Payments)-share, 0)
+		excess := max(keptWeight+item.GetWeight()-share, 0)
 		switch {
 		case keptWeight <= share && excess <= spareWeight:
-			keptWeights[item.Payer], spareWeight = keptWeight+len(item.Payments), spareWeight-excess
+			keptWeights[item.Payer], spareWeight = keptWeight+item.GetWeight(), spareWeight-excess
 			return false
 		case keptWeight > 0 || share > 0:
 			onRemoved(item, BusyPayerOverShare)

@@ -20,6 +20,7 @@ type forwarder struct {
 	shard           protocol.ShardID
 	proposed        *ledger.State // After the newest block that this node has executed; nil while proposedVersion is 0.
 	proposedVersion uint32
+	renewWitness    func(*entry) bool // See admitter.renewWitness.
 
 	route       *route
 	term        *rootchain.Term
@@ -141,6 +142,9 @@ func (f *forwarder) refuseUnsent() {
 // applyRefusal extends only a direct refusal to other transfers. A relay can cause one by filling its own share.
 func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 	reason := refusal.Reason
+	if reason == BusyNotExecutable && f.renewWitness(e) {
+		return
+	}
 	switch endTime := f.Loop.Elapsed() + f.getRetryDelay(reason); {
 	case refusal.IsRelayed:
 		f.route.demotePeer(refusal.Relay)

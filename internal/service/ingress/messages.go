@@ -62,7 +62,7 @@ func (s *Submit) Code(c *codec.Codec) {
 	codec.PointerList(c, &s.Transfers, MaxBatchTransfers)
 }
 
-// Forward carries transfers, whose signatures its sender has verified, to the leader of Term.
+// Forward carries transfers, whose signatures and witnesses its sender has verified, to the leader of Term.
 type Forward struct {
 	ID        uint64
 	Origin    protocol.ValidatorID // Gets the Acknowledgement. It differs from the sender if that is a relay.
@@ -84,6 +84,7 @@ func (f *Forward) Code(c *codec.Codec) {
 	codec.Uint(c, &f.Shard)
 	codec.Uint(c, &f.Term)
 	codec.PointerList(c, &f.Transfers, MaxBatchTransfers)
+	protocol.CodeWitnesses(c, f.Transfers)
 	codec.Uint(c, &f.RefusedCount)
 }
 

@@ -3,33 +3,21 @@ package ingress
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
 )
 
 // A state proof takes about 4 kB. Thousands for one resend would fill a member's uplink and delay its votes,
 // so a request with at least minBulkTransfers gets paths into recent blocks, and few state proofs.
-const (
-	minBulkTransfers = 8
-	// stateProofCost allows one client 250 state proofs a second, in requests of any size.
-	stateProofCost = 4 * time.Millisecond
-	// sharedProofCost allows 1,000 a second to all clients of one peer, and to the bulk requests of all local clients.
-	sharedProofCost = time.Millisecond
-	// Clients share these numbers of buckets, which bound the memory of the limiter.
-	localBucketCount, peerBucketCount = 1 << 14, 1 << 6
-)
+const minBulkTransfers = 8
 
 // prover reports the statuses that this node's final states prove.
 type prover struct {
 	*table
-	recent        []recentBlocks // By shard.
-	proofLimiter  bounded.CostLimiter[protocol.ValidatorID]
-	clientLimiter bounded.CostLimiter[requester]
+	recent []recentBlocks // By shard.
 }
 
 // observeBlock reports the transfers that a final block holds or leaves expired. After a gap, it looks up
@@ -40,6 +28,9 @@ func (p *prover) observeBlock(execution *ledger.Execution, final *protocol.Heade
 		outcome := &execution.Outcomes[index]
 		for _, e := range slices.Clone(p.entries[outcome.Key]) {
 			if e.IsDecidedBy(outcome, final.Header.Timestamp) {
+				if e.BodyHash == outcome.BodyHash {
+					e.unpaidProofCount = 0
+				}
 				p.reportProof(e, final, &receipt.TransferProof{Outcome: *outcome, Path: execution.OutcomeTree.Prove(index)})
 			} else {
 				p.reportFailure(e, receipt.StatusRefused, errKeyUsed)
@@ -65,32 +56,18 @@ func (p *prover) reportIfProvable(e *entry, state *ledger.State, final *protocol
 	if isBulk && found && p.reportFromRecent(e, &outcome) {
 		return true
 	}
-	if !p.chargeStateProof(e.request, isBulk) {
+	if p.proofBudget.isExceeded(e.request, isBulk) {
 		if !found || !p.reportFromRecent(e, &outcome) {
 			p.reportBusy(e, BusyNodeFull)
 		}
 		return true
 	}
+	p.proofBudget.chargeProofs(e.request, isBulk, 1)
 	proof, err := state.ProveOutcome(e.Payer, e.Key)
 	if err != nil {
 		return false // The block that gives the payer's slot to this shard is not yet final.
 	}
 	p.reportProof(e, final, &receipt.TransferProof{State: proof})
-	return true
-}
-
-// chargeStateProof reports whether the client of r may have another state proof now, and counts it if so.
-func (p *prover) chargeStateProof(r *request, isBulk bool) bool {
-	now, isShared, client := p.Loop.Elapsed(), isBulk, requester{r.peer, r.Client % localBucketCount}
-	if r.peer != p.Self {
-		isShared, client.client = true, r.Client%peerBucketCount
-	}
-	if p.clientLimiter.IsExceeded(client, now) || isShared && p.proofLimiter.IsExceeded(r.peer, now) {
-		return false
-	}
-	if p.clientLimiter.AddCost(client, stateProofCost, now); isShared {
-		p.proofLimiter.AddCost(r.peer, sharedProofCost, now)
-	}
 	return true
 }
 

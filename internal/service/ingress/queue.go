@@ -11,6 +11,8 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/proposer"
@@ -65,9 +67,9 @@ type Queue struct {
 	// held lists the transfers that no block can hold yet. They take no turn, so they block nothing (S23).
 	held      []queuedTransfer
 	heldQuota *bounded.Quota[requester]
-	// bodyHashes covers ready and held. By transfer key, a held transfer would block an executable one, which
+	// copyHashes covers ready and held. By transfer key, a held transfer would block an executable one, which
 	// members would count against the leader (L3).
-	bodyHashes map[protocol.Hash]bool
+	copyHashes map[protocol.Hash]bool
 	taken      []queuedTransfer // For the block that is being built.
 
 	load loadMeter
@@ -77,10 +79,22 @@ type payerQueue = bounded.FairQueue[protocol.Address, queuedTransfer]
 
 type queuedTransfer struct {
 	*protocol.Transfer
-	bodyHash         protocol.Hash
-	sender, origin   protocol.ValidatorID
-	arrivalTime      time.Duration
-	isPriceUndecided bool // The reason for which it is held.
+	copyHash       protocol.Hash
+	sender, origin protocol.ValidatorID
+	arrivalTime    time.Duration
+}
+
+// computeCopyHash is equal for transfers that execute alike. It covers the witness, or a faulty member could block a
+// transfer with a copy whose proofs are missing or about to expire.
+func computeCopyHash(transfer *protocol.Transfer) protocol.Hash {
+	bodyHash := transfer.BodyHash()
+	if transfer.Witness == nil {
+		return bodyHash
+	}
+	return crypto.SumEncoding(crypto.DomainWitnesses, func(c *codec.Codec) {
+		bodyHash.Code(c)
+		transfer.Witness.Code(c)
+	})
 }
 
 // getShareOwner separates what sender relays from the transfers of its own clients, because any member can make it
@@ -104,7 +118,7 @@ func NewQueue(config QueueConfig) *Queue {
 		batchWeights:    make(map[protocol.Address]int),
 		faults:          make(map[protocol.ValidatorID]error),
 		replies:         make(map[protocol.ValidatorID]*Acknowledgement),
-		bodyHashes:      make(map[protocol.Hash]bool),
+		copyHashes:      make(map[protocol.Hash]bool),
 	}
 	q.unverifiedQuota.MinShare, q.heldQuota.MinShare = minUnverifiedShare, minHeldShare
 	q.verifier = verifier{loop: config.Loop, source: q}
@@ -167,7 +181,7 @@ func (q *Queue) addUnverified(sender, origin protocol.ValidatorID, transfers []*
 	for _, transfer := range transfers {
 		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now}
 		if reason := checkShare(source, transfer.Payer, maxPayers, maxBacklog); reason != NotBusy {
-			q.unverifiedQuota.Release(item.getOwner(), len(transfer.Payments))
+			q.unverifiedQuota.Release(item.getOwner(), transfer.GetWeight())
 			q.refuseTransfer(item, reason)
 			continue
 		}
@@ -207,7 +221,7 @@ func (q *Queue) takeBatch(isOnLoop bool) (batch []*protocol.Transfer, finishBatc
 			item := candidates[index]
 			if err := q.checkAdmission(state, item.Transfer); !isDecided(err) {
 				items, admissionErrors, batch = append(items, item), append(admissionErrors, err), append(batch, item.Transfer)
-				weight += len(item.Payments)
+				weight += item.GetWeight()
 			}
 		}
 	}
@@ -225,7 +239,7 @@ func (q *Queue) addVerified(items []queuedTransfer, admissionErrors []error, inv
 		q.faults[items[index].sender] = fmt.Errorf("forwarded transfer %s: %w", items[index].ID, protocol.ErrInvalidSignature)
 	}
 	for index, item := range items {
-		if q.faults[item.sender] == nil && !q.bodyHashes[item.bodyHash] {
+		if q.faults[item.sender] == nil && !q.copyHashes[item.copyHash] {
 			q.addTransfer(item, admissionErrors[index])
 		}
 	}
@@ -242,12 +256,12 @@ func (q *Queue) takeUnverified(missingCount, maxPayments int) (items []queuedTra
 		if !found {
 			break
 		}
-		if q.unverifiedQuota.Release(item.getOwner(), len(item.Payments)); q.faults[item.sender] != nil {
+		if q.unverifiedQuota.Release(item.getOwner(), item.GetWeight()); q.faults[item.sender] != nil {
 			continue
 		}
-		if item.bodyHash = item.BodyHash(); !q.bodyHashes[item.bodyHash] {
-			items, transfers, weight = append(items, item), append(transfers, item.Transfer), weight+len(item.Payments)
-			q.batchWeights[item.Payer] += len(item.Payments)
+		if item.copyHash = computeCopyHash(item.Transfer); !q.copyHashes[item.copyHash] {
+			items, transfers, weight = append(items, item), append(transfers, item.Transfer), weight+item.GetWeight()
+			q.batchWeights[item.Payer] += item.GetWeight()
 		}
 	}
 	return items, transfers
@@ -283,14 +297,13 @@ func (q *Queue) addTransfer(item queuedTransfer, err error) {
 	}
 	switch {
 	case err == nil:
-		q.ready.Push(item.Payer, item, len(item.Payments))
-		q.bodyHashes[item.bodyHash] = true
+		q.ready.Push(item.Payer, item, item.GetWeight())
+		q.copyHashes[item.copyHash] = true
 	case isDecided(err):
 	case errors.Is(err, ledger.ErrDestinationBusy):
 		q.refuseTransfer(item, BusyDestination)
-	case q.isTimely(item) && q.heldQuota.Reserve(item.getOwner(), len(item.Payments)) == nil:
-		item.isPriceUndecided = errors.Is(err, ledger.ErrPriceUndecided)
-		q.held, q.bodyHashes[item.bodyHash] = append(q.held, item), true
+	case q.isTimely(item) && !errors.Is(err, ledger.ErrUnusableWitness) && q.heldQuota.Reserve(item.getOwner(), item.GetWeight()) == nil:
+		q.held, q.copyHashes[item.copyHash] = append(q.held, item), true
 	default:
 		q.refuseTransfer(item, BusyNotExecutable)
 	}
@@ -322,7 +335,7 @@ func (q *Queue) getReply(origin protocol.ValidatorID) *Acknowledgement {
 func (q *Queue) Flush() {
 	q.verifier.verifyRemainder()
 	q.unverified.trimToWeight(max(maxQueuedPayments-q.ready.GetTotalWeight()-q.verifyingWeight, 0), func(item queuedTransfer, reason BusyReason) {
-		q.unverifiedQuota.Release(item.getOwner(), len(item.Payments))
+		q.unverifiedQuota.Release(item.getOwner(), item.GetWeight())
 		q.refuseTransfer(item, reason)
 	})
 	for _, origin := range slices.Sorted(maps.Keys(q.replies)) {
@@ -333,7 +346,7 @@ func (q *Queue) Flush() {
 }
 
 // HasTransfers reports whether any transfer waits for a block.
-func (q *Queue) HasTransfers() bool { return len(q.bodyHashes) > 0 || q.CountWaiting() > 0 }
+func (q *Queue) HasTransfers() bool { return len(q.copyHashes) > 0 || q.CountWaiting() > 0 }
 
 // CountWaiting returns the queued payments, verified or not.
 func (q *Queue) CountWaiting() int {
@@ -351,7 +364,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 	q.held = nil
 	depositCount := 0
 	takeTransfer := func(item queuedTransfer, err error) (paymentCount int) {
-		delete(q.bodyHashes, item.bodyHash)
+		delete(q.copyHashes, item.copyHash)
 		if err == nil && item.Payments[0].IsDeposit() {
 			// Build would exclude the surplus, and members would take the spare capacity for censorship (L3).
 			if depositCount++; depositCount > protocol.MaxBlockDeposits {
@@ -363,7 +376,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 			return 0
 		}
 		q.taken, transfers = append(q.taken, item), append(transfers, item.Transfer)
-		return len(item.Payments)
+		return item.GetWeight()
 	}
 	checkedState := parent
 	if q.CountWaiting() <= maxPayments {
@@ -382,7 +395,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 		}
 		item := q.ready.Pop()
 		free -= takeTransfer(item, q.checkAdmission(checkedState, item.Transfer))
-		takenCounts[item.Payer] += len(item.Payments)
+		takenCounts[item.Payer] += item.GetWeight()
 		hasShare := takenCounts[item.Payer] >= max(free, maxPayments/minShareDivisor) && len(takenCounts) > 1 && !isDraining
 		if hasShare && q.ready.GetWeight(item.Payer) > 0 && maxPayments-free >= proposer.FullBlockPayments {
 			q.config.Controller.MarkFull()
@@ -391,7 +404,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 	}
 	free := maxPayments
 	for _, item := range held {
-		q.heldQuota.Release(item.getOwner(), len(item.Payments))
+		q.heldQuota.Release(item.getOwner(), item.GetWeight())
 		err := ledger.ErrBlockFull
 		if free > 0 {
 			err = q.checkAdmission(parent, item.Transfer)
@@ -426,9 +439,9 @@ func (q *Queue) TakeReplacements(included []*protocol.Transfer) (transfers []*pr
 				break
 			}
 		}
-		delete(q.bodyHashes, item.bodyHash)
+		delete(q.copyHashes, item.copyHash)
 		servedPayers[item.Payer] = true
-		q.taken, transfers, missingCount = append(q.taken, item), append(transfers, item.Transfer), missingCount-len(item.Payments)
+		q.taken, transfers, missingCount = append(q.taken, item), append(transfers, item.Transfer), missingCount-item.GetWeight()
 	}
 	return transfers
 }
@@ -446,8 +459,8 @@ func (q *Queue) verifyReplacements(isUnserved func(protocol.Address) bool, missi
 		if !found {
 			break
 		}
-		q.unverifiedQuota.Release(item.getOwner(), len(item.Payments))
-		if item.bodyHash = item.BodyHash(); q.faults[item.sender] != nil || q.bodyHashes[item.bodyHash] {
+		q.unverifiedQuota.Release(item.getOwner(), item.GetWeight())
+		if item.copyHash = computeCopyHash(item.Transfer); q.faults[item.sender] != nil || q.copyHashes[item.copyHash] {
 			continue
 		}
 		err := q.checkAdmission(state, item.Transfer)
@@ -455,23 +468,13 @@ func (q *Queue) verifyReplacements(isUnserved func(protocol.Address) bool, missi
 			continue
 		}
 		items, admissionErrors, batch = append(items, item), append(admissionErrors, err), append(batch, item.Transfer)
-		if weight += len(item.Payments); err == nil {
-			admittedPayers[item.Payer], missingCount = true, missingCount-len(item.Payments)
+		if weight += item.GetWeight(); err == nil {
+			admittedPayers[item.Payer], missingCount = true, missingCount-item.GetWeight()
 		}
 	}
 	if len(batch) > 0 {
 		q.addVerified(items, admissionErrors, compute.GetEngine(q.config.Loop).VerifyTransfers(batch))
 	}
-}
-
-// ListDeferred returns the held transfers for ledger.Draft.Deferred.
-func (q *Queue) ListDeferred() (transfers []*protocol.Transfer) {
-	for _, item := range q.held {
-		if item.isPriceUndecided {
-			transfers = append(transfers, item.Transfer)
-		}
-	}
-	return transfers
 }
 
 // ReturnExclusions takes the transfers that Build has left out of the block.

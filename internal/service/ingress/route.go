@@ -91,7 +91,7 @@ func (r *route) getHedgeDelay() time.Duration {
 // queueEntry adds e, if it is needed, for the next sendUnsent.
 func (r *route) queueEntry(e *entry) {
 	if r.isNeeded(e) {
-		r.unsent.Push(requesterPayer{e.request.requester, e.Payer}, e, len(e.transfer.Payments))
+		r.unsent.Push(requesterPayer{e.request.requester, e.Payer}, e, e.transfer.GetWeight())
 	}
 }
 
@@ -119,7 +119,7 @@ func (r *route) sendNext(p *path) {
 		if index < 0 {
 			index, messages = len(messages), append(messages, &transmission{path: p, sendTime: now, dueTime: now + r.getHedgeDelay()})
 		}
-		t, entrySize := messages[index], codec.MeasureSize(e.transfer)
+		t, entrySize := messages[index], codec.MeasureSize(e.transfer)+e.transfer.Witness.GetSize()
 		t.entries, t.size, size, count = append(t.entries, e), t.size+entrySize, size+entrySize, count+1
 	}
 	for _, t := range messages {

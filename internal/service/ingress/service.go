@@ -3,7 +3,8 @@
 //
 // Every node keeps one table of open transfers in its Service. A node that does not serve the payer's shard verifies
 // their signatures, routes them to a member, and verifies its proofs. A member verifies them again, checks them against its
-// final state and forwards them to the leader. Both hops use the same route: every message is acknowledged, no peer
+// final state, attaches the proofs that their payees need (witness.go) and forwards them to the leader.
+// Both hops use the same route: every message is acknowledged, no peer
 // gets more unacknowledged bytes than it has shown to carry (L9), and a silent or refusing peer is replaced (L7).
 //
 // Shares are counted in payments. Routes and the leader's verification are fair among the payers of each requester.
@@ -194,7 +195,7 @@ func (s *Service) advanceRequests() {
 			if r.stage == stageWaiting {
 				s.admitter.admitIfReady(r)
 			}
-			s.admitter.recheckUnfunded(r)
+			s.admitter.recheckWaiting(r)
 		case r.stream != nil:
 			s.router.routeRequest(r)
 		default:

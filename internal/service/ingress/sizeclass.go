@@ -7,7 +7,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// sizeClass groups the transfers whose payment counts are within a factor of two. A requester has a separate share
+// sizeClass groups the transfers whose weights are within a factor of two. A requester has a separate share
 // of the table and of the verifier for each class, so its batches cannot displace its small transfers, which may be
 // those of other clients. Unlike unverified payers, classes are too few for a requester to take all shares.
 type sizeClass int
@@ -15,7 +15,7 @@ type sizeClass int
 // getSizeClass returns the class of the largest of transfers.
 func getSizeClass(transfers ...*protocol.Transfer) (class sizeClass) {
 	for _, transfer := range transfers {
-		class = max(class, sizeClass(bits.Len(uint(len(transfer.Payments)))))
+		class = max(class, sizeClass(bits.Len(uint(transfer.GetWeight()))))
 	}
 	return class
 }

@@ -47,7 +47,7 @@ type request struct {
 	guarantee           *guarantee // Of an accepted submission of this node's client.
 
 	admissionTimestamp protocol.Timestamp
-	unfundedEntries    []*entry // Until a root block from admissionTimestamp on.
+	waitingEntries     []*entry // Until a root block from admissionTimestamp on.
 	isAccepted         bool     // The requester has been told StatusPending.
 }
 
@@ -70,6 +70,8 @@ type entry struct {
 	checkedVersion uint32               // The forwarder's proposedVersion when isProposed was last computed.
 	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
 	offerTime      time.Duration
+	// unpaidProofCount is the number of proofs that were fetched for its payees. It becomes 0 if the transfer executes.
+	unpaidProofCount int
 	// forwardRootHeight is the final root height when it was first sent directly to the current leader, or unsentRootHeight.
 	forwardRootHeight protocol.RootHeight
 }
@@ -88,17 +90,19 @@ func (r *request) listOpenEntries() iter.Seq[*entry] {
 // table holds the open transfers of this node's clients and peers, and sends their events.
 type table struct {
 	*environment
-	entries    map[protocol.TransferKey][]*entry
-	requests   []*request // In arrival order. A finished one stays until the next scan.
-	quota      *bounded.EvictingQuota
-	outbox     outbox
-	guarantees guaranteeTable
+	entries     map[protocol.TransferKey][]*entry
+	requests    []*request // In arrival order. A finished one stays until the next scan.
+	quota       *bounded.EvictingQuota
+	outbox      outbox
+	guarantees  guaranteeTable
+	proofBudget proofBudget
 }
 
 func newTable(env *environment) *table {
 	return &table{
 		environment: env, entries: make(map[protocol.TransferKey][]*entry), quota: bounded.NewEvictingQuota(maxOpenPayments),
 		outbox: outbox{loop: env.Loop, pending: make(map[outboxKey]*Notification)}, guarantees: newGuaranteeTable(),
+		proofBudget: proofBudget{environment: env},
 	}
 }
 
@@ -214,10 +218,19 @@ func (t *table) closeEntry(e *entry) {
 		return
 	}
 	e.isOpen = false
+	t.chargeUnpaidProofs(e)
 	if others := slices.DeleteFunc(t.entries[e.Key], func(other *entry) bool { return other == e }); len(others) > 0 {
 		t.entries[e.Key] = others
 	} else {
 		delete(t.entries, e.Key)
+	}
+}
+
+// chargeUnpaidProofs keeps a client from making validators fetch proofs at no cost.
+func (t *table) chargeUnpaidProofs(e *entry) {
+	if e.unpaidProofCount > 0 {
+		t.proofBudget.chargeProofs(e.request, false, e.unpaidProofCount)
+		e.unpaidProofCount = 0
 	}
 }
 

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -112,7 +113,7 @@ func (q *jobQueue) takeBatch(bool) (batch []*protocol.Transfer, finishBatch func
 // validateTransfers applies the checks that need neither state nor signature to a peer's transfers.
 func validateTransfers(network protocol.NetworkID, transfers []*protocol.Transfer) error {
 	for _, transfer := range transfers {
-		if err := transfer.Validate(network); err != nil {
+		if err := cmp.Or(transfer.Validate(network), transfer.VerifyWitness()); err != nil {
 			return fmt.Errorf("transfer %s: %w", transfer.ID, err)
 		}
 	}

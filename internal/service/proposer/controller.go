@@ -206,10 +206,10 @@ func MeasureSize(block *protocol.ShardBlock) int {
 	return CountPayments(block.Body.Transfers) + int(creditCount)/creditsPerPayment
 }
 
-// CountPayments returns the sum of the payees of transfers.
+// CountPayments returns the weight of transfers: their payees, and their witnesses in the same unit.
 func CountPayments(transfers []*protocol.Transfer) (count int) {
 	for _, transfer := range transfers {
-		count += len(transfer.Payments)
+		count += transfer.GetWeight()
 	}
 	return count
 }

@@ -39,7 +39,7 @@ func (c *Config) reserveWeight(quota *bounded.EvictingQuota, peer protocol.Valid
 
 // getWeight estimates the memory that serving the request takes.
 func (r *Request) getWeight() int {
-	weight := 1 + len(r.After)
+	weight := 1 + len(r.After) + len(r.Payees)/2
 	if r.Operation.isBulkRead() {
 		weight += bulkReadWeight
 	}

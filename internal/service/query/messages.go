@@ -16,6 +16,7 @@ type Operation uint8
 // The operations.
 const (
 	OperationBalance Operation = iota
+	OperationPayees
 	OperationChunk
 	OperationBlocks
 )
@@ -33,9 +34,10 @@ type Request struct {
 	MinHeight   protocol.Height      // The member also waits until its final state has this height.
 	SlotVersion protocol.SlotVersion // Of the slot table by which the sender selected Shard.
 
-	Address protocol.Address // Of OperationBalance.
-	Height  protocol.Height  // The state of OperationChunk, or the first block of OperationBlocks.
-	Index   uint32           // Of OperationChunk.
+	Address protocol.Address   // Of OperationBalance.
+	Payees  []protocol.Address // Of OperationPayees.
+	Height  protocol.Height    // The state of OperationChunk, or the first block of OperationBlocks.
+	Index   uint32             // Of OperationChunk.
 }
 
 // Kind implements host.Message.
@@ -51,10 +53,13 @@ func (r *Request) Code(c *codec.Codec) {
 	codec.List(c, &r.After, receipt.MaxTokens+1) // GetBalance adds one.
 	codec.Uint(c, &r.MinHeight)
 	codec.Uint(c, &r.SlotVersion)
-	if r.Operation.isBulkRead() {
+	switch {
+	case r.Operation.isBulkRead():
 		codec.Uint(c, &r.Height)
 		codec.Uint(c, &r.Index)
-	} else {
+	case r.Operation == OperationPayees:
+		codec.List(c, &r.Payees, protocol.MaxPayees)
+	default:
 		r.Address.Code(c)
 	}
 }
@@ -96,6 +101,7 @@ type Response struct {
 	ID      uint64
 	Result  Result
 	Balance *receipt.BalanceProof
+	Payees  *ProvedPayees
 	Data    [][]byte // One chunk, or encoded blocks.
 }
 
@@ -107,5 +113,6 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Uint(c, &r.ID)
 	codec.Enum(c, &r.Result, ResultOutOfRange)
 	codec.Optional(c, &r.Balance)
+	codec.Optional(c, &r.Payees)
 	codec.ListFunc(c, &r.Data, maxPageBlocks, func(c *codec.Codec, data *[]byte) { c.Bytes(data, protocol.MaxMessageSize) })
 }

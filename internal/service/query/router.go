@@ -22,7 +22,7 @@ const (
 	// member that accepts, up to maxTimeoutDoublings times.
 	resultTimeoutRounds = 6
 	maxTimeoutDoublings = 2
-	// balanceTimeoutRounds replaces both for a balance, which is cheap to request again.
+	// balanceTimeoutRounds replaces both for a balance or payees, which are cheap to request again.
 	balanceTimeoutRounds = 4
 	// maxRefusals is the number of members that must refuse a call before it fails. It is also the
 	// number of attempts that are made without delay.
@@ -203,7 +203,7 @@ func (r *router) scanCalls() (hasCalls bool) {
 }
 
 func (c *call) getResultTimeout(round time.Duration) time.Duration {
-	if c.Operation == OperationBalance {
+	if !c.Operation.isBulkRead() {
 		return balanceTimeoutRounds * round
 	}
 	return resultTimeoutRounds * round << min(c.acceptCount, maxTimeoutDoublings)
@@ -260,8 +260,11 @@ func (r *router) handleRefusal(c *call, result Result) {
 // handleResult takes the result of a read from any member that was asked.
 func (r *router) handleResult(from protocol.ValidatorID, c *call, response *Response) error {
 	var final *protocol.HeaderProof
-	if response.Balance != nil {
+	switch {
+	case c.Operation == OperationBalance && response.Balance != nil:
 		final = &response.Balance.Final
+	case c.Operation == OperationPayees && response.Payees != nil:
+		final = &response.Payees.Final
 	}
 	err := r.processAnswer(from, response, final, func() error {
 		if c.isDone {

@@ -190,7 +190,7 @@ func (s *server) isReady(t *task) bool {
 	}
 	// A balance also needs the block that gives the account's slot to the shard. proveBalance checks the tokens.
 	state := s.replicas[t.Shard].getState()
-	return state.Header().Height >= t.MinHeight && (t.Operation.isBulkRead() || state.IsOwner(t.Address) || slots.GetOwner(t.Address) != t.Shard)
+	return state.Header().Height >= t.MinHeight && (t.Operation != OperationBalance || state.IsOwner(t.Address) || slots.GetOwner(t.Address) != t.Shard)
 }
 
 func (s *server) startIfReady(t *task) {
@@ -202,7 +202,11 @@ func (s *server) startIfReady(t *task) {
 		s.bulkQueue.push(t)
 		return
 	}
-	response := s.replicas[t.Shard].proveBalance(&t.Request)
+	prove := s.replicas[t.Shard].proveBalance
+	if t.Operation == OperationPayees {
+		prove = s.replicas[t.Shard].provePayees
+	}
+	response := prove(&t.Request)
 	if t.isWaiting = response == nil; !t.isWaiting {
 		s.completeTask(t, *response)
 	}

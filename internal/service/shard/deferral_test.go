@@ -61,7 +61,6 @@ func TestL3PayersThatAreCreatedLateCauseNoVoteAgainstTheLeader(t *testing.T) {
 
 // Shard 0 loses its quorum while its leader pushes a first credit for a payee in shard 1.
 func TestS23SmallPaymentToANewPayeeDoesNotWaitForAStalledCommittee(t *testing.T) {
-	const accountPrice = 1000
 	n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.AccountPrice = accountPrice })
 	n.world.RunFor(5 * time.Second)
 	term, payee := n.getTerm(), ledgertest.FindAccount(n.root.Slots.SlotTable, 1, accountCount).Public()

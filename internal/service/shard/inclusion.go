@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,13 +14,13 @@ const inclusionLanePayments = protocol.MaxBlockPayments / 8
 // checkEscalatedTransfer limits a transfer to one seat's share of the lane, so that one block has capacity
 // for a request from every member. It does not check the signature.
 func checkEscalatedTransfer(network protocol.NetworkID, committee *protocol.Committee, transfer *protocol.Transfer) error {
-	if limit := max(inclusionLanePayments/committee.Size(), 1); len(transfer.Payments) > limit {
-		return fmt.Errorf("escalated transfer %s has %d payees, expected at most %d", transfer.ID, len(transfer.Payments), limit)
+	if limit := max(inclusionLanePayments/committee.Size(), 1); transfer.GetWeight() > limit {
+		return fmt.Errorf("escalated transfer %s has the weight %d, expected at most %d", transfer.ID, transfer.GetWeight(), limit)
 	}
 	if len(transfer.Payments) > 0 && transfer.Payments[0].IsDeposit() {
 		return fmt.Errorf("escalated transfer %s is a deposit, of which a block holds only %d", transfer.ID, protocol.MaxBlockDeposits)
 	}
-	return transfer.Validate(network)
+	return cmp.Or(transfer.Validate(network), transfer.VerifyWitness())
 }
 
 // escalatedTransfer is a transfer and the member that sent it.

@@ -138,7 +138,6 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool, now time.Durat
 		Term:        l.term.Number,
 		Closing:     isClosing,
 		Transfers:   append(requested, l.queue.TakeTransfers(parent, paymentLimit)...),
-		Deferred:    l.queue.ListDeferred(),
 		SlotRecords: l.importer.getRecords(),
 		Load:        l.queue.ReportLoad(),
 		CreditLimit: creditLimit,

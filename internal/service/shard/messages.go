@@ -115,6 +115,7 @@ func (e *Escalation) Code(c *codec.Codec) {
 	codec.Uint(c, &e.Shard)
 	codec.Uint(c, &e.Term)
 	codec.Required(c, &e.Transfer)
+	protocol.CodeWitnesses(c, []*protocol.Transfer{e.Transfer})
 }
 
 // InclusionRequest is a member's copy of an Escalation for the leader. The member votes to end the

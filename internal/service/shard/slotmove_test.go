@@ -17,16 +17,16 @@ import (
 
 func (n *network) newTransferFrom(payer *protocol.SigningKey) *protocol.Transfer {
 	transfer := n.newTransfer()
-	transfer.Payer = payer.Public()
+	transfer.Payer, transfer.Payments[0].Amount = payer.Public(), max(n.root.Parameters.AccountPrice, 1)
 	transfer.Sign(payer)
 	return transfer
 }
 
 // startMove loads shard 0 until a move starts, and returns an account in one of its slots.
-func startMove(t *testing.T) (*network, *protocol.SigningKey) {
-	n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) {
+func startMove(t *testing.T, adjustments ...func(*protocol.Parameters)) (*network, *protocol.SigningKey) {
+	n := startNetwork(t, longEpoch, append(adjustments, func(parameters *protocol.Parameters) {
 		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = 1, 0, time.Second
-	})
+	})...)
 	var payers []*protocol.SigningKey
 	for index := range uint64(accountCount) {
 		if key := protocol.DeriveDevelopmentKey(index); n.root.Slots.GetOwner(key.Public()) == 0 {

@@ -8,9 +8,6 @@ import { readPayment, readTransfer } from "./transfer.js";
 /** The index, in a cursor, of a block's first payout. */
 export const FIRST_PAYOUT_INDEX = 8192;
 
-const SLOT_IMPORT_BIT = 1;
-const DEFERRALS_BIT = 2;
-
 /** Decodes a BodyProof, and checks that the block of header holds it. */
 export function verifyBody(data: Uint8Array, header: Pick<ShardHeader, "payloadRoot">) {
   const { body, path } = decodeValue(data, (reader) => ({ body: readHashed(reader, Domain.ShardBody, readBody), path: readPath(reader) }));
@@ -30,16 +27,12 @@ function readBody(reader: Reader) {
   const payouts = reader.readList(readPayment);
   reader.readList(() => [readNumbers(), reader.skipUints(2)]); // slot_changes
   reader.readList(() => [readNumbers(), reader.readUint()]); // slot_exports
-  const presenceMask = reader.readEnum(SLOT_IMPORT_BIT | DEFERRALS_BIT);
-  if (presenceMask & SLOT_IMPORT_BIT) {
+  if (reader.readEnum(1)) {
     reader.skipUints(2); // slot_import's start_height and stage
     readNumbers();
     for (let table = 0; table < 3; table++) reader.readBytes();
   }
-  if (presenceMask & DEFERRALS_BIT) {
-    reader.readUint(); // final_height
-    reader.readList(() => reader.readHash());
-  }
+  if (reader.readEnum(1)) reader.readHash(); // witness_hash
   return { payouts };
 }
 

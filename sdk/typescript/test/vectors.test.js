@@ -344,7 +344,7 @@ async function startEmptyNode() {
   return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
 }
 
-test("a body with a slot import and deferrals proves its payouts", () => {
+test("a body with a slot import and a witness hash proves its payouts", () => {
   const { payouts } = verifyBody(getVector("body_proof"), { payloadRoot: getVector("body_payload_root") });
   assert.deepEqual(payouts, decodeTransfer(getVector("transfer")).payments.slice(0, 1));
 });

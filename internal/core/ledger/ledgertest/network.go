@@ -99,6 +99,24 @@ func (n *Network) NewBatch(payer Account, payments ...protocol.Payment) *protoco
 	return transfer
 }
 
+// AttachWitness returns transfer with the proofs that the next block of its shard needs, if it lacks any.
+func (n *Network) AttachWitness(transfer *protocol.Transfer) *protocol.Transfer {
+	payees, isComplete := n.States[n.Root.Slots.GetOwner(transfer.Payer)].ListWitnessPayees(n.Root, transfer)
+	if isComplete {
+		return transfer
+	}
+	if _, found := n.Root.blocks[n.Root.Height]; !found {
+		n.Root.AddBlock(RootInterval)
+	}
+	var proofs []*protocol.PayeeProof
+	for _, payee := range payees {
+		state := n.States[n.Root.Slots.GetOwner(payee)]
+		final := &protocol.HeaderProof{Header: *state.Header(), Root: protocol.RootProof{Header: protocol.RootHeader{Height: n.Root.Height}}}
+		proofs = append(proofs, state.ProvePayees(final, []protocol.Address{payee})...)
+	}
+	return transfer.WithWitness(proofs...)
+}
+
 // GetDeliveries returns one delivery from each shard that has final credits for destination to apply.
 func (n *Network) GetDeliveries(destination protocol.ShardID) []*protocol.Delivery {
 	var deliveries []*protocol.Delivery
@@ -110,10 +128,14 @@ func (n *Network) GetDeliveries(destination protocol.ShardID) []*protocol.Delive
 	return deliveries
 }
 
-// BuildBlock returns the next block of shard, with transfers and GetDeliveries, and does not make it
+// BuildBlock returns the next block of shard, with transfers, their witnesses and GetDeliveries, and does not make it
 // final. It panics if a transfer is inadmissible.
 func (n *Network) BuildBlock(shard protocol.ShardID, transfers ...*protocol.Transfer) *ledger.Execution {
-	execution, exclusions := n.States[shard].Build(n.Root, ledger.Draft{Deliveries: n.GetDeliveries(shard), Transfers: transfers})
+	draft := ledger.Draft{Deliveries: n.GetDeliveries(shard)}
+	for _, transfer := range transfers {
+		draft.Transfers = append(draft.Transfers, n.AttachWitness(transfer))
+	}
+	execution, exclusions := n.States[shard].Build(n.Root, draft)
 	if len(exclusions) > 0 {
 		panic(fmt.Sprintf("ledgertest: %d transfers are inadmissible: %v", len(exclusions), exclusions[0].Err))
 	}

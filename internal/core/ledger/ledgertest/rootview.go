@@ -17,11 +17,19 @@ type RootView struct {
 	Payouts   map[protocol.ShardID][]protocol.Payment // since genesis
 	Slots     protocol.SlotMap
 	Term      protocol.TermNumber // of every shard
+
+	blocks map[protocol.RootHeight]rootBlock // those that AddBlock has added
+}
+
+type rootBlock struct {
+	timestamp protocol.Timestamp
+	heads     []*protocol.ShardHeader
 }
 
 // NewRootView returns the view at genesis.
 func NewRootView(genesis *protocol.Genesis) *RootView {
 	view := &RootView{Timestamp: genesis.Timestamp, Busy: make(map[protocol.ShardID]bool)}
+	view.blocks = make(map[protocol.RootHeight]rootBlock)
 	view.Slots.SlotTable = protocol.NewSlotTable(len(genesis.Shards))
 	for shard := range genesis.Shards {
 		view.Headers = append(view.Headers, []*protocol.ShardHeader{genesis.GetShardHeader(protocol.ShardID(shard))})
@@ -35,6 +43,11 @@ func (v *RootView) AddBlock(interval time.Duration, headers ...*protocol.ShardHe
 	for _, header := range headers {
 		v.Headers[header.Shard] = append(v.Headers[header.Shard], header)
 	}
+	block := rootBlock{timestamp: v.Timestamp}
+	for shard := range protocol.ShardID(len(v.Headers)) {
+		block.heads = append(block.heads, v.GetHead(shard))
+	}
+	v.blocks[v.Height] = block
 }
 
 // GetHeight implements ledger.RootView.
@@ -54,6 +67,15 @@ func (v *RootView) FindOutboxRoot(shard protocol.ShardID, height protocol.Height
 		return protocol.Hash{}, false
 	}
 	return v.Headers[shard][height].OutboxRoot, true
+}
+
+// FindHeadState implements ledger.RootView. It confirms no staged credit, and ignores slot moves.
+func (v *RootView) FindHeadState(shard protocol.ShardID, height protocol.RootHeight) (protocol.HeadState, protocol.Timestamp, bool) {
+	block, found := v.blocks[height]
+	if !found || v.Height-height >= protocol.MaxPayeeProofAge {
+		return protocol.HeadState{}, 0, false
+	}
+	return protocol.HeadState{StateRoot: block.heads[shard].StateRoot}, block.timestamp, true
 }
 
 // IsAcceptingCredits implements ledger.RootView.

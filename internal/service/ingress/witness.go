@@ -1,0 +1,130 @@
+package ingress
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/protocol"
+)
+
+// pendingWitness collects the proofs for one entry, which may come from several shards.
+type pendingWitness struct {
+	*entry
+	proofs       []*protocol.PayeeProof
+	missingCount int
+	// isOutdated says that a payee is absent at a root block from before the request's arrival. Its first credit may
+	// have settled in between.
+	isOutdated bool
+	err        error
+}
+
+// witnessBatch groups the payees of one request's entries by shard, and asks for each payee once.
+type witnessBatch struct {
+	payees  [][]protocol.Address // By shard.
+	waiters map[protocol.Address][]*pendingWitness
+}
+
+// needsWitness reports whether the transfer of e lacks a usable proof of a payee, and adds e to batch if so.
+func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBatch) bool {
+	root := a.getRoot()
+	payees, isComplete := state.ListWitnessPayees(root, e.transfer)
+	if isComplete {
+		return false
+	}
+	if e.transfer = e.transfer.WithWitness(); len(payees) == 0 {
+		return false
+	}
+	if a.proofBudget.isExceeded(e.request, false) {
+		a.getForwarder(e.request.Shard).refuseEntry(e, BusyNodeFull)
+		return true
+	}
+	if batch.waiters == nil {
+		*batch = witnessBatch{make([][]protocol.Address, len(root.Shards)), make(map[protocol.Address][]*pendingWitness)}
+	}
+	pending := &pendingWitness{entry: e, missingCount: len(payees)}
+	for _, payee := range payees {
+		if shard := root.Slots.GetOwner(payee); batch.waiters[payee] == nil {
+			batch.payees[shard] = append(batch.payees[shard], payee)
+		}
+		batch.waiters[payee] = append(batch.waiters[payee], pending)
+	}
+	return true
+}
+
+// fetchWitnesses admits each entry of batch again once its proofs have arrived, so a slow shard delays only its own payees.
+func (a *admitter) fetchWitnesses(r *request, batch *witnessBatch) {
+	for shard, shardPayees := range batch.payees {
+		for payees := range slices.Chunk(shardPayees, protocol.MaxPayees) {
+			a.View.ProvePayees(a.getCaller(r), protocol.ShardID(shard), payees, func(proved *query.ProvedPayees, err error) {
+				completed := batch.addProofs(r, payees, proved, err)
+				a.Loop.Post(func() { a.attachWitnesses(r, completed) }) // An error may come before ProvePayees returns.
+			})
+		}
+	}
+}
+
+// getCaller gives each peer one share of this node's reads, because it could invent clients.
+func (a *admitter) getCaller(r *request) query.Caller {
+	if r.peer != a.Self {
+		return query.Caller{ID: ^query.ClientID(r.peer)}
+	}
+	return query.Caller{ID: r.Client}
+}
+
+// addProofs takes the result of one read, and returns the witnesses that wait for no other.
+func (b *witnessBatch) addProofs(r *request, payees []protocol.Address, proved *query.ProvedPayees, err error) (completed []*pendingWitness) {
+	for index, payee := range payees {
+		for _, pending := range b.waiters[payee] {
+			if err != nil {
+				pending.err = err
+			} else {
+				proof := proved.Proofs[index]
+				pending.proofs = append(pending.proofs, proof)
+				pending.isOutdated = pending.isOutdated || !proof.Exists && proved.Final.Root.Header.Timestamp < r.admissionTimestamp
+			}
+			if pending.missingCount--; pending.missingCount == 0 {
+				completed = append(completed, pending)
+			}
+		}
+	}
+	return completed
+}
+
+func (a *admitter) attachWitnesses(r *request, completed []*pendingWitness) {
+	var entries []*entry
+	for _, pending := range completed {
+		e := pending.entry
+		switch e.unpaidProofCount += len(pending.proofs); {
+		case !e.isOpen:
+			a.chargeUnpaidProofs(e)
+		case e.isForwarded || r.stage != stageAdmitted || a.forwarders[r.Shard] == nil:
+		case errors.Is(pending.err, query.ErrBusy):
+			a.forwarders[r.Shard].refuseEntry(e, BusyNodeFull)
+		case pending.err != nil:
+			a.forwarders[r.Shard].refuseEntry(e, BusyDestination)
+		case pending.isOutdated:
+			r.waitingEntries = append(r.waitingEntries, e)
+		default:
+			e.transfer, entries = e.transfer.WithWitness(pending.proofs...), append(entries, e)
+		}
+	}
+	a.admitAgain(r, entries)
+	a.recheckWaiting(r)
+}
+
+// renewWitness takes an entry that the leader could not execute. It reports whether this node's state shows the witness
+// as the cause, and then admits the entry again.
+func (a *admitter) renewWitness(e *entry) bool {
+	state, _ := a.View.GetCurrentState(e.request.Shard)
+	if state == nil {
+		return false
+	}
+	if _, isComplete := state.ListWitnessPayees(a.getRoot(), e.transfer); isComplete {
+		return false
+	}
+	e.isForwarded, e.isOffered = false, false
+	a.admitAgain(e.request, []*entry{e})
+	return true
+}

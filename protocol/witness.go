@@ -1,0 +1,98 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+)
+
+// witnessBytesPerWeight is about the size of the largest transfer with one payment, so that a limit on weight also
+// limits bytes.
+const witnessBytesPerWeight = 256
+
+// Witness holds the proofs that decide which account prices a transfer costs (S23). A validator attaches it after the
+// payer has signed. It is immutable, and nil is the empty one.
+type Witness struct {
+	proofs []*PayeeProof
+	size   int
+}
+
+// WithWitness returns a copy of t whose Witness consists of proofs.
+func (t *Transfer) WithWitness(proofs ...*PayeeProof) *Transfer {
+	witnessed := *t
+	if witnessed.Witness = nil; len(proofs) > 0 {
+		witnessed.Witness = &Witness{proofs: proofs}
+		witnessed.Witness.size = codec.MeasureSize(witnessed.Witness)
+	}
+	return &witnessed
+}
+
+// GetWeight returns the capacity that t takes in a block or a queue, in payments.
+func (t *Transfer) GetWeight() int {
+	return len(t.Payments) + t.Witness.GetSize()/witnessBytesPerWeight
+}
+
+// VerifyWitness makes the checks of t.Witness that need no root state.
+func (t *Transfer) VerifyWitness() error {
+	proofs := t.Witness.GetProofs()
+	if len(proofs) > len(t.Payments) {
+		return fmt.Errorf("%w: the witness has %d proofs, expected at most %d", ErrInvalidProof, len(proofs), len(t.Payments))
+	}
+	for _, proof := range proofs {
+		if err := proof.VerifyPaths(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Code implements codec.Value.
+func (w *Witness) Code(c *codec.Codec) {
+	if codec.PointerList(c, &w.proofs, MaxPayees); len(w.proofs) == 0 {
+		c.Failf("a witness is empty, expected at least 1 proof")
+	}
+	if c.IsDecoding() && c.IsValid() {
+		w.size = codec.MeasureSize(w)
+	}
+}
+
+// GetProofs returns the proofs, which the caller must not modify.
+func (w *Witness) GetProofs() []*PayeeProof {
+	if w == nil {
+		return nil
+	}
+	return w.proofs
+}
+
+// GetSize returns the length of the encoding.
+func (w *Witness) GetSize() int {
+	if w == nil {
+		return 0
+	}
+	return w.size
+}
+
+// FindProof returns the first proof for payee, or nil.
+func (w *Witness) FindProof(payee Address) *PayeeProof {
+	if index := slices.IndexFunc(w.GetProofs(), func(proof *PayeeProof) bool { return proof.Payee == payee }); index >= 0 {
+		return w.proofs[index]
+	}
+	return nil
+}
+
+// CodeWitnesses codes the Witness of each of transfers, which precede it in the encoding.
+func CodeWitnesses(c *codec.Codec, transfers []*Transfer) {
+	for index := 0; index < len(transfers) && c.IsValid(); index++ {
+		codec.Optional(c, &transfers[index].Witness)
+	}
+}
+
+// HashWitnesses returns the value of ShardBody.WitnessHash.
+func HashWitnesses(transfers []*Transfer) *Hash {
+	if !slices.ContainsFunc(transfers, func(transfer *Transfer) bool { return transfer.Witness != nil }) {
+		return nil
+	}
+	return new(crypto.SumEncoding(crypto.DomainWitnesses, func(c *codec.Codec) { CodeWitnesses(c, transfers) }))
+}
