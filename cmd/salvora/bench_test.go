@@ -18,9 +18,9 @@ import (
 )
 
 // startCluster returns a running cluster of 8 validators, 2 committees and 100 accounts.
-func startCluster(t *testing.T) *cluster.Cluster {
+func startCluster(t *testing.T, flags ...string) *cluster.Cluster {
 	directory := newClusterDirectory(t)
-	clitest.RunCommand(t, "cluster", "up", "--dir", directory, "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "5s")
+	clitest.RunCommand(t, append([]string{"cluster", "up", "--dir", directory, "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "5s"}, flags...)...)
 	c, err := cluster.Open(directory)
 	require.NoError(t, err)
 	return c

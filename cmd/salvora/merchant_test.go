@@ -16,6 +16,7 @@ import (
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/command/payout"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -27,22 +28,19 @@ func TestMerchantCommands(t *testing.T) {
 	t.Run("S10 a proof verifies offline", func(t *testing.T) { testOfflineProof(t, c) })
 }
 
-// killPayout kills the command at delay after it has recorded a new group of transfers.
+// killPayout kills the command at delay after it has started to sign, which it shows by emptying --outcomes.
 func killPayout(t *testing.T, delay time.Duration, arguments []string) {
-	countGroups := func() int {
-		names, _ := filepath.Glob("payer.json.payouts/*/*.payouts") // The pattern is well-formed.
-		return len(names)
-	}
-	initialCount, command := countGroups(), clitest.NewCommand(t, arguments...)
+	require.NoError(t, os.WriteFile("outcomes.csv", []byte(payout.OutcomesHeader), 0o600))
+	command := clitest.NewCommand(t, append(arguments, "--outcomes", "outcomes.csv")...)
 	require.NoError(t, command.Start())
-	require.Eventually(t, func() bool { return countGroups() > initialCount }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return readText(t, "outcomes.csv") == "" }, time.Minute, time.Millisecond)
 	time.Sleep(delay)
 	require.NoError(t, command.Process.Kill())
 	require.EqualError(t, command.Wait(), "signal: killed")
 }
 
 func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
-	const rowCount, payeeCount, killCount = 3000, 10, 12
+	const rowCount, payeeCount, killCount = 40_000, 10, 12
 	preparePayment(t, c)
 	t.Setenv("HOME", t.TempDir()) // With the next line, this moves os.UserConfigDir on Linux and macOS.
 	t.Setenv("XDG_CONFIG_HOME", "")
@@ -61,7 +59,7 @@ func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
 	arguments := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", "payer.json", "--file", "payouts.csv"}
 	require.NoError(t, os.WriteFile("payouts.csv", []byte("to,amount,reference\n"+rows[0]+"Total,5\n"), 0o600))
 	clitest.RequireFailure(t, "payouts.csv: line 3: column to", arguments...)
-	require.NoDirExists(t, "payer.json.payouts")
+	require.NoDirExists(t, "payer.json.journal")
 
 	for kill := range killCount {
 		saveFile("payouts.csv", ",", []string{",", ";", "\t"}[kill%3], "\n", []string{"\n", "\r\n"}[kill%2])
@@ -100,7 +98,7 @@ func testAmbiguousPayouts(t *testing.T, c *cluster.Cluster) {
 	arguments := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", filepath.Join(directory, "payer.json"), "--file", path, "--outcomes", path + ".outcomes"}
 	clitest.RunCommand(t, append(arguments, "--record", "2027-03")...)
 	t.Chdir(t.TempDir())
-	clitest.RequireFailure(t, "pass --new", append(arguments, "--record", "2027-03")...)
+	require.Subset(t, clitest.RunJSONCommand[map[string]any](t, append(arguments, "--record", "2027-03")...), map[string]any{"paid_earlier": 1.0})
 	clitest.RequireFailure(t, "pass --new", arguments...)
 	require.Contains(t, readText(t, path+".outcomes"), ",paid,")
 	require.NoError(t, os.WriteFile("april.csv", []byte(text), 0o600))

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -72,7 +73,7 @@ func TestPayments(t *testing.T) {
 		"a rerun after a kill stops":            testRerunAfterKill,
 		"a rerun after unknown stops":           testRerunAfterUnknownOutcome,
 		"equal payments stay separate":          testEqualPaymentsStaySeparate,
-		"an unreadable directory stops a rerun": testUnreadableDefaultRecord,
+		"an unreadable directory stops a rerun": testUnreadableJournal,
 		"one proof path serves one payment":     testConcurrentProofs,
 		"bad arguments change nothing":          testBadPayArguments,
 		"bad transfers change nothing":          testBadTransfers,
@@ -100,20 +101,25 @@ func testPayAndRead(t *testing.T, c *cluster.Cluster) {
 
 // startReadOnlyNode returns the URL of a proxy that aborts every submission.
 func startReadOnlyNode(t *testing.T, c *cluster.Cluster) string {
+	return startFilteredNode(t, c, func(procedure string) bool { return strings.Contains(procedure, "/Get") })
+}
+
+// startFilteredNode returns the URL of a proxy that aborts each call unless isAllowed.
+func startFilteredNode(t *testing.T, c *cluster.Cluster, isAllowed func(procedure string) bool) string {
 	target, err := url.Parse(c.Validators[0].APIURL)
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
-	readOnlyNode := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !strings.Contains(request.URL.Path, "/Get") {
+	node := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !isAllowed(request.URL.Path) {
 			panic(http.ErrAbortHandler)
 		}
 		proxy.ServeHTTP(writer, request)
 	}))
-	readOnlyNode.Config.Protocols = new(http.Protocols)
-	readOnlyNode.Config.Protocols.SetUnencryptedHTTP2(true)
-	readOnlyNode.Start()
-	t.Cleanup(readOnlyNode.Close)
-	return readOnlyNode.URL
+	node.Config.Protocols = new(http.Protocols)
+	node.Config.Protocols.SetUnencryptedHTTP2(true)
+	node.Start()
+	t.Cleanup(node.Close)
+	return node.URL
 }
 
 func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
@@ -125,19 +131,18 @@ func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
 	require.NoError(t, json.Unmarshal(output, &first))
 	require.Equal(t, paymentResult{Status: "unknown", ID: first.ID}, first)
 
-	unresolvedRecord := readText(t, "payment.json")
 	for attempt := range 3 {
 		retry := clitest.RunJSONCommand[paymentResult](t, arguments...)
 		require.Equal(t, paymentResult{Status: "settled", IsFinal: true, ID: first.ID, Tokens: retry.Tokens}, retry)
-		if attempt == 0 { // As if the command had crashed before it recorded the outcome.
-			require.NoError(t, os.WriteFile("payment.json", []byte(unresolvedRecord), 0o600))
+		if attempt == 0 {
+			require.NoError(t, os.RemoveAll("payer.json.journal"))
 		}
 	}
 	require.EqualError(t, clitest.NewCommand(t, append(arguments, "--genesis", "missing")...).Run(), "exit status 3")
 	for _, badArguments := range [][]string{{"--unknown"}, {"--timeout", "soon"}, {"--resume"}, {"positional"}} {
 		require.EqualError(t, clitest.NewCommand(t, slices.Concat(arguments[:1], badArguments, arguments[1:])...).Run(), "exit status 3", badArguments)
 	}
-	clitest.RequireFailure(t, "another network, payer, payee, amount or reference", append(arguments, "--amount", "251")...)
+	clitest.RequireFailure(t, "another payee, amount or reference", append(arguments, "--amount", "251")...)
 	requireBalance(t, c, payee, "250")
 }
 
@@ -161,20 +166,42 @@ func testConcurrentProofs(t *testing.T, c *cluster.Cluster) {
 func testBadPayArguments(t *testing.T, c *cluster.Cluster) {
 	payee, arguments := preparePayment(t, c)
 	for expectedError, override := range map[string][]string{
-		"amount is zero":        {"--amount", "0"},
-		`amount "1,000"`:        {"--amount", "1,000"},
-		"overflows 64 bits":     {"--amount", "18446744073709551616"},
-		"insufficient funds":    {"--amount", "9007199254740993"},
-		"checksum mismatch":     {"--to", strings.Replace(protocol.Address{}.String(), "q", "p", 1)},
-		"reference is too long": {"--reference", strings.Repeat("x", 33)},
-		"does not exist":        {"--key", "payee.json"},
-		"invalid read token":    {"--after", "t1.5"},
-		`node URL ""`:           {"--url", ""},
-		"--record is empty":     {"--record", ""},
+		"amount is zero":             {"--amount", "0"},
+		`amount "1,000"`:             {"--amount", "1,000"},
+		"overflows 64 bits":          {"--amount", "18446744073709551616"},
+		"insufficient funds":         {"--amount", "9007199254740993"},
+		"checksum mismatch":          {"--to", strings.Replace(protocol.Address{}.String(), "q", "p", 1)},
+		"reference is too long":      {"--reference", strings.Repeat("x", 33)},
+		"does not exist":             {"--key", "payee.json"},
+		"invalid read token":         {"--after", "t1.5"},
+		`node URL ""`:                {"--url", ""},
+		"--record is empty":          {"--record", ""},
+		"--idempotency-key is empty": {"--idempotency-key", ""},
+		"--created-at needs":         {"--created-at", "2027-01-01T00:00:00Z"},
+		`amount "1.5"`:               {"--max-charge", "1.5"},
 	} {
 		clitest.RequireFailure(t, expectedError, append(arguments, override...)...)
 	}
 	requireBalance(t, c, payee, "0")
+}
+
+func TestPayStopsAtItsMaxCharge(t *testing.T) {
+	c := startCluster(t, "--fee", "1", "--account-price", "1000")
+	payee, arguments := preparePayment(t, c)
+	arguments = slices.Clip(append(arguments, "--idempotency-key", "order-1"))
+	clitest.RequireFailure(t, "pass --max-charge 1001", arguments...)
+	clitest.RequireFailure(t, "pass --max-charge 1001", append(arguments, "--max-charge", "1000")...)
+	require.Contains(t, string(clitest.RunCommand(t, append(arguments, "--max-charge", "5000")...)), "Charge: at most 1001\n")
+	clitest.RunCommand(t, append(arguments, "--max-charge", "0")...)
+	clitest.RequireFailure(t, "pass --max-charge 1\n", append(arguments, "--idempotency-key", "order-2", "--max-charge", "0")...)
+	require.Contains(t, string(clitest.RunCommand(t, append(arguments, "--idempotency-key", "order-2")...)), "Charge: 1\n")
+
+	rows := "to,amount\n" + payee + ",5\n" + strings.Repeat(protocol.Address{2}.String()+",5\n", 8)
+	require.NoError(t, os.WriteFile("rows.csv", []byte(rows), 0o600))
+	payout := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", "payer.json", "--file", "rows.csv"}
+	clitest.RequireFailure(t, "pass --max-charge 1009", payout...)
+	require.Subset(t, clitest.RunJSONCommand[map[string]any](t, append(payout, "--max-charge", "1009")...), map[string]any{"paid": 9.0, "max_charge": "1009"})
+	requireBalance(t, c, protocol.Address(protocol.DeriveDevelopmentKey(0).Public()).String(), strconv.Itoa(1_000_000-2*250-1002-9*5-1009))
 }
 
 func testBadTransfers(t *testing.T, c *cluster.Cluster) {

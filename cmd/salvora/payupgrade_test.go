@@ -6,19 +6,19 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
-	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestPaymentsInterruptedBeforeAMigrationPayOnce(t *testing.T) {
-	for _, name := range []string{"load", "format-2-load"} {
+	for _, name := range []string{"load", "format-2-load", "format-3-load"} {
 		t.Run(name, func(t *testing.T) { testInterruptedPayments(t, fixture(legacytest.Extract(t, name))) })
 	}
 }
@@ -57,6 +57,28 @@ func testInterruptedPayments(t *testing.T, f fixture) {
 	clitest.RunCommand(t, interrupted...) // The outcome has been reported, so this is a new payment.
 }
 
+func TestDefaultRecordsOfFormat3ContinueAfterAMigration(t *testing.T) {
+	f := fixture(legacytest.Extract(t, "format-3-continued"))
+	c := f.migrateToFreePorts(t)
+	t.Setenv("HOME", t.TempDir()) // The fixture's other replica has absolute paths.
+	t.Setenv("XDG_CONFIG_HOME", "")
+	t.Setenv("TMPDIR", t.TempDir())
+	payee := strings.TrimSpace(string(clitest.RunCommand(t, "key", "show", f.getPath("payee.json"))))
+	pay := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", f.getPath("payer.json")}
+	payout, payment := slices.Concat(pay, []string{"--file", f.getPath("interrupted.csv")}), slices.Concat(pay, []string{"--to", payee, "--amount", "5"})
+
+	name := requireAmbiguousPayment(t, payment...)
+	for range 2 {
+		clitest.RunCommand(t, payout...) // Each of its recorded transfers has expired.
+		clitest.RunCommand(t, append(payment, "--record", name)...)
+		require.NoError(t, os.RemoveAll(f.getPath("payer.json.journal")))
+	}
+	require.NoError(t, os.RemoveAll(f.getPath("payer.json.payouts")))
+	require.EqualError(t, clitest.NewCommand(t, payout...).Run(), "exit status 3")
+	clitest.RunCommand(t, payment...) // The outcome has been reported, so this is a new payment, which settles after the rows.
+	requireBalance(t, c, payee, strconv.Itoa(59+150*10+2*5))
+}
+
 func TestInterruptedPaymentIsUnknownWhileTheGenesisOrTheKeyIsUnreadable(t *testing.T) {
 	f := fixture(legacytest.Extract(t, "load"))
 	t.Setenv("HOME", t.TempDir())
@@ -79,37 +101,13 @@ func TestInterruptedPaymentIsUnknownWhileTheGenesisOrTheKeyIsUnreadable(t *testi
 }
 
 func TestPaymentOnASuccessorIsUnknownWithTheOutdatedGenesis(t *testing.T) {
-	t.Parallel()
-	genesisPath, key := getGenesisPath(createCluster(t, 1).Directory), protocol.DeriveDevelopmentKey(0)
-	for _, recordName := range []string{"", "order"} {
-		directory := t.TempDir()
-		keyPath, recordPath := filepath.Join(directory, "payer.json"), ""
-		clitest.RunCommand(t, "key", "development", "--index", "0", "--out", keyPath)
-		transfer := &protocol.Transfer{
-			Network: protocol.NetworkID{2}, Payer: key.Public(), Reference: []byte("successor " + recordName),
-			Payments: []protocol.Payment{{Payee: key.Public(), Amount: 7}},
-		}
-		arguments := []string{
-			"pay", "--genesis", genesisPath, "--timeout", "200ms", "--key", keyPath, "--to", transfer.Payer.String(), "--reference", string(transfer.Reference),
-		}
-		if recordName != "" {
-			recordPath = filepath.Join(directory, recordName)
-			arguments = append(arguments, "--record", recordPath)
-		}
-		index, err := wallet.OpenIndex(keyPath, transfer.Payer)
-		require.NoError(t, err)
-		index.Replicas = index.Replicas[:1] // The replica beside the key file.
-		store, err := wallet.NewStore(index, wallet.Request{Unsigned: transfer, Networks: []protocol.NetworkID{transfer.Network}, RecordPath: recordPath})
-		require.NoError(t, err)
-		_, err = store.OpenPayment(t.Context(), func() (*protocol.Transfer, error) { return transfer, nil })
-		require.NoError(t, errors.Join(err, store.Close(), os.RemoveAll(recordPath)))
-
-		for amount, expectedExitCode := range map[string]int{"7": 3, "8": 1} {
-			command := clitest.NewCommand(t, append(arguments, "--amount", amount)...)
-			command.Env = append(command.Env, "HOME="+directory, "XDG_CONFIG_HOME=", "TMPDIR="+directory) // Other tests lock this payer's index.
-			output, _ := command.CombinedOutput()
-			require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "%s", output)
-			require.Equal(t, expectedExitCode == 3, strings.Contains(string(output), transfer.Network.String()+", which the genesis does not list"), "%s", output)
-		}
+	outdatedPath, successor := getGenesisPath(createCluster(t, 1).Directory), startCluster(t)
+	_, arguments := preparePayment(t, successor)
+	interruptPayment(t, successor, arguments, os.Kill)
+	arguments = append(arguments, "--genesis", outdatedPath, "--timeout", "200ms")
+	for extra, expectedExitCode := range map[string]int{"--amount=250": 3, "--amount=251": 1, "--record=order": 3} {
+		command := clitest.NewCommand(t, append(arguments, extra)...)
+		output, _ := command.CombinedOutput()
+		require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "%s", output)
 	}
 }

@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/internal/platform/jsonfile"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -22,34 +23,39 @@ import (
 )
 
 // defaultPayTimeout outlasts a transfer's validity, so a working network always proves an outcome in time.
-const defaultPayTimeout = 2 * client.DefaultValidity
+const defaultPayTimeout = protocol.ExecutionWindow * 3 / 2
 
 var errNoProof = errors.New("paid, but no proof was written")
 
 type payFlags struct {
 	connection
-	keyPath, payee, amount, reference, recordPath, proofPath string
-	filePath, outcomesPath, gatewayURL                       string
+	keyPath, payee, amount, reference, proofPath string
+	idempotencyKey, recordPath                   string
+	filePath, outcomesPath                       string
+	gatewayURLs                                  []string
+	createdAt                                    time.Time
+	maxCharge                                    *protocol.Amount
 
 	isResume, isNew bool
 }
 
 func newPayCommand() *cobra.Command {
 	var f payFlags
-	command := f.newCommand("pay --dir D --key FILE (--to ADDRESS --amount N | --file CSV)",
+	command := f.newCommand("pay --dir D --key FILE (--to ADDRESS --amount N | --file CSV) [--idempotency-key K]",
 		"Pay an account, or each row of a file, and wait for the proof", defaultPayTimeout, f.runPay)
 	command.Long = command.Short + fmt.Sprintf(`.
 
+All commands with one key file and --idempotency-key pay at most once, on any machine.
+
 Exit code 0 means paid, and 1 means not paid. Exit code %d means that it may be paid,
-by this command or an earlier one, or that a record is unreadable or lost. Follow the
-message: repeating the command with the --record that it names cannot pay twice.
+by this command or an earlier one: repeat the command with the name in its message.
 Exit code %d means paid, but --proof was not written: repeat the command likewise.
-Until then, an equal payment stops with exit code %[1]d, unless it has --new.
+Until then, an equal payment without a name stops with exit code %[1]d, unless it has --new.
 
 With --file, exit code 0 means that every row is paid. Exit code 1 means that the
 command stopped for the cause that it names, and some rows may be paid. Exit code %[1]d
-means that a row's outcome is unknown, or that a record is unreadable, lost or in use.
-Repeating the command pays only the unpaid rows, and --timeout applies to each wait.`, exitCodeOutcomeUnknown, exitCodeNoProof)
+means that a row's outcome is unknown. Repeating the command pays only the unpaid rows,
+and --timeout applies to each wait.`, exitCodeOutcomeUnknown, exitCodeNoProof)
 	f.classifyFailures(command)
 	f.addAfterFlag(command)
 	flags := command.Flags()
@@ -57,115 +63,138 @@ Repeating the command pays only the unpaid rows, and --timeout applies to each w
 	flags.StringVar(&f.payee, "to", "", "`address` of the payee")
 	flags.StringVar(&f.amount, "amount", "", "`units` to pay, as a decimal integer")
 	flags.StringVar(&f.reference, "reference", "", fmt.Sprintf("`text` of up to %d bytes that the payment includes", protocol.MaxReferenceSize))
-	flags.StringVar(&f.recordPath, "record", "", "`path` that keeps the transfers and their outcomes; commands with the same path pay at most once")
+	flags.StringVar(&f.idempotencyKey, "idempotency-key", "", "`name` of the payment or payout; commands with the same name pay at most once")
+	flags.StringVar(&f.recordPath, "record", "", "like --idempotency-key, but the `name` is a path, and a mistyped or reused one is caught where possible")
+	flags.TimeVar(&f.createdAt, "created-at", time.Time{}, []string{time.RFC3339}, "`time` before which no command has used the name, such as 2027-03-01T09:00:00Z; earlier debits then need no check")
+	flags.StringArrayVar(&f.gatewayURLs, "gateway", nil, "`URL` of a gateway, for earlier debits that the journal and the validators lack; repeatable")
+	flags.Func("max-charge", "most `units` that fees and account prices may cost, with --file for all rows together (default: the fees alone)", func(text string) error {
+		limit, err := protocol.ParseAmount(text)
+		f.maxCharge = &limit
+		return err
+	})
 	flags.StringVar(&f.proofPath, "proof", "", "`file` to create, with a proof for \"salvora verify\"")
 	addCheckpointFlag(command, &f.checkpointPath)
 	f.addFileFlags(command)
+	command.MarkFlagsMutuallyExclusive("idempotency-key", "record")
 	RequireFlags(command, "key")
 	return command
 }
 
-func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) error {
-	if f.recordPath == "" && command.Flags().Changed("record") {
-		return errors.New("--record is empty, expected a file name")
+// getTypedName returns the value of --idempotency-key or --record.
+func (f *payFlags) getTypedName() string { return cmp.Or(f.idempotencyKey, f.recordPath) }
+
+func (f *payFlags) getName(journal *wallet.Journal) string {
+	if f.recordPath != "" {
+		return journal.GetRecordName(f.recordPath)
+	}
+	return f.idempotencyKey
+}
+
+func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) (err error) {
+	for _, name := range []string{"record", "idempotency-key"} {
+		if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty, expected a name", name)
+		}
 	}
 	if command.Flags().Changed("file") {
-		return f.payFile(ctx, command)
+		err = f.payFile(ctx, command)
+	} else {
+		err = f.payAccount(ctx, command)
 	}
-	return f.payAccount(ctx, command)
+	if charge, isTooHigh := errors.AsType[*client.ChargeError](err); isTooHigh {
+		return fmt.Errorf("%w\nTo accept that charge, pass --max-charge %d", err, charge.Required)
+	}
+	if _, isUnchecked := errors.AsType[*client.UncheckedOrderError](err); isUnchecked {
+		return fmt.Errorf("%w\nPass --gateway URL, or --created-at TIME", err)
+	}
+	return err
 }
 
-func (f *payFlags) parseOrder() (*protocol.SigningKey, *protocol.Transfer, error) {
-	key, keyErr := keys.ReadAccount(f.keyPath)
-	order, orderErr := parsePayment(f.payee, f.amount)
-	if err := errors.Join(keyErr, orderErr); err != nil {
-		return nil, nil, err
-	}
-	unsigned := &protocol.Transfer{Payer: key.Public(), Reference: []byte(f.reference), Payments: []protocol.Payment{order}}
-	return key, unsigned, unsigned.Validate(unsigned.Network)
-}
-
-func (f *payFlags) openStore(unsigned *protocol.Transfer, network *protocol.Genesis) (*wallet.Store, *wallet.Index, error) {
-	index, err := wallet.OpenIndex(f.keyPath, unsigned.Payer)
+// openWallet returns the payer's Wallet, and a function that writes the rest of its journal.
+func (f *payFlags) openWallet(ctx context.Context, command *cobra.Command) (_ *wallet.Wallet, closeWallet func(), _ error) {
+	key, err := keys.ReadAccount(f.keyPath)
 	if err != nil {
 		return nil, nil, err
 	}
-	store, err := wallet.NewStore(index, wallet.Request{Unsigned: unsigned, Networks: wallet.ListNetworks(network), RecordPath: f.recordPath, IsNew: f.isNew})
-	return store, index, err
+	var gateways []*client.Gateway
+	for _, url := range f.gatewayURLs {
+		gateway, err := f.client.NewGateway(url, f.timeout)
+		if err != nil {
+			return nil, nil, fmt.Errorf("--gateway: %w", err)
+		}
+		gateways = append(gateways, gateway)
+	}
+	w := &wallet.Wallet{
+		Address: key.Public(), Ledger: wallet.NewLedger(f.client, f.genesis, filepath.Dir(f.getGenesisPath())),
+		Journal: wallet.OpenJournal(f.keyPath, key.Public()), After: f.getTokens(ctx),
+	}
+	w.Journal.IsWriteOnly = f.getTypedName() == "" && f.filePath == ""
+	w.Payer = f.client.NewPayer(key, client.PayerOptions{Journal: w.Journal, Gateways: gateways})
+	w.Records = &payerrecord.Reader{KeyPath: f.keyPath, Payer: w.Address, Genesis: f.genesis, Ledger: w.Ledger, OnWarning: func(err error) { printWarning(command, err) }}
+	return w, func() { printWarning(command, w.Payer.Close()) }, nil
+}
+
+// parseOrder returns the order of a single payment, without a name.
+func (f *payFlags) parseOrder() (client.Order, error) {
+	payment, err := parsePayment(f.payee, f.amount)
+	transfer := protocol.Transfer{Reference: []byte(f.reference), Payments: []protocol.Payment{payment}}
+	order := client.Order{CreatedAt: f.createdAt, Payments: transfer.Payments, Reference: transfer.Reference}
+	return order, cmp.Or(err, transfer.Validate(transfer.Network))
 }
 
 func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error {
-	key, unsigned, err := f.parseOrder()
+	order, err := f.parseOrder()
 	if err != nil {
 		return err
 	}
-	store, index, err := f.openStore(unsigned, f.genesis)
+	if !f.createdAt.IsZero() && f.getTypedName() == "" {
+		return errors.New("--created-at needs --idempotency-key")
+	}
+	w, closeWallet, err := f.openWallet(ctx, command)
 	if err != nil {
 		return err
 	}
-	defer store.Close()
-	payment, err := store.FindPayment(ctx)
+	defer closeWallet()
+	fees := f.client.GetFees(1)
+	order.Name, order.MaxCharge = f.getName(w.Journal), *cmp.Or(f.maxCharge, &fees)
+	request := wallet.Request{Order: order, RecordPath: f.getTypedName(), IgnoresInterrupted: f.isNew}
+	if err := f.checkProofPath(); err != nil {
+		request.Refusal = fmt.Errorf("nothing was sent: %w", err)
+	} else if order.MaxCharge < fees {
+		request.Refusal = &client.ChargeError{Required: fees, Limit: order.MaxCharge}
+	}
+	payment, err := w.OpenPayment(ctx, request)
 	if err != nil {
 		return err
 	}
-	order, tokens := unsigned.Payments[0], f.getTokens(ctx)
-	if payment == nil {
-		// The payer's lock is not held during this wait. Its error is irrelevant if another command creates the record meanwhile.
-		checkErr := cmp.Or(f.checkProofPath(), f.checkPayer(ctx, key.Public(), tokens))
-		payment, err = store.OpenPayment(ctx, func() (*protocol.Transfer, error) {
-			if checkErr != nil {
-				return nil, checkErr
-			}
-			// checkPayer has verified a recent block, with which NewTransfer checks the local clock.
-			return f.client.NewTransfer(key, unsigned.Reference, order)
-		})
-		if err != nil {
-			return err
+	defer payment.Close()
+	repetition := fmt.Sprintf("repeat the command with --record %q", cmp.Or(f.recordPath, payment.GetName()))
+	if f.idempotencyKey != "" {
+		repetition = "repeat the command"
+	}
+	command.PrintErrf("Paying %d to %s; if interrupted, %s\n", order.Payments[0].Amount, order.Payments[0].Payee, repetition)
+
+	result, err := payment.Complete(ctx)
+	var outputErr, proofErr error
+	if result != nil {
+		if result.IsRepeat {
+			command.PrintErrf("Another command has used the name %q; no new payment is made\n", payment.GetName())
+		}
+		outputErr = PrintResult(command, result, f.asJSON)
+	}
+	if err == nil && f.proofPath != "" {
+		if err := f.writeProof(command.Context(), result); err != nil {
+			proofErr = fmt.Errorf("%w: %w. Do not pay again; %s", errNoProof, err, repetition)
 		}
 	}
-	if payment.IsTemporary {
-		printWarning(command, errors.New("the key's directory and the home directory are not writable, so the record is in a temporary directory"))
-	} else if !index.IsWritable() {
-		printWarning(command, errors.New("no directory for the payer's index is writable, so a loss of the record cannot be detected"))
+	if err != nil && !errors.Is(err, wallet.ErrNotPaid) {
+		return fmt.Errorf("%w\nIt may be paid already, or later. Do not pay again; %s", markUnknown(err), repetition)
 	}
-	recordPath := payment.GetPath()
-	if payment.IsResumed {
-		command.PrintErrf("Resuming the payment in %s; no new payment is made\n", recordPath)
-	} else {
-		command.PrintErrf("Paying %d to %s; if interrupted, repeat the command with --record %q\n", order.Amount, order.Payee, recordPath)
+	if outputErr == nil && proofErr == nil {
+		outputErr = payment.MarkReported()
 	}
-
-	// From here on only the outcome may give exit code 1, which could cause a second payment.
-	result, recordErr := store.Complete(ctx, payment, f.newLedger(), tokens...)
-	outputErr := PrintResult(command, result, f.asJSON)
-	var proofErr error
-	if f.proofPath != "" && result.CheckPaid() == nil {
-		if err := f.writeProof(command.Context(), payment.GetTransfer()); err != nil {
-			proofErr = fmt.Errorf("%w: %w. Do not pay again; repeat the command with --record %q", errNoProof, err, recordPath)
-		}
-	}
-	if result.IsFinal && outputErr == nil && proofErr == nil {
-		recordErr = errors.Join(recordErr, store.MarkReported(payment))
-	}
-	printWarning(command, errors.Join(recordErr, outputErr))
-	if !result.IsFinal {
-		return fmt.Errorf("%w: it may be paid already, or later. Do not pay again; repeat the command with --record %q", result.CheckPaid(), recordPath)
-	}
-	return cmp.Or(result.CheckPaid(), proofErr)
-}
-
-func (f *payFlags) newLedger() *wallet.Ledger {
-	return wallet.NewLedger(f.client, f.genesis, filepath.Dir(f.getGenesisPath()))
-}
-
-// checkPayer fails at once for a payer without an account. No block admits its transfer, so the only final
-// answer would be the expiry.
-func (f *payFlags) checkPayer(ctx context.Context, payer protocol.Address, tokens []protocol.Token) error {
-	balance, err := f.client.GetBalance(ctx, payer, tokens...)
-	if err == nil && !balance.Exists {
-		return fmt.Errorf("payer account %s does not exist at root height %d", payer, balance.RootHeight)
-	}
-	return err
+	printWarning(command, outputErr)
+	return cmp.Or(err, proofErr)
 }
 
 // checkProofPath refuses to replace a file, because an old payment cannot be proved again.
@@ -183,25 +212,25 @@ func (f *payFlags) checkProofPath() error {
 	return nil
 }
 
-// writeProof also succeeds if an earlier or concurrent command has written the proof of transfer.
-func (f *payFlags) writeProof(ctx context.Context, transfer *protocol.Transfer) error {
-	err := f.createProof(ctx, transfer)
+// writeProof also succeeds if an earlier or concurrent command has written the proof of result.
+func (f *payFlags) writeProof(ctx context.Context, result *wallet.Result) error {
+	err := f.createProof(ctx, result)
 	if err == nil {
 		return nil
 	}
-	if stored, readErr := parseFile(f.proofPath, receipt.ReadPaymentProof); readErr == nil && bytes.Equal(stored.Transfer, codec.Encode(transfer)) {
+	if stored, readErr := parseFile(f.proofPath, receipt.ReadPaymentProof); readErr == nil && bytes.Equal(stored.Transfer, result.EncodedTransfer) {
 		return storage.SyncParentDirectory(f.proofPath)
 	}
 	return err
 }
 
-func (f *payFlags) createProof(ctx context.Context, transfer *protocol.Transfer) error {
+func (f *payFlags) createProof(ctx context.Context, result *wallet.Result) error {
 	if err := f.checkProofPath(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	proof, err := f.newLedger().ProvePayment(ctx, transfer)
+	proof, err := result.ProvePayment(ctx)
 	if err != nil {
 		return err
 	}

@@ -11,160 +11,171 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/protocol"
 )
 
-// fakeLedger executes each transfer at most once, and only until it expires.
+// fault is what fakeLedger does to an order that has not executed.
+type fault int
+
+const (
+	faultNone fault = iota
+	faultLoseRequest
+	faultLoseAnswer
+	faultReject
+)
+
+// fakeLedger executes each id at most once, as client.Payer guarantees.
 type fakeLedger struct {
 	mutex       sync.Mutex
+	parameters  protocol.Parameters
+	balance     protocol.Amount
+	debits      []client.Debit
 	signedCount int
-	statuses    map[protocol.TransferID]client.Status
-	events      []client.PaymentEvent
+	received    map[protocol.Address]protocol.Amount
 
-	isOffline, isPruned bool
-	dropsAnswers        bool
-	lostID              protocol.TransferID
-	unpublishedID       protocol.TransferID // No file of the migration shows its outcome.
+	selectFault func(client.Order) fault
+	// hiddenCount is the number of latest debits that ListDebits omits, as if they had executed after it.
+	hiddenCount int
+	listErr     error
+
+	recorded []payerrecord.Transfer
+	others   []payerrecord.OtherPayout
 }
 
-func (l *fakeLedger) IsLost(transfer *protocol.Transfer) bool { return transfer.ID == l.lostID }
+func (l *fakeLedger) GetBalance(context.Context, protocol.Address, ...protocol.Token) (client.Balance, error) {
+	return client.Balance{Amount: l.balance, Exists: true}, nil
+}
 
-func (l *fakeLedger) IsPaidBeforeMigration(_ context.Context, transfer *protocol.Transfer) bool {
+func (l *fakeLedger) GetRequiredCharge(_ context.Context, payments ...protocol.Payment) (protocol.Amount, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return !l.lacksFiles(transfer) && l.statuses[transfer.ID] == client.StatusCommitted
+	return l.computeCharge(payments[0]), nil
 }
 
-func (l *fakeLedger) IsExpiryUnconfirmed(_ context.Context, transfer *protocol.Transfer) bool {
-	return l.lacksFiles(transfer)
-}
-
-func (l *fakeLedger) lacksFiles(transfer *protocol.Transfer) bool {
-	return transfer.ID == l.unpublishedID
-}
-
-func (*fakeLedger) GetBalance(context.Context, protocol.Address, ...protocol.Token) (client.Balance, error) {
-	return client.Balance{Amount: protocol.DevelopmentBalance, Exists: true}, nil
-}
-
-func (l *fakeLedger) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.signedCount++
-	id := protocol.TransferID{byte(l.signedCount), byte(l.signedCount >> 8)}
-	l.statuses[id] = client.StatusPending
-	return &protocol.Transfer{Payer: key.Public(), ID: id, Reference: reference, Payments: payments}, nil
-}
-
-func (l *fakeLedger) SubmitAndWait(_ context.Context, transfer *protocol.Transfer, _ client.Status, _ ...protocol.Token) (client.Receipt, error) {
-	return l.resolveTransfer(transfer, client.StatusCommitted)
-}
-
-func (l *fakeLedger) AwaitOutcome(_ context.Context, transfer *protocol.Transfer) (client.Receipt, error) {
-	return l.resolveTransfer(transfer, client.StatusExpired)
-}
-
-func (l *fakeLedger) resolveTransfer(transfer *protocol.Transfer, statusIfPending client.Status) (client.Receipt, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isPruned || l.lacksFiles(transfer) {
-		return client.Receipt{Status: client.StatusPruned}, client.ErrOutcomeUnknown
+func (l *fakeLedger) computeCharge(payment protocol.Payment) protocol.Amount {
+	if l.received[payment.Payee] == 0 && payment.Amount < l.parameters.AccountPrice {
+		return l.parameters.Fee + l.parameters.AccountPrice
 	}
-	if l.statuses[transfer.ID] == client.StatusPending && !l.isOffline {
-		l.statuses[transfer.ID] = statusIfPending
-		if statusIfPending == client.StatusCommitted {
-			l.events = append(l.events, client.PaymentEvent{Transfer: transfer, Status: client.StatusCommitted})
+	return l.parameters.Fee
+}
+
+func (l *fakeLedger) ListDebits(context.Context, time.Time) ([]client.Debit, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.debits[:max(len(l.debits)-l.hiddenCount, 0)]), l.listErr
+}
+
+func (l *fakeLedger) PayOrder(_ context.Context, order client.Order, _ client.Status, _ ...protocol.Token) (client.OrderResult, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := slices.IndexFunc(l.debits, func(debit client.Debit) bool { return debit.Transfer.ID == order.ID })
+	isRepeat := index >= 0
+	if !isRepeat {
+		charge, selected := l.computeCharge(order.Payments[0]), l.selectFault(order)
+		if limit := max(order.MaxCharge, l.parameters.Fee); charge > limit {
+			return client.OrderResult{}, &client.ChargeError{Required: charge, Limit: limit}
+		}
+		l.signedCount++
+		if selected == faultLoseRequest {
+			return client.OrderResult{}, client.ErrOutcomeUnknown
+		}
+		debit := client.Debit{Transfer: &protocol.Transfer{ID: order.ID, Payments: order.Payments, Reference: order.Reference, MaxCharge: charge}, Result: protocol.ResultInsufficientFunds}
+		if selected != faultReject {
+			debit.Result = protocol.ResultCommitted
+			l.received[order.Payments[0].Payee] += order.Payments[0].Amount
+		}
+		if index, l.debits = len(l.debits), append(l.debits, debit); selected == faultLoseAnswer {
+			return client.OrderResult{}, client.ErrOutcomeUnknown
 		}
 	}
-	switch status := l.statuses[transfer.ID]; {
-	case l.isOffline || l.dropsAnswers:
-		return client.Receipt{Status: client.StatusUnknown}, client.ErrOutcomeUnknown
-	case status != client.StatusCommitted:
-		return client.Receipt{Status: status}, errors.New(status.String())
+	debit := l.debits[index]
+	result := client.OrderResult{Receipt: client.Receipt{Transfer: debit.Transfer, Status: client.StatusCommitted}, IsRepeat: isRepeat}
+	var err error
+	if debit.Transfer.Payments[0] != order.Payments[0] {
+		result.Status, err = client.StatusConflict, client.ErrConflict
+	} else if debit.Result != protocol.ResultCommitted {
+		result.Status, err = client.StatusRejected, client.ErrRejected
 	}
-	return client.Receipt{Status: client.StatusCommitted}, nil
+	return result, err
 }
 
-func (*fakeLedger) GetFeedCursor(context.Context, ...protocol.Token) (protocol.FeedCursor, error) {
-	return protocol.NewGenesisCursor(1), nil
+func (l *fakeLedger) ReadPayout(context.Context, string) ([]payerrecord.Transfer, error) {
+	return slices.Clone(l.recorded), nil
 }
 
-func (l *fakeLedger) GetHistory(context.Context, protocol.Address, protocol.FeedCursor, uint32) (*client.PaymentPage, error) {
-	return &client.PaymentPage{Events: l.listEvents()}, nil
+func (l *fakeLedger) ListOtherPayouts(context.Context, string) []payerrecord.OtherPayout {
+	return l.others
 }
-
-func (l *fakeLedger) listEvents() []client.PaymentEvent {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.Clone(l.events)
-}
-
-func (l *fakeLedger) expirePending() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for id, status := range l.statuses {
-		if status == client.StatusPending {
-			l.statuses[id] = client.StatusExpired
-		}
-	}
-}
-
-// memoryIndex is the Index of a run without concurrent ones.
-type memoryIndex struct {
-	GroupCounts  GroupCounts
-	OtherRecords []OtherRecord
-	lockErr      error
-}
-
-func (x *memoryIndex) RunLocked(_ context.Context, action func() error) error {
-	if x.lockErr != nil {
-		return x.lockErr
-	}
-	return action()
-}
-
-func (x *memoryIndex) AddRecord() ([]GroupCounts, error) { return []GroupCounts{x.GroupCounts}, nil }
-
-func (x *memoryIndex) ListOtherRecords() ([]OtherRecord, error) { return x.OtherRecords, nil }
 
 type fixture struct {
-	Options
-	memoryIndex
-	t          *testing.T
-	ledger     *fakeLedger
-	filesystem *storagetest.MemoryFS
+	*fakeLedger
+	t       *testing.T
+	options Options
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, ledger: &fakeLedger{statuses: make(map[protocol.TransferID]client.Status)}, filesystem: storagetest.NewMemoryFS()}
-	f.GroupCounts = GroupCounts{ByPath: storagetest.NewMemoryFS(), ByTransfer: storagetest.NewMemoryFS()}
-	f.Options = Options{
-		Ledger: f.ledger, Record: f.filesystem, Key: protocol.DeriveDevelopmentKey(0), FileName: "march.csv",
-		Index: &f.memoryIndex, BeforeSigning: func() error { return nil },
-		Networks: []protocol.NetworkID{{1}}, Timeout: time.Minute, OnProgress: func(int) {},
-	}
+	t.Chdir(t.TempDir()) // A recorded transfer without a path is marked as finished here.
+	l := &fakeLedger{balance: protocol.DevelopmentBalance, received: make(map[protocol.Address]protocol.Amount)}
+	f := &fixture{fakeLedger: l, t: t, options: Options{
+		Ledger: l, Payer: l, Records: l, Networks: []protocol.NetworkID{{1}}, JournalDirectory: t.TempDir(), FileName: "/rows.csv", Timeout: 10 * time.Second,
+		OnProgress: func(int) {}, OnWait: func(time.Time) {}, OnWarning: func(err error) { require.NoError(t, err) }, BeforeSigning: func() error { return nil },
+	}}
+	f.setFault(faultNone)
 	return f
 }
 
-func newRow(lineNumber int, payee byte, amount protocol.Amount, reference string) Row {
-	return Row{LineNumber: lineNumber, Order: Order{protocol.Payment{Payee: protocol.Address{2, payee}, Amount: amount}, reference}}
+// setFault applies selected to the orders with one of references, or to all if there is none.
+func (f *fixture) setFault(selected fault, references ...string) {
+	f.selectFault = func(order client.Order) fault {
+		if len(references) > 0 && !slices.Contains(references, string(order.Reference)) {
+			return faultNone
+		}
+		return selected
+	}
 }
 
-func (f *fixture) payRows(rows ...Row) error {
-	_, err := Run(f.t.Context(), rows, f.Options)
-	return err
+func (f *fixture) deleteJournal() { f.options.JournalDirectory = f.t.TempDir() }
+
+func (f *fixture) runPayout(rows ...Row) (*Report, error) {
+	f.options.Parameters = f.parameters
+	return Run(f.t.Context(), rows, f.options)
 }
 
-// requirePayments requires that the ledger has executed exactly rows.
-func (f *fixture) requirePayments(rows ...Row) {
+func (f *fixture) requirePaid(rows ...Row) *Report {
+	f.t.Helper()
+	report, err := f.runPayout(rows...)
+	require.NoError(f.t, err)
+	require.Equal(f.t, len(rows), report.PaidCount)
+	return report
+}
+
+// requireStopped also requires that nothing is signed, and the exit code that expected implies.
+func (f *fixture) requireStopped(expected error, rows ...Row) *Report {
+	f.t.Helper()
+	signedCount := f.signedCount
+	report, err := f.runPayout(rows...)
+	require.ErrorIs(f.t, err, expected)
+	require.Equal(f.t, errors.Is(expected, client.ErrOutcomeUnknown), errors.Is(err, client.ErrOutcomeUnknown))
+	require.Equal(f.t, signedCount, f.signedCount)
+	return report
+}
+
+// requireReceived requires that the committed debits are exactly rows.
+func (f *fixture) requireReceived(rows ...Row) {
 	f.t.Helper()
 	expected, actual := make(map[Order]int), make(map[Order]int)
 	for _, row := range rows {
 		expected[row.Order]++
 	}
-	for _, event := range f.ledger.listEvents() {
-		actual[(&attempt{transfer: event.Transfer}).getOrder()]++
+	for _, debit := range f.debits {
+		if debit.Result == protocol.ResultCommitted {
+			actual[getOrder(debit.Transfer)]++
+		}
 	}
 	require.Equal(f.t, expected, actual)
+}
+
+func newRow(lineNumber int, payee byte, amount protocol.Amount, reference string) Row {
+	return Row{LineNumber: lineNumber, Order: Order{Payment: protocol.Payment{Payee: protocol.Address{2, payee}, Amount: amount}, Reference: reference}}
 }

@@ -1,17 +1,18 @@
-// Package payout pays the rows of a CSV file, each at most once over any number of interrupted runs. A signed
-// transfer is durable in the record before it is sent, and its row gets another one only after a proof that it
-// failed (S7). docs/payers.md is its reference.
+// Package payout pays the rows of a CSV file, each exactly once over any number of runs on any machines. A row is an order whose
+// idempotency key follows from the file, so the ledger's debits alone show what is paid. docs/payers.md is its reference.
 package payout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 	"time"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/legacy/payerrecord"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -19,263 +20,211 @@ import (
 // Ledger is the part of client.Client that Run uses.
 type Ledger interface {
 	GetBalance(ctx context.Context, address protocol.Address, after ...protocol.Token) (client.Balance, error)
-	NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error)
-	SubmitAndWait(ctx context.Context, transfer *protocol.Transfer, until client.Status, after ...protocol.Token) (client.Receipt, error)
-	AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) (client.Receipt, error)
-	// IsLost is wallet.Ledger.IsLost.
-	IsLost(transfer *protocol.Transfer) bool
-	// IsPaidBeforeMigration is wallet.Ledger.IsPaidBeforeMigration.
-	IsPaidBeforeMigration(ctx context.Context, transfer *protocol.Transfer) bool
-	// IsExpiryUnconfirmed is wallet.Ledger.IsExpiryUnconfirmed.
-	IsExpiryUnconfirmed(ctx context.Context, transfer *protocol.Transfer) bool
-	GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error)
+	GetRequiredCharge(ctx context.Context, payments ...protocol.Payment) (protocol.Amount, error)
 }
 
-// History is the part of client.Gateway that Run uses.
-type History interface {
-	GetHistory(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (*client.PaymentPage, error)
+// Payer is the part of client.Payer that Run uses.
+type Payer interface {
+	ListDebits(ctx context.Context, createdAt time.Time) ([]client.Debit, error)
+	PayOrder(ctx context.Context, order client.Order, until client.Status, after ...protocol.Token) (client.OrderResult, error)
+}
+
+// Records is the part of payerrecord.Reader that Run uses.
+type Records interface {
+	ReadPayout(ctx context.Context, path string) ([]payerrecord.Transfer, error)
+	ListOtherPayouts(ctx context.Context, path string) []payerrecord.OtherPayout
 }
 
 // Options configures Run.
 type Options struct {
-	Ledger Ledger
-	// History proves outcomes that the validators have pruned. It may be nil.
-	History    History
-	Key        *protocol.SigningKey
+	Ledger     Ledger
+	Payer      Payer
+	Records    Records
+	Address    protocol.Address // The payer's.
 	Parameters protocol.Parameters
 	// Networks lists the predecessors of the network, and then the network itself.
 	Networks []protocol.NetworkID
 	// After holds the tokens of the credits that the payer spends.
 	After []protocol.Token
-	// Record holds the transfers of all runs. The caller must lock it.
-	Record storage.FS
-	Index  Index
-	// FileName is the payout file's. Unless AllowOtherFiles is set, a row may match only its payments.
-	FileName        string
-	AllowOtherFiles bool
-	// AllowChangedFile takes a file with added or removed rows for a correction of the recorded payout.
-	AllowChangedFile bool
-	// IgnoreOtherRecords pays rows that equal payments in other records of the payer.
-	IgnoreOtherRecords bool
+	// JournalDirectory is wallet.Journal.Directory.
+	JournalDirectory string
+
+	// Name identifies the payout. All payouts without one share their keys. RecordPath is the name as the user has typed it.
+	Name, RecordPath string
+	// IsIdempotencyKey tells that Name stands for one set of rows, in whichever file.
+	IsIdempotencyKey bool
+	// CreatedAt is client.Order.CreatedAt for every row.
+	CreatedAt time.Time
+	// MaxCharge limits the sum of the payout's fees and account prices over all runs. If it is nil, each row may cost its fee.
+	MaxCharge *protocol.Amount
+	FileName  string
+	// IsResume takes a renamed file, or one with added or removed rows, for a correction of the payout.
+	IsResume bool
+	// IgnoresOtherPayouts pays rows that equal payments of a payout with another name.
+	IgnoresOtherPayouts bool
 	// Timeout bounds each wait for the network.
 	Timeout time.Duration
-	// OnProgress gets the number of rows that are paid.
-	OnProgress func(paidCount int)
-	// BeforeSigning is called before each group of unpaid rows gets transfers. Its error stops the run.
+
+	// OnProgress gets the number of rows that were found paid since the last call. Calls may be concurrent.
+	OnProgress func(addedCount int)
+	// OnWait is called before a wait until the transfers of an earlier file have expired.
+	OnWait func(expiryTime time.Time)
+	// OnWarning gets errors that change no outcome, and also nil.
+	OnWarning func(error)
+	// BeforeSigning is called before the first signature. Its error stops the run.
 	BeforeSigning func() error
 }
 
 type run struct {
 	Options
-	record   *record
-	matching *matching
-	rowsHash protocol.Hash
-	// checkedGroupCounts holds the size of each other record, by path, when it was compared with the open rows.
-	checkedGroupCounts map[string]uint64
-	// hasIndexConflict tells that the latest checkIndex has not passed, so a row that this record has not paid may be paid.
-	hasIndexConflict bool
-	// hasVerifiedBalance tells that the genesis's network is running, and so has no successor.
-	hasVerifiedBalance bool
+	store   versionStore
+	version *version
+	plan    *plan
+	// isPlanChecked tells that the open rows are unpaid, and meant to be paid.
+	isPlanChecked bool
+	hasSigned     bool
+	charge        protocol.Amount
 }
 
-// Run pays the rows that the record does not show as paid. It returns nil only if every row is paid, and
-// wraps client.ErrOutcomeUnknown if a row may or may not be. The report is nil only if the record is unreadable.
+// Run pays the rows that are not paid yet. It returns nil only if every row is paid, and wraps client.ErrOutcomeUnknown if a
+// row may or may not be. The report is never nil.
 func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
-	r := &run{Options: options, rowsHash: hashOrders(rows), checkedGroupCounts: make(map[string]uint64)}
-	err := r.runLocked(ctx, r.loadRecord)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+	orders := make([]Order, len(rows))
+	for index, row := range rows {
+		orders[index] = row.Order
 	}
-	r.matching = matchRows(rows, r.record.attempts)
-	if err = r.resumeAttempts(ctx); err == nil && r.matching.checkOutcomes() == nil {
-		err = r.payOpenRows(ctx)
+	r := &run{
+		Options: options, store: versionStore{options.JournalDirectory, options.Networks}, plan: &plan{rows: rows, payments: make([]*payment, len(rows))},
+		version: &version{Network: options.Networks[len(options.Networks)-1], Name: options.Name, FileName: options.FileName, RowsHash: payerrecord.HashRows(orders)},
 	}
+	err := r.payRows(ctx)
 	isFileAmbiguous := errors.Is(err, ErrOtherFile) || errors.Is(err, ErrChangedFile)
-	areOpenRowsAmbiguous := isFileAmbiguous || r.hasIndexConflict || errors.Is(err, ErrChangedRow)
-	if !areOpenRowsAmbiguous && !r.hasVerifiedBalance && len(r.matching.listOpenRows()) > 0 {
-		networkErr := r.record.checkUnlistedNetworks()
-		areOpenRowsAmbiguous, err = networkErr != nil, errors.Join(err, networkErr)
-	}
-	report := newReport(r.matching, ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: areOpenRowsAmbiguous})
-	if err = errors.Join(err, r.matching.checkOutcomes()); err != nil {
+	report := newReport(r.plan, ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: !r.isPlanChecked}, r.hasSigned)
+	report.MaxCharge = addSaturating(r.plan.earlierCharge, r.charge)
+	if isFileAmbiguous {
 		return report, err
 	}
-	return report, r.record.markFinished(r.matching.attempts)
+	return report, errors.Join(err, r.plan.checkOutcomes())
 }
 
-func (r *run) runLocked(ctx context.Context, action func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+func (r *run) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, r.Timeout, fmt.Errorf("the timeout of %v expired", r.Timeout))
+}
+
+func (r *run) runLocked(ctx context.Context, action func([]*version) error) error {
+	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
-	return r.Index.RunLocked(ctx, action)
-}
-
-func (r *run) loadRecord() error {
-	counts, err := r.Index.AddRecord()
-	if err != nil {
-		return err
-	}
-	if r.record, err = openRecord(r.Record, counts, r.Networks, r.Key.Public()); err != nil {
-		return err
-	}
-	return errors.Join(r.record.writeAllGroupCounts(), r.record.indexProgress(false))
-}
-
-// runIfUnpaid calls action with the payer's lock, unless another record or a copy may have paid an open row.
-func (r *run) runIfUnpaid(ctx context.Context, action func() error) error {
-	r.hasIndexConflict = true
-	hasLocked := false
-	err := r.runLocked(ctx, func() error {
-		hasLocked = true
-		if err := r.checkIndex(ctx); err != nil {
-			return err
-		}
-		r.hasIndexConflict = false
-		return action()
-	})
-	if !hasLocked { // The holder of the lock may be paying the open rows.
+	err := r.store.runLocked(ctx, action)
+	if errors.Is(err, storage.ErrLocked) { // Its holder may be paying the open rows.
 		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	}
 	return err
 }
 
-// resumeAttempts resolves the transfers of earlier runs. It resends only those that a row still asks for.
-func (r *run) resumeAttempts(ctx context.Context) error {
-	r.resetUnprovenExpiries(ctx, r.record, r.record.attempts)
-	r.matching = matchRows(r.matching.rows, r.record.attempts)
-	if err := r.matching.checkFileName(r.FileName); err != nil && !r.AllowOtherFiles {
-		return err
-	}
-	unresolved := slices.DeleteFunc(slices.Clone(r.record.attempts), (*attempt).isResolved)
-	if err := r.resolveAttempts(ctx, unresolved); err != nil {
-		return err
-	}
-	if err := r.searchHistory(ctx, unresolved); err != nil {
-		return err
-	}
-	if err := r.expireLostAttempts(); err != nil {
-		return err
-	}
-	r.matching = matchRows(r.matching.rows, r.record.attempts)
-	if err := r.matching.checkEdits(); err != nil || r.AllowChangedFile {
-		return err
-	}
-	return r.matching.checkRowsHash(r.record.attempts, r.rowsHash)
-}
-
-// resetUnprovenExpiries makes those attempts of stored unresolved whose expiry may be from a discarded migration.
-func (r *run) resetUnprovenExpiries(ctx context.Context, stored *record, attempts []*attempt) {
-	if !slices.ContainsFunc(attempts, (*attempt).hasFailed) {
-		return
-	}
-	// An earlier release did not store the source of an expiry. That matters only for the order of an open row, and only
-	// in its last group on each network: the next one was signed after the outcome was known, and before the migration.
-	lastGroups := make(map[Order]map[protocol.NetworkID]*group)
-	for _, index := range r.matching.listOpenRows() {
-		lastGroups[r.matching.rows[index].Order] = make(map[protocol.NetworkID]*group)
-	}
-	for _, a := range stored.attempts {
-		if byNetwork := lastGroups[a.getOrder()]; byNetwork != nil {
-			byNetwork[a.transfer.Network] = a.group
-		}
-	}
-	for _, a := range attempts {
-		if a.status == client.StatusExpired && (stored.isExpiryStale(a) || r.Ledger.IsPaidBeforeMigration(ctx, a.transfer) ||
-			lastGroups[a.getOrder()][a.transfer.Network] == a.group && r.Ledger.IsExpiryUnconfirmed(ctx, a.transfer)) {
-			a.status = client.StatusUnknown
-		}
-	}
-}
-
-// expireLostAttempts reports the payments that a migration has lost as unpaid, and ends the run. The record must not be
-// written afterwards, because a repeated migration with complete data has those payments.
-func (r *run) expireLostAttempts() error {
-	lostCount := 0
-	for _, a := range r.record.attempts {
-		if a.isPaid() && r.Ledger.IsLost(a.transfer) {
-			a.status = client.StatusExpired
-			lostCount++
-		}
-	}
-	if lostCount == 0 {
-		return nil
-	}
-	r.matching = matchRows(r.matching.rows, r.record.attempts)
-	return fmt.Errorf("the network has moved to a genesis that lacks %d of the recorded payments; tell its operators. "+
-		"If they keep this genesis, pay the rows that --outcomes does not list as paid from another file, with --new and a new --record", lostCount)
-}
-
-// payOpenRows stops after the first group in which a transfer is not committed.
-func (r *run) payOpenRows(ctx context.Context) error {
-	openRows := r.matching.listOpenRows()
-	if len(openRows) == 0 {
-		return nil
-	}
-	checkUnpaid := func() error { return r.runIfUnpaid(ctx, func() error { return nil }) }
-	if err := checkUnpaid(); err != nil {
-		return err
-	}
-	if err := r.checkBalance(ctx, openRows); err != nil {
-		return errors.Join(err, checkUnpaid()) // Another command may have paid the rows during the wait.
-	}
-	if err := r.record.indexProgress(true); err != nil {
-		return err
-	}
-	paidCount := len(r.matching.rows) - len(openRows)
-	r.OnProgress(paidCount)
-	for indices := range slices.Chunk(openRows, groupSize) {
-		if ctx.Err() != nil {
-			return fmt.Errorf("stopped before line %d: %w", r.matching.rows[indices[0]].LineNumber, context.Cause(ctx))
-		}
-		var g *group
-		err := r.runIfUnpaid(ctx, func() (err error) {
-			g, err = r.signGroup(indices)
-			return err
-		})
-		if err == nil {
-			err = r.resolveAttempts(ctx, g.attempts)
-		}
-		if err != nil || !g.isPaid() {
-			return err
-		}
-		paidCount += len(indices)
-		r.OnProgress(paidCount)
-	}
-	return nil
-}
-
-func (r *run) checkBalance(ctx context.Context, openRows []int) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
-	defer cancel()
-	balance, err := r.Ledger.GetBalance(ctx, r.Key.Public(), r.After...)
+func (r *run) payRows(ctx context.Context) error {
+	recorded, err := r.Records.ReadPayout(ctx, r.RecordPath)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	}
-	r.hasVerifiedBalance = true
-	convertAmount := func(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint64(amount)) }
-	cost := new(big.Int)
-	for _, index := range openRows {
-		cost.Add(cost, convertAmount(r.matching.rows[index].Amount)).Add(cost, convertAmount(r.Parameters.Fee))
+	for deadline := time.Now().Add(r.Timeout); ; {
+		s, expiryTime, err := r.prepareRun(ctx, recorded)
+		switch {
+		case err != nil:
+			return err
+		case s != nil:
+			return r.sendRows(ctx, s)
+		case expiryTime.IsZero():
+			return nil
+		}
+		r.isPlanChecked = false
+		if !expiryTime.After(deadline) {
+			r.OnWait(expiryTime)
+		}
+		if expiryTime.After(deadline) || !realtime.Sleep(ctx, time.Until(expiryTime)) {
+			return fmt.Errorf("%w: transfers of this payout's run with other rows can still execute; repeat the command after %s, or once that run has ended",
+				client.ErrOutcomeUnknown, expiryTime.Format(time.RFC3339))
+		}
 	}
-	if spendable := r.Parameters.GetSpendableAmount(balance.Amount); cost.Cmp(convertAmount(spendable)) > 0 {
-		return fmt.Errorf("insufficient funds: %d unpaid rows cost %d with fees, and the payer can spend %d", len(openRows), cost, spendable)
-	}
-	return nil
 }
 
-// signGroup returns the durable attempts of the rows at indices.
-func (r *run) signGroup(indices []int) (*group, error) {
-	if err := r.BeforeSigning(); err != nil {
-		return nil, err
+// prepareRun makes the plan. It returns the schedule of the rows to sign, or a time at which to call it again, or neither.
+func (r *run) prepareRun(ctx context.Context, recorded []payerrecord.Transfer) (s *schedule, expiryTime time.Time, err error) {
+	startTime := time.Now()
+	balance, debits, err := r.readAccount(ctx)
+	if err != nil {
+		return nil, expiryTime, err
 	}
-	g := &group{version: groupVersion, rowsHash: r.rowsHash, fileName: []byte(r.FileName)}
-	for _, index := range indices {
-		row := r.matching.rows[index]
-		transfer, err := r.Ledger.NewTransfer(r.Key, []byte(row.Reference), row.Payment)
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", row.LineNumber, err)
+	if r.plan, err = newPlan(r.plan.rows, computePayoutTag(r.Name), debits, recorded); err != nil {
+		return nil, expiryTime, err
+	}
+	checkIntent := func(versions []*version) error {
+		for _, v := range versions {
+			// A transfer for a row that has changed since has no debit yet, so checkEdits cannot see it.
+			if v.Name == r.Name && v.RowsHash != r.version.RowsHash && len(r.plan.openRows) > 0 && v.getExpiryTime().After(startTime) && v.getExpiryTime().After(expiryTime) {
+				expiryTime = v.getExpiryTime()
+			}
 		}
-		r.matching.attempts[index] = &attempt{transfer: transfer, status: client.StatusUnknown}
-		g.attempts = append(g.attempts, r.matching.attempts[index])
+		return cmp.Or(r.checkFile(versions), r.checkOtherPayouts(versions, debits))
 	}
-	return g, r.record.createGroup(g)
+	err = r.runLocked(ctx, checkIntent)
+	if err == nil && !r.IgnoresOtherPayouts && len(r.plan.openRows) > 0 {
+		err = r.plan.checkOtherRecords(r.Records.ListOtherPayouts(ctx, r.RecordPath))
+	}
+	if r.isPlanChecked = err == nil; err != nil || !expiryTime.IsZero() || r.plan.checkOutcomes() != nil {
+		return nil, expiryTime, err
+	}
+	if len(r.plan.openRows) == 0 {
+		r.markFinished(ctx)
+		return nil, expiryTime, nil
+	}
+	if s, err = r.newSchedule(ctx); err == nil {
+		err = r.checkCost(s, balance)
+	}
+	if err != nil {
+		return nil, expiryTime, err
+	}
+	err = r.runLocked(ctx, func(versions []*version) error { // Another payout may have started during the lookups.
+		if err := checkIntent(versions); err != nil || !expiryTime.IsZero() {
+			s = nil
+			return err
+		}
+		r.version.IsSending = true
+		return r.store.writeVersion(r.version)
+	})
+	r.isPlanChecked = err == nil
+	return s, expiryTime, err
+}
+
+// readAccount reads the balance first, so that a concurrent run's payments are not missing from it and also counted as unpaid.
+func (r *run) readAccount(ctx context.Context) (balance client.Balance, debits []client.Debit, err error) {
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	if balance, err = r.Ledger.GetBalance(ctx, r.Address, r.After...); err == nil {
+		debits, err = r.Payer.ListDebits(ctx, r.CreatedAt)
+	}
+	if err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+	}
+	return balance, debits, err
+}
+
+// markFinished records the end of this version, and of those that it continues. The rows are paid even if that fails.
+func (r *run) markFinished(ctx context.Context) {
+	var recorded []*payerrecord.Transfer
+	for _, paid := range r.plan.payments {
+		if paid.recorded != nil {
+			recorded = append(recorded, paid.recorded)
+		}
+	}
+	r.version.IsSending, r.version.IsFinished = false, true
+	r.OnWarning(errors.Join(payerrecord.MarkFinished(recorded), r.runLocked(ctx, func(versions []*version) error {
+		err := r.store.writeVersion(r.version)
+		for _, v := range slices.DeleteFunc(versions, func(v *version) bool { return v.IsFinished || r.store.getPath(v) == r.store.getPath(r.version) }) {
+			if v.Name == r.Name && (r.Name != "" || r.IsResume || v.matchesFile(r.FileName) || v.RowsHash == r.version.RowsHash) {
+				v.IsFinished = true
+				err = errors.Join(err, r.store.writeVersion(v))
+			}
+		}
+		return err
+	})))
 }

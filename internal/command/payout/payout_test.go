@@ -3,268 +3,272 @@ package payout
 import (
 	"context"
 	"encoding/csv"
+	"errors"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/lab/knownbug"
-	"github.com/salvora/salvora/internal/platform/codec"
-	"github.com/salvora/salvora/internal/platform/codec/codectest"
-	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/protocol"
 )
 
-func buildRows(count int) (rows []Row) {
-	for index := range count {
-		rows = append(rows, newRow(index+2, byte(index%7), protocol.Amount(1+index%5), ""))
-	}
-	return rows
+var (
+	alice = newRow(2, 1, 10, "0042")
+	bob   = newRow(3, 2, 20, "b")
+	carol = newRow(4, 3, 30, "c")
+)
+
+// The ids are part of the stored format: a release that changed them would pay every row again.
+func TestRowIDsAreStable(t *testing.T) {
+	id := rowID{payout: computePayoutTag("2027-03"), row: computeRowTag(alice.Order, 1), attempt: 2, isContinued: true}
+	require.Equal(t, "4bbbceb5a36af1fae238250580498c82", id.encode().String())
+	require.Equal(t, id, decodeRowID(id.encode()))
 }
 
-func TestS7PowerLossAtEachOperationPaysEveryRowOnce(t *testing.T) {
-	random, rows := rand.New(rand.NewPCG(1, 2)), buildRows(2*groupSize+5)
-	for _, isLate := range []bool{false, true} {
-		for operation := 1; ; operation++ {
-			f := newFixture(t)
-			f.filesystem.CrashAtOperation(operation)
-			if f.payRows(rows...) == nil {
-				require.Greater(t, operation, 20)
-				break
-			}
-			f.filesystem.Crash(random)
-			if isLate {
-				f.ledger.expirePending()
-			}
+func TestS7FaultsAndStaleReadsPayEveryRowOnce(t *testing.T) {
+	for seed := range uint64(100) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		f.options.Name, f.options.JournalDirectory = []string{"", "march"}[seed%2], ""
+		rows := make([]Row, 40)
+		for index := range rows { // Many rows are equal, or differ only in their amounts.
+			rows[index] = newRow(index+2, byte(random.IntN(3)), protocol.Amount(1+random.IntN(3)), strconv.Itoa(random.IntN(2)))
+		}
+		f.selectFault = func(client.Order) fault { return fault(random.IntN(int(faultReject) + 1)) }
+		for range 8 {
 			random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
-			require.NoError(t, f.payRows(rows...), "operation %d", operation)
-			f.requirePayments(rows...)
+			f.hiddenCount = random.IntN(len(f.debits) + 1)
+			_, err := f.runPayout(rows...)
+			require.NotErrorIs(t, err, client.ErrConflict, "seed %d", seed)
+			require.NotErrorIs(t, err, ErrChangedRow, "seed %d", seed)
+		}
+		f.hiddenCount = 0
+		f.setFault(faultNone)
+		f.requirePaid(rows...)
+		f.requireReceived(rows...)
+	}
+}
+
+func TestEditedRowIsAConflictWithoutAJournal(t *testing.T) {
+	for _, edited := range []Row{newRow(2, 1, 11, "0042"), newRow(2, 1, 10, "42"), newRow(2, 1, 10, "")} {
+		f := newFixture(t)
+		f.requirePaid(alice, bob)
+		f.deleteJournal()
+		for _, f.options.IsResume = range []bool{false, true} {
+			report := f.requireStopped(ErrChangedRow, edited, bob, carol)
+			require.Equal(t, []int{1, 0, 2}, []int{report.PaidCount, report.UnpaidCount, report.UnknownCount})
+			require.True(t, report.IsRefused())
 		}
 	}
 }
 
-func TestEditedFilePaysNobodyTwice(t *testing.T) {
-	first, second, added := newRow(2, 1, 10, "0042"), newRow(3, 2, 20, ""), newRow(4, 3, 30, "")
-	for name, test := range map[string]struct {
-		rows, expectedNew []Row
-		expectedError     string
-	}{
-		"reordered":         {rows: []Row{second, first}},
-		"removed and added": {rows: []Row{second, added}, expectedNew: []Row{added}},
-		"equal row added":   {rows: []Row{first, second, second}, expectedNew: []Row{second}},
-		"changed reference": {rows: []Row{added, newRow(5, 1, 10, "42")}, expectedError: "line 5: the row may be an edit"},
-		"changed amount":    {rows: []Row{first, newRow(3, 2, 21, "")}, expectedError: "line 3: the row may be an edit"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			require.NoError(t, f.payRows(first, second))
-			f.AllowChangedFile = true
-			if err := f.payRows(test.rows...); test.expectedError == "" {
-				require.NoError(t, err)
-			} else {
-				require.ErrorContains(t, err, test.expectedError)
-			}
-			f.requirePayments(append(test.expectedNew, first, second)...)
-		})
-	}
-}
-
-func TestOverwrittenFileNeedsAnExplicitChoice(t *testing.T) {
-	f, rows := newFixture(t), buildRows(4)
-	require.NoError(t, f.payRows(rows[:3]...))
-	require.ErrorIs(t, f.payRows(rows...), ErrChangedFile)
-	require.ErrorIs(t, f.payRows(rows[:2]...), ErrChangedFile)
-	f.requirePayments(rows[:3]...)
-	for _, f.AllowChangedFile = range []bool{true, false} {
-		require.NoError(t, f.payRows(rows...))
-		f.requirePayments(rows...)
-	}
-}
-
-func TestRecordOutlivesAMigration(t *testing.T) {
-	f, rows := newFixture(t), buildRows(groupSize+1)
-	f.ledger.dropsAnswers = true
-	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
-	f.ledger.dropsAnswers, f.Networks = false, append(f.Networks, protocol.NetworkID{2})
-	for range 2 {
-		require.NoError(t, f.payRows(rows...))
-		f.requirePayments(rows...)
-	}
-}
-
-func TestInterruptedPayoutIsNotRepeatedUnderAnotherName(t *testing.T) {
-	f, rows := newFixture(t), buildRows(2)
-	f.ledger.dropsAnswers = true
-	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
-	f.OtherRecords = []OtherRecord{{FS: f.Record, GroupCounts: []GroupCounts{f.GroupCounts}, IsDistinct: true}}
-	empty := newFixture(t)
-	f.Record, f.GroupCounts = empty.Record, empty.GroupCounts
-	require.ErrorIs(t, f.payRows(rows...), ErrOtherRecord)
-	f.requirePayments(rows...)
-}
-
-func (f *fixture) openRecord(t *testing.T) *record {
-	t.Helper()
-	stored, err := openRecord(f.Record, []GroupCounts{f.GroupCounts}, f.Networks, f.Key.Public())
-	require.NoError(t, err)
-	return stored
-}
-
-func TestTruncatedRecordPaysNothing(t *testing.T) {
-	f, rows := newFixture(t), buildRows(groupSize+1)
-	require.NoError(t, f.payRows(rows...))
-	stored := f.openRecord(t)
-	for _, number := range []uint64{1, 0} {
-		require.NoError(t, f.Record.Remove(stored.getFileName(number)))
-		require.ErrorIs(t, f.payRows(rows...), ErrTruncatedRecord)
-	}
-	f.requirePayments(rows...)
-}
-
-func TestOlderCopyOfARecordPaysNothingAtAnotherPath(t *testing.T) {
-	f, rows := newFixture(t), buildRows(groupSize+1)
-	require.NoError(t, f.payRows(rows...))
-	stored := f.openRecord(t)
-	require.NoError(t, f.Record.Remove(stored.getFileName(1)))
-	f.GroupCounts.ByPath = newFixture(t).GroupCounts.ByPath
-	require.ErrorIs(t, f.payRows(rows...), ErrTruncatedRecord)
-	f.requirePayments(rows...)
-}
-
-func TestCountFileOfALaterVersionPaysNothing(t *testing.T) {
+func TestAmountEditedDuringAnotherRunIsAConflict(t *testing.T) {
 	f := newFixture(t)
-	stored := f.openRecord(t)
-	require.NoError(t, storage.WriteFile(f.GroupCounts.ByPath, stored.directory, []byte{countFileVersion + 1, 0}))
-	require.ErrorContains(t, f.payRows(buildRows(1)...), "version is 2")
-	f.requirePayments()
+	f.requirePaid(alice)
+	f.hiddenCount = 1
+	require.Equal(t, 1, f.requireStopped(client.ErrConflict, newRow(2, 1, 11, "0042")).UnknownCount)
 }
 
-func TestRenamedFileNeedsAnExplicitRecord(t *testing.T) {
-	f, rows := newFixture(t), buildRows(2)
-	require.NoError(t, f.payRows(rows[0]))
-	f.FileName = "copy.csv"
-	require.ErrorIs(t, f.payRows(rows...), ErrOtherFile)
-	f.requirePayments(rows[0])
-	f.AllowOtherFiles, f.AllowChangedFile = true, true
-	require.NoError(t, f.payRows(rows...))
-	f.requirePayments(rows...)
-}
-
-func TestChangedRowIsNotResent(t *testing.T) {
-	f, corrected := newFixture(t), newRow(2, 1, 10, "")
-	f.ledger.isOffline = true
-	require.ErrorIs(t, f.payRows(newRow(2, 1, 1000, "")), client.ErrOutcomeUnknown)
-	f.ledger.isOffline = false
-	require.NoError(t, f.payRows(corrected))
-	f.requirePayments(corrected)
-}
-
-func TestRemovedDuplicateIsNotResent(t *testing.T) {
-	for paidIndex := range 2 {
-		f, row := newFixture(t), newRow(2, 1, 10, "")
-		f.ledger.isOffline = true
-		require.ErrorIs(t, f.payRows(row, row), client.ErrOutcomeUnknown)
-		f.ledger.isOffline, f.AllowChangedFile = false, true
-		_, err := f.ledger.resolveTransfer(f.openRecord(t).attempts[paidIndex].transfer, client.StatusCommitted)
-		require.NoError(t, err)
-		require.NoError(t, f.payRows(row))
-		f.requirePayments(row)
+func TestRejectedRowIsPaidOnceLater(t *testing.T) {
+	f := newFixture(t)
+	f.setFault(faultReject, bob.Reference)
+	for range 2 {
+		report, err := f.runPayout(bob)
+		require.ErrorIs(t, err, client.ErrRejected)
+		require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.Equal(t, 1, report.UnpaidCount)
 	}
-}
-
-// gapHistory lacks the blocks at the first cursor of a search.
-type gapHistory struct{ *fakeLedger }
-
-func (h gapHistory) GetHistory(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (*client.PaymentPage, error) {
-	if resumeCursor := protocol.NewGenesisCursor(2); len(cursor) != len(resumeCursor) {
-		return nil, &client.GapError{ResumeCursor: resumeCursor}
+	f.setFault(faultNone)
+	corrected := newRow(3, 2, 15, "b")
+	for range 2 {
+		f.requirePaid(corrected)
+		f.deleteJournal()
 	}
-	return h.fakeLedger.GetHistory(ctx, address, cursor, limit)
+	f.requireReceived(corrected)
 }
 
-func TestHistorySearchContinuesAfterAGap(t *testing.T) {
-	f, rows := newFixture(t), buildRows(1)
-	f.ledger.dropsAnswers = true
-	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
-	f.ledger.isPruned, f.History = true, gapHistory{f.ledger}
-	require.NoError(t, f.payRows(rows...))
-	f.requirePayments(rows...)
+func TestChangedFileNeedsResume(t *testing.T) {
+	f := newFixture(t)
+	f.requirePaid(alice, bob)
+	report := f.requireStopped(ErrChangedFile, alice, bob, carol)
+	require.Equal(t, 3, report.UnknownCount)
+	f.options.FileName = "/copy.csv"
+	f.requireStopped(ErrOtherFile, alice, bob)
+	f.options.IsResume = true
+	smaller := newRow(5, 2, 5, "b") // It must not take the occurrence of the paid row.
+	require.Equal(t, 2, f.requirePaid(smaller, alice, bob, carol).EarlierCount)
+	f.requireReceived(smaller, alice, bob, carol)
 }
 
-func TestUnknownIsNeverReportedAsFailed(t *testing.T) {
-	for _, isPaid := range []bool{true, false} {
-		f, rows := newFixture(t), buildRows(2)
-		f.ledger.dropsAnswers, f.ledger.isOffline = true, !isPaid
-		require.ErrorIs(t, f.payRows(rows[0]), client.ErrOutcomeUnknown)
-		f.ledger.isPruned = true
-		err := f.payRows(rows...)
-		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-		require.ErrorContains(t, err, "line 2 may or may not be paid")
-
-		f.History = f.ledger
-		if isPaid {
-			require.NoError(t, f.payRows(rows[0]))
-		} else {
-			require.ErrorIs(t, f.payRows(rows[0]), client.ErrOutcomeUnknown)
-		}
-		require.Equal(t, 1, f.ledger.signedCount)
-	}
+func TestUnrelatedFilesNeedNoName(t *testing.T) {
+	f := newFixture(t)
+	f.requirePaid(alice)
+	f.options.FileName = "/other.csv"
+	f.requirePaid(bob)
+	f.options.FileName = "/rows.csv"
+	require.Equal(t, 1, f.requirePaid(alice).EarlierCount)
 }
 
-// endlessHistory answers each request with an empty page that has a successor.
-type endlessHistory struct{}
-
-func (endlessHistory) GetHistory(_ context.Context, _ protocol.Address, cursor protocol.FeedCursor, _ uint32) (*client.PaymentPage, error) {
-	return &client.PaymentPage{Cursor: cursor}, nil
+func TestIdempotencyKeyNamesOneSetOfRowsInAnyFile(t *testing.T) {
+	f := newFixture(t)
+	f.options.Name, f.options.IsIdempotencyKey = "march", true
+	f.requirePaid(alice, bob)
+	f.options.FileName = "/copy.csv"
+	f.requirePaid(bob, alice)
+	f.requireStopped(ErrChangedFile, alice, bob, carol)
+	f.deleteJournal()
+	f.requireStopped(ErrChangedFile, alice, carol)
+	f.options.Name = "april"
+	f.requirePaid(alice, bob)
+	f.requireReceived(alice, alice, bob, bob)
 }
 
-func TestEndlessHistoryStopsTheRun(t *testing.T) {
-	f, rows := newFixture(t), buildRows(1)
-	f.ledger.dropsAnswers = true
-	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
-	f.ledger.isPruned, f.History = true, endlessHistory{}
-	err := f.payRows(rows...)
+func TestOnlyAFinishedPayoutIsRepeatedUnderAnotherName(t *testing.T) {
+	f := newFixture(t)
+	f.setFault(faultLoseAnswer)
+	_, err := f.runPayout(alice)
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-	require.ErrorContains(t, err, "history pages without events")
-	f.requirePayments(rows...)
+	f.setFault(faultNone)
+	f.options.Name = "march"
+	f.requireStopped(ErrOtherPayout, alice, bob)
+	f.hiddenCount = 1 // The other payout has only started.
+	f.requireStopped(ErrOtherPayout, alice)
+	f.options.Name, f.hiddenCount = "", 0
+	f.requirePaid(alice)
+	f.options.Name = "march"
+	f.requirePaid(alice)
+	f.requireReceived(alice, alice)
 }
 
-func TestDamagedRecordStopsTheRun(t *testing.T) {
-	for name, damageRecord := range map[string]func(f *fixture, files []string){
-		"flipped bit":  func(f *fixture, files []string) { f.filesystem.FlipBit(files[1], 800) },
-		"missing file": func(f *fixture, files []string) { require.NoError(t, f.filesystem.Remove(files[0])) },
-		"other payer":  func(f *fixture, _ []string) { f.Key = protocol.DeriveDevelopmentKey(1) },
-	} {
-		f, rows := newFixture(t), buildRows(groupSize+1)
-		require.NoError(t, f.payRows(rows...))
-		damageRecord(f, f.filesystem.ListFiles())
-		require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown, name)
-		f.requirePayments(rows...)
-	}
+func TestPayoutWithoutANameRepeatsNoOtherWithoutAJournal(t *testing.T) {
+	f := newFixture(t)
+	f.options.Name = "march"
+	f.requirePaid(alice, bob)
+	f.deleteJournal()
+	f.options.Name = ""
+	require.Equal(t, 2, f.requireStopped(ErrOtherPayout, alice, carol).UnknownCount)
+	f.options.IgnoresOtherPayouts = true
+	f.requirePaid(alice, carol)
+	f.requirePaid(alice, carol)
+	f.requireReceived(alice, alice, bob, carol)
+}
+
+func TestChangedFileWaitsForTheTransfersOfTheEarlierOne(t *testing.T) {
+	f := newFixture(t)
+	f.setFault(faultLoseRequest)
+	_, err := f.runPayout(alice)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	f.setFault(faultNone)
+	edited := newRow(2, 1, 10, "42")
+	require.Equal(t, 1, f.requireStopped(client.ErrOutcomeUnknown, edited).UnknownCount)
+
+	startTime := time.Now()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(startTime)) // File times are real.
+		f.t, f.options.Timeout = t, 2*protocol.ExecutionWindow
+		f.options.OnWait = func(time.Time) { // The lost transfer arrives.
+			id := rowID{payout: computePayoutTag(""), row: computeRowTag(alice.Order, 0)}
+			_, err := f.PayOrder(t.Context(), client.Order{ID: id.encode(), Payments: []protocol.Payment{alice.Payment}, Reference: []byte(alice.Reference)}, client.StatusCommitted)
+			require.NoError(t, err)
+		}
+		_, err = f.runPayout(edited)
+		require.ErrorIs(t, err, ErrChangedRow)
+		require.GreaterOrEqual(t, time.Since(startTime), protocol.ExecutionWindow)
+		f.requireReceived(alice)
+	})
+}
+
+func TestMissingDebitsMakeEveryRowUnknown(t *testing.T) {
+	f := newFixture(t)
+	f.listErr = &client.UncheckedOrderError{FirstMissing: 1, LastMissing: 2, Cause: client.ErrPruned}
+	report := f.requireStopped(f.listErr, alice, bob)
+	require.Equal(t, 2, report.UnknownCount)
+	require.True(t, report.IsRefused())
 }
 
 func TestNothingIsSignedWithoutFundsOrAfterCancellation(t *testing.T) {
 	f := newFixture(t)
-	f.Parameters.Fee = 1
-	require.ErrorContains(t, f.payRows(newRow(2, 1, 1, ""), newRow(3, 1, 999_998, "")), "cost 1000001 with fees")
-	require.ErrorContains(t, f.payRows(newRow(2, 1, protocol.MaxAmount, "")), "cost 18446744073709551616")
+	f.parameters.Fee, f.balance = 1, 31
+	report, err := f.runPayout(alice, bob)
+	require.ErrorContains(t, err, "insufficient funds: 2 unpaid rows cost 32")
+	require.Equal(t, 2, report.UnpaidCount)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := Run(ctx, buildRows(1), f.Options)
-	require.ErrorContains(t, err, "stopped before line 2")
-	require.Zero(t, f.ledger.signedCount)
+	_, err = Run(ctx, []Row{alice}, f.options)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Zero(t, f.signedCount)
+}
+
+func TestMaxChargeBoundsTheSumOverAllRuns(t *testing.T) {
+	f := newFixture(t)
+	f.parameters = protocol.Parameters{Fee: 1, AccountPrice: 100}
+	f.received[carol.Payee] = 1
+	// Alice costs one price for three rows. Bob's large row creates his account, and Carol has one.
+	rows := []Row{alice, alice, alice, bob, newRow(5, 2, 100, "large"), carol}
+	requireRefusal := func(expected client.ChargeError) {
+		signedCount := f.signedCount
+		_, err := f.runPayout(rows...)
+		actual, _ := errors.AsType[*client.ChargeError](err)
+		require.Equal(t, &expected, actual)
+		require.Equal(t, signedCount, f.signedCount)
+	}
+	requireRefusal(client.ChargeError{Required: 106, Limit: 6})
+	f.options.MaxCharge = new(protocol.Amount(106))
+	f.setFault(faultReject, carol.Reference)
+	_, err := f.runPayout(rows...)
+	require.ErrorIs(t, err, client.ErrRejected)
+	f.setFault(faultNone)
+	requireRefusal(client.ChargeError{Required: 107, Limit: 106})
+	f.options.MaxCharge = nil
+	require.Equal(t, protocol.Amount(107), f.requirePaid(rows...).MaxCharge)
+	f.requireReceived(rows...)
+}
+
+func newRecorded(row Row, status client.Status, cause error) payerrecord.Transfer {
+	return payerrecord.Transfer{Contents: row.Order, ID: protocol.TransferID{row.Payee[1]}, Status: status, Cause: cause, FileName: "/rows.csv"}
+}
+
+func TestPayoutContinuesItsRecordAfterAMigration(t *testing.T) {
+	f := newFixture(t)
+	f.recorded = []payerrecord.Transfer{newRecorded(alice, client.StatusCommitted, nil)}
+	f.requireStopped(ErrChangedRow, newRow(2, 1, 10, "42"), bob)
+	for range 2 {
+		f.requirePaid(alice, alice, bob)
+		f.deleteJournal()
+	}
+	f.recorded = nil
+	_, err := f.runPayout(alice, alice, bob)
+	require.ErrorIs(t, err, errMissingRecord)
+	f.requireReceived(alice, bob)
+}
+
+func TestRecordedRowThatIsUnknownOrLostStopsThePayout(t *testing.T) {
+	f, errLost := newFixture(t), errors.New("lost")
+	f.recorded = []payerrecord.Transfer{newRecorded(alice, client.StatusUnknown, errors.New("no archive"))}
+	report := f.requireStopped(client.ErrOutcomeUnknown, alice, bob)
+	require.Equal(t, []int{1, 1}, []int{report.UnknownCount, report.UnpaidCount})
+	f.recorded = []payerrecord.Transfer{newRecorded(alice, client.StatusExpired, errLost)}
+	require.Equal(t, 2, f.requireStopped(errLost, alice, bob).UnpaidCount)
+	f.requirePaid(bob)
+}
+
+func TestRowOfAnotherRecordStopsThePayout(t *testing.T) {
+	f := newFixture(t)
+	f.others = []payerrecord.OtherPayout{{Path: "/march", Transfers: []payerrecord.Transfer{newRecorded(alice, client.StatusCommitted, nil)}}}
+	f.requireStopped(ErrOtherPayout, bob, alice)
+	f.options.IgnoresOtherPayouts = true
+	f.requirePaid(bob, alice)
 }
 
 func TestReferenceStaysTextInOutcomes(t *testing.T) {
 	for _, reference := range []string{"=1+1", "a;=1+1", "\t@SUM(1)", "\x1b[2J\n", "0042", `a,"b`} {
-		report, err := Run(t.Context(), []Row{newRow(2, 1, 5, reference)}, newFixture(t).Options)
-		require.NoError(t, err)
 		var output strings.Builder
-		require.NoError(t, report.WriteOutcomes(&output))
+		require.NoError(t, newFixture(t).requirePaid(newRow(2, 1, 5, reference)).WriteOutcomes(&output))
 		table, err := csv.NewReader(strings.NewReader(output.String())).ReadAll()
 		require.NoError(t, err)
 		require.Regexp(t, `^"[ -:<-~]*"$`, table[1][5])
@@ -272,146 +276,4 @@ func TestReferenceStaysTextInOutcomes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, reference, unquoted)
 	}
-}
-
-func FuzzGroup(f *testing.F) {
-	codectest.Fuzz(f, &group{version: groupVersion, fileName: []byte("a.csv"), attempts: []*attempt{{transfer: new(protocol.Transfer), status: client.StatusCommitted}}})
-}
-
-func TestPaymentThatAMoveHasLostIsReportedAndNeverRepeated(t *testing.T) {
-	f := newFixture(t)
-	kept, lost := newRow(2, 1, 5, ""), newRow(3, 2, 7, "")
-	require.NoError(t, f.payRows(kept, lost))
-	index := slices.IndexFunc(f.ledger.events, func(event client.PaymentEvent) bool { return event.Transfer.Total() == lost.Amount })
-	f.ledger.lostID = f.ledger.events[index].Transfer.ID
-	f.ledger.events, f.Networks = slices.Delete(f.ledger.events, index, index+1), append(f.Networks, protocol.NetworkID{2})
-	for range 2 {
-		require.ErrorContains(t, f.payRows(kept, lost), "lacks 1 of the recorded payments")
-	}
-	f.ledger.lostID, f.Networks[1] = protocol.TransferID{}, protocol.NetworkID{3} // The move is repeated with complete data.
-	require.NoError(t, f.payRows(kept, lost))
-	require.Equal(t, 2, f.ledger.signedCount)
-}
-
-func TestExpiryFromADiscardedMoveDoesNotRepeatAPayment(t *testing.T) {
-	f, row := newFixture(t), newRow(2, 1, 5, "")
-	f.ledger.dropsAnswers = true
-	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-	stored := f.openRecord(t)
-	stored.attempts[0].status = client.StatusExpired // As a run with the genesis of a move from old data stores it.
-	stored.markChanged(stored.attempts[0])
-	require.NoError(t, stored.flushChanges())
-	f.ledger.dropsAnswers, f.Networks = false, append(f.Networks, protocol.NetworkID{3})
-	require.NoError(t, f.payRows(row))
-	f.requirePayments(row)
-}
-
-func TestExpiryFromAnotherGenesisPermitsNoPaymentUntilThisOneShowsIt(t *testing.T) {
-	f, row := newFixture(t), newRow(2, 1, 5, "")
-	f.ledger.isOffline = true
-	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-	f.Networks = append(f.Networks, protocol.NetworkID{3})
-	stored := f.openRecord(t)
-	first := stored.attempts[0]
-	first.status, f.ledger.statuses[first.transfer.ID] = client.StatusExpired, client.StatusExpired
-	stored.markChanged(first)
-	require.NoError(t, stored.flushChanges())
-	require.False(t, stored.isExpiryStale(first))
-
-	f.ledger.isOffline, f.ledger.isPruned, f.Networks[len(f.Networks)-1] = false, true, protocol.NetworkID{4}
-	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-	require.Equal(t, 1, f.ledger.signedCount)
-	f.ledger.isPruned = false
-	require.NoError(t, f.payRows(row))
-	f.requirePayments(row)
-}
-
-// storeLegacyExpiry calls the first attempt expired as an earlier release does, without an expiry file.
-func (f *fixture) storeLegacyExpiry() protocol.TransferID {
-	stored := f.openRecord(f.t)
-	first := stored.attempts[0]
-	first.status, stored.changed[first.group] = client.StatusExpired, true
-	require.NoError(f.t, stored.flushChanges())
-	return first.transfer.ID
-}
-
-func TestExpiryOfAnEarlierReleasePermitsNoPaymentWithoutTheFilesOfTheMove(t *testing.T) {
-	for _, isPaid := range []bool{true, false} {
-		f, row := newFixture(t), newRow(2, 1, 5, "")
-		f.ledger.dropsAnswers, f.ledger.isOffline = isPaid, !isPaid
-		require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-		f.ledger.expirePending()
-		f.ledger.unpublishedID = f.storeLegacyExpiry()
-		f.ledger.dropsAnswers, f.ledger.isOffline, f.Networks = false, false, append(f.Networks, protocol.NetworkID{3})
-		for range 2 {
-			err := f.payRows(row)
-			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-			require.ErrorContains(t, err, "with --new and a new --record")
-		}
-		f.ledger.unpublishedID = protocol.TransferID{}
-		require.NoError(t, f.payRows(row))
-		f.requirePayments(row)
-	}
-}
-
-func TestExpiryWhoseRowWasPaidAgainNeedsNoFilesOfTheMove(t *testing.T) {
-	f, rows := newFixture(t), slices.Repeat([]Row{newRow(2, 1, 5, "")}, 2)
-	f.ledger.isOffline = true
-	require.ErrorIs(t, f.payRows(rows[0]), client.ErrOutcomeUnknown)
-	f.ledger.isOffline = false
-	id := f.storeLegacyExpiry()
-	require.NoError(t, f.payRows(rows[0]))
-	f.ledger.unpublishedID, f.Networks, f.AllowChangedFile = id, append(f.Networks, protocol.NetworkID{3}), true
-	require.NoError(t, f.payRows(rows[0]))
-	require.NoError(t, f.payRows(rows...))
-	f.requirePayments(rows...)
-}
-
-func TestExpiryFromADiscardedMoveInAnotherRecordStopsThePayout(t *testing.T) {
-	for _, hasFiles := range []bool{true, false} {
-		first, second, row := newFixture(t), newFixture(t), newRow(2, 1, 5, "")
-		first.ledger.dropsAnswers = true
-		require.ErrorIs(t, first.payRows(row), client.ErrOutcomeUnknown)
-		if id := first.storeLegacyExpiry(); !hasFiles {
-			first.ledger.unpublishedID = id
-		}
-		first.ledger.dropsAnswers, second.Ledger, second.Networks = false, first.ledger, append(second.Networks, protocol.NetworkID{3})
-		second.OtherRecords = []OtherRecord{{Path: "first", FS: first.filesystem}}
-		require.ErrorIs(t, second.payRows(row), ErrOtherRecord)
-		first.requirePayments(row)
-	}
-}
-
-func TestRunThatLosesTheWaitForTheLockReportsUnknownRowsInItsError(t *testing.T) {
-	f := newFixture(t)
-	f.OnProgress = func(paidCount int) {
-		if paidCount > 0 {
-			f.lockErr = context.Canceled
-		}
-	}
-	report, err := Run(t.Context(), buildRows(groupSize+3), f.Options)
-	require.Equal(t, 3, report.UnknownCount, "the holder of the lock may be paying them")
-	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-}
-
-func TestExpiryThatAnEarlierNetworkProvedNeedsNoFilesOfTheMove(t *testing.T) {
-	f, row := newFixture(t), newRow(2, 1, 5, "")
-	f.ledger.isOffline = true
-	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-	f.ledger.expirePending()
-	f.ledger.unpublishedID = f.storeLegacyExpiry()
-	f.ledger.isOffline, f.Networks = false, append(f.Networks, protocol.NetworkID{3})
-	knownbug.Expect(t, "clients-14", func(t testing.TB) { require.NoError(t, f.payRows(row)) })
-}
-
-func TestExpiryFromADiscardedMoveWithoutAnIndexEntryPermitsNoPayment(t *testing.T) {
-	f, row := newFixture(t), newRow(2, 1, 5, "")
-	f.ledger.dropsAnswers = true
-	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-	f.ledger.unpublishedID = f.storeLegacyExpiry()
-	g := f.openRecord(t).attempts[0].group
-	f.ledger.dropsAnswers, f.Networks, f.Record = false, append(f.Networks, protocol.NetworkID{3}), storage.NewUnlockedDirectory(t.TempDir())
-	require.NoError(t, storage.WriteFile(f.Record, g.path, codec.Encode(g)))
-	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
-	f.requirePayments(row)
 }

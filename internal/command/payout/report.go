@@ -1,10 +1,10 @@
 package payout
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -26,54 +26,58 @@ const (
 type Report struct {
 	RowCount  int `json:"rows"`
 	PaidCount int `json:"paid"`
-	// EarlierCount is the part of PaidCount whose transfers an earlier run signed.
+	// EarlierCount is the part of PaidCount whose transfers another run signed.
 	EarlierCount int             `json:"paid_earlier"`
 	UnpaidCount  int             `json:"unpaid"`
 	UnknownCount int             `json:"unknown"`
 	PaidAmount   protocol.Amount `json:"paid_amount"`
+	// MaxCharge is the sum of the signed limits of the payout's fees and account prices.
+	MaxCharge protocol.Amount `json:"max_charge"`
 
-	matching  *matching
+	plan      *plan
 	ambiguity ambiguity
+	hasSigned bool
 }
 
-// ambiguity tells which statuses in the record may be untrue of the file's rows, and so are reported as unknown.
+// ambiguity tells which statuses in the plan may be untrue of the file's rows, and so are reported as unknown.
 type ambiguity struct{ ofPaidRows, ofUnpaidRows bool }
 
-// IsRefused reports a run that signed nothing because the file is ambiguous. It knows less than earlier runs did.
-func (r *Report) IsRefused() bool {
-	return r.ambiguity.ofUnpaidRows && !slices.ContainsFunc(r.matching.attempts, func(a *attempt) bool { return a != nil && !a.isResumed })
-}
+// IsRefused reports a run that signed nothing, and could not check the open rows. It knows less than earlier runs did.
+func (r *Report) IsRefused() bool { return r.ambiguity.ofUnpaidRows && !r.hasSigned }
 
-func (r *Report) getStatus(a *attempt) string {
-	status := getRowStatus(a)
+func (r *Report) getStatus(paid *payment) string {
+	status := getRowStatus(paid)
 	if status == statusPaid && r.ambiguity.ofPaidRows || status == statusUnpaid && r.ambiguity.ofUnpaidRows {
 		return statusUnknown
 	}
 	return status
 }
 
-func getRowStatus(a *attempt) string {
+// getRowStatus calls a conflict unknown, because the payee has got another amount for the row.
+func getRowStatus(paid *payment) string {
 	switch {
-	case a == nil || a.hasFailed():
+	case paid == nil:
 		return statusUnpaid
-	case a.isPaid():
+	case paid.isPaid():
 		return statusPaid
+	case paid.status == client.StatusUnknown || paid.status == client.StatusConflict:
+		return statusUnknown
 	}
-	return statusUnknown
+	return statusUnpaid
 }
 
-func newReport(m *matching, ambiguous ambiguity) *Report {
-	report := &Report{RowCount: len(m.rows), matching: m, ambiguity: ambiguous}
-	for index, a := range m.attempts {
-		switch report.getStatus(a) {
+func newReport(p *plan, ambiguous ambiguity, hasSigned bool) *Report {
+	report := &Report{RowCount: len(p.rows), plan: p, ambiguity: ambiguous, hasSigned: hasSigned}
+	for index, paid := range p.payments {
+		switch report.getStatus(paid) {
 		case statusUnpaid:
 			report.UnpaidCount++
 		case statusUnknown:
 			report.UnknownCount++
 		default:
 			report.PaidCount++
-			report.PaidAmount += min(m.rows[index].Amount, protocol.MaxAmount-report.PaidAmount)
-			if a.isResumed {
+			report.PaidAmount = addSaturating(report.PaidAmount, p.rows[index].Amount)
+			if paid.isEarlier {
 				report.EarlierCount++
 			}
 		}
@@ -83,8 +87,8 @@ func newReport(m *matching, ambiguous ambiguity) *Report {
 
 // WriteText writes the counts for a terminal.
 func (r *Report) WriteText(writer io.Writer) error {
-	_, err := fmt.Fprintf(writer, "Rows: %d\nPaid: %d (%d by this run, %d by earlier runs)\nPaid amount: %d\nUnpaid: %d\nUnknown: %d\n",
-		r.RowCount, r.PaidCount, r.PaidCount-r.EarlierCount, r.EarlierCount, r.PaidAmount, r.UnpaidCount, r.UnknownCount)
+	_, err := fmt.Fprintf(writer, "Rows: %d\nPaid: %d (%d by this run, %d by earlier runs)\nPaid amount: %d\nCharge: at most %d\nUnpaid: %d\nUnknown: %d\n",
+		r.RowCount, r.PaidCount, r.PaidCount-r.EarlierCount, r.EarlierCount, r.PaidAmount, r.MaxCharge, r.UnpaidCount, r.UnknownCount)
 	return err
 }
 
@@ -94,13 +98,13 @@ const OutcomesHeader = "line,status,transfer_id,to,amount,quoted_reference\n"
 // WriteOutcomes writes the status of each row as CSV.
 func (r *Report) WriteOutcomes(writer io.Writer) error {
 	table := [][]string{strings.Split(strings.TrimSpace(OutcomesHeader), ",")}
-	for index, row := range r.matching.rows {
-		a, id := r.matching.attempts[index], ""
-		if a != nil {
-			id = a.transfer.ID.String()
+	for index, row := range r.plan.rows {
+		paid, id := r.plan.payments[index], ""
+		if paid != nil {
+			id = paid.id.String()
 		}
 		table = append(table, []string{
-			strconv.Itoa(row.LineNumber), r.getStatus(a), id, row.Payee.String(), row.Amount.String(), quoteReference(row.Reference),
+			strconv.Itoa(row.LineNumber), r.getStatus(paid), id, row.Payee.String(), row.Amount.String(), quoteReference(row.Reference),
 		})
 	}
 	return csv.NewWriter(writer).WriteAll(table)
@@ -113,29 +117,22 @@ func quoteReference(reference string) string {
 }
 
 // checkOutcomes names the rows whose outcome is unknown, or else those whose transfer has failed.
-func (m *matching) checkOutcomes() error {
-	if lines, first := m.listLines(statusUnknown); first != nil {
-		text := fmt.Sprintf("%s may or may not be paid; %s", lines, first.describeOutcome())
-		if first.status == client.StatusPruned {
-			text += "\nIf no archive or gateway has the outcome, ask the payees, and pay only the unpaid rows from another file, with --new and a new --record"
-		}
-		return unknownOutcomeError(text)
+func (p *plan) checkOutcomes() error {
+	if lines, first := p.listLines(func(paid *payment) bool { return paid.status == client.StatusUnknown }); first != nil {
+		return unknownOutcomeError{fmt.Errorf("the outcome of %s is unknown; transfer %s: %w", lines, first.id, first.cause)}
 	}
-	if lines, first := m.listLines(statusUnpaid); first != nil {
-		return fmt.Errorf("%s failed; %s", lines, first.describeOutcome())
+	if lines, first := p.listLines(func(paid *payment) bool { return !paid.isPaid() }); first != nil {
+		return fmt.Errorf("%s failed; transfer %s: %w", lines, first.id, first.cause)
 	}
 	return nil
 }
 
-// listLines describes the rows that have an attempt and status, and returns the first attempt.
-func (m *matching) listLines(status string) (description string, first *attempt) {
+// listLines describes the rows whose payment matches, and returns the first such payment.
+func (p *plan) listLines(matches func(*payment) bool) (description string, first *payment) {
 	var lines []string
-	for index, a := range m.attempts {
-		if a != nil && getRowStatus(a) == status {
-			lines = append(lines, strconv.Itoa(m.rows[index].LineNumber))
-			if first == nil {
-				first = a
-			}
+	for index, paid := range p.payments {
+		if paid != nil && matches(paid) {
+			lines, first = append(lines, strconv.Itoa(p.rows[index].LineNumber)), cmp.Or(first, paid)
 		}
 	}
 	if len(lines) == 1 {
@@ -148,16 +145,7 @@ func (m *matching) listLines(status string) (description string, first *attempt)
 	return description, first
 }
 
-func (a *attempt) describeOutcome() string {
-	if a.cause == nil {
-		return fmt.Sprintf("transfer %s is %s", a.transfer.ID, a.status)
-	}
-	return fmt.Sprintf("transfer %s: %v", a.transfer.ID, a.cause)
-}
-
 // unknownOutcomeError matches client.ErrOutcomeUnknown without repeating its text.
-type unknownOutcomeError string
+type unknownOutcomeError struct{ error }
 
-func (e unknownOutcomeError) Error() string { return string(e) }
-
-func (unknownOutcomeError) Unwrap() error { return client.ErrOutcomeUnknown }
+func (e unknownOutcomeError) Unwrap() []error { return []error{client.ErrOutcomeUnknown, e.error} }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/internal/platform/csvtable"
 	"github.com/salvora/salvora/protocol"
 )
@@ -20,10 +21,7 @@ const (
 var referenceSynonyms = regexp.MustCompile(`(^|_)(r[eé]f(\b|_|s|[eé]?r)|memo|message|purpose|description)`)
 
 // Order is what a row asks for. Rows with equal orders are separate payments.
-type Order struct {
-	protocol.Payment
-	Reference string
-}
+type Order = payerrecord.Contents
 
 // Row is one payment of a payout file.
 type Row struct {

@@ -1,41 +1,195 @@
-// Package wallet owns payments that survive a crash of the payer's program. The signed transfer is durable
-// in a record file before it is sent, so a retry sends the same bytes, which execute at most once (S7).
+// Package wallet owns what "salvora pay" adds to client.Payer: the journal's files, a name for each payment, and the
+// continuation of a payment from before a migration. docs/payers.md is its reference.
 package wallet
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/protocol"
 )
 
-// Payment is a signed transfer and its record file.
-type Payment struct {
-	// IsResumed tells that the record file existed, so the transfer may have been sent before.
-	IsResumed bool
-	// IsTemporary tells that a new default record is only in a temporary directory.
-	IsTemporary bool
-
-	path     string
-	transfer *protocol.Transfer
-	result   *Result // Nil until final.
-
-	resultNetwork *protocol.NetworkID // See record.ResultNetwork.
+// Wallet is one payer's access to a network.
+type Wallet struct {
+	Address protocol.Address
+	Ledger  *Ledger
+	Payer   *client.Payer
+	Journal *Journal
+	// Records reads what releases of formats 1 to 3 have stored.
+	Records *payerrecord.Reader
+	// After holds the tokens of the credits that the payer spends.
+	After []protocol.Token
 }
 
-// GetPath returns the path of the record file.
-func (p *Payment) GetPath() string { return p.path }
+// Request describes a single payment.
+type Request struct {
+	// Order has one payment. Its Name is empty if the user has given none.
+	Order client.Order
+	// RecordPath is the name as the user has typed it, where an earlier release has kept its record.
+	RecordPath string
+	// IgnoresInterrupted pays although an equal payment without a name was interrupted.
+	IgnoresInterrupted bool
+	// Refusal, if set, forbids a signature. A payment that has executed still gets its result.
+	Refusal error
+}
 
-// GetTransfer returns the transfer in the record.
-func (p *Payment) GetTransfer() *protocol.Transfer { return p.transfer }
+// Payment is a Request that has a name. The caller must Close it.
+type Payment struct {
+	*Wallet
+	order   client.Order
+	record  *payerrecord.Payment // From before a migration, or nil.
+	refusal error
+	locks   []*os.File
+}
 
-func (p *Payment) hasFailed() bool { return p.result != nil && p.result.CheckPaid() != nil }
-
-// isResultStale reports whether the stored result may be from the genesis of a network that is not in networks. A migration
-// from old data calls a paid transfer expired, so that result holds only for its genesis and the successors.
-func (p *Payment) isResultStale(networks []protocol.NetworkID) bool {
-	if p.resultNetwork == nil { // Earlier releases did not store it.
-		return p.result.Status == client.StatusExpired.String() && p.result.Reason == migrationReason
+// OpenPayment decides the name of request. The error wraps client.ErrOutcomeUnknown if an interrupted command may have made the payment.
+func (w *Wallet) OpenPayment(ctx context.Context, request Request) (*Payment, error) {
+	p := &Payment{Wallet: w, order: request.Order, refusal: request.Refusal}
+	if p.order.CreatedAt.IsZero() {
+		p.order.CreatedAt = parseCreationTime(p.order.Name)
 	}
-	return p.hasFailed() && !slices.Contains(networks, *p.resultNetwork)
+	var err error
+	if p.record, err = w.Records.FindPayment(request.RecordPath, p.getContents()); errors.Is(err, payerrecord.ErrOtherPayment) {
+		return nil, fmt.Errorf("%w: %w", ErrNotPaid, err)
+	}
+	if p.record != nil {
+		p.order.Name = p.record.GetName(p.order.Name)
+	} else if err == nil && !request.IgnoresInterrupted {
+		err = p.checkInterrupted(ctx)
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		err = fmt.Errorf("%w\nIt may hold an interrupted payment. Give this user access to it, such as with chown -R, and repeat the command", err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: this command sent nothing: %w", client.ErrOutcomeUnknown, err)
+	}
+	if p.order.Name != "" {
+		return p, nil
+	}
+	if p.refusal != nil {
+		return nil, p.refusal
+	}
+	if err := p.assignName(ctx); err != nil {
+		return nil, fmt.Errorf("nothing was sent: %w", err)
+	}
+	return p, nil
+}
+
+func (p *Payment) getContents() payerrecord.Contents {
+	return payerrecord.Contents{Payment: p.order.Payments[0], Reference: string(p.order.Reference)}
+}
+
+func (p *Payment) hashOrder() string { return hashOrder(p.order.Payments[0], p.order.Reference) }
+
+// checkInterrupted fails if the user may have meant to repeat an interrupted payment that has another name.
+func (p *Payment) checkInterrupted(ctx context.Context) error {
+	if !parseCreationTime(p.order.Name).IsZero() {
+		return nil
+	}
+	name, err := p.Journal.findInterrupted(p.hashOrder(), func(m marker) bool {
+		isListed := func(network protocol.NetworkID) bool { return network.String() == m.network }
+		return m.payer == p.Address.String() && slices.ContainsFunc(p.Ledger.Networks, isListed)
+	})
+	if name == "" && err == nil {
+		name, err = p.Records.FindInterruptedPayment(p.getContents())
+	}
+	if name == "" && err == nil {
+		return nil
+	}
+	if p.order.Name != "" {
+		if found, _ := p.Payer.FindOrder(ctx, p.order); found.Status != client.StatusUnknown { // Nothing will be signed.
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("an equal payment was interrupted, and may be paid\nTo resume that payment, pass --record %q. To pay again, pass --new", name)
+}
+
+// assignName fails while the network does not answer, because the marker of an unsent payment would stop the next command.
+func (p *Payment) assignName(ctx context.Context) error {
+	balance, err := p.Ledger.GetBalance(ctx, p.Address, p.After...)
+	if err != nil {
+		return err
+	}
+	if !balance.Exists {
+		return fmt.Errorf("payer account %s does not exist at root height %d", p.Address, balance.RootHeight)
+	}
+	p.order.Name, p.order.IsNew = generateName(balance.BlockTime), true
+	p.locks, err = p.Journal.createMarkers(ctx, p.hashOrder(), p.Ledger.GetNetworkID(), p.order.Name)
+	return err
+}
+
+// GetName returns the payment's idempotency key.
+func (p *Payment) GetName() string { return p.order.Name }
+
+// Complete pays unless the payment has executed already, and waits until it is settled or ctx ends. The error wraps ErrNotPaid
+// if that is proved. The result is nil if the payment has no transfer.
+func (p *Payment) Complete(ctx context.Context) (*Result, error) {
+	if p.record != nil {
+		if result := p.resolveRecord(ctx); result != nil {
+			return result, result.CheckPaid()
+		}
+	}
+	if p.refusal != nil {
+		if found, err := p.Payer.FindOrder(ctx, p.order); found.Status == client.StatusUnknown {
+			return nil, cmp.Or(err, fmt.Errorf("%w: %w", ErrNotPaid, p.refusal))
+		}
+	}
+	paid, err := p.Payer.PayOrder(ctx, p.order, client.StatusSettled, p.After...)
+	_, isChargeError := errors.AsType[*client.ChargeError](err)
+	switch {
+	case errors.Is(err, client.ErrConflict):
+		return nil, fmt.Errorf("%w: the name %q belongs to a transfer with another payee, amount or reference: %w", ErrNotPaid, p.order.Name, err)
+	case isChargeError || errors.Is(err, client.ErrFeeNotCovered):
+		return nil, fmt.Errorf("%w: %w", ErrNotPaid, err)
+	case paid.Transfer == nil:
+		return nil, fmt.Errorf("this command sent nothing: %w", err)
+	}
+	result := newResult(paid, err, p.Ledger.GetFees(1))
+	result.Name, result.prove = p.order.Name, func(ctx context.Context) (*client.PaymentProof, error) {
+		return p.Ledger.ProvePayment(ctx, paid.Transfer)
+	}
+	if !result.IsFinal {
+		return result, err
+	}
+	return result, result.CheckPaid()
+}
+
+// resolveRecord returns the result of the transfer from before the migration. It returns nil if that was interrupted and has
+// provably expired, so that the payment continues under its name.
+func (p *Payment) resolveRecord(ctx context.Context) *Result {
+	status, err := p.record.GetStatus(ctx)
+	if status == client.StatusExpired && err == nil && !p.record.HasResult() {
+		return nil
+	}
+	result := newRecordedResult(p.record.Transfer, status, err)
+	result.Name, result.prove = p.order.Name, func(ctx context.Context) (*client.PaymentProof, error) {
+		return p.Ledger.ProveLegacyPayment(ctx, p.record.Transfer)
+	}
+	return result
+}
+
+// MarkReported records that the user knows the payment's final outcome, so that an equal payment is a new one.
+func (p *Payment) MarkReported() error {
+	if p.record != nil {
+		return p.record.MarkReported()
+	}
+	return p.Journal.removeMarkers(p.hashOrder(), p.order.Name)
+}
+
+// Close leaves a payment with a generated name as interrupted, unless MarkReported has been called.
+func (p *Payment) Close() (err error) {
+	for _, lock := range p.locks {
+		err = errors.Join(err, lock.Close())
+	}
+	return err
 }

@@ -1,0 +1,82 @@
+package payout
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/protocol"
+)
+
+// checkFile refuses a file with paid rows that differs from the payout's earlier files. It may be a correction, a copy, or the
+// next period's payout to the same people.
+func (r *run) checkFile(versions []*version) error {
+	if err := r.plan.checkEdits(); err != nil || r.IsResume {
+		return err
+	}
+	if r.IsIdempotencyKey && len(r.plan.unmatched) > 0 {
+		return fmt.Errorf("%w: %s", ErrChangedFile, r.plan.unmatched[0].describeUnmatched())
+	}
+	row := r.plan.findRow((*payment).isPaid)
+	earlier := slices.DeleteFunc(slices.Clone(versions), func(v *version) bool { return v.Name != r.Name })
+	seen := make(map[version]bool)
+	for _, paid := range r.plan.payments {
+		if paid == nil || paid.recorded == nil {
+			continue
+		}
+		v := version{FileName: paid.recorded.FileName, RowsHash: paid.recorded.RowsHash}
+		if v.RowsHash == (protocol.Hash{}) {
+			v.RowsHash = r.version.RowsHash
+		}
+		if !seen[v] {
+			seen[v], earlier = true, append(earlier, &v)
+		}
+	}
+	if row == nil || len(earlier) == 0 {
+		return nil
+	}
+	otherName := earlier[0].FileName
+	// An idempotency key names the payout wherever its file is.
+	earlier = slices.DeleteFunc(earlier, func(v *version) bool { return !r.IsIdempotencyKey && !v.matchesFile(r.FileName) })
+	if len(earlier) == 0 {
+		return fmt.Errorf("line %d: %w, such as %q", row.LineNumber, ErrOtherFile, otherName)
+	}
+	if !slices.ContainsFunc(earlier, func(v *version) bool { return v.RowsHash == r.version.RowsHash }) {
+		return fmt.Errorf("line %d: %w", row.LineNumber, ErrChangedFile)
+	}
+	return nil
+}
+
+// checkOtherPayouts refuses open rows if the user may have meant to continue another payout. Without a name, that is any payout
+// with an equal row. A new name repeats a finished payout, and an idempotency key is never mistaken.
+func (r *run) checkOtherPayouts(versions []*version, debits []client.Debit) error {
+	if r.IgnoresOtherPayouts || r.IsIdempotencyKey || len(r.plan.openRows) == 0 {
+		return nil
+	}
+	names, isUnfinished := make(map[payoutTag]string), make(map[payoutTag]bool)
+	for _, v := range versions {
+		tag := computePayoutTag(v.Name)
+		names[tag] = describeName(v.Name)
+		if v.Name == r.Name || v.IsFinished {
+			continue
+		}
+		if isUnfinished[tag] = true; v.RowsHash == r.version.RowsHash {
+			return fmt.Errorf("line %d: %w, which is unfinished: %s", r.plan.rows[r.plan.openRows[0]].LineNumber, ErrOtherPayout, names[tag])
+		}
+	}
+	row, id := r.plan.findOtherPayment(debits, func(tag payoutTag) bool { return r.Name == "" || isUnfinished[tag] })
+	if row == nil {
+		return nil
+	}
+	if name, isKnown := names[id.payout]; isKnown {
+		return fmt.Errorf("line %d: %w, %s", row.LineNumber, ErrOtherPayout, name)
+	}
+	return fmt.Errorf("line %d: %w, in transfer %s", row.LineNumber, ErrOtherPayout, id.encode())
+}
+
+func describeName(name string) string {
+	if name == "" {
+		return "the one without a name"
+	}
+	return fmt.Sprintf("the one named %q", name)
+}

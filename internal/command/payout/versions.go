@@ -1,0 +1,116 @@
+package payout
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	versionDirectory = "payouts"
+	versionSuffix    = ".json"
+	lockFileName     = "LOCK"
+	// heartbeatInterval is the time between updates of a running version's modification time.
+	heartbeatInterval = time.Second
+)
+
+// version is the journal's entry for one file with which a payout has run. The ledger does not show which file a payment was in,
+// nor whether a payout had more rows, so only these entries catch those mistakes. No repetition of a file depends on them.
+type version struct {
+	Network  protocol.NetworkID `json:"network"`
+	Name     string             `json:"name"`
+	FileName string             `json:"file"`
+	RowsHash protocol.Hash      `json:"rows_hash"`
+	// IsSending is set from before the first signature until each transfer has an outcome.
+	IsSending  bool `json:"sending"`
+	IsFinished bool `json:"finished"`
+
+	modificationTime time.Time
+}
+
+// getExpiryTime returns a time after which no transfer of the version executes, unless it is still running.
+func (v *version) getExpiryTime() time.Time {
+	if !v.IsSending {
+		return time.Time{}
+	}
+	return v.modificationTime.Add(heartbeatInterval + protocol.ExecutionWindow)
+}
+
+func (v *version) matchesFile(fileName string) bool {
+	first, firstErr := os.Stat(v.FileName)
+	second, secondErr := os.Stat(fileName)
+	return v.FileName == fileName || firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+// versionStore holds the versions of a payer's payouts. It stores nothing if journalDirectory is empty.
+type versionStore struct {
+	journalDirectory string
+	networks         []protocol.NetworkID
+}
+
+func (s versionStore) getPath(v *version) string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %s", v.Network, v.Name, v.FileName, v.RowsHash))
+	return filepath.Join(s.journalDirectory, versionDirectory, fmt.Sprintf("%x%s", hash[:16], versionSuffix))
+}
+
+// runLocked passes the readable versions to action, which must not wait for the network.
+func (s versionStore) runLocked(ctx context.Context, action func([]*version) error) error {
+	if s.journalDirectory == "" {
+		return action(nil)
+	}
+	directory := filepath.Join(s.journalDirectory, versionDirectory)
+	if err := storage.CreateDirectory(directory); err != nil {
+		return err
+	}
+	lock, err := storage.LockFile(ctx, filepath.Join(directory, lockFileName))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	names, err := storage.ListDirectory(directory)
+	if err != nil {
+		return err
+	}
+	var versions []*version
+	for _, name := range names {
+		path, v := filepath.Join(directory, name), new(version)
+		data, readErr := os.ReadFile(path)
+		info, statErr := os.Stat(path)
+		if errors.Join(readErr, statErr) == nil && filepath.Ext(name) == versionSuffix && json.Unmarshal(data, v) == nil && slices.Contains(s.networks, v.Network) {
+			v.modificationTime, versions = info.ModTime(), append(versions, v)
+		}
+	}
+	return action(versions)
+}
+
+func (s versionStore) writeVersion(v *version) error {
+	if s.journalDirectory == "" {
+		return nil
+	}
+	data, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return storage.WritePlainFile(s.getPath(v), data)
+}
+
+// runHeartbeat keeps the expiry time of v ahead until ctx ends.
+func (s versionStore) runHeartbeat(ctx context.Context, v *version) {
+	for ticks := time.Tick(heartbeatInterval); s.journalDirectory != ""; {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticks:
+			_ = os.Chtimes(s.getPath(v), now, now) // The journal may have been deleted.
+		}
+	}
+}
