@@ -72,7 +72,7 @@ type Client struct {
 	payees       *payeeCache
 	tokenChecks  singleflight.Group
 
-	getSampleClient func() *Client // Calls newSampleClient once.
+	getAccountReader func() *Client // Calls newAccountReader once.
 }
 
 // New returns a Client without waiting for the network. The caller must Close it.
@@ -114,7 +114,7 @@ func New(options Options) (*Client, error) {
 	c.ResumeSession(checkpoint.RootBlock)
 	c.pastVerifier, c.segments = newPastVerifier(c.verifier, *checkpoint), newSegmentCache(c)
 	c.payees = newPayeeCache()
-	c.getSampleClient = sync.OnceValue(c.newSampleClient)
+	c.getAccountReader = sync.OnceValue(c.newAccountReader)
 	c.tracker = startTracker(ctx, c, options.MaxPending)
 	return c, nil
 }
@@ -133,6 +133,7 @@ func (c *Client) GetCheckpoint() Checkpoint {
 	checkpoint := c.verifier.light.GetCheckpoint()
 	checkpoint.RootBlock, checkpoint.GenesisCommittee = root, new(c.verifier.getGenesisCheckpoint().Committee).Hash()
 	checkpoint.Fee, checkpoint.AccountPrice = c.genesis.Parameters.Fee, c.genesis.Parameters.AccountPrice
+	checkpoint.GenesisStateRoots = c.genesis.ListStateRoots()
 	return checkpoint
 }
 

@@ -24,6 +24,8 @@ type PaymentEvent struct {
 	Received, Sent protocol.Amount
 	// Fee and AccountPrice are what the account also paid, if it is the payer. A rejection costs the fee.
 	Fee, AccountPrice protocol.Amount
+	// DebitIndex counts the executed transfers of Transfer.Payer from 1.
+	DebitIndex protocol.DebitIndex
 	// Shard and Offset identify the event.
 	Shard     protocol.ShardID
 	Offset    protocol.TransferOffset
@@ -43,12 +45,46 @@ type PayoutEvent struct {
 type PaymentPage struct {
 	Events  []PaymentEvent
 	Payouts []PayoutEvent
-	// OpeningBalance is the balance at genesis. It is set on the last page of a history, if the gateway has the genesis state.
+	// OpeningBalance is the balance at genesis. It is set on the last page of a history, if it is proved.
 	OpeningBalance *protocol.Amount
-	// IsBalanceChecked is set with OpeningBalance, if that and the events explain a verified balance. See Gateway.GetHistory.
+	// IsBalanceChecked is set on the last page of a history that is proved complete. See Gateway.GetHistory.
 	IsBalanceChecked bool
 	Cursor           protocol.FeedCursor // Continues beyond Events. It must not be modified.
 }
+
+func (p *PaymentPage) countEvents() int { return len(p.Events) + len(p.Payouts) }
+
+func (p *PaymentPage) addEvent(event *accountEvent) {
+	if event.payment != nil {
+		p.Events = append(p.Events, *event.payment)
+	} else {
+		p.Payouts = append(p.Payouts, *event.payout)
+	}
+}
+
+// GetEffect returns what the event does to the account.
+func (e *PaymentEvent) GetEffect() protocol.Effect {
+	totals := protocol.NewAccountTotals(e.Received, 0).Subtract(protocol.NewAccountTotals(e.Sent+e.Fee+e.AccountPrice, 0))
+	if e.Sent > 0 || e.Status == StatusRejected {
+		totals.DebitCount = 1
+	}
+	return protocol.Effect{AccountTotals: totals, Shard: e.Shard, Offset: e.Offset, Timestamp: e.Timestamp}
+}
+
+// GetEffect returns what the payout does to the account.
+func (e *PayoutEvent) GetEffect() protocol.Effect {
+	return protocol.Effect{AccountTotals: protocol.NewAccountTotals(e.Amount, 0), Shard: e.Shard, Offset: e.Offset, Timestamp: e.Timestamp}
+}
+
+// accountEvent is a verified event of either kind.
+type accountEvent struct {
+	protocol.Effect
+	header  *protocol.ShardHeader
+	payment *PaymentEvent // Nil for a payout.
+	payout  *PayoutEvent
+}
+
+func compareEvents(a, b accountEvent) int { return a.Compare(b.Effect) }
 
 // pageVerifier checks one page. It takes only an event's index from outside the proofs.
 type pageVerifier struct {
@@ -76,36 +112,52 @@ type pageMessage interface {
 	GetPayouts() []*salvorav1.PayoutEvent
 }
 
-func (v *pageVerifier) verifyPage(ctx context.Context, response pageMessage, nextCursor string) (_ *PaymentPage, err error) {
+// verifyPage returns the events in the order of the read, and the offsets beyond them, which are nil at the end of a history.
+func (v *pageVerifier) verifyPage(ctx context.Context, response pageMessage, nextCursor string) ([]accountEvent, protocol.FeedCursor, error) {
 	if err := v.checkStart(response.GetStart()); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	page, payouts := new(PaymentPage), newPageVerifier(v.gateway, v.address, v.start, v.isDescending)
-	var payoutErr error
-	if page.Events, err = verifyEach(ctx, v, response.GetEvents(), v.verifyEvent); err == nil || errors.Is(err, receipt.ErrRetiredEpoch) {
-		page.Payouts, payoutErr = verifyEach(ctx, payouts, response.GetPayouts(), payouts.verifyPayout)
+	payouts := newPageVerifier(v.gateway, v.address, v.start, v.isDescending)
+	events, err := verifyEach(ctx, v, response.GetEvents(), v.verifyEvent)
+	if err == nil || errors.Is(err, receipt.ErrRetiredEpoch) {
+		payoutEvents, payoutErr := verifyEach(ctx, payouts, response.GetPayouts(), payouts.verifyPayout)
+		events, err = append(events, payoutEvents...), cmp.Or(err, payoutErr)
 	}
-	v.verifiedCount = len(page.Events) + len(page.Payouts)
-	if err := cmp.Or(err, payoutErr); err != nil {
-		return nil, err
+	if v.verifiedCount = len(events); err != nil {
+		return nil, nil, err
 	}
-	if v.isDescending && nextCursor == "" {
-		return page, nil
+	slices.SortFunc(events, compareEvents)
+	if v.isDescending {
+		if slices.Reverse(events); nextCursor == "" {
+			return events, nil, nil
+		}
 	}
-	if page.Cursor, err = protocol.ParseFeedCursor(nextCursor, len(v.cursor)); err != nil {
-		return nil, err
+	next, err := protocol.ParseFeedCursor(nextCursor, len(v.cursor))
+	if err != nil {
+		return nil, nil, err
 	}
-	return page, cmp.Or(v.checkNextCursor(page.Cursor), payouts.checkNextCursor(page.Cursor))
+	return events, next.WithAccount(nil), cmp.Or(v.checkNextCursor(next), payouts.checkNextCursor(next))
 }
 
 // verifyEach also returns the events that precede an error.
 func verifyEach[Message interface{ GetBlockProof() []byte }, Event any](
 	ctx context.Context, v *pageVerifier, messages []Message, verify func(Message) (Event, error),
 ) (_ []Event, err error) {
-	events := make([]Event, len(messages))
+	events, proofs := make([]Event, len(messages)), make([]*protocol.BlockProof, len(messages))
+	var roots []*protocol.RootHeader
 	for index, message := range messages {
 		if index == 0 || len(message.GetBlockProof()) > 0 {
-			v.header, err = v.verifyBlock(ctx, message.GetBlockProof())
+			proofs[index] = new(protocol.BlockProof)
+			if err := codec.Decode(message.GetBlockProof(), proofs[index]); err != nil {
+				return nil, fmt.Errorf("event %d: %w", index, err)
+			}
+			roots = append(roots, &proofs[index].Final.Root.Header)
+		}
+	}
+	v.gateway.client.getAccountReader().verifier.prefetchAncestors(ctx, v.gateway.node, roots)
+	for index, message := range messages {
+		if proofs[index] != nil {
+			v.header, err = v.verifyBlock(ctx, proofs[index])
 		}
 		if err == nil {
 			events[index], err = verify(message)
@@ -151,22 +203,22 @@ func (v *pageVerifier) verifyError(err error) error {
 			if err := cmp.Or(v.checkStart(gap.GetStart()), err); err != nil {
 				return err
 			}
-			return cmp.Or[error](v.checkNextCursor(cursor), &GapError{Reason: receipt.SanitizeReason(refusal.Message()), ResumeCursor: cursor})
+			return cmp.Or[error](v.checkNextCursor(cursor), &GapError{Reason: receipt.SanitizeReason(refusal.Message()), ResumeCursor: cursor.WithAccount(nil)})
 		}
 	}
 	return err
 }
 
-func (v *pageVerifier) verifyBlock(ctx context.Context, data []byte) (*protocol.ShardHeader, error) {
-	var proof protocol.BlockProof
-	if err := codec.Decode(data, &proof); err != nil {
-		return nil, err
-	}
+func (v *pageVerifier) verifyBlock(ctx context.Context, proof *protocol.BlockProof) (*protocol.ShardHeader, error) {
 	if err := v.gateway.client.pastVerifier.verifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
 		return nil, err
 	}
 	v.root, v.body = &proof.Final.Root.Header, nil
-	return proof.VerifyAncestry()
+	header, err := proof.VerifyAncestry()
+	if err != nil {
+		return nil, err
+	}
+	return new(*header), nil // A buffered event must not retain the whole proof.
 }
 
 // recordWrite makes the client's later reads reflect the latest event's block, and its credits of payments (S11).
@@ -175,21 +227,27 @@ func (v *pageVerifier) recordWrite(payments []protocol.Payment) {
 	session.AddTokens(session.GetBlockTokens(v.header, v.root, payments))
 }
 
-func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEvent, error) {
+func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (accountEvent, error) {
 	var group protocol.TransferGroup
 	if err := codec.Decode(message.GetTransferProof(), &group); err != nil {
-		return PaymentEvent{}, err
+		return accountEvent{}, err
 	}
 	index := int(message.GetIndex())
 	transfer, debit, err := group.VerifyTransfer(v.header, index)
 	if err != nil {
-		return PaymentEvent{}, err
+		return accountEvent{}, err
 	}
 	if !transfer.IsEventOf(v.address, debit.Result) {
-		return PaymentEvent{}, fmt.Errorf("%w: transfer %s is not an event of the account", protocol.ErrInvalidProof, transfer.ID)
+		return accountEvent{}, fmt.Errorf("%w: transfer %s is not an event of the account", protocol.ErrInvalidProof, transfer.ID)
 	}
-	event := PaymentEvent{
-		Transfer: transfer, Status: StatusRejected,
+	event := v.newTransferEvent(transfer, debit, index)
+	return event, v.advanceCursor(event.Offset)
+}
+
+// newTransferEvent takes the verified transfer at index in the block of header.
+func (v *pageVerifier) newTransferEvent(transfer *protocol.Transfer, debit protocol.Debit, index int) accountEvent {
+	event := &PaymentEvent{
+		Transfer: transfer, Status: StatusRejected, DebitIndex: debit.Index,
 		Shard: v.header.Shard, Offset: protocol.NewTransferOffset(v.header.Height, index), Timestamp: v.header.Timestamp,
 	}
 	if debit.Result == protocol.ResultCommitted {
@@ -204,21 +262,26 @@ func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEven
 	if transfer.Payer == v.address {
 		event.Fee, event.AccountPrice = debit.Fee, debit.AccountPrice
 	}
-	return event, v.advanceCursor(event.Offset)
+	return accountEvent{Effect: event.GetEffect(), header: v.header, payment: event}
 }
 
-func (v *pageVerifier) verifyPayout(message *salvorav1.PayoutEvent) (PayoutEvent, error) {
+func (v *pageVerifier) verifyPayout(message *salvorav1.PayoutEvent) (accountEvent, error) {
 	body, err := v.verifyBody(message.GetBodyProof())
 	if err != nil {
-		return PayoutEvent{}, err
+		return accountEvent{}, err
 	}
 	index := message.GetIndex()
 	if index >= uint32(len(body.Payouts)) || body.Payouts[index].Payee != v.address {
-		return PayoutEvent{}, fmt.Errorf("%w: payout %d is not an event of the account", protocol.ErrInvalidProof, index)
+		return accountEvent{}, fmt.Errorf("%w: payout %d is not an event of the account", protocol.ErrInvalidProof, index)
 	}
-	v.recordWrite(body.Payouts[index : index+1])
-	offset := protocol.NewTransferOffset(v.header.Height, protocol.FirstPayoutIndex+int(index))
-	return PayoutEvent{body.Payouts[index].Amount, v.header.Shard, offset, v.header.Timestamp}, v.advanceCursor(offset)
+	event := v.newPayoutEvent(body.Payouts[index], int(index))
+	return event, v.advanceCursor(event.Offset)
+}
+
+func (v *pageVerifier) newPayoutEvent(payout protocol.Payment, index int) accountEvent {
+	v.recordWrite([]protocol.Payment{payout})
+	event := &PayoutEvent{payout.Amount, v.header.Shard, protocol.NewTransferOffset(v.header.Height, protocol.FirstPayoutIndex+index), v.header.Timestamp}
+	return accountEvent{Effect: event.GetEffect(), header: v.header, payout: event}
 }
 
 // verifyBody returns the body of header. data may be empty if an earlier event has proved it.
@@ -240,17 +303,17 @@ func (v *pageVerifier) verifyBody(data []byte) (*protocol.ShardBody, error) {
 	return v.body, nil
 }
 
-// verifyOpeningBalance returns the balance of address at genesis, or nil without a proof.
-func verifyOpeningBalance(genesis *protocol.Genesis, address protocol.Address, data []byte) (*protocol.Amount, error) {
+// verifyOpeningTotals returns the totals of address at genesis. Without a proof it returns zero, which is safe to
+// assume: an opening balance is then one more missing credit.
+func verifyOpeningTotals(genesis *protocol.Genesis, address protocol.Address, data []byte) (_ protocol.AccountTotals, isProved bool, err error) {
 	var proof protocol.StateProof
-	if len(data) == 0 {
-		return nil, nil
+	var account protocol.Account
+	if len(data) > 0 {
+		if err = codec.Decode(data, &proof); err == nil {
+			account, _, err = proof.VerifyAccount(genesis.GetShardHeader(protocol.NewSlotTable(len(genesis.Shards)).GetOwner(address)), address)
+		}
 	}
-	if err := codec.Decode(data, &proof); err != nil {
-		return nil, err
-	}
-	account, _, err := proof.VerifyAccount(genesis.GetShardHeader(protocol.NewSlotTable(len(genesis.Shards)).GetOwner(address)), address)
-	return &account.Balance, err
+	return protocol.NewAccountTotals(account.Balance, account.DebitCount), len(data) > 0 && err == nil, err
 }
 
 // advanceCursor refuses an event that the cursor has passed: a merchant would credit it twice. One from

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,13 +12,15 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/realtime"
-	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
 
-// GapError reports that a gateway lacks the next blocks of a history or feed. It matches ErrPruned. The
-// caller can take its cursor to another gateway, or accept the gap and continue from ResumeCursor.
+// minReadTimeouts is the least getReadTimeout, in answer timeouts.
+const minReadTimeouts = 4
+
+// GapError reports that a gateway lacks blocks that a history or feed needs. It matches ErrPruned and ErrIncomplete.
+// The caller can take its cursor to another gateway, or accept the gap and continue from ResumeCursor.
 type GapError struct {
 	Reason       string
 	ResumeCursor protocol.FeedCursor
@@ -27,16 +28,15 @@ type GapError struct {
 
 func (e *GapError) Error() string { return e.Reason }
 
-func (e *GapError) Unwrap() error { return ErrPruned }
+func (e *GapError) Unwrap() []error { return []error{ErrPruned, ErrIncomplete} }
 
-// Gateway reads histories and feeds from one gateway. It verifies each event, so the gateway cannot invent,
-// alter or repeat one. It can omit one. Gateway is safe for concurrent use.
+// Gateway reads histories and feeds from one gateway. It verifies each event, and their sums against proofs of
+// the account, so the gateway cannot invent, alter, repeat or omit one. Gateway is safe for concurrent use.
 type Gateway struct {
-	client    *Client
-	node      *endpoint
-	service   salvorav1connect.GatewayServiceClient
-	timeout   time.Duration
-	histories openHistories
+	client  *Client
+	node    *endpoint
+	service salvorav1connect.GatewayServiceClient
+	timeout time.Duration
 }
 
 // NewGateway returns access to the gateway at url. Its calls retry until they have had no answer for timeout.
@@ -53,7 +53,7 @@ func (c *Client) NewGateway(url string, timeout time.Duration) (*Gateway, error)
 	}, nil
 }
 
-// GetFeedCursor returns the cursor after the blocks of GetHeads: a feed from it holds every later transfer.
+// GetFeedCursor returns the cursor after the blocks of GetHeads, where a history starts. For a feed, see GetAccountCursor.
 func (c *Client) GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error) {
 	heads, err := c.GetHeads(ctx, after...)
 	if err != nil {
@@ -69,94 +69,29 @@ func (c *Client) getCursorAfter(heads *Heads) (cursor protocol.FeedCursor) {
 	return cursor
 }
 
-// GetHistory returns up to limit events of address before cursor, newest first. The first cursor comes from
-// Client.GetFeedCursor, and each further one from the previous page. The last page's Cursor is nil.
-//
-// Instead of the last page, it returns protocol.ErrInvalidProof if the opening balance and the events do not explain a verified
-// balance. It counts the pages that g has returned, and reads any newer events. If that takes over a few seconds, or the
-// gateway proves no opening balance, the page lacks IsBalanceChecked.
-func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (*PaymentPage, error) {
-	if err := g.checkCursor(cursor); err != nil {
-		return nil, err
-	}
-	page, err := g.fetchHistoryPage(ctx, address, cursor, limit)
-	if err == nil {
-		err = g.checkHistoryPage(ctx, address, cursor, page)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read the history of %s: %w", address, err)
-	}
-	return page, nil
-}
-
-func (g *Gateway) fetchHistoryPage(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (page *PaymentPage, err error) {
-	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: address.String()}, Cursor: cursor.String(), Limit: limit}
-	var verifier *pageVerifier
-	err = g.retryCall(ctx, func(ctx context.Context, _ *silenceTimer) error {
-		verifier = newPageVerifier(g, address, cursor, true)
-		response, err := g.service.GetHistory(ctx, request)
-		if err != nil {
-			return verifier.verifyError(err)
-		}
-		page, err = verifier.verifyPage(ctx, response, response.GetNextCursor())
-		if err == nil && page.Cursor == nil {
-			page.OpeningBalance, err = verifyOpeningBalance(g.client.genesis, address, response.GetOpeningProof())
-		}
-		return err
-	})
-	if count := uint32(verifier.verifiedCount); errors.Is(err, receipt.ErrRetiredEpoch) && count > 0 && (limit == 0 || count < limit) {
-		return g.fetchHistoryPage(ctx, address, cursor, count) // This page ends at the checkpoint, and only the next fails.
-	}
-	return page, err
-}
-
-// WatchPayments passes each event of address after cursor to onPage, once, and reconnects after a failure.
-// Pages without events advance an idle feed's cursor. To resume after a crash, store a page's Cursor
-// atomically with the effects of its events. The call ends only with an error, such as that of onPage.
-//
-// It also reads the balance every few seconds, and fails with protocol.ErrInvalidProof if the events do not explain its changes.
-func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, onPage func(*PaymentPage) error) error {
-	if err := g.checkCursor(cursor); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	check := &feedCheck{client: g.client, address: address, start: cursor}
-	go check.readSamples(ctx)
-	go check.readOpeningBalance(ctx, g)
-	var callbackErr error
-	err := g.retryCall(ctx, func(ctx context.Context, silence *silenceTimer) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel() // Ends the stream.
-		stream, err := g.service.WatchPayments(ctx, &salvorav1.WatchPaymentsRequest{Address: address.String(), Cursor: cursor.String()})
-		if err != nil {
-			return err
-		}
-		for stream.Receive() {
-			page, err := newPageVerifier(g, address, cursor, false).verifyPage(ctx, stream.Msg(), stream.Msg().GetCursor())
-			if err == nil {
-				err = check.checkPage(page)
-			}
-			if err != nil {
-				return err
-			}
-			silence.timer.Stop()
-			cursor, callbackErr = page.Cursor, onPage(page)
-			if callbackErr != nil {
-				return nil
-			}
-			silence.recordAnswer()
-		}
-		return newPageVerifier(g, address, cursor, false).verifyError(cmp.Or(stream.Err(), io.ErrUnexpectedEOF))
-	})
-	return fmt.Errorf("watch the payments of %s: %w", address, cmp.Or(callbackErr, err))
-}
-
-func (g *Gateway) checkCursor(cursor protocol.FeedCursor) error {
+func (g *Gateway) checkCursor(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor) error {
 	if len(cursor) != g.client.shardCount {
 		return fmt.Errorf("%w: %d offsets, expected %d", protocol.ErrInvalidCursor, len(cursor), g.client.shardCount)
 	}
-	return cursor.CheckNetwork(g.client.network)
+	err := cmp.Or(checkHasAccount(address), cursor.CheckNetwork(g.client.network))
+	account := cursor.GetAccount()
+	if err != nil || account == nil {
+		return err
+	}
+	if err := account.CheckAddress(address); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, g.getReadTimeout())
+	defer cancel()
+	if err := g.client.getAccountReader().CheckRootBlock(ctx, account.RootBlock); err != nil {
+		return fmt.Errorf("check the cursor: %w", err)
+	}
+	return nil
+}
+
+// getReadTimeout bounds a read from the client's own nodes, which must have time to replace a silent one.
+func (g *Gateway) getReadTimeout() time.Duration {
+	return max(g.timeout, minReadTimeouts*g.client.directory.answerTimeout)
 }
 
 // retryCall repeats call after transient errors, until ctx ends or the silence timer expires.

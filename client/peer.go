@@ -28,11 +28,21 @@ func (c *Client) PollHeads(ctx context.Context) (*Heads, error) { return c.readH
 
 // GetFeedCursor is Client.GetFeedCursor, but is not before the blocks that the gateway has verified, if it answers.
 func (g *Gateway) GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error) {
+	g.observeHeads(ctx)
+	return g.client.GetFeedCursor(ctx, after...)
+}
+
+// GetAccountCursor is Client.GetAccountCursor, but is not before the blocks that the gateway has verified, if it answers.
+func (g *Gateway) GetAccountCursor(ctx context.Context, address protocol.Address, after ...protocol.Token) (protocol.FeedCursor, error) {
+	g.observeHeads(ctx)
+	return g.client.GetAccountCursor(ctx, address, after...)
+}
+
+func (g *Gateway) observeHeads(ctx context.Context) {
 	gatewayCtx, cancel := context.WithTimeout(ctx, g.client.directory.answerTimeout)
 	defer cancel()
 	// Verified heads raise the client's lowest root height. A wait for a stopped gateway would skip new payments.
 	_, _ = g.client.fetchHeads(gatewayCtx, g.node, 0, nil)
-	return g.client.GetFeedCursor(ctx, after...)
 }
 
 // PollSegment is GetSegment for a proxy. Instead of waiting for an unavailable segment, it fails with connect.CodeUnavailable.

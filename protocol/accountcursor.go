@@ -17,7 +17,7 @@ type CursorKind string
 // The kinds of cursors.
 const (
 	// CursorFeed follows the events that Coverage covers and those before the cursor's offsets. Its totals are proved.
-	// The feed counts the events before Bound, but does not deliver them.
+	// The feed counts the later events before Bound, but has delivered them already.
 	CursorFeed CursorKind = "feed"
 	// CursorHistory continues a history at the cursor's offsets. Its totals are those that the older events must
 	// explain. The history counts the events that Coverage covers, and shows those before Bound.
@@ -39,11 +39,11 @@ type AccountCursor struct {
 	Tag  string // GetAccountTag of the account.
 	AccountTotals
 	Coverage Coverage
-	// Token is reflected by every proof that counts all events before the cursor.
-	Token Token
+	// RootBlock is that of the cursor's latest account proof. Each proof from then on counts all events before the cursor.
+	RootBlock RootReference
 	// Timestamp is at least the block time of each event before a CursorFeed.
 	Timestamp Timestamp
-	// HasGap is set in a history whose reader has accepted missing blocks.
+	// HasGap is set if the reader has accepted the loss of events that the totals still count.
 	HasGap bool
 	Bound  FeedCursor // May be nil.
 }
@@ -57,7 +57,7 @@ type AccountTotals struct {
 }
 
 // NewAccountTotals returns the totals of an account proof.
-func NewAccountTotals(balance Amount, debitCount uint64) AccountTotals {
+func NewAccountTotals(balance Amount, debitCount DebitIndex) AccountTotals {
 	return AccountTotals{new(big.Int).SetUint64(uint64(balance)), int64(debitCount)}
 }
 
@@ -77,6 +77,19 @@ func (t AccountTotals) IsZero() bool { return t.DebitCount == 0 && t.Balance.Sig
 
 // GetAccountTag returns the text that keeps a cursor from being used for another account.
 func GetAccountTag(address Address) string { return hex.EncodeToString(address[:accountTagSize]) }
+
+// CheckAddress refuses the cursor of another account.
+func (a *AccountCursor) CheckAddress(address Address) error {
+	if a.Tag != GetAccountTag(address) {
+		return fmt.Errorf("%w: it belongs to another account than %s", ErrInvalidCursor, address)
+	}
+	return nil
+}
+
+// IsGenesis reports whether c holds only offsets, and follows no block.
+func (c FeedCursor) IsGenesis() bool {
+	return c.GetAccount() == nil && NewGenesisCursor(len(c)).Covers(c)
+}
 
 // GetAccount returns nil for a cursor that holds only offsets.
 func (c FeedCursor) GetAccount() *AccountCursor {
@@ -101,6 +114,28 @@ func (c FeedCursor) Follows(header *ShardHeader, offset TransferOffset) bool {
 	return offset < c[header.Shard].TransferOffset || account != nil && account.Coverage.Covers(header)
 }
 
+// Effect is what one event does to an account.
+type Effect struct {
+	AccountTotals
+	Shard     ShardID
+	Offset    TransferOffset
+	Timestamp Timestamp
+}
+
+// Compare orders events by block time, and those of one shard as they executed.
+func (e Effect) Compare(other Effect) int {
+	return cmp.Or(cmp.Compare(e.Timestamp, other.Timestamp), cmp.Compare(e.Shard, other.Shard), cmp.Compare(e.Offset, other.Offset))
+}
+
+// Advance returns the CursorFeed after effect, which must be of the account's next event in its shard.
+func (c FeedCursor) Advance(effect Effect) FeedCursor {
+	account := *c.GetAccount()
+	account.AccountTotals, account.Timestamp = account.Add(effect.AccountTotals), max(account.Timestamp, effect.Timestamp)
+	next := c.WithAccount(&account)
+	next[effect.Shard].TransferOffset = effect.Offset + 1
+	return next
+}
+
 func (a *AccountCursor) formatFields() string {
 	coverage := fmt.Sprintf("%d.%d.%d", a.Coverage.RootHeight, a.Coverage.Owner, a.Coverage.OwnedSince)
 	for _, position := range a.Coverage.Positions {
@@ -111,7 +146,7 @@ func (a *AccountCursor) formatFields() string {
 		gap = "gap"
 	}
 	return strings.Join([]string{
-		string(a.Kind), a.Tag, a.Balance.String(), fmt.Sprint(a.DebitCount), coverage, a.Token.String(), a.Bound.formatOffsets(), gap, fmt.Sprint(uint64(a.Timestamp)),
+		string(a.Kind), a.Tag, a.Balance.String(), fmt.Sprint(a.DebitCount), coverage, a.RootBlock.String(), a.Bound.formatOffsets(), gap, fmt.Sprint(uint64(a.Timestamp)),
 	}, accountFieldSeparator)
 }
 
@@ -131,16 +166,16 @@ func parseAccountCursor(text string, network NetworkID, shardCount int) (*Accoun
 	if account.Balance == nil {
 		return nil, errors.New("the balance is not an integer")
 	}
-	var countErr, coverageErr, tokenErr, boundErr error
+	var countErr, coverageErr, rootErr, boundErr error
 	account.DebitCount, countErr = strconv.ParseInt(fields[3], 10, 64)
 	account.Coverage, coverageErr = parseCoverage(fields[4], shardCount)
-	account.Token, tokenErr = ParseToken(fields[5])
+	account.RootBlock, rootErr = ParseRootReference(fields[5])
 	if fields[6] != "" {
 		account.Bound, boundErr = parseOffsets(fields[6], network, shardCount)
 	}
 	timestamp, timeErr := strconv.ParseUint(fields[8], 10, 64)
 	account.Timestamp = Timestamp(timestamp)
-	return account, cmp.Or(countErr, coverageErr, tokenErr, boundErr, timeErr)
+	return account, cmp.Or(countErr, coverageErr, rootErr, boundErr, timeErr)
 }
 
 func parseCoverage(text string, shardCount int) (Coverage, error) {

@@ -1,5 +1,7 @@
 package protocol
 
+import "slices"
+
 // Coverage identifies the blocks whose events one proof of an account counts. The zero value covers no block.
 // docs/protocol.md has the argument that it is exact.
 type Coverage struct {
@@ -24,4 +26,9 @@ func (c *Coverage) Covers(header *ShardHeader) bool {
 	}
 	// A block of a later root height may credit a later owner, and then leaves the stream to Owner unchanged.
 	return header.RootHeight <= c.RootHeight && header.Sent[c.Owner] <= c.Positions[header.Shard]
+}
+
+// CoversAll reports whether Covers is true for each of headers.
+func (c *Coverage) CoversAll(headers []*ShardHeader) bool {
+	return !slices.ContainsFunc(headers, func(header *ShardHeader) bool { return !c.Covers(header) })
 }

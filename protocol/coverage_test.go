@@ -93,7 +93,8 @@ func (s *modelState) settleBatch(source protocol.ShardID) bool {
 
 // moveSlot ends a move, which has drained the streams to the old owner, but not that from thirdShard to the new one.
 func (s *modelState) moveSlot() bool {
-	for s.settleBatch(thirdShard) || s.settleBatch(1-s.owner) {
+	for isDraining := true; isDraining; {
+		isDraining = s.settleBatch(thirdShard) || s.settleBatch(1-s.owner)
 	}
 	s.rootHeight++
 	s.version++

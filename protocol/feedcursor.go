@@ -118,6 +118,15 @@ func (c FeedCursor) formatOffsets() string {
 	return strings.Join(offsets, ".")
 }
 
+// WithNetwork returns a copy of c that names network.
+func (c FeedCursor) WithNetwork(network NetworkID) FeedCursor {
+	cursor := slices.Clone(c)
+	for shard := range cursor {
+		cursor[shard].Network = network
+	}
+	return cursor
+}
+
 // CheckNetwork refuses a cursor of another network or of format 1, whose heights would skip events of network.
 func (c FeedCursor) CheckNetwork(network NetworkID) error {
 	for _, offset := range c {

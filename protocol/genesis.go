@@ -120,6 +120,14 @@ func (g *Genesis) NetworkID() NetworkID {
 	return NetworkID(hash[:])
 }
 
+// ListStateRoots returns the initial state root of each shard.
+func (g *Genesis) ListStateRoots() (roots []Hash) {
+	for _, shard := range g.Shards {
+		roots = append(roots, shard.StateRoot)
+	}
+	return roots
+}
+
 // GetShardHeader returns the header of shard at height 0, which has no body and is final by definition.
 func (g *Genesis) GetShardHeader(shard ShardID) *ShardHeader {
 	return &ShardHeader{

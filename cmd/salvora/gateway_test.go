@@ -147,11 +147,13 @@ func TestFeedGapFeedEqualsHistoryAcrossReshuffleSlotMoveAndRestarts(t *testing.T
 		}
 	}
 	var watchers, load errgroup.Group
-	var end atomic.Pointer[protocol.FeedCursor]
+	var end atomic.Pointer[client.Heads]
 	feeds := make([][]client.PaymentEvent, len(keys))
 	for index, key := range keys {
 		watchers.Go(func() (err error) {
-			feeds[index], err = f.readFeed(key.Public(), func(cursor protocol.FeedCursor) bool { return end.Load() != nil && cursor.Covers(*end.Load()) })
+			feeds[index], err = f.readFeed(key.Public(), func(cursor protocol.FeedCursor) bool {
+				return end.Load() != nil && cursor.GetAccount().Coverage.CoversAll(end.Load().Headers)
+			})
 			return err
 		})
 	}
@@ -175,7 +177,9 @@ func TestFeedGapFeedEqualsHistoryAcrossReshuffleSlotMoveAndRestarts(t *testing.T
 	require.NoError(t, load.Wait())
 	cursor, err := f.ledger.GetFeedCursor(f.ctx)
 	require.NoError(t, err)
-	end.Store(&cursor)
+	heads, err := f.ledger.GetHeads(f.ctx)
+	require.NoError(t, err)
+	end.Store(heads)
 	require.NoError(t, watchers.Wait())
 	require.EqualError(t, f.restartGateway(syscall.SIGKILL), "signal: killed")
 

@@ -17,7 +17,7 @@ import (
 // defaultWatchTimeout outlasts the restart of a gateway.
 const defaultWatchTimeout = time.Minute
 
-// accountReader holds what the history and watch commands share.
+// accountReader holds what the history, watch and statement commands share.
 type accountReader struct {
 	connection
 	gatewayURL, cursorText string
@@ -25,6 +25,8 @@ type accountReader struct {
 	gateway *client.Gateway
 	address protocol.Address
 	cursor  protocol.FeedCursor
+	// isFeed makes the cursor "now" that of the account's proof, and not of the heads.
+	isFeed bool
 }
 
 func (r *accountReader) newReadCommand(use, summary string, timeout time.Duration, run func(context.Context, *cobra.Command) error) *cobra.Command {
@@ -42,7 +44,7 @@ func (r *accountReader) newReadCommand(use, summary string, timeout time.Duratio
 	addCheckpointFlag(command, &r.checkpointPath)
 	r.addAcceptFrozenFlag(command)
 	command.Flags().StringVar(&r.gatewayURL, "gateway", "http://"+defaultGatewayAddress, "`URL` of the gateway")
-	command.Flags().StringVar(&r.cursorText, "cursor", "now", "where to start: now, genesis, or a `cursor` from earlier output")
+	command.Flags().StringVar(&r.cursorText, "cursor", cmp.Or(r.cursorText, "now"), "where to start: now, genesis, or a `cursor` from earlier output")
 	return command
 }
 
@@ -55,7 +57,11 @@ func (r *accountReader) parseArguments(ctx context.Context, command *cobra.Comma
 	}
 	switch shardCount := r.genesis.Parameters.ShardCount; r.cursorText {
 	case "now":
-		r.cursor, err = r.gateway.GetFeedCursor(ctx, r.getTokens(ctx)...)
+		if r.isFeed {
+			r.cursor, err = r.gateway.GetAccountCursor(ctx, r.address)
+		} else {
+			r.cursor, err = r.gateway.GetFeedCursor(ctx, r.getTokens(ctx)...)
+		}
 	case "genesis":
 		r.cursor = protocol.NewGenesisCursor(shardCount)
 	default:
@@ -70,18 +76,18 @@ func newHistoryCommand() *cobra.Command {
 	command := r.newReadCommand("history --dir D ADDRESS", "Print a page of an account's verified transfers from a gateway, newest first", defaultReadTimeout,
 		func(ctx context.Context, command *cobra.Command) error {
 			page, err := r.gateway.GetHistory(ctx, r.address, r.cursor, limit)
-			if err != nil {
+			if page == nil {
 				return err
 			}
 			if page.Cursor != nil && !r.asJSON {
-				defer command.PrintErrf("For older transfers, add --cursor %s\n", page.Cursor)
+				defer command.PrintErrf("The last page proves that none is missing. For older transfers, add --cursor %s\n", page.Cursor)
 			}
-			if page.Cursor == nil && !page.IsBalanceChecked && !r.asJSON {
-				defer command.PrintErrln("The history was not compared with the balance, so an event may be missing:", describeMissingCheck(page))
+			if page.Cursor == nil && !page.IsBalanceChecked && err == nil {
+				defer command.PrintErrln("The history lacks the events of the skipped blocks")
 			}
 			result := newPageResult(r.address, page)
 			result.IsBalanceChecked = page.IsBalanceChecked
-			if page.Cursor == nil && len(r.genesis.Predecessors) > 0 {
+			if page.Cursor == nil && err == nil && len(r.genesis.Predecessors) > 0 {
 				result.BeforeMigration, err = r.readEarlierPage(command)
 			}
 			if err := cmp.Or(PrintResult(command, result, r.asJSON), err); err != nil || result.BeforeMigration == nil {
@@ -92,13 +98,6 @@ func newHistoryCommand() *cobra.Command {
 	command.Flags().Uint32Var(&limit, "limit", 100, "most transfers in the page, up to 1,000")
 	r.addAfterFlag(command)
 	return command
-}
-
-func describeMissingCheck(lastPage *client.PaymentPage) string {
-	if lastPage.OpeningBalance == nil {
-		return "the gateway proves no opening balance. Ask one that has the genesis state"
-	}
-	return "the balance or the newer events could not be read in time. Repeat the command, or ask another gateway"
 }
 
 // readEarlierPage returns the events from before the migrations. Without their stores, it says so and returns nil.
@@ -118,8 +117,8 @@ func (r *accountReader) readEarlierPage(command *cobra.Command) (*pageResult, er
 }
 
 func newWatchCommand() *cobra.Command {
-	var r accountReader
-	command := r.newReadCommand("watch --dir D ADDRESS", "Print an account's verified transfers from a gateway as they become final", defaultWatchTimeout,
+	r := accountReader{isFeed: true}
+	command := r.newReadCommand("watch --dir D ADDRESS", "Print an account's verified transfers from a gateway as they settle", defaultWatchTimeout,
 		func(_ context.Context, command *cobra.Command) error {
 			command.PrintErrf("Watching from cursor %s\n", r.cursor)
 			err := r.gateway.WatchPayments(command.Context(), r.address, r.cursor, func(page *client.PaymentPage) (err error) {
@@ -139,7 +138,7 @@ func newWatchCommand() *cobra.Command {
 			}
 			return err
 		})
-	command.Flag("timeout").Usage = "time without an answer from the gateway after which the command fails"
+	command.Flag("timeout").Usage = "time without an answer from the gateway, or without a missing event, after which the command fails"
 	command.Flag("json").Usage = "print one line of JSON for each page"
 	return command
 }

@@ -25,7 +25,7 @@ func NewRootCommand() *cobra.Command {
 	return NewCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
 		newClusterCommand(), newGenesisCommand(), newKeyCommand(), newValidatorGroup(), newMigrateCommand(), newLedgerCommand(),
-		newGatewayCommand(), newHistoryCommand(), newWatchCommand(),
+		newGatewayCommand(), newHistoryCommand(), newWatchCommand(), newStatementCommand(),
 		newCheckpointCommand(), newVerifyCommand(), newVersionCommand(),
 		newAssignmentCommand(), newReputationCommand(), newRiskCommand(),
 		newAuditCommand(), newBalanceCommand(), newBenchCommand(), newDemoCommand(), newPayCommand(), newStatusCommand(),

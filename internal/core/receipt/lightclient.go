@@ -42,13 +42,15 @@ type Checkpoint struct {
 	// Fee and AccountPrice repeat the parameters, for a client that has no genesis.
 	Fee          protocol.Amount `json:"fee"`
 	AccountPrice protocol.Amount `json:"account_price"`
+	// GenesisStateRoots, by shard, prove opening balances to such a client.
+	GenesisStateRoots []protocol.Hash `json:"genesis_state_roots"`
 }
 
 // NewGenesisCheckpoint returns the Checkpoint of epoch 0. genesis must be valid.
 func NewGenesisCheckpoint(genesis *protocol.Genesis) Checkpoint {
 	return Checkpoint{
 		Network: genesis.NetworkID(), Committee: *rootchain.DrawGenesisRoot(genesis),
-		Fee: genesis.Parameters.Fee, AccountPrice: genesis.Parameters.AccountPrice,
+		Fee: genesis.Parameters.Fee, AccountPrice: genesis.Parameters.AccountPrice, GenesisStateRoots: genesis.ListStateRoots(),
 	}
 }
 

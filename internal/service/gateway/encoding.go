@@ -31,6 +31,9 @@ func parseHistoryRequest(request *salvorav1.GetHistoryRequest, shardCount int) (
 	if err == nil && request.GetCursor() != "" {
 		query.Cursor, err = protocol.ParseFeedCursor(request.GetCursor(), shardCount)
 	}
+	if account := query.Cursor.GetAccount(); account != nil && account.Kind == protocol.CursorFeed {
+		err = fmt.Errorf("%w: only a verifying client can read a history from the cursor of its feed", protocol.ErrInvalidCursor)
+	}
 	return query, err
 }
 
@@ -38,6 +41,9 @@ func parseWatchRequest(request *salvorav1.WatchPaymentsRequest, shardCount int) 
 	query = &paymentstore.Query{Cursor: protocol.NewGenesisCursor(shardCount), Limit: maxPageEvents, OmitProofs: request.GetOmitProofs()}
 	if query.Address, err = protocol.ParseAddress(request.GetAddress()); err == nil && request.GetCursor() != "" {
 		query.Cursor, err = protocol.ParseFeedCursor(request.GetCursor(), shardCount)
+	}
+	if account := query.Cursor.GetAccount(); account != nil && account.Kind == protocol.CursorFeed {
+		query.Excluded, err = account.Coverage, account.CheckAddress(query.Address)
 	}
 	return query, err
 }
@@ -86,6 +92,7 @@ func encodeEvents(events []paymentstore.Event) (transfers []*salvorav1.PaymentEv
 			TransferProof: event.TransferProof,
 			Fee:           event.Fee.String(),
 			AccountPrice:  event.AccountPrice.String(),
+			DebitIndex:    uint64(event.Index),
 		})
 	}
 	return transfers, payouts

@@ -23,7 +23,7 @@ func TestFeedGapStreamCutBeforeItsFirstEvent(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	f.startGateway()
 	f.payMerchant(0)
-	cursor := f.getCursor()
+	cursor := f.getAccountCursor()
 	expected := []protocol.TransferID{f.payMerchant(1), f.payMerchant(0)}
 	var callCount atomic.Int32
 	url := f.startFaultyGateway(func(request *salvorav1.WatchPaymentsRequest) (*salvorav1.WatchPaymentsResponse, error) {
@@ -31,7 +31,7 @@ func TestFeedGapStreamCutBeforeItsFirstEvent(t *testing.T) {
 		case 1:
 			panic(http.ErrAbortHandler)
 		case 2:
-			return &salvorav1.WatchPaymentsResponse{Cursor: request.GetCursor()}, nil
+			return &salvorav1.WatchPaymentsResponse{Cursor: cursor.WithAccount(nil).String()}, nil
 		}
 		return f.fetchFirstMessage(request)
 	})
@@ -59,8 +59,8 @@ func TestFeedGapBlocksThatNobodyHasAreReported(t *testing.T) {
 	ids, err := f.readFeed(f.url, protocol.NewGenesisCursor(shardCount))
 	require.ErrorAs(t, err, &gap)
 	require.ErrorIs(t, err, client.ErrPruned)
-	require.Regexp(t, `^pruned: .* of shard 1$`, gap.Reason)
-	require.Contains(t, ids, before)
+	require.Regexp(t, `^pruned: .* of shard 1; .* lack credits of 5$`, gap.Reason)
+	require.Empty(t, ids, "no cursor passes the missing payment")
 	after := f.payMerchant(1)
 	resumed, err := f.readFeed(f.url, gap.ResumeCursor)
 	require.NoError(t, err)
@@ -78,7 +78,7 @@ func TestFeedGapCursorBeyondRetentionIsPruned(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	f.retention = 500 * time.Millisecond
 	f.startGateway()
-	cursor := f.getCursor()
+	cursor := f.getAccountCursor()
 	f.payMerchant(0)
 	for {
 		ids, err := f.readHistory(f.getCursor())

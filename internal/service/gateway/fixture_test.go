@@ -111,12 +111,19 @@ func (f *fixture) getCursor() protocol.FeedCursor {
 	return cursor
 }
 
+func (f *fixture) getAccountCursor() protocol.FeedCursor {
+	cursor, err := f.ledger.GetAccountCursor(f.ctx, f.merchant)
+	require.NoError(f.t, err)
+	return cursor
+}
+
 // readFeed returns the ids of the merchant's events from cursor to the current heads.
 func (f *fixture) readFeed(url string, cursor protocol.FeedCursor) (ids []protocol.TransferID, err error) {
-	end := f.getCursor()
+	heads, err := f.ledger.GetHeads(f.ctx)
+	require.NoError(f.t, err)
 	err = f.newReader(url).WatchPayments(f.ctx, f.merchant, cursor, func(page *client.PaymentPage) error {
 		ids = append(ids, listIDs(page)...)
-		if page.Cursor.Covers(end) {
+		if account := page.Cursor.GetAccount(); account != nil && account.Coverage.CoversAll(heads.Headers) {
 			return errFeedComplete
 		}
 		return nil

@@ -127,6 +127,13 @@ func (s *service) WatchPayments(
 	if err := s.checkFeedCursor(ctx, query.Cursor); err != nil {
 		return err
 	}
+	var openingProof []byte
+	if query.Cursor.IsGenesis() {
+		_, openingProof = s.openings.proveBalance(query.Address)
+	}
+	if query.Cursor, err = s.store.SkipCovered(query.Cursor, &query.Excluded); err != nil {
+		return err
+	}
 	start := &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor()}
 	for sendTime := (time.Time{}); ctx.Err() == nil; {
 		isFilling := s.newFillingCheck()
@@ -136,12 +143,12 @@ func (s *service) WatchPayments(
 		}
 		query.Cursor = page.Cursor
 		if len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
-			response := &salvorav1.WatchPaymentsResponse{Start: start, Cursor: page.Cursor.String()}
+			response := &salvorav1.WatchPaymentsResponse{Start: start, Cursor: page.Cursor.String(), OpeningProof: openingProof}
 			response.Events, response.Payouts = encodeEvents(page.Events)
 			if err := stream.Send(response); err != nil {
 				return err
 			}
-			sendTime, start.Cursor = time.Now(), response.GetCursor()
+			sendTime, start.Cursor, openingProof = time.Now(), response.GetCursor(), nil
 		}
 		if page.ResumeCursor != nil && !slices.ContainsFunc(page.Gaps, isFilling) {
 			return newPrunedError(page, start)
@@ -151,6 +158,23 @@ func (s *service) WatchPayments(
 		}
 	}
 	return ctx.Err()
+}
+
+func (s *service) GetDebits(_ context.Context, request *salvorav1.GetDebitsRequest) (*salvorav1.GetDebitsResponse, error) {
+	first, last := protocol.DebitIndex(request.GetFirstIndex()), protocol.DebitIndex(request.GetLastIndex())
+	payer, err := protocol.ParseAddress(request.GetPayer())
+	if err == nil && (first == 0 || first > last) {
+		err = fmt.Errorf("first_index is %d, expected 1 to last_index %d", first, last)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	groups, err := s.store.ReadDebits(payer, first, last)
+	response := new(salvorav1.GetDebitsResponse)
+	for _, group := range groups {
+		response.Groups = append(response.Groups, &salvorav1.DebitGroup{BlockProof: group.BlockProof, TransferProof: group.TransferProof})
+	}
+	return response, err
 }
 
 // newFillingCheck returns a test of whether a gap of the next read may yet be filled. A caller must not be

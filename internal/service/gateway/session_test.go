@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"context"
 	"net/http"
-	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +18,7 @@ func (f *fixture) setShardFrozen(shard protocol.ShardID, isFrozen bool) {
 	f.network.Do(func(simulation *querytest.Network) { simulation.Shards[shard].IsFrozen = isFrozen })
 }
 
-func TestS11BalanceReflectsACreditOfTheFeed(t *testing.T) {
+func TestS11BalanceReflectsACreditOfTheHistory(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	f.startGateway()
 	transfer := f.network.NewTransfer(f.network.GetAccount(1, 0), f.network.GetAccount(0, 1), 5)
@@ -29,13 +28,9 @@ func TestS11BalanceReflectsACreditOfTheFeed(t *testing.T) {
 	})
 	_, err := f.newClient(client.Options{}).AwaitOutcome(f.ctx, transfer)
 	require.NoError(t, err)
-	err = f.newReader(f.url).WatchPayments(f.ctx, f.merchant, protocol.NewGenesisCursor(shardCount), func(page *client.PaymentPage) error {
-		if slices.Contains(listIDs(page), transfer.ID) {
-			return errFeedComplete
-		}
-		return nil
-	})
-	require.ErrorIs(t, err, errFeedComplete)
+	page, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, f.getCursor(), 10)
+	require.NoError(t, err)
+	require.Equal(t, []protocol.TransferID{transfer.ID}, listIDs(page))
 
 	ctx, cancel := context.WithTimeout(f.ctx, 3*time.Second)
 	defer cancel()

@@ -1,7 +1,6 @@
 package paymentstore
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,6 +28,8 @@ type Query struct {
 	// MaxTimes bounds, by shard, the times of the blocks before Cursor. A descending query needs it if the store's
 	// Progress does not cover Cursor; the blocks in between count as a gap that is filling.
 	MaxTimes []protocol.Timestamp
+	// Excluded covers blocks whose events the page leaves out.
+	Excluded protocol.Coverage
 }
 
 func (q *Query) getTerm() []byte {
@@ -153,6 +154,7 @@ func (r *pageReader) seekEntry(scan *shardScan) error {
 			return err
 		}
 		scan.entryHeight, scan.entryTime, scan.entryBody = height, block.header.Timestamp, nil
+		scan.isExcluded = r.query.Excluded.Covers(&block.header)
 	}
 	return nil
 }
@@ -190,9 +192,12 @@ func (r *pageReader) selectScan() (next *shardScan) {
 }
 
 func (r *pageReader) addEvent(scan *shardScan) (err error) {
+	if scan.isExcluded {
+		return nil
+	}
 	event := Event{Shard: scan.shard, Offset: scan.getEntry(), Timestamp: scan.entryTime}
 	height, index := event.Offset.GetHeight(), event.Offset.GetIndex()
-	if scan.entryBody == nil {
+	if scan.entryBody == nil && index >= protocol.FirstPayoutIndex {
 		if scan.entryBody, err = readBody(r.snapshot, scan.shard, height); err != nil {
 			return err
 		}
@@ -229,18 +234,13 @@ func (r *pageReader) addEvent(scan *shardScan) (err error) {
 }
 
 // proveBlock sets tree and event.BlockProof, unless the page's last event has done so.
-func (r *pageReader) proveBlock(event *Event) error {
+func (r *pageReader) proveBlock(event *Event) (err error) {
 	height := event.Offset.GetHeight()
 	if count := len(r.page.Events); count > 0 {
 		if last := &r.page.Events[count-1]; last.Shard == event.Shard && last.Offset.GetHeight() == height && (last.Transfer == nil) == (event.Transfer == nil) {
 			return nil
 		}
 	}
-	leaves, leavesErr := readValue[payloadLeaves](r.snapshot, newKey(tableLeaves, event.Shard, uint64(height)))
-	proof, proofErr := readBlockProof(r.snapshot, event.Shard, height)
-	if err := cmp.Or(leavesErr, proofErr); err != nil {
-		return err
-	}
-	r.tree, event.BlockProof = merkle.NewTree(*leaves), codec.Encode(proof)
-	return nil
+	r.tree, event.BlockProof, err = proveBlock(r.snapshot, event.Shard, height)
+	return err
 }

@@ -22,6 +22,7 @@ type shardScan struct {
 	isWaiting   bool // The next blocks may still arrive, and entryTime bounds their times.
 	entryHeight protocol.Height
 	entryTime   protocol.Timestamp  // Of the block at entryHeight.
+	isExcluded  bool                // Query.Excluded covers that block.
 	entryBody   *protocol.ShardBody // Of the same block; nil until it is needed.
 }
 

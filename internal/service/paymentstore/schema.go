@@ -25,6 +25,8 @@ const (
 	tableBodies     table = 'r' // By height: the ShardBody without its transfers.
 	tableGroups     table = 'g' // By height, and then group index: a TransferGroup without its path.
 	tableIndex      table = 'i' // By segment, and then term and offset in the segment: no value.
+	// By segment, and then payer and the index of its first debit in a TransferGroup: that debit's offset.
+	tableDebits table = 'd'
 )
 
 const (
@@ -39,7 +41,7 @@ const (
 const keyNumberOffset = 3
 
 func newKey(t table, shard protocol.ShardID, number uint64) []byte {
-	const maxKeySize = 23
+	const maxKeySize = 32
 	key := append(make([]byte, 0, maxKeySize), byte(t))
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(key, uint16(shard)), number)
 }
@@ -103,7 +105,11 @@ func (v *coverage) getHeight() protocol.Height {
 
 // isMissing reports whether the block at height is neither stored nor pruned.
 func (v *coverage) isMissing(height protocol.Height) bool {
-	return height > v.prunedHeight && !slices.ContainsFunc(v.ranges, func(r heightRange) bool { return r.first <= height && height <= r.last })
+	return height > v.prunedHeight && !v.isStored(height)
+}
+
+func (v *coverage) isStored(height protocol.Height) bool {
+	return slices.ContainsFunc(v.ranges, func(r heightRange) bool { return r.first <= height && height <= r.last })
 }
 
 // addHeight takes a missing height.

@@ -71,7 +71,7 @@ func (s *Store) ReadSegmentAfter(shard protocol.ShardID, timestamp protocol.Time
 		return nil, err
 	}
 	for _, heights := range stored.ranges {
-		height, err := findHeight(snapshot, shard, heights, max(timestamp, timestamp+1)) // The sum can overflow.
+		height, err := findHeight(snapshot, shard, heights, func(header *protocol.ShardHeader) bool { return header.Timestamp > timestamp }) // The sum can overflow.
 		if err != nil || height == heights.first && height > 1 {
 			return nil, err
 		}

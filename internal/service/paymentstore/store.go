@@ -4,6 +4,7 @@ package paymentstore
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sort"
@@ -102,6 +103,9 @@ func (s *Store) writeBlock(block *protocol.ShardBlock, record *blockRecord) (err
 			setValue(newGroupKey(shard, height, groupIndex), encoding)
 		}
 		offset := protocol.NewTransferOffset(height, index)
+		if isFirstDebitInGroup(block.Body.Transfers, index) {
+			setValue(newDebitKey(shard, getSegment(offset), transfer.Payer, block.Body.Debits[index].Index), binary.AppendUvarint(nil, uint64(offset)))
+		}
 		setValue(newIndexKey(shard, transfer.ID[:], offset), nil)
 		setValue(newIndexKey(shard, transfer.Payer[:], offset), nil)
 		if block.Body.Debits[index].Result == protocol.ResultCommitted {
@@ -129,10 +133,11 @@ func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (
 		return err
 	}
 	cutoff, previousFloor := min(cutoff, stored.headTime), stored.ranges[0].first
+	isRetained := func(header *protocol.ShardHeader) bool { return header.Timestamp >= cutoff }
 	for {
 		oldest := &stored.ranges[0]
 		first := oldest.first
-		if oldest.first, err = findHeight(s.db, shard, *oldest, cutoff); err != nil || oldest.first == previousFloor {
+		if oldest.first, err = findHeight(s.db, shard, *oldest, isRetained); err != nil || oldest.first == previousFloor {
 			return err
 		}
 		if oldest.first > first {
@@ -145,12 +150,12 @@ func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (
 	}
 }
 
-// findHeight returns the first height of heights whose block time is at least cutoff, or else the one after them.
-func findHeight(reader valueReader, shard protocol.ShardID, heights heightRange, cutoff protocol.Timestamp) (_ protocol.Height, err error) {
+// findHeight returns the first height of heights from which all headers pass test, or else the one after them.
+func findHeight(reader valueReader, shard protocol.ShardID, heights heightRange, test func(*protocol.ShardHeader) bool) (_ protocol.Height, err error) {
 	count := sort.Search(int(heights.last-heights.first+1), func(index int) bool {
 		block, readErr := readBlock(reader, shard, heights.first+protocol.Height(index))
 		err = cmp.Or(err, readErr)
-		return readErr != nil || block.header.Timestamp >= cutoff
+		return readErr != nil || test(&block.header)
 	})
 	return heights.first + protocol.Height(count), err
 }
@@ -171,6 +176,7 @@ func (s *Store) deleteUncovered(shard protocol.ShardID, retained *coverage) erro
 		deleteBelow(tableBodies, uint64(oldest.first)),
 		deleteBelow(tableGroups, uint64(oldest.first)),
 		deleteBelow(tableIndex, getSegment(oldest.getStart())),
+		deleteBelow(tableDebits, getSegment(oldest.getStart())),
 		batch.Set(newKey(tableCoverage, shard, 0), codec.Encode(retained), nil),
 	); err != nil {
 		return err

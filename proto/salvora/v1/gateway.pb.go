@@ -41,7 +41,9 @@ type PaymentEvent struct {
 	Fee          string `protobuf:"bytes,9,opt,name=fee,proto3" json:"fee,omitempty"`
 	AccountPrice string `protobuf:"bytes,10,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
 	// Why the transfer was rejected.
-	Reason        string `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Counts the payer's executed transfers from 1.
+	DebitIndex    uint64 `protobuf:"varint,13,opt,name=debit_index,json=debitIndex,proto3" json:"debit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *PaymentEvent) GetReason() string {
 	return ""
 }
 
+func (x *PaymentEvent) GetDebitIndex() uint64 {
+	if x != nil {
+		return x.DebitIndex
+	}
+	return 0
+}
+
 // PayoutEvent is a credit from the treasury in a final block: a validator's reward, or a returned bond.
 type PayoutEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -251,8 +260,8 @@ func (x *PayoutEvent) GetBodyProof() []byte {
 	return nil
 }
 
-// PageStart names the read that a response answers. No proof shows that a page is complete, so a client must
-// compare it with its request: the page of another account or cursor would skip events.
+// PageStart names the read that a response answers. A client compares it with its request, and repeats the
+// call if a proxy has replayed the page of another account or cursor.
 type PageStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the request. Empty for a transfer_id.
@@ -564,7 +573,7 @@ type WatchPaymentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bech32m address.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// The feed holds events after it. The default is the genesis.
+	// The feed holds events after it. The default is the genesis. A verifying client's cursor (c3) is accepted too.
 	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	OmitProofs    bool   `protobuf:"varint,3,opt,name=omit_proofs,json=omitProofs,proto3" json:"omit_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -627,9 +636,11 @@ type WatchPaymentsResponse struct {
 	// An idle feed gets a message without events each second.
 	Events []*PaymentEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Resumes the feed after this message, at any gateway.
-	Cursor        string         `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Payouts       []*PayoutEvent `protobuf:"bytes,3,rep,name=payouts,proto3" json:"payouts,omitempty"`
-	Start         *PageStart     `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	Cursor  string         `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Payouts []*PayoutEvent `protobuf:"bytes,3,rep,name=payouts,proto3" json:"payouts,omitempty"`
+	Start   *PageStart     `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	// In the first message of a feed from the genesis: as in GetHistoryResponse.
+	OpeningProof  []byte `protobuf:"bytes,5,opt,name=opening_proof,json=openingProof,proto3" json:"opening_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +703,175 @@ func (x *WatchPaymentsResponse) GetStart() *PageStart {
 	return nil
 }
 
+func (x *WatchPaymentsResponse) GetOpeningProof() []byte {
+	if x != nil {
+		return x.OpeningProof
+	}
+	return nil
+}
+
+type GetDebitsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bech32m address.
+	Payer string `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
+	// The inclusive range of debit indexes, which count from 1.
+	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDebitsRequest) Reset() {
+	*x = GetDebitsRequest{}
+	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDebitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDebitsRequest) ProtoMessage() {}
+
+func (x *GetDebitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDebitsRequest.ProtoReflect.Descriptor instead.
+func (*GetDebitsRequest) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetDebitsRequest) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
+}
+
+func (x *GetDebitsRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *GetDebitsRequest) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+// DebitGroup holds one or more consecutive debits of the payer, and can hold transfers of others.
+type DebitGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A BlockProof. Empty if the previous group is in the same block.
+	BlockProof []byte `protobuf:"bytes,1,opt,name=block_proof,json=blockProof,proto3" json:"block_proof,omitempty"`
+	// A TransferGroup.
+	TransferProof []byte `protobuf:"bytes,2,opt,name=transfer_proof,json=transferProof,proto3" json:"transfer_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DebitGroup) Reset() {
+	*x = DebitGroup{}
+	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DebitGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DebitGroup) ProtoMessage() {}
+
+func (x *DebitGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DebitGroup.ProtoReflect.Descriptor instead.
+func (*DebitGroup) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DebitGroup) GetBlockProof() []byte {
+	if x != nil {
+		return x.BlockProof
+	}
+	return nil
+}
+
+func (x *DebitGroup) GetTransferProof() []byte {
+	if x != nil {
+		return x.TransferProof
+	}
+	return nil
+}
+
+type GetDebitsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From last_index down, until first_index, a debit that the gateway lacks, or about 1 MiB.
+	Groups        []*DebitGroup `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDebitsResponse) Reset() {
+	*x = GetDebitsResponse{}
+	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDebitsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDebitsResponse) ProtoMessage() {}
+
+func (x *GetDebitsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDebitsResponse.ProtoReflect.Descriptor instead.
+func (*GetDebitsResponse) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetDebitsResponse) GetGroups() []*DebitGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type FindStoredBlockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -702,7 +882,7 @@ type FindStoredBlockRequest struct {
 
 func (x *FindStoredBlockRequest) Reset() {
 	*x = FindStoredBlockRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +894,7 @@ func (x *FindStoredBlockRequest) String() string {
 func (*FindStoredBlockRequest) ProtoMessage() {}
 
 func (x *FindStoredBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +907,7 @@ func (x *FindStoredBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredBlockRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredBlockRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindStoredBlockRequest) GetShard() uint32 {
@@ -754,7 +934,7 @@ type FindStoredBlockResponse struct {
 
 func (x *FindStoredBlockResponse) Reset() {
 	*x = FindStoredBlockResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +946,7 @@ func (x *FindStoredBlockResponse) String() string {
 func (*FindStoredBlockResponse) ProtoMessage() {}
 
 func (x *FindStoredBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +959,7 @@ func (x *FindStoredBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredBlockResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredBlockResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindStoredBlockResponse) GetHeight() uint64 {
@@ -797,7 +977,7 @@ type GetGatewayStatusRequest struct {
 
 func (x *GetGatewayStatusRequest) Reset() {
 	*x = GetGatewayStatusRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +989,7 @@ func (x *GetGatewayStatusRequest) String() string {
 func (*GetGatewayStatusRequest) ProtoMessage() {}
 
 func (x *GetGatewayStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +1002,7 @@ func (x *GetGatewayStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGatewayStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetGatewayStatusRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 // LoadSample summarizes the blocks that became final in 3 seconds of root time.
@@ -839,7 +1019,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1031,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1044,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LoadSample) GetStartMs() uint64 {
@@ -913,7 +1093,7 @@ type GetGatewayStatusResponse struct {
 
 func (x *GetGatewayStatusResponse) Reset() {
 	*x = GetGatewayStatusResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[12]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1105,7 @@ func (x *GetGatewayStatusResponse) String() string {
 func (*GetGatewayStatusResponse) ProtoMessage() {}
 
 func (x *GetGatewayStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[12]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1118,7 @@ func (x *GetGatewayStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGatewayStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetGatewayStatusResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetGatewayStatusResponse) GetCursor() string {
@@ -981,7 +1161,7 @@ var File_salvora_v1_gateway_proto protoreflect.FileDescriptor
 const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18salvora/v1/gateway.proto\x12\n" +
-	"salvora.v1\x1a\x17salvora/v1/ledger.proto\"\xea\x02\n" +
+	"salvora.v1\x1a\x17salvora/v1/ledger.proto\"\x8b\x03\n" +
 	"\fPaymentEvent\x120\n" +
 	"\btransfer\x18\x01 \x01(\v2\x14.salvora.v1.TransferR\btransfer\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.salvora.v1.StatusR\x06status\x12\x14\n" +
@@ -995,7 +1175,9 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\x03fee\x18\t \x01(\tR\x03fee\x12#\n" +
 	"\raccount_price\x18\n" +
 	" \x01(\tR\faccountPrice\x12\x16\n" +
-	"\x06reason\x18\f \x01(\tR\x06reason\"\xcc\x01\n" +
+	"\x06reason\x18\f \x01(\tR\x06reason\x12\x1f\n" +
+	"\vdebit_index\x18\r \x01(\x04R\n" +
+	"debitIndex\"\xcc\x01\n" +
 	"\vPayoutEvent\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\tR\x06amount\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1033,12 +1215,26 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
 	"\vomit_proofs\x18\x03 \x01(\bR\n" +
-	"omitProofs\"\xc1\x01\n" +
+	"omitProofs\"\xe6\x01\n" +
 	"\x15WatchPaymentsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.salvora.v1.PaymentEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x121\n" +
 	"\apayouts\x18\x03 \x03(\v2\x17.salvora.v1.PayoutEventR\apayouts\x12+\n" +
-	"\x05start\x18\x04 \x01(\v2\x15.salvora.v1.PageStartR\x05start\"M\n" +
+	"\x05start\x18\x04 \x01(\v2\x15.salvora.v1.PageStartR\x05start\x12#\n" +
+	"\ropening_proof\x18\x05 \x01(\fR\fopeningProof\"h\n" +
+	"\x10GetDebitsRequest\x12\x14\n" +
+	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"T\n" +
+	"\n" +
+	"DebitGroup\x12\x1f\n" +
+	"\vblock_proof\x18\x01 \x01(\fR\n" +
+	"blockProof\x12%\n" +
+	"\x0etransfer_proof\x18\x02 \x01(\fR\rtransferProof\"C\n" +
+	"\x11GetDebitsResponse\x12.\n" +
+	"\x06groups\x18\x01 \x03(\v2\x16.salvora.v1.DebitGroupR\x06groups\"M\n" +
 	"\x16FindStoredBlockRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1058,11 +1254,12 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x120\n" +
 	"\asamples\x18\x04 \x03(\v2\x16.salvora.v1.LoadSampleR\asamples\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs2\xff\x02\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs2\xce\x03\n" +
 	"\x0eGatewayService\x12P\n" +
 	"\n" +
 	"GetHistory\x12\x1d.salvora.v1.GetHistoryRequest\x1a\x1e.salvora.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12V\n" +
-	"\rWatchPayments\x12 .salvora.v1.WatchPaymentsRequest\x1a!.salvora.v1.WatchPaymentsResponse0\x01\x12b\n" +
+	"\rWatchPayments\x12 .salvora.v1.WatchPaymentsRequest\x1a!.salvora.v1.WatchPaymentsResponse0\x01\x12M\n" +
+	"\tGetDebits\x12\x1c.salvora.v1.GetDebitsRequest\x1a\x1d.salvora.v1.GetDebitsResponse\"\x03\x90\x02\x01\x12b\n" +
 	"\x10GetGatewayStatus\x12#.salvora.v1.GetGatewayStatusRequest\x1a$.salvora.v1.GetGatewayStatusResponse\"\x03\x90\x02\x01\x12_\n" +
 	"\x0fFindStoredBlock\x12\".salvora.v1.FindStoredBlockRequest\x1a#.salvora.v1.FindStoredBlockResponse\"\x03\x90\x02\x01B7Z5github.com/salvora/salvora/proto/salvora/v1;salvorav1b\x06proto3"
 
@@ -1078,7 +1275,7 @@ func file_salvora_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_salvora_v1_gateway_proto_rawDescData
 }
 
-var file_salvora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_salvora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_salvora_v1_gateway_proto_goTypes = []any{
 	(*PaymentEvent)(nil),             // 0: salvora.v1.PaymentEvent
 	(*PayoutEvent)(nil),              // 1: salvora.v1.PayoutEvent
@@ -1088,17 +1285,20 @@ var file_salvora_v1_gateway_proto_goTypes = []any{
 	(*GetHistoryResponse)(nil),       // 5: salvora.v1.GetHistoryResponse
 	(*WatchPaymentsRequest)(nil),     // 6: salvora.v1.WatchPaymentsRequest
 	(*WatchPaymentsResponse)(nil),    // 7: salvora.v1.WatchPaymentsResponse
-	(*FindStoredBlockRequest)(nil),   // 8: salvora.v1.FindStoredBlockRequest
-	(*FindStoredBlockResponse)(nil),  // 9: salvora.v1.FindStoredBlockResponse
-	(*GetGatewayStatusRequest)(nil),  // 10: salvora.v1.GetGatewayStatusRequest
-	(*LoadSample)(nil),               // 11: salvora.v1.LoadSample
-	(*GetGatewayStatusResponse)(nil), // 12: salvora.v1.GetGatewayStatusResponse
-	(*Transfer)(nil),                 // 13: salvora.v1.Transfer
-	(Status)(0),                      // 14: salvora.v1.Status
+	(*GetDebitsRequest)(nil),         // 8: salvora.v1.GetDebitsRequest
+	(*DebitGroup)(nil),               // 9: salvora.v1.DebitGroup
+	(*GetDebitsResponse)(nil),        // 10: salvora.v1.GetDebitsResponse
+	(*FindStoredBlockRequest)(nil),   // 11: salvora.v1.FindStoredBlockRequest
+	(*FindStoredBlockResponse)(nil),  // 12: salvora.v1.FindStoredBlockResponse
+	(*GetGatewayStatusRequest)(nil),  // 13: salvora.v1.GetGatewayStatusRequest
+	(*LoadSample)(nil),               // 14: salvora.v1.LoadSample
+	(*GetGatewayStatusResponse)(nil), // 15: salvora.v1.GetGatewayStatusResponse
+	(*Transfer)(nil),                 // 16: salvora.v1.Transfer
+	(Status)(0),                      // 17: salvora.v1.Status
 }
 var file_salvora_v1_gateway_proto_depIdxs = []int32{
-	13, // 0: salvora.v1.PaymentEvent.transfer:type_name -> salvora.v1.Transfer
-	14, // 1: salvora.v1.PaymentEvent.status:type_name -> salvora.v1.Status
+	16, // 0: salvora.v1.PaymentEvent.transfer:type_name -> salvora.v1.Transfer
+	17, // 1: salvora.v1.PaymentEvent.status:type_name -> salvora.v1.Status
 	2,  // 2: salvora.v1.Gap.start:type_name -> salvora.v1.PageStart
 	0,  // 3: salvora.v1.GetHistoryResponse.events:type_name -> salvora.v1.PaymentEvent
 	1,  // 4: salvora.v1.GetHistoryResponse.payouts:type_name -> salvora.v1.PayoutEvent
@@ -1106,20 +1306,23 @@ var file_salvora_v1_gateway_proto_depIdxs = []int32{
 	0,  // 6: salvora.v1.WatchPaymentsResponse.events:type_name -> salvora.v1.PaymentEvent
 	1,  // 7: salvora.v1.WatchPaymentsResponse.payouts:type_name -> salvora.v1.PayoutEvent
 	2,  // 8: salvora.v1.WatchPaymentsResponse.start:type_name -> salvora.v1.PageStart
-	11, // 9: salvora.v1.GetGatewayStatusResponse.samples:type_name -> salvora.v1.LoadSample
-	4,  // 10: salvora.v1.GatewayService.GetHistory:input_type -> salvora.v1.GetHistoryRequest
-	6,  // 11: salvora.v1.GatewayService.WatchPayments:input_type -> salvora.v1.WatchPaymentsRequest
-	10, // 12: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
-	8,  // 13: salvora.v1.GatewayService.FindStoredBlock:input_type -> salvora.v1.FindStoredBlockRequest
-	5,  // 14: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
-	7,  // 15: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
-	12, // 16: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
-	9,  // 17: salvora.v1.GatewayService.FindStoredBlock:output_type -> salvora.v1.FindStoredBlockResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 9: salvora.v1.GetDebitsResponse.groups:type_name -> salvora.v1.DebitGroup
+	14, // 10: salvora.v1.GetGatewayStatusResponse.samples:type_name -> salvora.v1.LoadSample
+	4,  // 11: salvora.v1.GatewayService.GetHistory:input_type -> salvora.v1.GetHistoryRequest
+	6,  // 12: salvora.v1.GatewayService.WatchPayments:input_type -> salvora.v1.WatchPaymentsRequest
+	8,  // 13: salvora.v1.GatewayService.GetDebits:input_type -> salvora.v1.GetDebitsRequest
+	13, // 14: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
+	11, // 15: salvora.v1.GatewayService.FindStoredBlock:input_type -> salvora.v1.FindStoredBlockRequest
+	5,  // 16: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
+	7,  // 17: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
+	10, // 18: salvora.v1.GatewayService.GetDebits:output_type -> salvora.v1.GetDebitsResponse
+	15, // 19: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
+	12, // 20: salvora.v1.GatewayService.FindStoredBlock:output_type -> salvora.v1.FindStoredBlockResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_salvora_v1_gateway_proto_init() }
@@ -1138,7 +1341,7 @@ func file_salvora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_gateway_proto_rawDesc), len(file_salvora_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,15 +1,18 @@
 // BalanceProof: an account's record after its shard's head, plus its confirmed staged credits (S22).
 import { bytesToNumberBE, equalBytes } from "@noble/curves/utils.js";
+import { hex } from "@scure/base";
 
+import type { AccountTotals, Coverage } from "./accountcursor.js";
 import { assertValid, decodeValue, type Reader } from "./encoding.js";
 import { computeHash, Domain, readPath, verifyPath } from "./hashing.js";
-import { readHashed, readHeaderProof, type HeaderProof } from "./headers.js";
+import { readHashed, readHeaderProof, type HeaderProof, type ShardHeader } from "./headers.js";
 import { ADDRESS_SIZE, parseAddress } from "./keys.js";
 import { getSettledPosition } from "./settlement.js";
 import { computeSlot, readSlotProof } from "./status.js";
 import { readProvenRecord } from "./trie.js";
 
 const BALANCE_PROOF_VERSION = 3;
+const ROOT_ID_SIZE = 16;
 const ACCOUNTS = { recordSize: 36, partitionBits: 12, leafCapacity: 20, key: [0, 20], balance: [20, 28], debitCount: [28, 36] } as const;
 
 /** A verified read of one account. */
@@ -23,6 +26,8 @@ export interface Balance {
   /** The root block at which the account had this amount, and its time. */
   rootHeight: bigint;
   timestampMs: bigint;
+  /** @internal */
+  readonly position: { coverage: Coverage; rootBlock: string };
 }
 
 /** Returns the balance that an encoded BalanceProof shows under final. The caller must verify final. */
@@ -35,15 +40,30 @@ export function verifyBalance(data: Uint8Array, address: string): { balance: Bal
     const slot = computeSlot(address);
     assertValid(final.path.index === shard && !final.movedSlots.includes(slot), `the header is not the head of the account's owner at root height ${rootHeight}`);
 
-    const { summary } = readSlotProof(reader, final.header, address);
-    const publicKey = parseAddress(address);
-    const record = readProvenRecord(reader, ACCOUNTS, summary.accounts, computeHash(Domain.Address, publicKey).subarray(...ACCOUNTS.key));
-    const amounts = readConfirmedCredits(reader, final, summary.inboxRoot, publicKey);
-    if (record) amounts.push(bytesToNumberBE(record.subarray(...ACCOUNTS.balance)));
+    const { summary, ownedSince, exists, balance, debitCount } = readAccount(reader, final.header, address);
+    const amounts = readConfirmedCredits(reader, final, summary.inboxRoot, parseAddress(address));
+    if (exists) amounts.push(balance);
     const amount = amounts.reduce((sum, part) => sum + part, 0n);
-    const debitCount = record ? bytesToNumberBE(record.subarray(...ACCOUNTS.debitCount)) : 0n;
-    return { final, balance: { amount, exists: amounts.length > 0, debitCount, blockTimeMs: final.header.timestampMs, shard, rootHeight, timestampMs } };
+    const positions = final.header.cursors.map((_, source) => (source === shard ? final.header.height : getSettledPosition(final, source)));
+    const rootBlock = `${rootHeight}-${timestampMs}-${hex.encode(final.root.header.hash.subarray(0, ROOT_ID_SIZE))}`;
+    const position = { coverage: { rootHeight, owner: shard, ownedSince, positions }, rootBlock };
+    return { final, balance: { amount, exists: amounts.length > 0, debitCount, blockTimeMs: final.header.timestampMs, shard, rootHeight, timestampMs, position } };
   });
+}
+
+/** Returns the totals that an encoded StateProof shows at genesis. stateRoots are by shard. */
+export function verifyOpeningTotals(data: Uint8Array, stateRoots: string[], address: string): AccountTotals {
+  const shard = computeSlot(address) % stateRoots.length;
+  const { balance, debitCount } = decodeValue(data, (reader) => readAccount(reader, { shard, stateRoot: hex.decode(stateRoots[shard] ?? "") }, address));
+  return { balance, debitCount };
+}
+
+/** Reads the StateProof of an account. */
+function readAccount(reader: Reader, header: Pick<ShardHeader, "shard" | "stateRoot">, address: string) {
+  const { summary, ownedSince } = readSlotProof(reader, header, address);
+  const record = readProvenRecord(reader, ACCOUNTS, summary.accounts, computeHash(Domain.Address, parseAddress(address)).subarray(...ACCOUNTS.key));
+  const readField = (range: readonly [number, number]) => (record ? bytesToNumberBE(record.subarray(...range)) : 0n);
+  return { summary, ownedSince, exists: Boolean(record), balance: readField(ACCOUNTS.balance), debitCount: readField(ACCOUNTS.debitCount) };
 }
 
 /** Reads an InboxBucket and its path, and returns the amounts of payee's confirmed credits. */

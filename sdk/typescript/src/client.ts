@@ -7,7 +7,6 @@ import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
 import { NetworkClock } from "./clock.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
-import { FeedCursor, formatCursorAfter } from "./cursor.js";
 import { assertValid, decodeValue, MAX_UINT64 } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
 import { readHeaderProof, type HeaderProof, type ShardHeader } from "./headers.js";
@@ -111,27 +110,17 @@ export class Client {
     return this.retryCall(fetchFreshBalance, signal);
   }
 
+  /** @internal */
+  raiseRootHeight(height: bigint): void {
+    this.session.raiseRootHeight(height);
+  }
+
   /**
-   * Returns a verified balance that includes every event before cursor, and none after endCursor. A credit can be committed
-   * long before a balance has it, so the read waits for those of all blocks up to the current heads.
+   * Returns the verified head of each shard, at or after every root block that this client has verified.
    * @internal
    */
-  async sampleBalance(address: string, cursor: string, feedSignal: AbortSignal): Promise<{ amount: bigint; endCursor: string }> {
-    feedSignal.throwIfAborted();
-    const call = new AbortController();
-    const { signal } = call;
-    const abortCall = () => call.abort();
-    const timer = setTimeout(abortCall, DEFAULT_TIMEOUT_MS);
-    feedSignal.addEventListener("abort", abortCall);
-    try {
-      const readHeads = () => this.retryCall((connection) => this.fetchHeads(connection, cursor, signal), signal);
-      for (const head of await readHeads()) this.session.recordProof(head, MAX_UINT64);
-      const { amount } = await this.getBalance(address, { signal });
-      return { amount, endCursor: formatCursorAfter(await readHeads()) };
-    } finally {
-      clearTimeout(timer);
-      feedSignal.removeEventListener("abort", abortCall);
-    }
+  readHeads(signal: AbortSignal): Promise<HeaderProof[]> {
+    return this.retryCall((connection) => this.fetchHeads(connection, signal), signal);
   }
 
   /** Is signTransfer, except that it corrects a local clock that is behind, and throws ClockAheadError for one that is ahead. */
@@ -269,7 +258,7 @@ export class Client {
   }
 
   /** Returns the head of each shard at one root height. They reflect the session's root height and the blocks before cursor. */
-  private async fetchHeads(connection: Connection, cursor: string, signal: AbortSignal): Promise<HeaderProof[]> {
+  private async fetchHeads(connection: Connection, signal: AbortSignal): Promise<HeaderProof[]> {
     const minRootHeight = this.session.getRootHeight();
     const { heads, rootHeight } = await connection.ledger.getHeads({ minRootHeight }, { signal, timeoutMs: 2 * NODE_WAIT_MS });
     const proofs = heads.map((head) => decodeValue(head.proof, readHeaderProof));
@@ -280,7 +269,6 @@ export class Client {
       await this.verifyRecentHeader(connection, proof, signal);
     }
     assertCurrent(rootHeight >= minRootHeight, `the heads are of root height ${rootHeight}, expected at least ${minRootHeight}`);
-    assertCurrent(new FeedCursor(cursor).isSuccessor(formatCursorAfter(proofs)), `the heads of root height ${rootHeight} are before cursor ${cursor}`);
     return proofs;
   }
 

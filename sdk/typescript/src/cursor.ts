@@ -1,21 +1,26 @@
 import { assertCurrent } from "./behind.js";
 import { assertValid } from "./encoding.js";
-import type { HeaderProof } from "./headers.js";
 
 const INDEX_BITS = 16n;
 
-function computeOffset(height: bigint | string, index: number | string): bigint {
+export const GENESIS_OFFSET = computeOffset(1n, 0);
+
+export function computeOffset(height: bigint | string, index: number | string): bigint {
   return (BigInt(height) << INDEX_BITS) + BigInt(index);
 }
 
-function parseOffsets(text: string): bigint[] {
-  assertValid(/^(c1|c2\.[0-9a-f]{32})(\.\d{1,15}-\d{1,5})+$/.test(text), `invalid cursor ${JSON.stringify(text.slice(0, 80))}`);
-  return [...text.matchAll(/\.(\d+)-(\d+)/g)].map(([, height = "", index = ""]) => computeOffset(height, index));
+export function parseOffsetList(text: string): bigint[] {
+  return [...text.matchAll(/(?:^|\.)(\d+)-(\d+)/g)].map(([, height = "", index = ""]) => computeOffset(height, index));
 }
 
-/** Returns the cursor after the head of each shard. It names no network, so it is only for comparisons. */
-export function formatCursorAfter(heads: HeaderProof[]): string {
-  return `c1.${heads.map(({ header }) => `${header.height + 1n}-0`).join(".")}`;
+export function formatOffsets(offsets: bigint[]): string {
+  return offsets.map((offset) => `${offset >> INDEX_BITS}-${BigInt.asUintN(Number(INDEX_BITS), offset)}`).join(".");
+}
+
+function parseOffsets(text: string): bigint[] {
+  const [, offsets] = /^(?:c1|c[23]\.[0-9a-f]{32})((?:\.\d{1,15}-\d{1,5})+)(?:~|$)/.exec(text) ?? [];
+  assertValid(offsets, `invalid cursor ${JSON.stringify(text.slice(0, 80))}`);
+  return parseOffsetList(offsets);
 }
 
 /** The lowest offset of each shard that a feed has not passed. It never moves back, so no event repeats. */

@@ -1,24 +1,21 @@
-import { Code, ConnectError } from "@connectrpc/connect";
-
-import { assertCurrent, BehindError } from "./behind.js";
-import { TRANSFER_GROUP_SIZE, verifyAncestry, verifyGroup } from "./blocks.js";
-import { FIRST_PAYOUT_INDEX, verifyBody } from "./body.js";
+import { createGenesisCursor, formatAccountCursor, getRootHeight, parseAccountCursor, type AccountCursor } from "./accountcursor.js";
+import { checkString } from "./arguments.js";
+import { verifyOpeningTotals } from "./balance.js";
 import { Client } from "./client.js";
-import { Connection, waitBeforeRetry } from "./connection.js";
-import { FeedCursor } from "./cursor.js";
-import { assertValid } from "./encoding.js";
-import { FeedCheck } from "./feedcheck.js";
-import { GapSchema, type PageStart, type PaymentEvent as EventMessage, type PayoutEvent as PayoutMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
-import type { HeaderProof } from "./headers.js";
+import { waitBeforeRetry } from "./connection.js";
+import { computeOffset, FeedCursor } from "./cursor.js";
+import { IncompleteError, type AccountEvent, type PaymentEvent, type PayoutEvent } from "./events.js";
+import { FeedBuffer } from "./feedbuffer.js";
+import { FeedStream, SILENCE_TIMEOUT_MS } from "./feedstream.js";
+import type { WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
 import { normalizeAddress } from "./keys.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
-import { convertResult, type ExecutionStatus } from "./status.js";
-import { sumPaymentsTo, type Transfer } from "./transfer.js";
 
-/** The longest time without a byte. An idle feed has a message each second. */
-const SILENCE_TIMEOUT_MS = 15_000;
-
-type ProvenBlock = ReturnType<typeof verifyAncestry> & { body?: ReturnType<typeof verifyBody> };
+const DEFAULT_TIMEOUT_MS = 60_000;
+/** Bounds one read of the account or of the heads. */
+const READ_TIMEOUT_MS = 10_000;
+/** The time in which a gateway normally sends the events that a proof counts. */
+const GATEWAY_DELAY_MS = 1_500;
 
 export interface FeedOptions {
   /** Of a gateway. */
@@ -26,36 +23,16 @@ export interface FeedOptions {
   address: string;
   /** It must not be newer than the first event after cursor. */
   checkpoint: Checkpoint;
-  /** The default is the genesis. */
+  /** A page's cursor, or "now" for the events that the current balance does not include. The default is the genesis. */
   cursor?: string | null;
-  /** The validators or gateways that prove the account's balances. The default is url, which can then prevent the check for omitted events. */
+  /** The validators or gateways that prove the account's balances. The default is url. */
   balanceUrls?: string[];
+  /** The time for which a gateway that answers may lack an event, or the account a proof. The default is 60 s. */
+  timeoutMs?: number;
   /** Ends the iteration. */
   signal?: AbortSignal;
-  /** Gets each failure after which the feed reconnects. */
+  /** Gets each failure after which the feed tries again. */
   onRetry?: (error: Error) => void;
-}
-
-/** A verified transfer from or to the account. */
-export interface PaymentEvent {
-  transfer: Transfer;
-  status: ExecutionStatus;
-  /** The account's credit; 0 for a rejected transfer. */
-  received: bigint;
-  /** The account's debit, without fees; 0 for a rejected transfer. */
-  sent: bigint;
-  /** What the account also paid, if it is the payer. A rejection costs the fee. */
-  fee: bigint;
-  accountPrice: bigint;
-  /** The number of payments for which it paid the fee. */
-  feeCount: bigint;
-  timestampMs: bigint;
-}
-
-/** A verified credit from the treasury: a validator's reward, or a returned bond. */
-export interface PayoutEvent {
-  amount: bigint;
-  timestampMs: bigint;
 }
 
 /** To resume after a crash, store cursor and checkpoint atomically with the effects of events. */
@@ -66,169 +43,184 @@ export interface PaymentPage {
   checkpoint: Checkpoint;
 }
 
-/** The gateway lacks the next blocks. Use another gateway, or accept the gap and continue from resumeCursor. */
-export class GapError extends Error {
+/** The gateway has pruned blocks, and events are missing. Use another gateway, or accept their loss and continue from resumeCursor. */
+export class GapError extends IncompleteError {
   override name = "GapError";
 
-  constructor(readonly resumeCursor: string) {
-    super(`the gateway has pruned blocks before cursor ${resumeCursor}`);
+  constructor(
+    readonly resumeCursor: string,
+    message = "the gateway has pruned blocks",
+  ) {
+    super(message);
   }
 }
 
 /**
- * Yields the account's transfers and payouts after the cursor, and reconnects after a failure. The gateway cannot invent,
- * alter or repeat an event. It can omit one, so the feed also reads the balance every few seconds, and throws
- * InvalidProofError if the events do not explain its changes.
+ * Yields the account's transfers and payouts after the cursor, and reconnects after a failure. It yields a page only when two
+ * proofs of the account show that no event is missing, so a credit appears once it is settled. Otherwise it throws IncompleteError.
  */
 export async function* watchPayments(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
-  const { url, balanceUrls = [url], address, checkpoint, cursor, signal } = options;
-  const reads = new AbortController();
-  const readSignal = signal ? AbortSignal.any([reads.signal, signal]) : reads.signal;
-  // A shared light client would follow the epochs to the present, and retire the committees that prove an old backlog.
-  const check = new FeedCheck(new Client({ urls: balanceUrls, checkpoint }), normalizeAddress(address), cursor ?? "", readSignal);
-  try {
-    for await (const page of streamPages(options)) {
-      check.checkPage(page);
-      yield page;
-    }
-  } finally {
-    reads.abort();
-  }
-}
-
-async function* streamPages(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
   const feed = new Feed(options);
   for (let failureCount = 0; !options.signal?.aborted; await waitBeforeRetry(failureCount++)) {
     try {
-      for await (const response of feed.streamResponses()) {
-        const page = await feed.verifyPage(response);
+      await feed.resolveStart();
+      for await (const response of feed.stream.streamResponses()) {
+        await feed.addResponse(response);
         failureCount = 0;
-        yield page;
+        if (!(yield* feed.generatePages())) break;
       }
     } catch (error) {
       if (options.signal?.aborted) return;
-      feed.assertTransient(error);
+      feed.stream.handleError(error);
       options.onRetry?.(error as Error);
     }
   }
 }
 
 class Feed {
-  private readonly connection: Connection;
+  readonly stream: FeedStream;
   private readonly light: LightClient;
+  /** Has its own light client, which follows the epochs to the present and so retires the committees that prove an old backlog. */
+  private readonly client: Client;
   private readonly address: string;
-  private readonly signal?: AbortSignal;
-  private cursor: string;
-  private onProgress?: () => void;
+  private readonly genesis: AccountCursor;
+  /** Undefined until the totals at the start are known. */
+  private buffer?: FeedBuffer<AccountEvent>;
+  private hasOpening = true;
+  /** The time since the last progress, without the gateway's outages. */
+  private waitMs = 0;
+  private waitUpdateMs = performance.now();
+  /** The offsets after all blocks of the current target; undefined until a shortfall has lasted. */
+  private end?: bigint[];
 
-  constructor({ url, address, checkpoint, cursor, signal }: FeedOptions) {
-    this.connection = new Connection(url, () => this.onProgress?.());
+  constructor(private readonly options: FeedOptions) {
+    const { url, balanceUrls = [url], checkpoint, signal } = options;
+    this.address = normalizeAddress(options.address);
     this.light = new LightClient(checkpoint);
-    this.address = normalizeAddress(address);
-    this.cursor = cursor ?? "";
-    this.signal = signal;
+    this.client = new Client({ urls: balanceUrls, checkpoint });
+    this.stream = new FeedStream(url, this.light, this.address, signal);
+    this.genesis = createGenesisCursor(checkpoint.network_id, this.address, checkpoint.genesis_state_roots.length);
+    const cursor = checkString("cursor", options.cursor ?? "").trim();
+    if (!/^(|now|c1(\.1-0)+)$/.test(cursor)) this.restartAt(parseAccountCursor(cursor, this.genesis));
   }
 
-  /** The silence timer does not run while the consumer handles a response. */
-  async *streamResponses(): AsyncGenerator<WatchPaymentsResponse, void> {
-    const call = new AbortController();
-    const signal = this.signal ? AbortSignal.any([call.signal, this.signal]) : call.signal;
-    let timer: ReturnType<typeof setTimeout> | undefined;
-    const stopTimer = () => {
-      clearTimeout(timer);
-      this.onProgress = undefined;
-    };
-    const restartTimer = () => {
-      clearTimeout(timer);
-      timer = setTimeout(() => call.abort(`no data for ${SILENCE_TIMEOUT_MS} ms`), SILENCE_TIMEOUT_MS);
-      this.onProgress = restartTimer;
-    };
-    try {
-      restartTimer();
-      for await (const response of this.connection.gateway.watchPayments({ address: this.address, cursor: this.cursor }, { signal })) {
-        stopTimer();
-        yield response;
-        restartTimer();
+  async resolveStart(): Promise<void> {
+    while (!this.buffer && this.options.cursor?.trim() === "now") {
+      const start = await this.readAccountCursor(0n);
+      if (start) this.restartAt(start);
+    }
+  }
+
+  async addResponse(response: WatchPaymentsResponse): Promise<void> {
+    const events = await this.stream.verifyResponse(response);
+    if (!this.buffer) {
+      // Zero is safe to assume: an opening balance is then one more missing credit.
+      this.hasOpening = response.openingProof.length > 0;
+      const totals = this.hasOpening ? verifyOpeningTotals(response.openingProof, this.options.checkpoint.genesis_state_roots, this.address) : {};
+      this.buffer = new FeedBuffer({ ...this.genesis, ...totals });
+    }
+    if (this.buffer.addEvents(events)) this.recordProgress();
+  }
+
+  /** Yields what is proved. Returns false if the stream must restart. */
+  async *generatePages(): AsyncGenerator<PaymentPage, boolean> {
+    for (const { buffer } = this; buffer; ) {
+      const target = buffer.targets[0] ?? (await this.readTarget(buffer));
+      if (!target) break;
+      const { balance, debitCount } = buffer.getShortfall(target);
+      if (balance !== 0n || debitCount !== 0n) {
+        await this.checkShortfall(buffer, target);
+        break;
       }
-    } catch (error) {
-      throw ConnectError.from(error);
+      const pages = buffer.takePages(target);
+      for (const { events, cursor } of pages) {
+        const [payments, payouts] = [events.flatMap(({ payment }) => payment ?? []), events.flatMap(({ payout }) => payout ?? [])];
+        yield { events: payments, payouts, cursor: formatAccountCursor(cursor), checkpoint: this.light.getOldestCheckpoint() };
+      }
+      [this.hasOpening, this.end] = [true, undefined];
+      this.recordProgress();
+      if (pages.length === 0) {
+        this.stream.position = formatAccountCursor(buffer.delivered);
+        return false;
+      }
+      if (buffer.later.length + buffer.targets.length === 0) break;
+    }
+    return true;
+  }
+
+  private restartAt(cursor: AccountCursor): void {
+    [this.buffer, this.stream.position] = [new FeedBuffer(cursor), formatAccountCursor(cursor)];
+  }
+
+  private recordProgress(): void {
+    [this.waitMs, this.waitUpdateMs] = [0, performance.now()];
+  }
+
+  private hasTimedOut(): boolean {
+    const nowMs = performance.now();
+    [this.waitMs, this.waitUpdateMs] = [this.waitMs + Math.min(nowMs - this.waitUpdateMs, SILENCE_TIMEOUT_MS), nowMs];
+    return this.waitMs >= (this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+  }
+
+  /** A listener that AbortSignal.any adds to a long-lived signal is never released. */
+  private async runRead<T>(read: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    const [call, { signal }] = [new AbortController(), this.options];
+    const abortCall = () => call.abort();
+    const timer = setTimeout(abortCall, READ_TIMEOUT_MS);
+    signal?.addEventListener("abort", abortCall);
+    try {
+      signal?.throwIfAborted();
+      return await read(call.signal);
     } finally {
-      stopTimer();
-      call.abort();
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", abortCall);
     }
   }
 
-  async verifyPage(response: WatchPaymentsResponse): Promise<PaymentPage> {
-    assertCurrent(this.isOwnStart(response.start), "the response is not for this address and cursor; a proxy may be replaying responses");
-    const transfers = this.verifyEach(response.events, verifyEvent, 0, response.cursor);
-    const payouts = this.verifyEach(response.payouts, verifyPayout, FIRST_PAYOUT_INDEX, response.cursor);
-    // The light client discards a committee a day after its epoch, and a page can span more.
-    const proofs = [...transfers.proofs, ...payouts.proofs].sort((first, second) => first.root.header.epoch - second.root.header.epoch);
-    for (const proof of proofs) await this.connection.verifyPastHeader(this.light, proof, this.signal);
-    this.cursor = response.cursor;
-    return { events: transfers.events, payouts: payouts.events, cursor: this.cursor, checkpoint: this.light.getOldestCheckpoint() };
-  }
-
-  /** A 404 is transient, because a reverse proxy sends it while its backend restarts. */
-  assertTransient(error: unknown): void {
-    if (error instanceof BehindError) return;
-    if (!(error instanceof ConnectError) || error.code === Code.InvalidArgument) throw error;
-    const [gap] = error.findDetails(GapSchema);
-    if (gap && this.isOwnStart(gap.start) && new FeedCursor(this.cursor).isSuccessor(gap.resumeCursor)) throw new GapError(gap.resumeCursor);
-  }
-
-  /** The response to another read would skip events, although each of its proofs is valid. */
-  private isOwnStart(start?: PageStart): boolean {
-    return start?.address === this.address && start.cursor === this.cursor;
-  }
-
-  /** firstIndex is the cursor index of a message with index 0. The caller must verify the returned proofs. */
-  private verifyEach<Message extends EventMessage | PayoutMessage, Event>(
-    messages: Message[],
-    verify: (message: Message, block: ProvenBlock, address: string) => Event,
-    firstIndex: number,
-    nextCursor: string,
-  ) {
-    const cursor = new FeedCursor(this.cursor);
-    const events: Event[] = [];
-    const proofs = new Set<HeaderProof>();
-    let block: ProvenBlock | undefined;
-    for (const message of messages) {
-      if (!block || message.blockProof.length > 0) block = verifyAncestry(message.blockProof);
-      proofs.add(block.final);
-      events.push(verify(message, block, this.address));
-      cursor.passEvent(block.header.shard, block.header.height, firstIndex + message.index);
+  /** Returns undefined after a failure that the caller can retry. */
+  private async readAccountCursor(minRootHeight: bigint): Promise<AccountCursor | undefined> {
+    this.client.raiseRootHeight(minRootHeight);
+    try {
+      const { amount, debitCount, timestampMs, position } = await this.runRead((signal) => this.client.getBalance(this.address, { signal }));
+      return { ...this.genesis, ...position, balance: amount, debitCount, timestampMs };
+    } catch (cause) {
+      this.options.signal?.throwIfAborted();
+      if (this.hasTimedOut()) throw new IncompleteError("no node proves the account, so events may be missing", { cause });
+      this.options.onRetry?.(cause as Error);
+      return undefined;
     }
-    cursor.checkSuccessor(nextCursor);
-    return { events, proofs };
   }
-}
 
-/** bodyProof may be empty if an earlier event has proved the body of block. */
-function getProvenBody(block: ProvenBlock, bodyProof: Uint8Array) {
-  assertValid(block.body ?? bodyProof.length > 0, `body_proof of height ${block.header.height} is missing`);
-  return (block.body ??= verifyBody(bodyProof, block.header));
-}
+  /** If events are waiting, the target is of a later root block than the previous one, and than their blocks. */
+  private async readTarget(buffer: FeedBuffer<AccountEvent>): Promise<AccountCursor | undefined> {
+    const previous = getRootHeight(buffer.delivered);
+    const minRootHeight = buffer.later.reduce((height, { header }) => (header.rootHeight > height ? header.rootHeight : height), previous);
+    const proved = await this.readAccountCursor(buffer.later.length > 0 ? minRootHeight + 1n : previous);
+    if (!proved) return undefined;
+    buffer.setTargets([{ ...proved, bound: buffer.delivered.bound }]);
+    this.recordProgress();
+    return buffer.targets[0];
+  }
 
-function verifyEvent({ transferProof, index }: EventMessage, block: ProvenBlock, address: string): PaymentEvent {
-  const { header } = block;
-  const { transfers, debits, path } = verifyGroup(transferProof, header);
-  const offset = index - (path.index - 1) * TRANSFER_GROUP_SIZE;
-  const [transfer, debit] = [transfers[offset], debits[offset]];
-  assertValid(transfer && debit, `payload leaf ${path.index} does not hold transfer ${index}`);
-  const status = convertResult(debit.result);
-  const received = status === "committed" ? sumPaymentsTo(transfer, address) : 0n;
-  assertValid(received > 0n || transfer.payer === address, `transfer ${transfer.id} is not an event of the account`);
-  const event = { transfer, status, received, sent: 0n, fee: 0n, accountPrice: 0n, feeCount: 0n, timestampMs: header.timestampMs };
-  if (transfer.payer !== address) return event;
-  [event.fee, event.accountPrice, event.feeCount] = [debit.fee, debit.accountPrice, BigInt(transfer.payments.length)];
-  if (status !== "committed") return event;
-  event.sent = transfer.payments.reduce((sum, { amount }) => sum + amount, 0n);
-  return event;
-}
-
-function verifyPayout({ bodyProof, index }: PayoutMessage, block: ProvenBlock, address: string): PayoutEvent {
-  const payout = getProvenBody(block, bodyProof).payouts[index];
-  assertValid(payout?.payee === address, `payout ${index} is not an event of the account`);
-  return { amount: payout.amount, timestampMs: block.header.timestampMs };
+  /** Returns while the missing events may still arrive. */
+  private async checkShortfall(buffer: FeedBuffer<AccountEvent>, target: AccountCursor): Promise<void> {
+    const hasTimedOut = this.hasTimedOut();
+    if (!this.end && this.waitMs >= GATEWAY_DELAY_MS) {
+      const heads = await this.runRead((signal) => this.client.readHeads(signal)).catch(() => undefined); // Without them, the failure only takes longer.
+      this.end = heads?.map(({ header }) => computeOffset(header.height + 1n, 0));
+    }
+    const hasPassed = this.end !== undefined && new FeedCursor("").isSuccessor(this.stream.position, this.end);
+    if (!hasPassed && !hasTimedOut) return;
+    const { balance, debitCount } = buffer.getShortfall(target);
+    if (debitCount < 0n || (debitCount === 0n && balance < 0n)) {
+      throw new RangeError("invalid cursor: the events exceed the account's proof; it was edited, or skips a gap that this gateway does not have");
+    }
+    const reason =
+      `up to root height ${getRootHeight(target)}, the events lack ${debitCount === 0n ? "credits" : `${debitCount} debits and a balance change`} of ${balance}` +
+      (this.hasOpening ? "" : ", which may be the opening balance, because the gateway has no genesis state");
+    if (!this.stream.gap) throw new IncompleteError(`${reason}; continue at another gateway`);
+    const { delivered } = buffer;
+    const resumeCursor = { ...delivered, balance: delivered.balance + balance, debitCount: delivered.debitCount + debitCount, rootBlock: target.rootBlock, hasGap: true };
+    throw new GapError(formatAccountCursor(resumeCursor), `the gateway says ${this.stream.gap}; ${reason}`);
+  }
 }

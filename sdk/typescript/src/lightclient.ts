@@ -23,6 +23,8 @@ export interface Checkpoint {
   /** The network's prices, as decimal integers. */
   fee: string;
   account_price: string;
+  /** By shard. They prove opening balances. */
+  genesis_state_roots: string[];
 }
 
 /** The proof may be genuine, but is over a day old, or older than the checkpoint. */

@@ -82,7 +82,7 @@ function verifyConflict(isExcluded: boolean): TransferResult {
 }
 
 /** Reads a StateProof up to its record, and checks that the shard of header owns the slot of address. */
-export function readSlotProof(reader: Reader, header: ShardHeader, address: string) {
+export function readSlotProof(reader: Reader, header: Pick<ShardHeader, "shard" | "stateRoot">, address: string) {
   const summary = readHashed(reader, Domain.ShardState, () => ({
     slots: readRoot(reader),
     accounts: readRoot(reader),

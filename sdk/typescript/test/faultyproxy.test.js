@@ -211,7 +211,7 @@ test("a halted network answers only a caller that accepts a frozen state", async
   assert.equal((await runRemote(TIMEOUT_MS, "balance", address, "--accept-frozen")).balance, "0");
   const watch = startProgram("salvora", "watch", address, "--gateway", url, "--accept-frozen", ...networkFlags);
   const firstLine = await createInterface(watch.stdout)[Symbol.asyncIterator]().next();
-  assert.match(String(firstLine.value), /"events":\[\].*"cursor":"c2\./, "watch --accept-frozen prints a page");
+  assert.match(String(firstLine.value), /"events":\[\].*"cursor":"c3\./, "watch --accept-frozen prints a page");
   assert.equal((await new Client({ urls: [url], checkpoint, acceptFrozen: true }).getBalance(address)).amount, 0n);
   await Promise.all([
     assert.rejects(runRemote(FREEZE_MS, "balance", address), /add --accept-frozen/),

@@ -9,11 +9,13 @@ import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { Client, SigningKey, signTransfer, watchPayments } from "salvora";
+import { Client, InvalidProofError, SigningKey, signTransfer, watchPayments } from "salvora";
 
 import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
+import { advanceCursor, createGenesisCursor } from "../dist/accountcursor.js";
+import { readDebits } from "../dist/debits.js";
+import { FeedBuffer } from "../dist/feedbuffer.js";
 import { Connection } from "../dist/connection.js";
-import { FeedCheck } from "../dist/feedcheck.js";
 import { readDebit } from "../dist/blocks.js";
 import { Reader } from "../dist/encoding.js";
 import { readTransfer } from "../dist/transfer.js";
@@ -190,27 +192,36 @@ test("a page verifies its oldest epochs first, because the later ones can retire
 });
 
 test("a page whose bytes are arriving outlasts the timeout for silence", async (context) => {
-  const cursor = "c1.1-0.1-0";
-  const message = create(WatchPaymentsResponseSchema, { cursor, start: create(PageStartSchema, { address: payer.address }) });
+  const address = new SigningKey(randomBytes(32)).address;
+  const message = create(WatchPaymentsResponseSchema, { cursor: "c1.1-0.1-0", start: create(PageStartSchema, { address }) });
   context.mock.timers.enable({ apis: ["setTimeout"] });
   replaceNextFeed(context, message, 6, () => context.mock.timers.tick(5_000));
-  assert.equal((await readFirstPage(payer.address, (error) => assert.fail(error))).cursor, cursor);
+  assert.match((await readFirstPage(address, (error) => assert.fail(error))).cursor, /^c3\./);
 });
 
 /**
- * Returns the URL of a server that passes on the gateway's feeds without their events, and refuses all other calls.
+ * Returns the URL of a server that passes on the gateway's feeds without the omitted transfers, and every other call unless refusesBalances.
  * @param {import("node:test").TestContext} context
+ * @param {(id: string) => boolean} isOmitted
  */
-async function startOmittingGateway(context) {
+async function startOmittingGateway(context, isOmitted, refusesBalances = false) {
   const server = createServer((request, response) => {
-    const forwardFeed = async () => {
-      assert.match(String(request.url), /WatchPayments$/);
+    const forwardCall = async () => {
+      const [path, body] = [String(request.url), await buffer(request)];
+      assert(!(refusesBalances && path.endsWith("GetBalance")));
+      if (!path.endsWith("WatchPayments")) {
+        const answer = await fetch(url + path, { method: "POST", body, headers: { "Content-Type": "application/proto" } });
+        return void response.writeHead(answer.status, { "Content-Type": String(answer.headers.get("Content-Type")) }).end(Buffer.from(await answer.arrayBuffer()));
+      }
       const call = new AbortController();
       response.writeHead(200, { "Content-Type": "application/connect+proto" }).on("close", () => call.abort());
-      const query = fromBinary(WatchPaymentsRequestSchema, (await buffer(request)).subarray(5));
-      for await (const message of new Connection(url).gateway.watchPayments(query, call)) response.write(encodeEnvelope({ ...message, events: [] }));
+      for await (const message of new Connection(url).gateway.watchPayments(fromBinary(WatchPaymentsRequestSchema, body.subarray(5)), call)) {
+        let blockProof = message.events[0]?.blockProof ?? new Uint8Array();
+        const events = message.events.map((event) => ({ ...event, blockProof: (blockProof = event.blockProof.length > 0 ? event.blockProof : blockProof) }));
+        response.write(encodeEnvelope({ ...message, events: events.filter(({ transfer }) => !isOmitted(String(transfer?.id))) }));
+      }
     };
-    forwardFeed().catch(() => response.destroy());
+    forwardCall().catch(() => response.destroy());
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
@@ -218,35 +229,97 @@ async function startOmittingGateway(context) {
 }
 
 /**
- * Follows a feed until it has compared maxSampleCount balances, and calls onSample after each of the others.
- * @param {import("node:test").TestContext} context
- * @param {Omit<import("salvora").FeedOptions, "checkpoint">} options
- * @param {number} maxSampleCount
- * @param {() => Promise<unknown>} onSample
+ * Returns the id of a transfer that is settled or rejected.
+ * @param {SigningKey} key
+ * @param {string} payee
+ * @param {bigint} amount
  */
-async function readCheckedFeed(context, options, maxSampleCount, onSample) {
-  const { mock } = context.mock.method(/** @type {{ checkSample: () => void }} */ (/** @type {unknown} */ (FeedCheck.prototype)), "checkSample");
-  let sampleCount = 0;
-  for await (const { cursor } of watchPayments({ ...options, checkpoint, signal: AbortSignal.timeout(120_000) })) {
-    assert(cursor);
-    if (mock.callCount() === sampleCount) continue;
-    if (++sampleCount === maxSampleCount) return;
-    await onSample();
-  }
-  assert.fail(`the feed has compared ${sampleCount} balances, expected ${maxSampleCount}`);
+async function sendPayment(key, payee, amount) {
+  const transfer = signTransfer(key, { networkId: checkpoint.network_id, payments: [{ payee, amount }], maxCharge: FEE + ACCOUNT_PRICE });
+  await client.settleTransfer(transfer);
+  return transfer.id;
 }
 
-const sendPayment = async (/** @type {string} */ payee, /** @type {bigint} */ amount) =>
-  client.submitTransfer(await client.createTransfer(payer, { payments: [{ payee, amount }] }));
+/** @param {Partial<import("salvora").FeedOptions> & { address: string }} options */
+const openFeed = (options) => watchPayments({ url, checkpoint: client.getCheckpoint(), signal: AbortSignal.timeout(120_000), ...options });
 
-test("a feed fails if the balance shows an omitted event", async (context) => {
-  const options = { url: await startOmittingGateway(context), balanceUrls: [url], address: new SigningKey(randomBytes(32)).address };
-  const feed = readCheckedFeed(context, options, 4, () => sendPayment(options.address, 7n));
-  await assert.rejects(feed, { name: "InvalidProofError", message: /the gateway has omitted one/ });
+/** @param {Parameters<typeof openFeed>[0]} options */
+async function readNextPage(options) {
+  for await (const page of openFeed(options)) return page;
+  return assert.fail("the feed has no page");
+}
+
+test("no subset of omitted events is accepted, also of amounts that cancel", async (context) => {
+  const merchant = new SigningKey(randomBytes(32));
+  const { address } = merchant;
+  await sendPayment(payer, address, 10n * ACCOUNT_PRICE);
+  const start = await readNextPage({ address, cursor: "now" });
+  const ids = await Promise.all([
+    sendPayment(payer, address, 500n),
+    sendPayment(payer, address, 500n),
+    sendPayment(merchant, payer.address, 500n - FEE),
+    sendPayment(merchant, payer.address, 2n ** 60n),
+  ]);
+  const position = { address, cursor: start.cursor, checkpoint: start.checkpoint };
+  const checkSubset = async (/** @type {unknown} */ _, /** @type {number} */ index) => {
+    const proxyUrl = await startOmittingGateway(context, (id) => Boolean(((index + 1) >> ids.indexOf(id)) & 1));
+    await assert.rejects(readNextPage({ ...position, url: proxyUrl }), { name: "IncompleteError", message: /the events lack/ }, `subset ${index + 1}`);
+  };
+  await Promise.all(Array.from({ length: 2 ** ids.length - 1 }, checkSubset));
+  const page = await readNextPage({ ...position, url: await startOmittingGateway(context, () => false) });
+  assert.deepEqual(page.events.map(({ transfer }) => transfer.id).sort(), [...ids].sort());
+
+  const debits = [];
+  for await (const events of readDebits({ url, checkpoint: start.checkpoint, payer: address, firstIndex: 1n, lastIndex: 2n })) debits.push(...events);
+  assert.deepEqual(debits.map(({ debitIndex }) => debitIndex), [2n, 1n]);
+  await assert.rejects(readDebits({ url, checkpoint: start.checkpoint, payer: address, firstIndex: 1n, lastIndex: 3n }).next(), /does not prove debit 3/);
 });
 
-test("a complete feed agrees with the balance, with fees, account prices and rejections", async (context) => {
-  const sendPayments = () =>
-    Promise.all([sendPayment(new SigningKey(randomBytes(32)).address, 1n), sendPayment(payer.address, 2n), sendPayment(payer.address, 2n ** 60n)]);
-  await assert.doesNotReject(readCheckedFeed(context, { url, address: payer.address }, 3, sendPayments));
+test("a feed fails if the balance shows an omitted event", async (context) => {
+  const address = new SigningKey(randomBytes(32)).address;
+  const feed = openFeed({ address, url: await startOmittingGateway(context, () => true) });
+  let { cursor } = (await feed.next()).value ?? assert.fail("the feed has no page");
+  const id = await sendPayment(payer, address, 7n);
+  await assert.rejects(async () => {
+    for await (const page of feed) ({ cursor } = page);
+  }, InvalidProofError);
+  assert.equal((await readNextPage({ address, cursor, checkpoint })).events[0]?.transfer.id, id, "the last cursor is before the omitted event");
+});
+
+test("a gateway that is the only node cannot prevent the check", async (context) => {
+  const proxyUrl = await startOmittingGateway(context, () => true, true);
+  await assert.rejects(readNextPage({ address: payer.address, url: proxyUrl, timeoutMs: 2_000 }), { name: "IncompleteError", message: /no node proves the account/ });
+});
+
+test("the Go and TypeScript feeds continue from each other's cursors, and refuse that of another account", async () => {
+  const address = new SigningKey(randomBytes(32)).address;
+  const { cursor } = await readNextPage({ address, cursor: "now" });
+  await sendPayment(payer, address, 7n);
+  const statement = /** @type {{ closing_balance: string, cursor: string }} */ (
+    runJSONCommand("statement", address, "--dir", "net", "--gateway", url, "--cursor", cursor, "--out", "statement.csv", "--json")
+  );
+  assert.equal(statement.closing_balance, "7");
+  const id = await sendPayment(payer, address, 8n);
+  assert.deepEqual((await readNextPage({ address, cursor: statement.cursor })).events.map(({ transfer }) => transfer.id), [id]);
+  await assert.rejects(readNextPage({ address: payer.address, cursor }), /belongs to another account/);
+  await assert.rejects(readNextPage({ address, cursor: "c2.00000000000000000000000000000000.5-0.5-0" }), /before a migration/);
+});
+
+test("a long backlog is proved before its first page, and is then read again", () => {
+  const start = createGenesisCursor(checkpoint.network_id, payer.address, 1);
+  const events = Array.from({ length: 2500 }, (_, index) => ({
+    header: /** @type {import("../dist/headers.js").ShardHeader} */ ({ shard: 0, timestampMs: 0n }), offset: BigInt(65536 + index), balance: 1n, debitCount: 0n,
+  }));
+  const end = events.reduce(advanceCursor, start);
+  const feedBuffer = new FeedBuffer(start, 1);
+  feedBuffer.setTargets([end]);
+  feedBuffer.addEvents(events);
+  assert.deepEqual(feedBuffer.takePages(end), []);
+  feedBuffer.addEvents(events);
+  const pages = [...feedBuffer.targets].flatMap((target) => {
+    assert.deepEqual(feedBuffer.getShortfall(target), { balance: 0n, debitCount: 0n });
+    return feedBuffer.takePages(target);
+  });
+  assert.deepEqual(pages.map(({ cursor }) => cursor.balance), [1000n, 2000n, 2500n]);
+  assert.deepEqual(pages.flatMap((page) => page.events), events);
 });

@@ -57,6 +57,7 @@ type Shard struct {
 	Executions []*ledger.Execution  // Final, by height.
 	Queue      []*protocol.Transfer // Shared by the shard's leaders.
 	IsFrozen   bool                 // The shard produces no block.
+	IsWithheld bool                 // No other shard gets its credits.
 	Refusal    ingress.BusyReason   // If set, leaders refuse every transfer with it.
 }
 
@@ -156,7 +157,7 @@ func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 	draft.Transfers, shard.Queue = shard.Queue, nil
 	for source, cursor := range record.Head.Cursors {
 		head := root.Shards[source].Head
-		if cursor < head.Sent[id] {
+		if cursor < head.Sent[id] && !n.Shards[source].IsWithheld {
 			delivery, _ := n.Shards[source].Executions[head.Height].State.GetDelivery(id, cursor, protocol.MaxBlockCredits/len(n.Shards))
 			draft.Deliveries = append(draft.Deliveries, delivery)
 		}

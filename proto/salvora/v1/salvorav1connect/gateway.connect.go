@@ -39,6 +39,9 @@ const (
 	// GatewayServiceWatchPaymentsProcedure is the fully-qualified name of the GatewayService's
 	// WatchPayments RPC.
 	GatewayServiceWatchPaymentsProcedure = "/salvora.v1.GatewayService/WatchPayments"
+	// GatewayServiceGetDebitsProcedure is the fully-qualified name of the GatewayService's GetDebits
+	// RPC.
+	GatewayServiceGetDebitsProcedure = "/salvora.v1.GatewayService/GetDebits"
 	// GatewayServiceGetGatewayStatusProcedure is the fully-qualified name of the GatewayService's
 	// GetGatewayStatus RPC.
 	GatewayServiceGetGatewayStatusProcedure = "/salvora.v1.GatewayService/GetGatewayStatus"
@@ -53,6 +56,8 @@ type GatewayServiceClient interface {
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// WatchPayments streams an account's transfers from a cursor on, oldest first.
 	WatchPayments(context.Context, *v1.WatchPaymentsRequest) (*connect.ServerStreamForClient[v1.WatchPaymentsResponse], error)
+	// GetDebits returns the transfers of one payer by debit index, newest first.
+	GetDebits(context.Context, *v1.GetDebitsRequest) (*v1.GetDebitsResponse, error)
 	// GetGatewayStatus returns the gateway's progress and the network's recent load, without proof.
 	GetGatewayStatus(context.Context, *v1.GetGatewayStatusRequest) (*v1.GetGatewayStatusResponse, error)
 	// FindStoredBlock tells another gateway where this one's blocks continue below a gap, without proof.
@@ -83,6 +88,13 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("WatchPayments")),
 			connect.WithClientOptions(opts...),
 		),
+		getDebits: connect.NewClient[v1.GetDebitsRequest, v1.GetDebitsResponse](
+			httpClient,
+			baseURL+GatewayServiceGetDebitsProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetDebits")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getGatewayStatus: connect.NewClient[v1.GetGatewayStatusRequest, v1.GetGatewayStatusResponse](
 			httpClient,
 			baseURL+GatewayServiceGetGatewayStatusProcedure,
@@ -104,6 +116,7 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type gatewayServiceClient struct {
 	getHistory       *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	watchPayments    *connect.Client[v1.WatchPaymentsRequest, v1.WatchPaymentsResponse]
+	getDebits        *connect.Client[v1.GetDebitsRequest, v1.GetDebitsResponse]
 	getGatewayStatus *connect.Client[v1.GetGatewayStatusRequest, v1.GetGatewayStatusResponse]
 	findStoredBlock  *connect.Client[v1.FindStoredBlockRequest, v1.FindStoredBlockResponse]
 }
@@ -120,6 +133,15 @@ func (c *gatewayServiceClient) GetHistory(ctx context.Context, req *v1.GetHistor
 // WatchPayments calls salvora.v1.GatewayService.WatchPayments.
 func (c *gatewayServiceClient) WatchPayments(ctx context.Context, req *v1.WatchPaymentsRequest) (*connect.ServerStreamForClient[v1.WatchPaymentsResponse], error) {
 	return c.watchPayments.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// GetDebits calls salvora.v1.GatewayService.GetDebits.
+func (c *gatewayServiceClient) GetDebits(ctx context.Context, req *v1.GetDebitsRequest) (*v1.GetDebitsResponse, error) {
+	response, err := c.getDebits.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetGatewayStatus calls salvora.v1.GatewayService.GetGatewayStatus.
@@ -146,6 +168,8 @@ type GatewayServiceHandler interface {
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// WatchPayments streams an account's transfers from a cursor on, oldest first.
 	WatchPayments(context.Context, *v1.WatchPaymentsRequest, *connect.ServerStream[v1.WatchPaymentsResponse]) error
+	// GetDebits returns the transfers of one payer by debit index, newest first.
+	GetDebits(context.Context, *v1.GetDebitsRequest) (*v1.GetDebitsResponse, error)
 	// GetGatewayStatus returns the gateway's progress and the network's recent load, without proof.
 	GetGatewayStatus(context.Context, *v1.GetGatewayStatusRequest) (*v1.GetGatewayStatusResponse, error)
 	// FindStoredBlock tells another gateway where this one's blocks continue below a gap, without proof.
@@ -172,6 +196,13 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("WatchPayments")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceGetDebitsHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetDebitsProcedure,
+		svc.GetDebits,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetDebits")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceGetGatewayStatusHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceGetGatewayStatusProcedure,
 		svc.GetGatewayStatus,
@@ -192,6 +223,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetHistoryHandler.ServeHTTP(w, r)
 		case GatewayServiceWatchPaymentsProcedure:
 			gatewayServiceWatchPaymentsHandler.ServeHTTP(w, r)
+		case GatewayServiceGetDebitsProcedure:
+			gatewayServiceGetDebitsHandler.ServeHTTP(w, r)
 		case GatewayServiceGetGatewayStatusProcedure:
 			gatewayServiceGetGatewayStatusHandler.ServeHTTP(w, r)
 		case GatewayServiceFindStoredBlockProcedure:
@@ -211,6 +244,10 @@ func (UnimplementedGatewayServiceHandler) GetHistory(context.Context, *v1.GetHis
 
 func (UnimplementedGatewayServiceHandler) WatchPayments(context.Context, *v1.WatchPaymentsRequest, *connect.ServerStream[v1.WatchPaymentsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.GatewayService.WatchPayments is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) GetDebits(context.Context, *v1.GetDebitsRequest) (*v1.GetDebitsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.GatewayService.GetDebits is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetGatewayStatus(context.Context, *v1.GetGatewayStatusRequest) (*v1.GetGatewayStatusResponse, error) {

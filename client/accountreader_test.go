@@ -44,7 +44,13 @@ func TestFeedsBalanceCheckRetiresNoCommitteeOfABacklog(t *testing.T) {
 			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				switch request.URL.Path {
 				case salvorav1connect.GatewayServiceWatchPaymentsProcedure: // The backlog has yet to arrive.
-					<-request.Context().Done()
+					connect.NewServerStreamHandlerSimple(request.URL.Path, func(
+						ctx context.Context, query *salvorav1.WatchPaymentsRequest, stream *connect.ServerStream[salvorav1.WatchPaymentsResponse],
+					) error {
+						start := &salvorav1.PageStart{Address: query.GetAddress(), Cursor: query.GetCursor()}
+						defer func() { <-ctx.Done() }()
+						return stream.Send(&salvorav1.WatchPaymentsResponse{Start: start, Cursor: query.GetCursor()})
+					}).ServeHTTP(writer, request)
 					return
 				case salvorav1connect.ArchiveServiceGetSegmentProcedure: // As from a gateway with a long retention.
 					connect.NewUnaryHandlerSimple(request.URL.Path, func(context.Context, *salvorav1.GetSegmentRequest) (*salvorav1.GetSegmentResponse, error) {

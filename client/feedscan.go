@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// scanBlocks delivers the events from a cursor that holds only offsets up to the heads, and returns the account's cursor
+// there. No node proves a past balance, so only whole blocks show that none of these events is missing.
+func (f *feed) scanBlocks(ctx context.Context, position protocol.FeedCursor) (protocol.FeedCursor, error) {
+	c := f.gateway.client
+	readCtx, cancel := context.WithTimeout(ctx, f.gateway.getReadTimeout())
+	defer cancel()
+	proved, err := c.GetAccountCursor(readCtx, f.address)
+	if err != nil {
+		return nil, err
+	}
+	account := *proved.GetAccount()
+	if account.Bound, err = c.readEndCursor(readCtx, account.RootBlock.Height, position); err != nil {
+		return nil, fmt.Errorf("no validator has proved the cursor: %w", err)
+	}
+	end := proved.WithAccount(&account)
+	position = position.WithNetwork(c.network)
+	for !position.Covers(account.Bound) {
+		page, err := f.scanPage(ctx, position, account.Bound)
+		if errors.Is(err, ErrPruned) {
+			return nil, &GapError{Reason: err.Error(), ResumeCursor: end}
+		} else if err != nil {
+			return nil, err
+		}
+		if page.Cursor = slices.Clone(position); position.Covers(account.Bound) {
+			page.Cursor = end
+		}
+		if err := f.onPage(page); err != nil {
+			return nil, err
+		}
+	}
+	return end, nil
+}
+
+// scanPage advances position by some blocks of each shard, up to end.
+func (f *feed) scanPage(ctx context.Context, position, end protocol.FeedCursor) (*PaymentPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.gateway.getReadTimeout())
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	byShard := make([][]accountEvent, len(position))
+	for shard := range protocol.ShardID(len(position)) {
+		group.Go(func() (err error) {
+			if position[shard].TransferOffset < end[shard].TransferOffset {
+				byShard[shard], err = f.scanShard(ctx, shard, &position[shard].TransferOffset, end[shard].GetHeight())
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	page, events := new(PaymentPage), slices.Concat(byShard...)
+	slices.SortFunc(events, compareEvents)
+	for _, event := range events {
+		page.addEvent(&event)
+	}
+	return page, err
+}
+
+// scanShard returns the events in the next blocks from offset, below endHeight, and advances offset beyond those blocks.
+func (f *feed) scanShard(ctx context.Context, shard protocol.ShardID, offset *protocol.TransferOffset, endHeight protocol.Height) (events []accountEvent, err error) {
+	c, height := f.gateway.client, offset.GetHeight()
+	var blocks []*protocol.ShardBlock
+	var final *protocol.HeaderProof
+	if endHeight-height <= protocol.MaxSegmentBlocks { // The archive lacks the newest blocks.
+		if blocks, final, err = c.GetProvenBlocks(ctx, shard, height); err != nil && !errors.Is(err, ErrPruned) {
+			return nil, err
+		}
+	}
+	if len(blocks) == 0 {
+		segment, err := c.GetSegment(ctx, protocol.SegmentQuery{Shard: shard, Height: height})
+		if err != nil {
+			return nil, err
+		}
+		blocks, final = segment.Blocks, &segment.Proof.Final
+	}
+	verifier := &pageVerifier{gateway: f.gateway, address: f.address, root: &final.Root.Header}
+	for _, block := range blocks {
+		if verifier.header = &block.Header; block.Header.Height >= height && block.Header.Height < endHeight {
+			events = append(events, slices.DeleteFunc(verifier.listEvents(&block.Body), func(event accountEvent) bool { return event.Offset < *offset })...)
+			*offset = protocol.NewTransferOffset(block.Header.Height+1, 0)
+		}
+	}
+	return events, nil
+}
+
+// listEvents returns the account's events in the verified body of header.
+func (v *pageVerifier) listEvents(body *protocol.ShardBody) (events []accountEvent) {
+	for index, transfer := range body.Transfers {
+		if transfer.IsEventOf(v.address, body.Debits[index].Result) {
+			events = append(events, v.newTransferEvent(transfer, body.Debits[index], index))
+		}
+	}
+	for index, payout := range body.Payouts {
+		if payout.Payee == v.address {
+			events = append(events, v.newPayoutEvent(payout, index))
+		}
+	}
+	return events
+}
