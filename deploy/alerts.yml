@@ -36,7 +36,7 @@ groups:
         expr: salvora_validator_trust_ratio < 0.45
         for: 2m
         labels: { severity: critical }
-        annotations: { summary: 'The validator has lost most of its trust. "salvora reputation" gives the reason.' }
+        annotations: { summary: 'The root chain holds a proof against the validator. Stop any second process with its keys.' }
       - alert: SalvoraValidatorLostSeat
         expr: salvora_validator_seated == 0 and max_over_time(salvora_validator_seated[1d]) == 1
         for: 2m

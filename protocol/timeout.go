@@ -9,8 +9,6 @@ type TimeoutReason uint8
 const (
 	// TimeoutFault ends the term at once, on the votes of a TimeoutQuorum or of its own leader.
 	TimeoutFault TimeoutReason = iota
-	// TimeoutWithholding also costs the leader trust. It needs a ShardQuorum, and may follow the end of the term.
-	TimeoutWithholding
 	// TimeoutSlow returns to a standby or starts an early handover, on the votes of a TimeoutQuorum.
 	TimeoutSlow
 	// TimeoutHandover is the vote of the nominated successor, which proves that it is live.
@@ -21,7 +19,7 @@ const (
 
 // String returns the name of r in lower case.
 func (r TimeoutReason) String() string {
-	return [...]string{"fault", "withholding", "slow", "handover", "decline"}[r]
+	return [...]string{"fault", "slow", "handover", "decline"}[r]
 }
 
 // IsNomineeVote reports whether the nominated successor is the only voter for r.

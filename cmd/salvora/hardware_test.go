@@ -16,7 +16,6 @@ import (
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
@@ -71,9 +70,10 @@ func TestS15ValidatorWithoutCPUTimeForSeveralEpochsKeepsItsTrust(t *testing.T) {
 	defer cancel()
 	var trustValues []reputation.Trust
 	_, err := observer.AwaitEpochState(ctx, func(state *rootchain.State) (bool, error) {
+		require.Equal(t, n.Genesis.Parameters.Bond, state.Validators[slowID].Membership.Bond)
 		trustValues = append(trustValues, state.Validators[slowID].Trust)
 		return len(trustValues) == epochCount, nil
 	})
 	require.NoError(t, err)
-	knownbug.Expect(t, "K21", func(t testing.TB) { require.GreaterOrEqual(t, slices.Min(trustValues), reputation.Trust(8000)) })
+	require.Equal(t, reputation.MaxTrust, slices.Min(trustValues))
 }

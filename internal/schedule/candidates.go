@@ -94,7 +94,7 @@ func rankMembers(s *rootchain.State, committee *protocol.Committee) []rankedMemb
 		switch validator := &s.Validators[id]; {
 		case validator.PeerAddress == "":
 			member.filter = filterUnreachable
-		case validator.Penalty.IsActive(s.Epoch):
+		case validator.Penalty.IsActive():
 			member.filter = filterPenalized
 		case validator.Capacity < minCapacity:
 			member.filter, member.rank = filterSlow, -int(validator.Capacity)

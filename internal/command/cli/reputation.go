@@ -18,20 +18,18 @@ import (
 )
 
 type reputationResult struct {
-	Validator    protocol.ValidatorID `json:"validator"`
-	Address      protocol.Address     `json:"address"`
-	Epoch        protocol.Epoch       `json:"epoch"`
-	AsOf         time.Time            `json:"as_of,omitzero"`
-	Committee    protocol.ShardID     `json:"committee"`
-	HasSeat      bool                 `json:"has_seat"` // Without one, Committee means nothing.
-	Cohort       int                  `json:"cohort"`
-	IsCandidate  bool                 `json:"candidate"`
-	IsRootMember bool                 `json:"root_member"`
-	IsBanned     bool                 `json:"banned"`
-	// PenaltyEndEpoch is the first epoch in which conflicting votes no longer set trust to 0.
-	PenaltyEndEpoch protocol.Epoch `json:"penalty_end_epoch"`
+	Validator      protocol.ValidatorID `json:"validator"`
+	Address        protocol.Address     `json:"address"`
+	Epoch          protocol.Epoch       `json:"epoch"`
+	AsOf           time.Time            `json:"as_of,omitzero"`
+	Committee      protocol.ShardID     `json:"committee"`
+	HasSeat        bool                 `json:"has_seat"` // Without one, Committee means nothing.
+	Cohort         int                  `json:"cohort"`
+	IsCandidate    bool                 `json:"candidate"`
+	IsRootMember   bool                 `json:"root_member"`
+	IsBanned       bool                 `json:"banned"`
+	HasEquivocated bool                 `json:"equivocated"`
 	reputation.Score
-	WorkShare    reputation.Trust    `json:"work_share"`
 	StratumScore reputation.Score    `json:"stratum_score"`
 	Evidence     reputation.Evidence `json:"evidence"`
 
@@ -59,8 +57,8 @@ func describeReputation(state *client.EpochState, id protocol.ValidatorID) *repu
 	validator := &state.Validators[id]
 	result := &reputationResult{
 		Validator: id, Address: validator.Identity, Epoch: state.Epoch, Cohort: validator.Cohort,
-		IsBanned: validator.Penalty.IsBanned, PenaltyEndEpoch: validator.Penalty.EndEpoch,
-		Score: validator.Score, WorkShare: state.GetWorkShare(id), StratumScore: validator.StratumScore, Evidence: state.Evidence.GetEvidence(id),
+		IsBanned: validator.Penalty.IsBanned, HasEquivocated: validator.Penalty.HasEquivocated,
+		Score: validator.Score, StratumScore: validator.StratumScore, Evidence: state.Evidence.GetEvidence(id),
 		trustReason: state.ExplainTrust(id), capacityReason: state.ExplainCapacity(id),
 	}
 	result.Committee, result.HasSeat = state.Assignment.FindShard(id)
@@ -76,16 +74,16 @@ func (r *reputationResult) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Validator\t%d (%s)\n", r.Validator, r.Address)
 	fmt.Fprintf(table, "Epoch\t%d: committee %s, cohort %d, root member: %t\n", r.Epoch, formatCommittee(uint32(r.Committee), r.HasSeat), r.Cohort, r.IsRootMember)
 	fmt.Fprintf(table, "Trust\t%d of %d (tier %d): %s\n", r.Trust, reputation.MaxTrust, r.Trust.GetTier(), r.trustReason)
-	fmt.Fprintf(table, "  votes\t%d on %d sample blocks; %d missed while online, which costs no trust\n", evidence.Votes, evidence.Samples, evidence.ExcusedSamples)
-	fmt.Fprintf(table, "  terms\t%d led on time, %d failed by withholding work; a failure counts as %d missed votes\n",
+	fmt.Fprintf(table, "Work share\t%d of %d (tier %d): rewards and root seats follow it\n", r.WorkShare, reputation.MaxTrust, r.WorkShare.GetTier())
+	fmt.Fprintf(table, "  votes\t%d on %d sample blocks\n", evidence.Votes, evidence.Samples)
+	fmt.Fprintf(table, "  terms\t%d completed, %d ended by a timeout or a resignation; each of those counts as %d missed votes\n",
 		evidence.LedTerms, evidence.FailedTerms, reputation.FailedTermWeight)
 	fmt.Fprintf(table, "  seated\tfor %d of the window's %d epochs\n", evidence.RegisteredEpochs, evidence.WindowEpochs)
-	fmt.Fprintf(table, "Timely work\t%d of %d: rewards and root seats follow it\n", r.WorkShare, reputation.MaxTrust)
-	fmt.Fprintf(table, "Leadership\tcandidate: %t; %d terms ended by a timeout or a resignation, which costs no trust\n", r.IsCandidate, evidence.InterruptedTerms)
+	fmt.Fprintf(table, "Leadership\tcandidate: %t; %d terms shortened for slowness, which costs nothing\n", r.IsCandidate, evidence.InterruptedTerms)
 	fmt.Fprintf(table, "Capacity\t%d kB/s: %s\n", r.Capacity, r.capacityReason)
 	for _, measurement := range evidence.Measurements {
 		fmt.Fprintf(table, "  leader %d\t%d kB/s\n", measurement.Leader, measurement.Rate)
 	}
-	fmt.Fprintf(table, "Stratum score\ttrust %d, capacity %d kB/s\n", r.StratumScore.Trust, r.StratumScore.Capacity)
+	fmt.Fprintf(table, "Stratum score\ttrust %d, work share %d, capacity %d kB/s\n", r.StratumScore.Trust, r.StratumScore.WorkShare, r.StratumScore.Capacity)
 	return table.Flush()
 }

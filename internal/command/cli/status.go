@@ -70,11 +70,11 @@ func (r statusResult) WriteText(writer io.Writer) error {
 		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\n", shard.GetShard(), shard.GetHeight(), shard.GetTerm(), shard.GetLeader(), len(shard.GetMembers()))
 	}
 	if len(r.GetValidators()) > 0 {
-		fmt.Fprintln(table, "\nVALIDATOR\tCOMMITTEE\tTRUST\tCAPACITY")
+		fmt.Fprintln(table, "\nVALIDATOR\tCOMMITTEE\tTRUST\tWORK SHARE\tCAPACITY")
 	}
 	for _, validator := range r.GetValidators() {
 		committee := formatCommittee(validator.GetCommittee(), !validator.GetUnseated())
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\n", validator.GetId(), committee, validator.GetTrust(), validator.GetCapacity())
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\n", validator.GetId(), committee, validator.GetTrust(), validator.GetWorkShare(), validator.GetCapacity())
 	}
 	return table.Flush()
 }

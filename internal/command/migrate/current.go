@@ -120,8 +120,11 @@ func getShape(p protocol.Parameters) genesis.Shape {
 func listRegistry(root *rootchain.State) (registry []export.Validator) {
 	for _, v := range root.Validators {
 		m := v.Membership
+		if v.Penalty.HasEquivocated { // No later proof can raise its forfeit, because each names the network.
+			m.Status = rootchain.Exited
+		}
 		registry = append(registry, export.Validator{
-			ValidatorInfo: v.ValidatorInfo, Bond: m.Bond, Owed: m.Owed, IsBanned: v.Penalty.IsBanned,
+			ValidatorInfo: v.ValidatorInfo, Bond: m.Bond, Owed: m.Owed, Forfeit: v.Penalty.ComputeForfeit(m.Bond), IsBanned: v.Penalty.IsBanned,
 			IsSeated: m.Status == rootchain.Seated, IsExitRequested: m.IsExitRequested,
 			IsReleased: m.Status == rootchain.Released || m.Status == rootchain.Waiting && m.SeatEpoch > 0,
 		})

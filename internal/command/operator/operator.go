@@ -89,6 +89,9 @@ func (o *Operator) Join(ctx context.Context) (*Status, error) {
 	return o.awaitStatus(ctx, func(state *rootchain.State) (bool, error) {
 		entry, isRegistered := o.findEntry(state)
 		request := &protocol.MembershipRequest{Info: o.config.GetAddresses().ApplyTo(entry.ValidatorInfo), Sequence: entry.Membership.RequestCount}
+		if entry.Penalty.HasEquivocated {
+			return false, errors.New("the validator loses its seat, because it has signed two conflicting statements; another seat needs new keys")
+		}
 		isCurrent := isRegistered && request.Info == entry.ValidatorInfo && entry.Membership.Status != rootchain.Released
 		if isCurrent && !entry.Membership.IsExitRequested && !entry.Penalty.IsBanned {
 			return true, nil

@@ -30,8 +30,11 @@ type Registration struct {
 	PeerAddress     string               `json:"peer_address"`
 	APIURL          string               `json:"api_url"`
 	Trust           reputation.Trust     `json:"trust"`
+	WorkShare       reputation.Trust     `json:"work_share"`
 	Bond            protocol.Amount      `json:"bond"`
 	IsBanned        bool                 `json:"banned"`
+	HasEquivocated  bool                 `json:"equivocated"`
+	Forfeit         protocol.Amount      `json:"forfeit"` // The part of Bond that it loses, by the proofs so far.
 	IsExitRequested bool                 `json:"exit_requested"`
 	ExitWait        string               `json:"exit_wait,omitempty"`      // Why the network still needs the seat.
 	AdmissionWait   string               `json:"admission_wait,omitempty"` // Why the network cannot seat it yet.
@@ -51,7 +54,8 @@ func newStatus(state *rootchain.State, identity protocol.Address, balance protoc
 	m := &entry.Membership
 	status.Status, status.Registration = m.Status.String(), &Registration{
 		ID: id, SeatEpoch: m.SeatEpoch, PeerAddress: entry.PeerAddress, APIURL: entry.APIURL,
-		Trust: entry.Trust, Bond: m.Bond, IsBanned: entry.Penalty.IsBanned, IsExitRequested: m.IsExitRequested,
+		Trust: entry.Trust, WorkShare: entry.WorkShare, Bond: m.Bond, IsExitRequested: m.IsExitRequested,
+		IsBanned: entry.Penalty.IsBanned, HasEquivocated: entry.Penalty.HasEquivocated, Forfeit: entry.Penalty.ComputeForfeit(m.Bond),
 	}
 	// The state of epoch 0 has no evidence, so CheckExit would count every validator as offline.
 	if err := rootchain.CheckExit(state, id); err != nil && state.Epoch > 0 && m.IsExitRequested && m.Status == rootchain.Seated {
@@ -83,8 +87,12 @@ func (s *Status) WriteText(writer io.Writer) error {
 		fmt.Fprintf(buffer, "It is not registered at the start of epoch %d\n", s.Epoch)
 		return buffer.Flush()
 	}
-	fmt.Fprintf(buffer, "Validator %d is %s as of epoch %d, with trust %d of %d and a bond of %d\n",
-		s.ID, s.Status, max(s.Epoch, s.SeatEpoch), s.Trust, reputation.MaxTrust, s.Bond)
+	fmt.Fprintf(buffer, "Validator %d is %s as of epoch %d, with trust %d and work share %d of %d, and a bond of %d\n",
+		s.ID, s.Status, max(s.Epoch, s.SeatEpoch), s.Trust, s.WorkShare, reputation.MaxTrust, s.Bond)
+	if s.HasEquivocated && !s.IsBanned && s.Bond > 0 {
+		fmt.Fprintf(buffer, "It has signed two conflicting statements; stop any second process with its keys. That costs its seat and %d of its bond, "+
+			"or more if other members of its committees do the same\n", s.Forfeit)
+	}
 	switch {
 	case s.IsBanned:
 		fmt.Fprintln(buffer, "It is banned, and its bond is forfeited")
@@ -104,7 +112,7 @@ func (s *Status) WriteText(writer io.Writer) error {
 		fmt.Fprintf(buffer, "Its exit waits for a joiner with a peer address, because %s; keep it running\n", s.ExitWait)
 	case s.AdmissionWait != "":
 		fmt.Fprintf(buffer, "Its admission waits, because %s\n", s.AdmissionWait)
-	case s.IsExitRequested && s.UnlockEpoch == 0:
+	case (s.IsExitRequested || s.HasEquivocated) && s.UnlockEpoch == 0:
 		fmt.Fprintln(buffer, "Its exit takes effect when its cohort moves; keep it running")
 	}
 	return buffer.Flush()

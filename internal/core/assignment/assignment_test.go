@@ -18,7 +18,7 @@ func newSeed(number int) Seed { return Seed{}.Derive(uint64(number)) }
 func newCandidates(count int) []Candidate {
 	candidates := make([]Candidate, count)
 	for id := range candidates {
-		score := reputation.Score{Trust: reputation.MaxTrust, Capacity: reputation.Capacity(id + 1)}
+		score := reputation.Score{Trust: reputation.MaxTrust, WorkShare: reputation.MaxTrust, Capacity: reputation.Capacity(id + 1)}
 		candidates[id] = Candidate{protocol.ValidatorID(id), score}
 	}
 	return candidates
@@ -33,11 +33,12 @@ func TestAssignmentDivergesFixedVectors(t *testing.T) {
 
 func TestS12EachStratumCoversEveryShard(t *testing.T) {
 	const shardCount = 8
-	cohort := newCandidates(8 * shardCount)
-	var ranked []int // The capacity band takes precedence over the trust tier, and the tier over capacity.
-	for group := range 4 {
-		for id := group; id < len(cohort); id += 4 {
-			cohort[id].Capacity = reputation.Capacity(1024<<(group/2) + id)
+	cohort := newCandidates(16 * shardCount)
+	var ranked []int // The order of precedence is capacity band, work share tier, trust tier and capacity.
+	for group := range 8 {
+		for id := group; id < len(cohort); id += 8 {
+			cohort[id].Capacity = reputation.Capacity(1024<<(group/4) + id)
+			cohort[id].WorkShare = reputation.Trust(1900 + 2000*(group/2%2) - id)
 			cohort[id].Trust = reputation.Trust(5900 + 4000*(group%2) - id)
 			ranked = append(ranked, id)
 		}
@@ -114,9 +115,9 @@ func TestS15RootBarsAtMostTenPercent(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			registry := newCandidates(100)
 			for id := range registry {
-				registry[id].Trust = reputation.Trust(9000 + id)
+				registry[id].WorkShare = reputation.Trust(9000 + id)
 				if id < test.lowTrustCount {
-					registry[id].Trust = reputation.Trust(id)
+					registry[id].WorkShare = reputation.Trust(id)
 				}
 			}
 			sampled := protocol.NewBitmap(len(registry))
@@ -138,7 +139,7 @@ func TestS15RootBarsAtMostTenPercent(t *testing.T) {
 func TestS15CapacityDoesNotAffectTheRoot(t *testing.T) {
 	registry := newCandidates(100)
 	for id := range 30 {
-		registry[id].Trust = 0
+		registry[id].WorkShare = 0
 	}
 	expected := SampleRoot(newSeed(1), registry, 40, 0)
 	for id := range registry {

@@ -51,7 +51,7 @@ func TestS15AbsenteesAndBarredValidatorsShareOneLimit(t *testing.T) {
 	for _, absentCount := range []int{0, 4, 10, 12} {
 		registry := make([]Candidate, 100-absentCount)
 		for id := range registry {
-			registry[id] = Candidate{ID: protocol.ValidatorID(id), Score: reputation.Score{Trust: reputation.Trust(id)}}
+			registry[id] = Candidate{ID: protocol.ValidatorID(id), Score: reputation.Score{WorkShare: reputation.Trust(id)}}
 		}
 		var sampled []protocol.ValidatorID
 		for round := range byte(30) {

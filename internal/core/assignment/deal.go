@@ -11,12 +11,13 @@ import (
 // rankIndexBits is the number of low bits of a sort key that hold the candidate's index.
 const rankIndexBits = 20
 
-// GetRankKey packs a score into 41 bits whose integer order is stratum order: by capacity band (a
-// factor of two), then trust tier, then capacity. The band comes first because capacities differ by
-// orders of magnitude, so a stratum that mixes bands unbalances committees the most.
+// GetRankKey packs a score into 44 bits whose integer order is stratum order: by capacity band (a
+// factor of two), then work share tier, then trust tier, then capacity. The band comes first because capacities
+// differ by orders of magnitude, so a stratum that mixes bands unbalances committees the most.
 func GetRankKey(score reputation.Score) uint64 {
 	band := bits.Len32(uint32(score.Capacity))
-	return uint64(band*reputation.TierCount+score.Trust.GetTier())<<32 | uint64(score.Capacity)
+	class := (band*reputation.TierCount+score.WorkShare.GetTier())*reputation.TierCount + score.Trust.GetTier()
+	return uint64(class)<<32 | uint64(score.Capacity)
 }
 
 // DealCohort returns the shard of each validator of cohort, which must be sorted by ID. It takes no

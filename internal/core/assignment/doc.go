@@ -9,8 +9,8 @@
 //
 //  1. The seed picks cohort size mod M validators uniformly. They go to the committees with the fewest stayers.
 //     Those counts follow from the history of cohort sizes alone, not from who stays or exits.
-//  2. The others are sorted by capacity band (the bit length of the capacity), trust tier, capacity and ID, and cut
-//     into strata of M.
+//  2. The others are sorted by capacity band (the bit length of the capacity), work share tier, trust tier, capacity
+//     and ID, and cut into strata of M.
 //  3. Each stratum gives one validator to each committee, by its own seeded permutation.
 //
 // A validator's probability of joining a given committee is the same whatever its score.
@@ -19,8 +19,8 @@
 // Until epoch CohortCount opens, it follows the latest score, because genesis has no evidence. salvora assignment
 // --epoch E --verify derives an assignment again from the root chain.
 //
-// The root committee is a uniform sample of the eligible validators. Those below the top trust tier are excluded,
-// lowest trust first, up to 10% of the registry and never so many that the root cannot be filled.
+// The root committee is a uniform sample of the eligible validators. Those below the top tier of work share are
+// excluded, lowest first, up to 10% of the registry and never so many that the root cannot be filled.
 //
 // # The bound
 //

@@ -11,6 +11,8 @@ import (
 type Validator struct {
 	protocol.ValidatorInfo
 	Bond, Owed protocol.Amount
+	// Forfeit is the part of Bond that an equivocation costs. Such a validator is neither seated nor released.
+	Forfeit protocol.Amount
 	// IsReleased includes a released validator that waits to return. One that waits for its first seat is neither
 	// seated nor released, because a migration must not bypass the limit on admissions (S13).
 	IsSeated, IsReleased      bool
@@ -41,7 +43,7 @@ func (l *Ledger) settleRegistry(registry []Validator) (payouts []protocol.Paymen
 		case v.IsReleased && !v.IsExitRequested:
 			l.Membership.Released = append(l.Membership.Released, v.ValidatorInfo)
 		default:
-			v.Owed += v.Bond
+			l.RewardPool, v.Owed = l.RewardPool+v.Forfeit, v.Owed+v.Bond-v.Forfeit
 		}
 		if v.Owed > 0 {
 			payouts = append(payouts, protocol.Payment{Payee: v.Identity, Amount: v.Owed})

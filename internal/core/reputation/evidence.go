@@ -1,5 +1,5 @@
-// Package reputation owns validators' trust and capacity. Both are integer functions of the evidence
-// that the root chain committed during a sliding window of epochs.
+// Package reputation owns validators' scores, which are integer functions of what the root chain has committed.
+// Work share and capacity follow a sliding window of epochs. Trust only rises, until a proof of misbehavior sets it to 0.
 package reputation
 
 import (
@@ -12,13 +12,13 @@ import (
 // maxEpochMeasurements bounds the leaders whose measurements of one validator count in one epoch.
 const maxEpochMeasurements = 4
 
-// Counts is the evidence of a validator's trust.
+// Counts is the evidence of a validator's work share.
 type Counts struct {
 	Samples     uint32 `json:"samples"`      // Sample blocks on which it could vote.
 	Votes       uint32 `json:"votes"`        // Those for which the root chain holds its vote, however late.
 	LedTerms    uint32 `json:"led_terms"`    // Terms that it led to a closing block.
-	FailedTerms uint32 `json:"failed_terms"` // Terms in which a quorum saw it withhold work.
-	// InterruptedTerms had a forced end: a timeout or a resignation. They cost no trust, because a network fault causes them too.
+	FailedTerms uint32 `json:"failed_terms"` // Terms with a forced end: a timeout or a resignation.
+	// InterruptedTerms ended early on votes that the leader is slow. They cost nothing, because two colluders can cause them.
 	InterruptedTerms uint32 `json:"interrupted_terms"`
 }
 
@@ -40,7 +40,6 @@ type Measurement struct {
 type record struct {
 	Counts
 	isUnseated       bool
-	isOnline         bool
 	measurementCount uint8
 	measurements     [maxEpochMeasurements]Measurement
 }
@@ -53,7 +52,6 @@ func (r *record) Code(c *codec.Codec) {
 	codec.Uint(c, &r.FailedTerms)
 	codec.Uint(c, &r.InterruptedTerms)
 	c.Bool(&r.isUnseated)
-	c.Bool(&r.isOnline)
 	codec.Enum(c, &r.measurementCount, maxEpochMeasurements)
 	for index := range min(r.measurementCount, maxEpochMeasurements) {
 		codec.Uint(c, &r.measurements[index].Leader)
@@ -92,9 +90,6 @@ func (t *Tally) Code(c *codec.Codec) { codec.List(c, &t.records, protocol.MaxVal
 func (t *Tally) AddShard(shard ShardTally) {
 	for _, added := range shard.records {
 		t.records[added.id].addCounts(added.Counts)
-		if added.isOnline {
-			t.MarkOnline(added.id)
-		}
 		for _, measurement := range added.measurements[:added.measurementCount] {
 			t.records[added.id].addMeasurement(measurement)
 		}
@@ -103,6 +98,3 @@ func (t *Tally) AddShard(shard ShardTally) {
 
 // MarkUnseated keeps the epoch from counting as one of the RegisteredEpochs of validator id.
 func (t *Tally) MarkUnseated(id protocol.ValidatorID) { t.records[id].isUnseated = true }
-
-// MarkOnline records that validator id was online in the epoch, which excuses its missed samples.
-func (t *Tally) MarkOnline(id protocol.ValidatorID) { t.records[id].isOnline = true }

@@ -1,6 +1,7 @@
 package reputation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ func newWindow(samples ...ShardTally) (window Window) {
 	return window
 }
 
-func TestComputeTrust(t *testing.T) {
+func TestComputeWorkShare(t *testing.T) {
 	for _, test := range []struct {
 		name     string
 		evidence Evidence
@@ -54,7 +55,7 @@ func TestComputeTrust(t *testing.T) {
 		{"new validator", Evidence{WindowEpochs: 8}, 5000},
 		{"registered for half of the window", Evidence{Counts: Counts{Samples: 8, Votes: 8}, WindowEpochs: 8, RegisteredEpochs: 4}, 7500},
 	} {
-		require.Equal(t, test.expected, test.evidence.ComputeTrust(), test.name)
+		require.Equal(t, test.expected, test.evidence.ComputeWorkShare(MaxTrust), test.name)
 	}
 }
 
@@ -65,15 +66,15 @@ func TestEvidenceLeavesTheWindow(t *testing.T) {
 	for _, expected := range []Trust{2000, 3333, MaxTrust} {
 		tally := newTermTally(Counts{LedTerms: 1, InterruptedTerms: 1})
 		window = window.Advance(tally, 3)
-		require.Equal(t, expected, window.ComputeScores(1)[0].Trust)
+		require.Equal(t, expected, window.ComputeScores(newFullTrust(1))[0].WorkShare)
 	}
 	require.Equal(t, Counts{FailedTerms: 1}, first.GetEvidence(0).Counts, "Advance must not modify its receiver")
-	require.Equal(t, MaxTrust/2, window.ComputeScores(2)[1].Trust, "validator 1 is a new validator")
+	require.Equal(t, MaxTrust/2, window.ComputeScores(newFullTrust(2))[1].WorkShare, "validator 1 is a new validator")
 }
 
 func TestS15DelayAffectsOnlyCapacity(t *testing.T) {
 	window := newWindow(newSample(10, 1, 310, MaxDelay), newSample(11, 1, 310, MaxDelay), newSample(12, 1, 310, MaxDelay))
-	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 264}, {MaxTrust, 1}}, window.ComputeScores(3))
+	require.Equal(t, []Score{{MaxTrust, MaxTrust, 8192}, {MaxTrust, MaxTrust, 264}, {MaxTrust, MaxTrust, 1}}, window.ComputeScores(newFullTrust(3)))
 }
 
 func TestUnfairScoreLyingLeaderDoesNotMoveTheMedian(t *testing.T) {
@@ -81,21 +82,21 @@ func TestUnfairScoreLyingLeaderDoesNotMoveTheMedian(t *testing.T) {
 	for range 6 {
 		samples = append(samples, newSample(12, MaxDelay, 1))
 	}
-	require.Equal(t, []Score{{MaxTrust, 4096}, {MaxTrust, 409}}, newWindow(samples...).ComputeScores(2))
+	require.Equal(t, []Score{{MaxTrust, MaxTrust, 4096}, {MaxTrust, MaxTrust, 409}}, newWindow(samples...).ComputeScores(newFullTrust(2)))
 }
 
 func TestUnmeasuredValidatorGetsTheNetworkMedian(t *testing.T) {
 	// Validator 0 cannot measure itself, which leaves it with one leader.
 	window := newWindow(newSample(0, 1, 10, 20, 40), newSample(10, 1, 10, 20, 40))
-	require.Equal(t, Capacity(4096), window.ComputeScores(4)[0].Capacity)
+	require.Equal(t, Capacity(4096), window.ComputeScores(newFullTrust(4))[0].Capacity)
 }
 
 func TestOneLyingLeaderLowersNoCapacityInTheFirstEpoch(t *testing.T) {
 	tally := NewTally(2)
 	tally.AddShard(newSample(10, MaxDelay, 200))
-	require.Equal(t, []Score{{MaxTrust, 0}, {MaxTrust, 0}}, Window{}.Advance(tally, 8).ComputeScores(2))
+	require.Equal(t, []Score{{MaxTrust, MaxTrust, 0}, {MaxTrust, MaxTrust, 0}}, Window{}.Advance(tally, 8).ComputeScores(newFullTrust(2)))
 	tally.AddShard(newSample(11, 20, 200))
-	require.Equal(t, []Score{{MaxTrust, 4096}, {MaxTrust, 409}}, Window{}.Advance(tally, 8).ComputeScores(2))
+	require.Equal(t, []Score{{MaxTrust, MaxTrust, 4096}, {MaxTrust, MaxTrust, 409}}, Window{}.Advance(tally, 8).ComputeScores(newFullTrust(2)))
 }
 
 func TestTallyKeepsTheLatestRateOfBoundedLeaders(t *testing.T) {
@@ -128,7 +129,7 @@ func BenchmarkComputeScores(b *testing.B) {
 		window = window.Advance(tally, 8)
 	}
 	for b.Loop() {
-		window.ComputeScores(len(delays))
+		window.ComputeScores(newFullTrust(len(delays)))
 	}
 }
 
@@ -138,10 +139,18 @@ func TestEncodeDelayNeverReturnsNoDelay(t *testing.T) {
 	}
 }
 
-func TestS15HeartbeatMayBeEpochsLate(t *testing.T) {
-	late := newTermTally(Counts{Samples: 1})
-	late.MarkOnline(0)
-	window := Window{}.Advance(newTermTally(Counts{Samples: 4}), 8).Advance(newTermTally(Counts{Samples: 2}), 8).Advance(late, 8)
-	require.EqualValues(t, 7, window.GetEvidence(0).ExcusedSamples)
-	require.Zero(t, new(window.GetEvidence(0)).ComputeWorkShare())
+func TestComputeTrust(t *testing.T) {
+	for probationEpochs, expected := range map[int]Trust{8: 5000, 4: 7500, 1: 9375, 0: MaxTrust} {
+		require.Equal(t, expected, ComputeTrust(probationEpochs, 8))
+	}
+}
+
+func TestS15MissedWorkLowersOnlyTheWorkShare(t *testing.T) {
+	window := Window{}.Advance(newTermTally(Counts{Samples: 4}), 8).Advance(newTermTally(Counts{Samples: 2, FailedTerms: 1}), 8)
+	require.Equal(t, []Score{{Trust: MaxTrust}}, window.ComputeScores(newFullTrust(1)))
+	require.Equal(t, []Score{{}}, Window{}.ComputeScores([]Trust{0}), "the work share is at most the trust")
+}
+
+func newFullTrust(validatorCount int) []Trust {
+	return slices.Repeat([]Trust{MaxTrust}, validatorCount)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxTrust is the trust of a validator with no evidence against it for a whole window.
+	// MaxTrust is the highest trust, and the highest work share.
 	MaxTrust Trust = 10000
 	// TierCount is the number of equal ranges into which GetTier divides trust.
 	TierCount = 10
@@ -21,7 +21,7 @@ const (
 	minMeasuringLeaders = 2
 )
 
-// Trust is the share of its duties that a validator performed, in basis points.
+// Trust is the unit of trust and of work share: basis points.
 type Trust uint16
 
 // GetTier returns a value in [0, TierCount), so that small differences of trust have no effect.
@@ -32,44 +32,43 @@ type Capacity uint32
 
 // Score is a validator's reputation during one epoch.
 type Score struct {
-	Trust    Trust    `json:"trust"`
-	Capacity Capacity `json:"capacity"`
+	Trust     Trust    `json:"trust"`
+	WorkShare Trust    `json:"work_share"` // At most Trust.
+	Capacity  Capacity `json:"capacity"`
 }
 
 // Code implements codec.Value.
 func (s *Score) Code(c *codec.Codec) {
 	codec.Enum(c, &s.Trust, MaxTrust)
+	codec.Enum(c, &s.WorkShare, MaxTrust)
 	codec.Uint(c, &s.Capacity)
 }
 
 // Evidence is everything in a Window about one validator.
 type Evidence struct {
 	Counts
-	// ExcusedSamples were missed in epochs with a vote or a heartbeat of the validator: it was slow, and not absent.
-	ExcusedSamples   uint32        `json:"excused_samples"`
 	WindowEpochs     int           `json:"window_epochs"`     // Epochs in the window.
 	RegisteredEpochs int           `json:"registered_epochs"` // Those during which the validator held a seat.
 	Measurements     []Measurement `json:"measurements"`      // One for each distinct leader.
 }
 
-// ComputeTrust is ComputeWorkShare with ExcusedSamples counted as votes, so that slowness costs no trust (S15).
-func (e *Evidence) ComputeTrust() Trust { return e.computeDutyShare(e.Votes + e.ExcusedSamples) }
+// ComputeTrust returns the trust of a validator without a proof against it, which lacks correct votes in probationEpochs
+// of the windowEpochs that full trust takes. It ignores missing work, because no peer can tell that from a delay (S15).
+func ComputeTrust(probationEpochs, windowEpochs int) Trust {
+	return Trust(int(MaxTrust) * (2*windowEpochs - probationEpochs) / (2 * windowEpochs))
+}
 
-// ComputeWorkShare counts only timely work. A heartbeat costs nothing, so it must earn no reward.
-func (e *Evidence) ComputeWorkShare() Trust { return e.computeDutyShare(e.Votes) }
-
-// computeDutyShare returns the share of duties performed, scaled from one half for a new validator to one for
-// a validator seated throughout the window. It is a ratio, so a stalled committee, which has no
-// duties, loses nothing.
-func (e *Evidence) computeDutyShare(voteCount uint32) Trust {
-	trust := uint64(MaxTrust)
+// ComputeWorkShare returns the share of duties performed in time, scaled from one half for a new seat to one for a
+// validator seated throughout the window, and at most trust. It is a ratio, so an epoch without duties costs nothing.
+func (e *Evidence) ComputeWorkShare(trust Trust) Trust {
+	share := uint64(MaxTrust)
 	if duties := uint64(e.Samples) + uint64(e.LedTerms) + FailedTermWeight*uint64(e.FailedTerms); duties > 0 {
-		trust = trust * (uint64(voteCount) + uint64(e.LedTerms)) / duties
+		share = share * (uint64(e.Votes) + uint64(e.LedTerms)) / duties
 	}
 	if e.RegisteredEpochs < e.WindowEpochs {
-		trust = trust * uint64(e.WindowEpochs+e.RegisteredEpochs) / uint64(2*e.WindowEpochs)
+		share = share * uint64(e.WindowEpochs+e.RegisteredEpochs) / uint64(2*e.WindowEpochs)
 	}
-	return Trust(trust)
+	return min(Trust(share), trust)
 }
 
 // ComputeCapacity returns the median rate, or false if too few leaders measured the validator. One leader suffices
@@ -125,7 +124,6 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 		WindowEpochs: len(w.epochs),
 		Measurements: make([]Measurement, 0, len(w.epochs)*maxEpochMeasurements),
 	}
-	var unexcusedCount uint32 // Since the latest epoch with a vote or a heartbeat.
 	for _, tally := range w.epochs {
 		if int(id) >= len(tally.records) {
 			continue
@@ -135,12 +133,6 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 			evidence.RegisteredEpochs++
 		}
 		evidence.addCounts(r.Counts)
-		if r.isOnline && r.Votes == 0 { // The heartbeat of a machine that is too slow to vote may be epochs late.
-			evidence.ExcusedSamples += unexcusedCount
-		}
-		if unexcusedCount += r.Samples - r.Votes; r.isOnline {
-			evidence.ExcusedSamples, unexcusedCount = evidence.ExcusedSamples+r.Samples-r.Votes, 0
-		}
 		for _, measurement := range r.measurements[:r.measurementCount] {
 			evidence.Measurements = mergeMeasurement(evidence.Measurements, measurement, math.MaxInt)
 		}
@@ -175,17 +167,17 @@ func (w Window) HasVoteInNewestEpoch(id protocol.ValidatorID) bool {
 	return w.IsSampledInNewestEpoch(id) && w.epochs[len(w.epochs)-1].records[id].Votes > 0
 }
 
-// ComputeScores returns the scores of the validator IDs below validatorCount. A validator that too
+// ComputeScores returns the scores of the validators whose trust is in trustByID. A validator that too
 // few leaders measured gets the median capacity of those with minMeasuringLeaders. One leader's measurement
 // counts only up to that median, which is 0 without any such validator.
-func (w Window) ComputeScores(validatorCount int) []Score {
-	scores := make([]Score, validatorCount)
-	capacities := make([]Capacity, 0, validatorCount)
+func (w Window) ComputeScores(trustByID []Trust) []Score {
+	scores := make([]Score, len(trustByID))
+	capacities := make([]Capacity, 0, len(trustByID))
 	var unmeasuredIDs, singleLeaderIDs []int
 	for id := range scores {
 		evidence := w.GetEvidence(protocol.ValidatorID(id))
 		capacity, isMeasured := evidence.ComputeCapacity()
-		scores[id] = Score{evidence.ComputeTrust(), capacity}
+		scores[id] = Score{trustByID[id], evidence.ComputeWorkShare(trustByID[id]), capacity}
 		switch {
 		case len(evidence.Measurements) >= minMeasuringLeaders:
 			capacities = append(capacities, capacity)

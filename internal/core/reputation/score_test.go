@@ -21,7 +21,7 @@ func TestL2OneLeaderDoesNotSetTheDefaultCapacity(t *testing.T) {
 		tally.records[id].addMeasurement(Measurement{Leader: 3, Rate: rate})
 	}
 	listCapacities := func() (capacities []Capacity) {
-		for _, score := range (Window{epochs: []*Tally{tally}}).ComputeScores(4) {
+		for _, score := range (Window{epochs: []*Tally{tally}}).ComputeScores(newFullTrust(4)) {
 			capacities = append(capacities, score.Capacity)
 		}
 		return capacities

@@ -36,12 +36,7 @@ func (t *ShardTally) AddVotes(members []protocol.ValidatorID, voted protocol.Bit
 	})
 }
 
-// MarkOnline is Tally.MarkOnline for the given seats of members.
-func (t *ShardTally) MarkOnline(members []protocol.ValidatorID, seats protocol.Bitmap) {
-	t.editRecords(members, func(seat int, r *record) { r.isOnline = r.isOnline || seats.Has(seat) })
-}
-
-// AddDelays takes the result of EncodeDelay for each of members. Delays never affect trust (S15), and a leader
+// AddDelays takes the result of EncodeDelay for each of members. Delays affect only capacity (S15), and a leader
 // does not measure itself.
 func (t *ShardTally) AddDelays(leader protocol.ValidatorID, members []protocol.ValidatorID, delays []uint16) {
 	t.editRecords(members, func(seat int, r *record) {

@@ -33,8 +33,8 @@ func TestSlowLeadersDoNotHideFastMembers(t *testing.T) {
 		tally.AddShard(shard)
 		window, tally = window.Advance(tally, 8), NewTally(20)
 	}
-	for id, score := range window.ComputeScores(20) {
+	for id, score := range window.ComputeScores(newFullTrust(20)) {
 		require.Equal(t, ComputeRate(getDelay(protocol.ValidatorID(id))), score.Capacity, "validator %d", id)
 	}
-	require.Equal(t, window.ComputeScores(20), codec.Clone(&window).ComputeScores(20))
+	require.Equal(t, window.ComputeScores(newFullTrust(20)), codec.Clone(&window).ComputeScores(newFullTrust(20)))
 }

@@ -68,7 +68,7 @@ func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
 		slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return slices.Contains(record.Absent, id) })
 }
 
-// HeartbeatAction keeps the seat and the trust of a validator that is only slow, or queues a released one again (S15).
+// HeartbeatAction keeps the seat of a validator that is only slow, or queues a released one again (S15).
 type HeartbeatAction struct{ protocol.Heartbeat }
 
 func (*HeartbeatAction) getKind() protocol.OperationKind { return kindHeartbeat }

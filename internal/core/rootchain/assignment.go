@@ -131,12 +131,10 @@ func withRootRoles(s *State, next Assignment) *Assignment {
 	return &next
 }
 
-// listCandidates ranks by work share: a quorum gains nothing from a member that is trusted, but too slow to vote.
 func listCandidates(s *State, ids []protocol.ValidatorID) []assignment.Candidate {
 	candidates := make([]assignment.Candidate, len(ids))
 	for index, id := range ids {
 		candidates[index] = assignment.Candidate{ID: id, Score: s.Validators[id].Score}
-		candidates[index].Trust = s.GetWorkShare(id)
 	}
 	return candidates
 }

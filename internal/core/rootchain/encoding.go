@@ -76,6 +76,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.Uint(c, &s.lastView)
 	codec.ListFunc(c, &s.assignmentHashes, retainedAssignmentHashes, codeAssignmentHash)
 	codec.List(c, &s.exclusions, protocol.MaxValidators)
+	codec.List(c, &s.recentCommittees, maxRecentCommittees)
 }
 
 func (d *stateCoder) codeCommittee(c *codec.Codec, committee **protocol.Committee) {
@@ -119,8 +120,6 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	r.HeadHash.Code(c)
 	codec.Uint(c, &r.ProgressTime)
 	d.codeTerm(c, &r.Term)
-	d.codeTerm(c, &r.previousTerm)
-	codec.Uint(c, &r.lastWithholdingTerm)
 	codec.Optional(c, &r.Nominee)
 	codeOptional(c, &r.Successor, d.codeTerm)
 	codec.Uint(c, &r.FailedTerms)
@@ -165,6 +164,7 @@ func codeValidator(c *codec.Codec, validator *Validator) {
 	validator.Membership.Code(c)
 	validator.Score.Code(c)
 	codec.Uint(c, &validator.Cohort)
+	codec.Uint(c, &validator.ProbationEpochs)
 	validator.Penalty.Code(c)
 	validator.StratumScore.Code(c)
 	c.Bool(&validator.HasSentInvalidOperation)

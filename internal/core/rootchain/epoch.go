@@ -115,7 +115,12 @@ func closeEpoch(t *transition) {
 	}
 	s.Evidence = s.Evidence.Advance(tally, s.Parameters.WindowEpochs)
 	s.Validators = slices.Clone(s.Validators)
-	for id, score := range computeScores(s, s.Epoch+1) {
+	for id := range s.Validators {
+		if validator := &s.Validators[id]; validator.ProbationEpochs > 0 && s.Evidence.HasVoteInNewestEpoch(protocol.ValidatorID(id)) {
+			validator.ProbationEpochs--
+		}
+	}
+	for id, score := range computeScores(s) {
 		validator := &s.Validators[id]
 		validator.Score = score
 		if isStratumScoreDue(s.Epoch+1, validator.Cohort, s.Parameters.CohortCount) {
@@ -128,15 +133,15 @@ func closeEpoch(t *transition) {
 	changeSeats(s)
 }
 
-// computeScores returns the scores for epoch that follow from the evidence and the penalties of s.
-func computeScores(s *State, epoch protocol.Epoch) []reputation.Score {
-	scores := s.Evidence.ComputeScores(len(s.Validators))
-	for id := range scores {
-		if s.Validators[id].Penalty.IsActive(epoch) {
-			scores[id].Trust = 0
+// computeScores returns the scores that follow from the evidence and the penalties of s.
+func computeScores(s *State) []reputation.Score {
+	trustByID := make([]reputation.Trust, len(s.Validators))
+	for id := range s.Validators {
+		if validator := &s.Validators[id]; !validator.Penalty.IsActive() {
+			trustByID[id] = reputation.ComputeTrust(validator.ProbationEpochs, s.Parameters.WindowEpochs)
 		}
 	}
-	return scores
+	return s.Evidence.ComputeScores(trustByID)
 }
 
 // isStratumScoreDue reports whether cohort's stratum scores are replaced when epoch opens. That happens
@@ -151,4 +156,5 @@ func openEpoch(s *State, next *Assignment) {
 	s.Assignment, s.NextAssignment = current, nil
 	s.Epoch, s.EpochStart, s.epochOpened, s.lastView = current.Epoch, s.Timestamp, s.now, 0
 	s.assignmentHashes = appendBounded(s.assignmentHashes, AssignmentHash{s.Epoch, current.Hash()}, retainedAssignmentHashes)
+	recordCommittees(s)
 }

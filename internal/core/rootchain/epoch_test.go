@@ -31,7 +31,7 @@ func TestLostAtTheBoundaryReshuffleDropsNoBlock(t *testing.T) {
 					}
 				}
 			}
-			require.Empty(t, d.listPenalizedValidators())
+			require.Empty(t, d.listUnderperformers())
 		})
 	}
 }
@@ -177,7 +177,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
 	require.Equal(t, "6ab12af556c4fbf56298d41377d09f55f066ffc0632816f0419738182004ae43", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "089799d74e503dc75367cd905b9044d0116d8a0a8a24b7ddc4a68ff27cdce307", d.State.Assignment.Hash().String())
+	require.Equal(t, "58ff8c134ec21f8647d6ea0c5ac68b766998583e7d7fe9ac8e33a07e5c6f3ae9", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

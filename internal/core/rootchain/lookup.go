@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -23,19 +22,15 @@ func (s *State) LookUpValidator(text string) (protocol.ValidatorID, error) {
 
 // ExplainTrust names the rule from which the trust of validator id follows.
 func (s *State) ExplainTrust(id protocol.ValidatorID) string {
-	switch penalty := s.Validators[id].Penalty; {
-	case penalty.IsBanned:
-		return "banned for proven misbehavior"
-	case s.Epoch < penalty.EndEpoch:
-		return fmt.Sprintf("penalized for conflicting votes until epoch %d", penalty.EndEpoch)
+	switch validator := &s.Validators[id]; {
+	case validator.Penalty.IsBanned:
+		return "banned for a forgery or a false key share"
+	case validator.Penalty.HasEquivocated:
+		return "it has signed two conflicting statements, and loses its seat"
+	case validator.ProbationEpochs > 0:
+		return fmt.Sprintf("a new validator, with full trust after %d more epochs with a correct vote", validator.ProbationEpochs)
 	}
-	return "only absence for a whole epoch, withheld work and a new seat lower it"
-}
-
-// GetWorkShare returns the trust that validator id would have if its missed votes were not excused.
-func (s *State) GetWorkShare(id protocol.ValidatorID) reputation.Trust {
-	evidence := s.Evidence.GetEvidence(id)
-	return min(s.Validators[id].Trust, evidence.ComputeWorkShare())
+	return "only a proof of misbehavior can lower it"
 }
 
 // ExplainCapacity names the source of the capacity of validator id.

@@ -36,7 +36,7 @@ const (
 	Seated   MembershipStatus = iota
 	Waiting                   // For admission to a cohort.
 	Released                  // For absence. It keeps its bond, and may return (S15).
-	Exited                    // On request or after a ban. A joiner can take its ID once the registry is full.
+	Exited                    // On request or after a penalty. A joiner can take its ID once the registry is full.
 )
 
 // String returns the status in lower case.
@@ -212,7 +212,10 @@ func registerValidator(t *transition, info protocol.ValidatorInfo) protocol.Vali
 	if index, exists := funds.findDeposit(info.Identity); exists {
 		funds.removeDeposit(index)
 	}
-	entry := Validator{ValidatorInfo: info, Membership: Membership{Status: Waiting, Bond: s.Parameters.Bond, JoinHeight: s.Height, QueueEpoch: s.Epoch}}
+	entry := Validator{
+		ValidatorInfo: info, ProbationEpochs: s.Parameters.WindowEpochs,
+		Membership: Membership{Status: Waiting, Bond: s.Parameters.Bond, JoinHeight: s.Height, QueueEpoch: s.Epoch},
+	}
 	id, _ := findFreeID(s)
 	if int(id) == len(s.Validators) {
 		s.Validators, t.isRegistryCopied = append(slices.Clip(s.Validators), entry), true

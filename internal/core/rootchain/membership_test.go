@@ -39,10 +39,13 @@ func (k operatorKeys) buildInfo() protocol.ValidatorInfo {
 // membershipDriver runs a network with bonds and short epochs. Validator id has newOperatorKeys(id).
 type membershipDriver struct{ *driver }
 
-func newMembershipDriver(t *testing.T, validatorCount, shardCount int) membershipDriver {
+func newMembershipDriver(t *testing.T, validatorCount, shardCount int, edits ...func(*protocol.Parameters)) membershipDriver {
 	parameters := protocol.DefaultParameters(validatorCount, shardCount, 2*time.Second)
 	parameters.Bond, parameters.WindowEpochs, parameters.SampleInterval = testBond, 4, time.Second
 	parameters.LeaderTimeout = time.Second
+	for _, edit := range edits {
+		edit(&parameters)
+	}
 	network := rootchaintest.NewNetwork(1, validatorCount, parameters)
 	network.Genesis.Supply = 1_000_000
 	for id := range network.Genesis.Validators {
@@ -118,12 +121,13 @@ func (d membershipDriver) joinValidator() protocol.ValidatorID {
 func setExit(request *protocol.MembershipRequest) { request.IsExit = true }
 
 func (d membershipDriver) banValidator(id protocol.ValidatorID) {
-	signProposal := func(hash byte) rootchain.SignedBlock {
-		block := protocol.BlockReference{Epoch: d.State.Epoch, Hash: protocol.Hash{hash}}
-		signature := newOperatorKeys(int(id)).identity.Sign(d.State.Network.ShardProposalMessage(block))
-		return rootchain.SignedBlock{Block: block, Signature: signature[:]}
-	}
-	d.commitAction(&rootchain.ShardConflict{Offender: id, First: signProposal(1), Second: signProposal(2)})
+	header, transfers := newForgedBlock(d.State.Epoch, 9)
+	d.commitAction(&rootchain.Forgery{Offender: id, Header: header, Signature: d.signProposal(id, header.Reference()).Signature, Transfers: transfers})
+}
+
+func (d membershipDriver) signProposal(id protocol.ValidatorID, block protocol.BlockReference) rootchain.SignedBlock {
+	signature := newOperatorKeys(int(id)).identity.Sign(d.State.Network.ShardProposalMessage(block))
+	return rootchain.SignedBlock{Block: block, Signature: signature[:]}
 }
 
 // closeEpoch checks the invariants of an epoch change, and returns the payouts that are then queued.

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -12,32 +13,11 @@ import (
 
 var errNoConflict = errors.New("the two statements do not conflict")
 
-// Penalty is the consequence of a validator's proven misbehavior.
-type Penalty struct {
-	// Timestamp is that of the root block that recorded the latest proof.
-	Timestamp protocol.Timestamp
-	IsBanned  bool
-	// VoteConflictEpoch is the epoch of the conflicting votes, for which trust is 0 before EndEpoch.
-	// EndEpoch is 0 without such a proof.
-	VoteConflictEpoch, EndEpoch protocol.Epoch
-}
-
-// Code implements codec.Value.
-func (p *Penalty) Code(c *codec.Codec) {
-	codec.Uint(c, &p.Timestamp)
-	c.Bool(&p.IsBanned)
-	codec.Uint(c, &p.VoteConflictEpoch)
-	codec.Uint(c, &p.EndEpoch)
-}
-
-// IsActive reports whether the validator has no trust and is passed over as a leader in epoch.
-func (p *Penalty) IsActive(epoch protocol.Epoch) bool { return p.IsBanned || epoch < p.EndEpoch }
-
 // offense is what a proof of misbehavior establishes.
 type offense struct {
 	offender  protocol.ValidatorID
 	epoch     protocol.Epoch
-	isBanning bool // False for conflicting votes, which ban only when repeated in another epoch.
+	isBanning bool // False for an equivocation, which a second process with an honest validator's keys can sign.
 }
 
 func (o offense) checkState(s *State) error {
@@ -48,7 +28,7 @@ func (o offense) checkState(s *State) error {
 	if o.epoch > s.Epoch || s.Epoch-o.epoch > protocol.Epoch(s.Parameters.WindowEpochs) {
 		return fmt.Errorf("misbehavior in epoch %d is outside the window of epoch %d", o.epoch, s.Epoch)
 	}
-	if p := validator.Penalty; p.IsBanned || !o.isBanning && p.EndEpoch != 0 && p.VoteConflictEpoch == o.epoch {
+	if p := validator.Penalty; p.IsBanned || p.HasEquivocated && !o.isBanning {
 		return fmt.Errorf("validator %d is already penalized", o.offender)
 	}
 	return nil
@@ -58,10 +38,15 @@ func (o offense) checkState(s *State) error {
 func (o offense) applyTo(t *transition) {
 	p := &t.editValidator(o.offender).Penalty
 	p.Timestamp = t.state.Timestamp
-	if o.isBanning || p.EndEpoch != 0 {
+	if o.isBanning {
 		p.IsBanned = true
 	} else {
-		p.VoteConflictEpoch, p.EndEpoch = o.epoch, t.state.Epoch+1+protocol.Epoch(t.state.Parameters.WindowEpochs)
+		p.HasEquivocated = true
+	}
+	for _, committee := range t.state.recentCommittees {
+		if _, isMember := slices.BinarySearch(committee.members, o.offender); isMember {
+			countOffenders(t.state, committee.members)
+		}
 	}
 }
 
@@ -121,7 +106,7 @@ func (p *ShardConflict) Code(c *codec.Codec) {
 func (*ShardConflict) getKind() protocol.OperationKind { return kindShardConflict }
 
 func (p *ShardConflict) getOffense() offense {
-	return offense{p.Offender, p.First.Block.Epoch, p.First.isProposal()}
+	return offense{p.Offender, p.First.Block.Epoch, false}
 }
 
 func (p *ShardConflict) checkState(s *State, _ protocol.ValidatorID) error {
@@ -166,7 +151,7 @@ func (p *RootConflict) Code(c *codec.Codec) {
 func (*RootConflict) getKind() protocol.OperationKind { return kindRootConflict }
 
 func (p *RootConflict) getOffense() offense {
-	return offense{p.Offender, p.Epoch, p.Kind == protocol.RootPropose}
+	return offense{p.Offender, p.Epoch, false}
 }
 
 func (p *RootConflict) checkState(s *State, _ protocol.ValidatorID) error {

@@ -63,6 +63,11 @@ func (c offenderChain) newRootConflict(kind protocol.RootVoteKind) *rootchain.Ro
 
 // newForgery proves the group of provedIndex in a block whose transfer 9 of 20 is forged.
 func (c offenderChain) newForgery(provedIndex int, isProposal bool) *rootchain.Forgery {
+	header, transfers := newForgedBlock(c.State.Epoch, provedIndex)
+	return &rootchain.Forgery{Offender: offenderID, Header: header, Signature: c.signBlock(header.Reference(), isProposal).Signature, Transfers: transfers}
+}
+
+func newForgedBlock(epoch protocol.Epoch, provedIndex int) (protocol.ShardHeader, protocol.TransferGroup) {
 	var body protocol.ShardBody
 	payer := protocol.DeriveDevelopmentKey(0)
 	for index := range byte(20) {
@@ -71,10 +76,7 @@ func (c offenderChain) newForgery(provedIndex int, isProposal bool) *rootchain.F
 		body.Transfers = append(body.Transfers, transfer)
 	}
 	body.Transfers[9].Payments[0].Amount++
-	header := protocol.ShardHeader{Epoch: c.State.Epoch, PayloadRoot: body.Hash()}
-	return &rootchain.Forgery{
-		Offender: offenderID, Header: header, Signature: c.signBlock(header.Reference(), isProposal).Signature, Transfers: body.ProveTransfer(provedIndex),
-	}
+	return protocol.ShardHeader{Epoch: epoch, PayloadRoot: body.Hash()}, body.ProveTransfer(provedIndex)
 }
 
 func TestProofOfMisbehaviorPenalizesOnce(t *testing.T) {
@@ -85,8 +87,8 @@ func TestProofOfMisbehaviorPenalizesOnce(t *testing.T) {
 	}{
 		"shard votes":     {signer.newShardConflict(false), false},
 		"root votes":      {signer.newRootConflict(protocol.RootNotarize), false},
-		"shard proposals": {signer.newShardConflict(true), true},
-		"root proposals":  {signer.newRootConflict(protocol.RootPropose), true},
+		"shard proposals": {signer.newShardConflict(true), false},
+		"root proposals":  {signer.newRootConflict(protocol.RootPropose), false},
 		"forged proposal": {signer.newForgery(9, true), true},
 		"forged vote":     {signer.newForgery(15, false), true},
 	} {
@@ -94,53 +96,38 @@ func TestProofOfMisbehaviorPenalizesOnce(t *testing.T) {
 			c := newOffenderChain()
 			parent := c.State
 			require.NoError(t, c.submitAction(test.proof))
-			require.False(t, parent.Validators[offenderID].Penalty.IsActive(0), "the parent state changed")
+			require.False(t, parent.Validators[offenderID].Penalty.IsActive(), "the parent state changed")
 			require.Equal(t, test.isBanned, c.State.Validators[offenderID].Penalty.IsBanned)
 			require.Equal(t, parent.Validators[offenderID].Score, c.State.Validators[offenderID].Score, "a frozen score changed")
 			require.ErrorContains(t, c.submitAction(test.proof), "already penalized")
 			c.CloseEpoch()
 			require.Zero(t, c.State.Validators[offenderID].Trust)
+			require.Zero(t, c.State.Validators[offenderID].WorkShare)
 			require.NotContains(t, c.State.Assignment.RootLeaders, offenderID)
 		})
 	}
 }
 
 func TestProofEndsTheOffendersTermAtOnce(t *testing.T) {
-	newOffenderChain().requireForgeryEndsTerm(t)
+	signer := newOffenderChain()
+	for _, proof := range []rootchain.Action{signer.newForgery(9, true), signer.newShardConflict(false)} {
+		c := newOffenderChain()
+		for c.State.Shards[0].Term.Leader != offenderID {
+			c.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{c.SignTimeout(0)}})
+			require.Less(t, c.State.Height, protocol.RootHeight(100))
+		}
+		require.NoError(t, c.submitAction(proof))
+		require.NotEqual(t, offenderID, c.State.Shards[0].Term.Leader)
+	}
 }
 
-func TestProofEndsTheTermOfAFormerOffender(t *testing.T) {
+func TestProofExpiresAfterTheWindow(t *testing.T) {
 	c := newOffenderChain()
-	require.NoError(t, c.submitAction(c.newShardConflict(false)))
-	for range 2 * c.State.Parameters.WindowEpochs {
+	proof := c.newShardConflict(false)
+	for range c.State.Parameters.WindowEpochs + 1 {
 		c.CloseEpoch()
 	}
-	c.requireForgeryEndsTerm(t)
-}
-
-func (c offenderChain) requireForgeryEndsTerm(t *testing.T) {
-	maxHeight := c.State.Height + 100
-	for c.State.Shards[0].Term.Leader != offenderID {
-		c.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{c.SignTimeout(0)}})
-		require.Less(t, c.State.Height, maxHeight)
-	}
-	require.NoError(t, c.submitAction(c.newForgery(9, true)))
-	require.NotEqual(t, offenderID, c.State.Shards[0].Term.Leader)
-}
-
-func TestConflictingVotesCostAWindowAndThenTheSeat(t *testing.T) {
-	c := newOffenderChain()
-	first := c.newShardConflict(false)
-	require.NoError(t, c.submitAction(first))
-	for range c.State.Parameters.WindowEpochs {
-		c.CloseEpoch()
-		require.Zero(t, c.State.Validators[offenderID].Trust)
-	}
-	c.CloseEpoch()
-	require.NotZero(t, c.State.Validators[offenderID].Trust)
-	require.ErrorContains(t, c.submitAction(first), "outside the window")
-	require.NoError(t, c.submitAction(c.newShardConflict(false)))
-	require.True(t, c.State.Validators[offenderID].Penalty.IsBanned)
+	require.ErrorContains(t, c.submitAction(proof), "outside the window")
 }
 
 func TestHonestValidatorCannotBeFramed(t *testing.T) {

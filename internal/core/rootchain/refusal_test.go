@@ -93,7 +93,7 @@ func TestS14KeyGenerationRefusesInvalidActions(t *testing.T) {
 		c.State = test.state
 		require.ErrorContains(t, c.submitAction(test.action), test.expected)
 	}
-	ban := signOperation(started, c.newShardConflict(true), 0, c.IdentityKeys[0])
+	ban := signOperation(started, c.newForgery(9, true), 0, c.IdentityKeys[0])
 	dealing := signOperation(started, valid, offenderID, c.IdentityKeys[offenderID])
 	isValid := func(*protocol.Operation) bool { return true }
 	require.Len(t, started.SelectOperations(slices.Values([]*protocol.Operation{dealing, ban}), isValid), 2)

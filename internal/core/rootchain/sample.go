@@ -14,7 +14,7 @@ const (
 	maxOpenSamples = 32
 )
 
-// Sample is a final block whose votes are evidence of trust and capacity.
+// Sample is a final block whose votes are the evidence of scores.
 type Sample struct {
 	Block     protocol.BlockReference
 	Committee *protocol.Committee
@@ -102,9 +102,6 @@ func hasExpiredSample(s *State, record *ShardRecord) bool {
 // may also have blocked the reports of members that were online.
 func closeOldestSample(s *State, record *ShardRecord) {
 	sample := &record.Samples[0]
-	if sample.FinalTime > s.EpochStart { // The last samples of an epoch close in the next one.
-		record.evidence.MarkOnline(sample.Committee.Members, sample.Voted)
-	}
 	if !s.hasTimedOut(record.progressed, 1) {
 		record.evidence.AddVotes(sample.Committee.Members, sample.Voted)
 		record.Absent = nil

@@ -14,10 +14,11 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// listPenalizedValidators returns the validators whose trust is below the maximum.
-func (d *driver) listPenalizedValidators() (ids []protocol.ValidatorID) {
+// listUnderperformers returns the validators whose work share is below the maximum. It requires that all have full trust.
+func (d *driver) listUnderperformers() (ids []protocol.ValidatorID) {
 	for id, validator := range d.State.Validators {
-		if validator.Trust < reputation.MaxTrust {
+		require.Equal(d.t, reputation.MaxTrust, validator.Trust, "validator %d", id)
+		if validator.WorkShare < reputation.MaxTrust {
 			ids = append(ids, protocol.ValidatorID(id))
 		}
 	}
@@ -60,22 +61,22 @@ func TestReportRules(t *testing.T) {
 	require.Equal(t, expected, d.State.Evidence.GetEvidence(measured).Measurements)
 }
 
-func TestValidatorDownForAnEpochHasLowerTrustForOneWindow(t *testing.T) {
+func TestValidatorDownForAnEpochHasALowerWorkShareForOneWindow(t *testing.T) {
 	const absentee = protocol.ValidatorID(3)
 	d := newDriver(t, newNetwork(20, 2))
 	d.runEpochs(1)
 	d.IsDown[absentee] = true
 	d.runEpochs(1)
-	require.Equal(t, []protocol.ValidatorID{absentee}, d.listPenalizedValidators())
+	require.Equal(t, []protocol.ValidatorID{absentee}, d.listUnderperformers())
 	evidence := d.State.Evidence.GetEvidence(absentee)
 	require.Less(t, evidence.Votes, evidence.Samples)
-	require.Equal(t, d.State.Validators[absentee].Trust, evidence.ComputeTrust())
+	require.Equal(t, d.State.Validators[absentee].WorkShare, evidence.ComputeWorkShare(reputation.MaxTrust))
 
 	clear(d.IsDown)
 	d.runEpochs(protocol.Epoch(d.State.Parameters.WindowEpochs) - 1)
-	require.Equal(t, []protocol.ValidatorID{absentee}, d.listPenalizedValidators())
+	require.Equal(t, []protocol.ValidatorID{absentee}, d.listUnderperformers())
 	d.runEpochs(1)
-	require.Empty(t, d.listPenalizedValidators())
+	require.Empty(t, d.listUnderperformers())
 }
 
 func TestUnfairScoreDistanceAndOmissionCostNoTrust(t *testing.T) {
@@ -91,57 +92,55 @@ func TestUnfairScoreDistanceAndOmissionCostNoTrust(t *testing.T) {
 		return 310
 	}
 	d.runEpochs(8)
-	require.Empty(t, d.listPenalizedValidators())
+	require.Empty(t, d.listUnderperformers())
 	for id, validator := range d.State.Validators {
 		expected := reputation.Capacity(10 * reputation.ProbeSize / int(d.getDelay(1, protocol.ValidatorID(id))))
 		require.Equal(t, expected, validator.Capacity, "validator %d", id)
 	}
 }
 
-func TestUnfairScoreOnlyWithholdingCostsALeaderTrust(t *testing.T) {
+func TestUnfairScoreTimeoutsCostOnlyTheLeadersWorkShare(t *testing.T) {
 	timeOutLeader := func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()...))) }
 	for _, test := range []struct {
-		name              string
-		injectFault       func(*driver)
-		isLeaderPenalized bool
+		name          string
+		injectFault   func(*driver)
+		hasTermFailed bool
 	}{
-		{"withholding", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutWithholding, 0))) }, true},
-		{"resignation before the withholding votes arrive", func(d *driver) {
-			votes := newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutWithholding, 0))
-			d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader)))
-			d.commit(votes)
-			d.requireRefused(votes, "is not open")
-		}, true},
-		{"withholding votes below a shard quorum", func(d *driver) {
-			voters := d.listFollowers()[:protocol.ShardQuorum(20)-1]
-			d.requireRefused(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutWithholding, 0, voters...)), "10 timeout votes")
-		}, false},
-		{"silent leader", timeOutLeader, false},
-		{"resignation", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader))) }, false},
-		{"leader signs the timeout", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0))) }, false},
+		{"silent leader", timeOutLeader, true},
+		{"resignation", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader))) }, true},
+		{"leader signs the timeout", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0))) }, true},
 		{"no quorum online", func(d *driver) {
 			d.commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()[:protocol.TimeoutQuorum(20)]...)))
+		}, true},
+		{"votes below a timeout quorum", func(d *driver) {
+			d.requireRefused(newTimeoutBody(d.SignTimeout(0, d.listFollowers()[:protocol.TimeoutQuorum(20)-1]...)), "9 timeout votes")
 		}, false},
-		{"consecutive leaders fail", func(d *driver) { timeOutLeader(d); timeOutLeader(d) }, false},
-		{"committee disconnected before it reports", func(d *driver) {
-			d.isDisconnected[0] = true
-			d.runEpochs(2)
-			clear(d.isDisconnected)
-		}, false},
+		{"slow leader", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0))) }, false},
 		{"root stalls before the reports", func(d *driver) { d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{}) }, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			d := newDriver(t, newNetwork(40, 2))
-			d.runUntilSample()
+			d.runUntil(func() bool { return d.State.Shards[0].Term.OpenHeight > 0 && len(d.State.Shards[0].Samples) > 0 })
 			var expected []protocol.ValidatorID
-			if test.isLeaderPenalized {
+			if test.hasTermFailed {
 				expected = append(expected, d.State.Shards[0].Term.Leader)
 			}
 			test.injectFault(d)
 			d.runEpochs(1)
-			require.Equal(t, expected, d.listPenalizedValidators())
+			require.Equal(t, expected, d.listUnderperformers())
 		})
 	}
+}
+
+func TestUnfairScoreDisconnectedCommitteeLosesOnlyItsLeadersWorkShare(t *testing.T) {
+	d := newDriver(t, newNetwork(40, 2))
+	d.runUntilSample()
+	d.isDisconnected[0] = true
+	d.runEpochs(2)
+	clear(d.isDisconnected)
+	d.runEpochs(1)
+	require.NotEmpty(t, d.State.ListExcluded())
+	require.ElementsMatch(t, d.State.ListExcluded(), d.listUnderperformers())
 }
 
 func TestS15AbsenteesKeepShardSeatsAndAtMostTenPercentLoseTheRoot(t *testing.T) {
@@ -198,6 +197,5 @@ func TestS15ShortEpochWithoutAVoteCostsNoTrust(t *testing.T) {
 	d.IsDown[omitted] = true
 	d.runEpochs(1)
 	require.Less(t, d.State.Timestamp.Sub(start), time.Minute)
-	require.Positive(t, d.State.Evidence.GetEvidence(omitted).ExcusedSamples)
-	require.Empty(t, d.listPenalizedValidators())
+	require.Equal(t, []protocol.ValidatorID{omitted}, d.listUnderperformers())
 }

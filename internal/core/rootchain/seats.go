@@ -20,10 +20,6 @@ func newEpochTally(s *State) *reputation.Tally {
 		if hasSeat := (m.Status == Seated) == (s.Epoch >= m.SeatEpoch); !hasSeat {
 			tally.MarkUnseated(protocol.ValidatorID(id))
 		}
-		// A short epoch may have no time for a heartbeat of its own, and all of its samples may be one faulty leader's.
-		if hasRecentHeartbeat(s, m) || isEpochShort(s) && s.Evidence.CountEpochsWithoutVote(protocol.ValidatorID(id)) == 0 {
-			tally.MarkOnline(protocol.ValidatorID(id))
-		}
 	}
 	return tally
 }
@@ -45,7 +41,7 @@ type cohortChange struct {
 // that deals the changed cohort is released only after that block is final (S12, S13).
 func changeSeats(s *State) {
 	c := newCohortChange(s)
-	c.removeMembers(Exited, c.seatCount, func(id protocol.ValidatorID) bool { return s.Validators[id].Penalty.IsBanned })
+	c.removeMembers(Exited, c.seatCount, func(id protocol.ValidatorID) bool { return s.Validators[id].Penalty.IsActive() })
 	c.removeMembers(Exited, countSpareSeats(s, c.seatCount-c.removedCount, len(c.members)), func(id protocol.ValidatorID) bool {
 		return s.Validators[id].Membership.IsExitRequested && CheckExit(s, id) == nil
 	})
@@ -122,7 +118,7 @@ func (c *cohortChange) admitMembers() {
 		validator := &c.state.Validators[id]
 		switch m := &validator.Membership; {
 		case m.Status == Seated || m.Status == Exited:
-		case m.IsExitRequested || validator.Penalty.IsBanned:
+		case m.IsExitRequested || validator.Penalty.IsActive():
 			m.Status, m.SeatEpoch, m.ExitTime = Exited, max(m.SeatEpoch, c.state.Epoch), c.state.Timestamp
 		case m.Status == Waiting:
 			waiting = append(waiting, validator)

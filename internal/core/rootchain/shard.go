@@ -39,9 +39,6 @@ type ShardRecord struct {
 	// leader could serve nearly all of its own and then resign in favor of a colluder.
 	drawnTermStarted instant
 
-	previousTerm        Term
-	lastWithholdingTerm protocol.TermNumber // The latest with a TimeoutWithholding certificate.
-
 	outboxes outboxHistory
 	inbox    inboxRecord
 	evidence reputation.ShardTally

@@ -16,8 +16,10 @@ const stalledShardTimeouts = 3
 type Validator struct {
 	protocol.ValidatorInfo
 	reputation.Score
-	Cohort  int
-	Penalty Penalty
+	Cohort int
+	// ProbationEpochs is the number of further epochs with a correct vote after which it has full trust. Founders start at 0.
+	ProbationEpochs int
+	Penalty         Penalty
 	// StratumScore selects the validator's stratum in the next deal of its cohort.
 	StratumScore reputation.Score
 	Membership   Membership
@@ -63,8 +65,9 @@ type State struct {
 	seedSignature     crypto.BLSSignature // The latest seed.
 	lastView          protocol.View       // 0 at the start of an epoch.
 	assignmentHashes  []AssignmentHash
-	exclusions        []exclusion     // Oldest first.
-	recentHeads       []*headSnapshot // Of the blocks up to Height.
+	exclusions        []exclusion       // Oldest first.
+	recentHeads       []*headSnapshot   // Of the blocks up to Height.
+	recentCommittees  []recentCommittee // Oldest first.
 }
 
 // instant is a reading of the clock by which every deadline is measured. The clock stands still
@@ -87,7 +90,7 @@ func newGenesisRegistry(genesis *protocol.Genesis) *State {
 		Validators: make([]Validator, len(registry)),
 		Shards:     make([]*ShardRecord, parameters.ShardCount),
 	}
-	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
+	for id, score := range computeScores(s) {
 		s.Validators[id] = Validator{ValidatorInfo: registry[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}
 		switch validator := &s.Validators[id]; {
 		case id < seatCount:
@@ -95,7 +98,7 @@ func newGenesisRegistry(genesis *protocol.Genesis) *State {
 		case id < seatCount+len(genesis.Membership.Released):
 			validator.Membership = Membership{Status: Released, Bond: parameters.Bond}
 		default:
-			validator.Membership.Status, validator.Penalty.IsBanned, validator.Trust = Exited, true, 0
+			validator.Membership.Status, validator.Penalty.IsBanned, validator.Trust, validator.WorkShare = Exited, true, 0, 0
 		}
 	}
 	for _, id := range genesis.Membership.Exiting {

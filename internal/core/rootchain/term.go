@@ -58,7 +58,7 @@ func planTerm(s *State, record *ShardRecord, leader protocol.ValidatorID) Term {
 }
 
 func (r *ShardRecord) startTerm(term Term, now instant) {
-	r.previousTerm, r.Term, r.Successor, r.Nominee, r.termStarted = r.Term, term, nil, nil, now
+	r.Term, r.Successor, r.Nominee, r.termStarted = term, nil, nil, now
 }
 
 func (r *ShardRecord) hasBlockInTerm() bool { return r.Head.Term == r.Term.Number }
@@ -155,17 +155,18 @@ func isLeaderPenalized(s *State, term *Term) bool {
 	return s.Validators[term.Leader].Penalty.Timestamp > term.OpenTime
 }
 
-// forceTermEnd excludes the leader, and calls replaceTerm.
+// forceTermEnd excludes the leader, lowers its work share, and calls replaceTerm.
 func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	if record.Term.OpenHeight > 0 { // The leaders that the genesis names always resign (S6).
 		excludeLeader(s, record.Term.Leader)
 	}
-	replaceTerm(s, record, liveSeats)
+	replaceTerm(s, record, liveSeats, reputation.Counts{FailedTerms: 1})
 }
 
 // replaceTerm replaces Term without a closing block, and prefers one of liveSeats as the next leader. The new
 // number is also above Successor's, whose early blocks extend a closing block that can no longer become final (S3).
-func replaceTerm(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
+// result is added to the evidence of the leader.
+func replaceTerm(s *State, record *ShardRecord, liveSeats protocol.Bitmap, result reputation.Counts) {
 	term := record.Term
 	isFailedStandby := slices.Contains(record.Standbys, term.Leader) && !hasServedMinimumTerm(s, record)
 	record.removeStandby(term.Leader)
@@ -176,7 +177,7 @@ func replaceTerm(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 		record.FailedTerms++
 	}
 	if term.OpenHeight > 0 {
-		record.evidence.AddCounts(term.Leader, reputation.Counts{InterruptedTerms: 1})
+		record.evidence.AddCounts(term.Leader, result)
 	}
 	if liveSeats.Count() < protocol.TimeoutQuorum(term.Committee.Size()) {
 		liveSeats = nil // All signers of a resignation may be the leader's colluders.

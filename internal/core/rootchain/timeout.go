@@ -17,10 +17,7 @@ type TimeoutVoters struct {
 
 // GetQuorum returns the number of votes that a certificate needs. The leader's own TimeoutFault is a resignation.
 func (v TimeoutVoters) GetQuorum(hasLeaderVoted bool) int {
-	switch {
-	case v.reason == protocol.TimeoutWithholding:
-		return protocol.ShardQuorum(v.Committee.Size())
-	case v.reason == protocol.TimeoutFault && hasLeaderVoted:
+	if v.reason == protocol.TimeoutFault && hasLeaderVoted {
 		return 1
 	}
 	return protocol.TimeoutQuorum(v.Committee.Size())
@@ -34,10 +31,6 @@ func (s *State) FindTimeoutVoters(timeout protocol.Timeout) (TimeoutVoters, erro
 	}
 	term, isOpen := &record.Term, true
 	switch timeout.Reason {
-	case protocol.TimeoutWithholding:
-		if isOpen = timeout.Term > record.lastWithholdingTerm; timeout.Term != term.Number {
-			term = &record.previousTerm
-		}
 	case protocol.TimeoutSlow:
 		isOpen = record.Nominee == nil && record.Successor == nil
 	case protocol.TimeoutHandover, protocol.TimeoutDecline:
@@ -74,14 +67,9 @@ func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 	switch record := t.editRecord(timeout.Shard); timeout.Reason {
 	case protocol.TimeoutFault:
 		forceTermEnd(s, record, signers)
-	case protocol.TimeoutWithholding:
-		record.evidence.AddCounts(voters.Leader, reputation.Counts{FailedTerms: 1})
-		if record.lastWithholdingTerm = timeout.Term; record.Term.Number == timeout.Term {
-			forceTermEnd(s, record, signers)
-		}
 	case protocol.TimeoutSlow:
 		if canReturnToStandby(s, record, signers) { // A handover would wait for the slow leader's closing block.
-			replaceTerm(s, record, signers) // Two colluders can cause this verdict, so it excludes nobody.
+			replaceTerm(s, record, signers, reputation.Counts{InterruptedTerms: 1}) // Two colluders can cause these votes, so they cost nothing.
 			break
 		}
 		record.removeStandby(voters.Leader)

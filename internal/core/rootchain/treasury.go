@@ -96,13 +96,14 @@ func settleTreasury(s *State) {
 	queuePayouts(s)
 }
 
-// settleBond forfeits the bond of a banned validator, seated or not, and returns an unlocked one.
+// settleBond forfeits the bond of a banned validator, seated or not, and returns an unlocked one, less its forfeit.
 func settleBond(s *State, validator *Validator) {
 	switch m := &validator.Membership; {
 	case validator.Penalty.IsBanned:
 		s.RewardPool, m.Bond = s.RewardPool+m.Bond, 0
 	case isBondUnlocked(s, m, s.Epoch+1):
-		m.Owed, m.Bond = m.Owed+m.Bond, 0
+		forfeit := validator.Penalty.ComputeForfeit(m.Bond)
+		s.RewardPool, m.Owed, m.Bond = s.RewardPool+forfeit, m.Owed+m.Bond-forfeit, 0
 		// No bond pays for the size of the addresses any longer, but peers dial PeerAddress to copy the archive (S16).
 		if validator.APIURL = ""; !mayHoldArchive(s, m) {
 			validator.PeerAddress = ""
@@ -110,13 +111,13 @@ func settleBond(s *State, validator *Validator) {
 	}
 }
 
-// distributeRewards divides the pool among the members of the closing epoch by GetWorkShare. Capacity rests
+// distributeRewards divides the pool among the members of the closing epoch by work share. Capacity rests
 // on leaders' reports, so paying for it would reward false ones. The remainder stays in the pool.
 func distributeRewards(s *State) {
 	shares, totalShare := make([]uint64, len(s.Validators)), uint64(0)
 	for _, committee := range s.Assignment.Shards {
 		for _, id := range committee.Members {
-			shares[id] = uint64(s.GetWorkShare(id))
+			shares[id] = uint64(s.Validators[id].WorkShare)
 			totalShare += shares[id]
 		}
 	}

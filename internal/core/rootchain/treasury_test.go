@@ -9,7 +9,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestFeesArePaidOutByTrust(t *testing.T) {
+func TestFeesArePaidOutByWorkShare(t *testing.T) {
 	const fees = protocol.Amount(1) << 62
 	d := newMembershipDriver(t, 8, 1)
 	d.runEpochs(4)
@@ -23,8 +23,8 @@ func TestFeesArePaidOutByTrust(t *testing.T) {
 
 	validators := d.State.Validators
 	require.NotContains(t, payouts, validators[joiner].Identity)
-	require.Less(t, validators[1].Trust, validators[0].Trust)
-	require.InEpsilon(t, float64(validators[1].Trust)/float64(validators[0].Trust),
+	require.Less(t, validators[1].WorkShare, validators[0].WorkShare)
+	require.InEpsilon(t, float64(validators[1].WorkShare)/float64(validators[0].WorkShare),
 		float64(payouts[validators[1].Identity])/float64(payouts[validators[0].Identity]), 1e-9)
 	require.Less(t, d.State.RewardPool, protocol.Amount(8))
 }
@@ -70,7 +70,7 @@ func TestS9PayoutsApplyExactlyOnce(t *testing.T) {
 	d.requireRefused(newHeaderBody(d.Certify(header)), "moves from 7 to 0")
 }
 
-func TestS15HeartbeatsKeepTrustButEarnNoReward(t *testing.T) {
+func TestS15HeartbeatsEarnNoReward(t *testing.T) {
 	const slow, absent = 1, 2
 	d := newMembershipDriver(t, 20, 1)
 	d.runEpochs(3)
@@ -85,7 +85,7 @@ func TestS15HeartbeatsKeepTrustButEarnNoReward(t *testing.T) {
 	header.Fees = 1 << 30
 	d.CommitHeaders(header)
 	payouts, validators := d.closeEpoch(), d.State.Validators
-	require.Equal(t, []protocol.ValidatorID{absent}, d.listPenalizedValidators())
+	require.Equal(t, []protocol.ValidatorID{slow, absent}, d.listUnderperformers())
 	require.Equal(t, payouts[validators[absent].Identity], payouts[validators[slow].Identity])
 	require.Less(t, payouts[validators[slow].Identity], payouts[validators[0].Identity]*2/3)
 }

@@ -28,9 +28,9 @@ func verifyBeaconSignature(s *State, key crypto.BLSPublicKey, epoch protocol.Epo
 	return nil
 }
 
-// VerifyScores checks that each validator's score follows from Evidence and its Penalty.
+// VerifyScores checks that each validator's score follows from Evidence, its ProbationEpochs and its Penalty.
 func (s *State) VerifyScores() error {
-	for id, expected := range computeScores(s, s.Epoch) {
+	for id, expected := range computeScores(s) {
 		if actual := s.Validators[id].Score; actual != expected {
 			return fmt.Errorf("validator %d has score %+v in epoch %d, expected %+v from its evidence", id, actual, s.Epoch, expected)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/reputation"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -56,9 +55,9 @@ func TestLeaderKeepsItsTrustIfForwardsAreSlowerThanVotes(t *testing.T) {
 			return false
 		}
 		forwardCount++
-		return forwardCount > 400 // A gradual delay would end the term before it costs trust.
+		return forwardCount > 400 // After the leader has served some.
 	})
-	knownbug.Expect(t, "members-12", func(t testing.TB) { require.Equal(t, reputation.MaxTrust, trust) })
+	require.Equal(t, reputation.MaxTrust, trust)
 }
 
 // measureLeaderTrust returns an honest leader's trust after an epoch in which some packets were delayed for 5 s of load.

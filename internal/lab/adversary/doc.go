@@ -33,7 +33,7 @@
 //   - withhold-certificates: Collects votes and publishes no certificate; Shard timeout; backup collectors at the
 //     root.
 //   - withhold-credits: Neither sends nor applies credits; Pull, or timeout.
-//   - withhold-votes: Votes only for colluders' shard blocks, but still reports sample votes to keep its trust; Pays
+//   - withhold-votes: Votes only for colluders' shard blocks, but still reports sample votes to keep its work share; Pays
 //     while the honest members are a quorum.
 //   - censor: Ignores a quarter of the payers and answers another quarter busy; Inclusion requests, then timeout.
 //   - censor-headers: As root leader, leaves out all that honest validators submit; Its monitors end its run.
@@ -42,7 +42,7 @@
 //   - isolate-root-leaders: Sends the next root leaders nothing; Nobody is excluded for a timeout.
 //   - false-omissions: As a monitor, accuses every honest root leader; Five reports halve a run.
 //   - withhold-proposals: Proposes no shard block; Timeout.
-//   - drop-forwards: Ignores forwarded transfers; Voted out for withholding.
+//   - drop-forwards: Ignores forwarded transfers; Timeout.
 //   - push-false-credits, stage-false-credits: Pushes or stages invented credits; The root never confirms them.
 //   - stale-root-height: Builds on old root states, in which settled credits are undecided; It may reject no spend.
 //   - fake-capacity: Looks faster than it is; Regular draws are uniform.

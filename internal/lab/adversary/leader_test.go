@@ -90,17 +90,20 @@ func TestUnfairScoreOmittedVotesCostNoTrust(t *testing.T) {
 	n := startNetwork(t, options{behaviors: []string{"omit-votes", "false-delays", "false-timeouts"}, validatorCount: 32, colluderCount: 7})
 	n.runUntil(func() bool { return n.getRoot().Epoch == 3 }, time.Minute)
 	for _, id := range n.honest {
-		require.Equal(t, reputation.MaxTrust, n.getRoot().Validators[id].Trust, "validator %d", id)
+		require.Equal(t, reputation.MaxTrust, n.getRoot().Validators[id].WorkShare, "validator %d", id)
 	}
 }
 
-func TestProvableBehaviorsLeadToABan(t *testing.T) {
+func TestProvableBehaviorsLeadToAPenalty(t *testing.T) {
 	for _, behavior := range []string{"equivocate-shard", "equivocate-root", "forge-signatures"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
 			n := startWithEarlyRootLeader(t, options{behaviors: []string{behavior}})
 			n.runPayments(12 * time.Second)
-			require.True(t, slices.ContainsFunc(n.colluders, func(id protocol.ValidatorID) bool { return n.getRoot().Validators[id].Penalty.IsBanned }))
+			require.True(t, slices.ContainsFunc(n.colluders, func(id protocol.ValidatorID) bool {
+				penalty := n.getRoot().Validators[id].Penalty
+				return penalty.IsActive() && penalty.IsBanned == (behavior == "forge-signatures")
+			}))
 		})
 	}
 }

@@ -18,7 +18,7 @@ import (
 )
 
 func TestL3LeaderThatWithholdsWorkIsReplacedAndExcluded(t *testing.T) {
-	for behavior, expectedFailedTerms := range map[string]uint32{"drop-forwards": 1, "censor": 1, "withhold-proposals": 0, "withhold-credits": 0} {
+	for _, behavior := range []string{"drop-forwards", "censor", "withhold-proposals", "withhold-credits"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t, options{behaviors: []string{behavior}, validatorCount: 26, epochDuration: 24 * time.Second})
@@ -32,7 +32,7 @@ func TestL3LeaderThatWithholdsWorkIsReplacedAndExcluded(t *testing.T) {
 			}
 			require.Contains(t, n.getRoot().ListExcluded(), term.Leader)
 			n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
-			require.Equal(t, expectedFailedTerms, n.getRoot().Evidence.GetEvidence(term.Leader).FailedTerms)
+			require.EqualValues(t, 1, n.getRoot().Evidence.GetEvidence(term.Leader).FailedTerms)
 			require.Subset(t, n.colluders, n.getRoot().ListExcluded())
 		})
 	}
@@ -107,17 +107,17 @@ func TestLeaderThatRefusesMostTransfersOfEachPayerIsReplaced(t *testing.T) {
 }
 
 // With few payers, escalations serve each one every few blocks.
-func TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust(t *testing.T) {
+func TestL3LeaderThatServesOnlyEscalatedTransfersLosesWorkShare(t *testing.T) {
 	t.Parallel()
 	for _, payerCount := range []int{8, accountCount, 512} {
 		n, term := runLeaderThatServesOnlyEscalations(t, payerCount, false)
 		require.Greater(t, n.getTerm().Number, term.Number, "%d payers", payerCount)
 		n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
-		require.Less(t, n.getRoot().Validators[term.Leader].Trust, reputation.MaxTrust, "%d payers", payerCount)
+		require.Less(t, n.getRoot().Validators[term.Leader].WorkShare, reputation.MaxTrust, "%d payers", payerCount)
 	}
 }
 
-func TestLeaderThatProposesNothingOrPushesFalseCreditsLosesTrust(t *testing.T) {
+func TestLeaderThatProposesNothingOrPushesFalseCreditsLosesWorkShare(t *testing.T) {
 	for _, behavior := range []string{"withhold-proposals", "push-false-credits"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
@@ -127,7 +127,12 @@ func TestLeaderThatProposesNothingOrPushesFalseCreditsLosesTrust(t *testing.T) {
 			require.True(t, n.isColluder(leader))
 			n.runPayments(6 * time.Second)
 			n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
-			knownbug.Expect(t, "K28", func(t testing.TB) { require.Less(t, n.getRoot().Validators[leader].Trust, reputation.MaxTrust) })
+			checkWorkShare := func(t testing.TB) { require.Less(t, n.getRoot().Validators[leader].WorkShare, reputation.MaxTrust) }
+			if behavior == "push-false-credits" {
+				knownbug.Expect(t, "K28", checkWorkShare)
+			} else {
+				checkWorkShare(t)
+			}
 		})
 	}
 }

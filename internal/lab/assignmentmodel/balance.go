@@ -19,10 +19,11 @@ const (
 // committee's mean score in one epoch and the network's.
 type Balance struct {
 	MaxTrustDeviation      float64 `json:"max_trust_deviation"`
+	MaxWorkShareDeviation  float64 `json:"max_work_share_deviation"`
 	MaxCapacityDeviation   float64 `json:"max_capacity_deviation"`
 	CapacityDeviationP50   float64 `json:"capacity_deviation_p50"`
 	CapacityDeviationP99   float64 `json:"capacity_deviation_p99"`
-	BalancedCommitteeShare float64 `json:"balanced_committee_share"` // With both deviations within balanceTolerance.
+	BalancedCommitteeShare float64 `json:"balanced_committee_share"` // With all three deviations within balanceTolerance.
 	BalancedShare          float64 `json:"balanced_share"`           // Of epochs in which that holds for every committee.
 	// MaxQuorumCapacityDeviation compares the slowest member of each committee's fastest quorum, which
 	// limits the committee's throughput, with the median of that capacity over the committees.
@@ -39,12 +40,14 @@ type balanceStatistics struct {
 
 func (s *balanceStatistics) addEpoch(n *network, committees []committeeTotals) {
 	trust := computeDeviations(committees, func(t committeeTotals) int { return t.trust })
+	workShare := computeDeviations(committees, func(t committeeTotals) int { return t.workShare })
 	capacity := computeDeviations(committees, func(t committeeTotals) int { return t.capacity })
 	b, balancedCount := &s.balance, 0
 	for index := range committees {
 		b.MaxTrustDeviation, b.MaxCapacityDeviation = max(b.MaxTrustDeviation, trust[index]), max(b.MaxCapacityDeviation, capacity[index])
+		b.MaxWorkShareDeviation = max(b.MaxWorkShareDeviation, workShare[index])
 		s.capacityHistogram = incrementBin(s.capacityHistogram, int(math.Ceil(capacity[index]*deviationBinsPerUnit)))
-		if max(trust[index], capacity[index]) <= balanceTolerance {
+		if max(trust[index], workShare[index], capacity[index]) <= balanceTolerance {
 			balancedCount++
 		}
 	}

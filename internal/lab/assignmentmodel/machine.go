@@ -59,7 +59,8 @@ func (s scorer) drawScore(m machine, registeredEpochs int) reputation.Score {
 	evidence.Samples = uint32(evidence.RegisteredEpochs * samplesPerEpoch)
 	evidence.Votes = evidence.Samples - uint32(float64(evidence.Samples)*m.missRate*s.drawBetween(0.5, 1.5))
 	capacity, _ := evidence.ComputeCapacity() // measuringLeaderCount leaders are enough.
-	return reputation.Score{Trust: evidence.ComputeTrust(), Capacity: capacity}
+	trust := reputation.ComputeTrust(s.windowEpochs-evidence.RegisteredEpochs, s.windowEpochs)
+	return reputation.Score{Trust: trust, WorkShare: evidence.ComputeWorkShare(trust), Capacity: capacity}
 }
 
 func (s scorer) drawBetween(low, high float64) float64 { return low + (high-low)*s.random.Float64() }

@@ -69,7 +69,7 @@ func TestStrataBalanceBetterThanUniformRandom(t *testing.T) {
 	require.IsIncreasing(t, []float64{0, strata.CapacityDeviationP50, strata.CapacityDeviationP99, strata.MaxCapacityDeviation})
 	require.Greater(t, strata.BalancedCommitteeShare, 0.98)
 	require.Less(t, strata.MaxQuorumCapacityDeviation, uniform.MaxQuorumCapacityDeviation/4)
-	require.Less(t, strata.MaxTrustDeviation, min(uniform.MaxTrustDeviation, balanceTolerance))
+	require.Less(t, strata.MaxWorkShareDeviation, min(uniform.MaxWorkShareDeviation, balanceTolerance))
 }
 
 func TestExtremeShapesGiveRepeatableReports(t *testing.T) {

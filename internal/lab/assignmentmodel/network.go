@@ -23,12 +23,13 @@ type validator struct {
 
 // committeeTotals holds the sums over the members of one committee.
 type committeeTotals struct {
-	seatCount, attackerCount, trust, capacity int
+	seatCount, attackerCount, trust, workShare, capacity int
 }
 
 func (t *committeeTotals) addMember(v *validator) {
 	t.seatCount++
 	t.trust += int(v.score.Trust)
+	t.workShare += int(v.score.WorkShare)
 	t.capacity += int(v.score.Capacity)
 	if v.isAttacker {
 		t.attackerCount++

@@ -45,7 +45,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Epochs with a stallable committee\t%d\n", r.StallableEpochs)
 	fmt.Fprintf(table, "Epochs with a forgeable committee\t%d\n", r.ForgeableEpochs)
 	fmt.Fprintf(table, "Most validators moved in an epoch\t%.2f%%\n", 100*r.MaxMovedShare)
-	fmt.Fprintf(table, "Largest deviation of a committee's mean\ttrust %.1f%%, capacity %.1f%%\n", 100*r.MaxTrustDeviation, 100*r.MaxCapacityDeviation)
+	fmt.Fprintf(table, "Largest deviation of a committee's mean\ttrust %.1f%%, work share %.1f%%, capacity %.1f%%\n",
+		100*r.MaxTrustDeviation, 100*r.MaxWorkShareDeviation, 100*r.MaxCapacityDeviation)
 	fmt.Fprintf(table, "Deviation of mean capacity\tp50 %.1f%%, p99 %.1f%%\n", 100*r.CapacityDeviationP50, 100*r.CapacityDeviationP99)
 	fmt.Fprintf(table, "Largest deviation of quorum capacity\t%.1f%%\n", 100*r.MaxQuorumCapacityDeviation)
 	fmt.Fprintf(table, "Committees within %g%%\t%.2f%%\n", 100*balanceTolerance, 100*r.BalancedCommitteeShare)

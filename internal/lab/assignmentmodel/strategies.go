@@ -64,7 +64,7 @@ func keepHonestScores(*network, []validator) {}
 func showTopScores(_ *network, cohort []validator) {
 	for index := range cohort {
 		if v := &cohort[index]; v.isAttacker {
-			v.score = reputation.Score{Trust: reputation.MaxTrust, Capacity: topCapacity}
+			v.score = reputation.Score{Trust: reputation.MaxTrust, WorkShare: reputation.MaxTrust, Capacity: topCapacity}
 		}
 	}
 }

@@ -117,7 +117,7 @@
 //   - min_penalized: Number of validators with a penalty for proven misbehavior.
 //   - max_penalty_delay: Time from an attacker's first provable message to honest validators, as the attacker
 //     recorded it, until its penalty.
-//   - min_trust: Trust of each running honest validator with at least 0.1 cores.
+//   - min_trust, min_work_share: Scores of each running honest validator with at least 0.1 cores.
 //   - min_capacity_correlation: Spearman correlation between capacity and hardware class.
 //   - max_memory_mib: Largest resident set of any honest validator.
 //

@@ -31,14 +31,14 @@ func (r *runner) checkLeadership(ctx context.Context, observer *client.Client, r
 	r.scenario.Limits.checkLeadership(report)
 }
 
-// checkLeadership also requires that attackers, and only they, have lost trust for withheld work.
+// checkLeadership also requires that attackers have lost work share for failed terms, and that no honest validator has lost trust.
 func (l *Limits) checkLeadership(report *Report) {
 	if actual := report.Leadership.AttackerTermShare; actual > l.MaxAttackerTermShare {
 		report.addViolation("limits.max_attacker_term_share is %v, but it was %.2f", l.MaxAttackerTermShare, actual)
 	}
 	for _, group := range report.Leadership.Groups {
-		if isAttacker := group.Name == scorereport.AttackerGroup; isAttacker != (group.FailedTerms > 0) {
-			report.addViolation("group %q lost trust for %d terms, expected losses for attackers only", group.Name, group.FailedTerms)
+		if isAttacker := group.Name == scorereport.AttackerGroup; isAttacker && (group.FailedTerms == 0 || group.MinWorkShare == reputation.MaxTrust) {
+			report.addViolation("attackers have %d failed terms and a lowest work share of %d, expected a loss", group.FailedTerms, group.MinWorkShare)
 		} else if !isAttacker && group.MinTrust < reputation.MaxTrust {
 			report.addViolation("the lowest trust of honest group %q is %d, expected %d", group.Name, group.MinTrust, reputation.MaxTrust)
 		}

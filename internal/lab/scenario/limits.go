@@ -24,6 +24,7 @@ type Limits struct {
 	MinPenalized           int            `toml:"min_penalized"`
 	MaxPenaltyDelay        Duration       `toml:"max_penalty_delay"`
 	MinTrust               int            `toml:"min_trust"`
+	MinWorkShare           int            `toml:"min_work_share"`
 	MaxMemoryMiB           int            `toml:"max_memory_mib"`
 	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`
 	MaxAttackerTermShare   float64        `toml:"max_attacker_term_share"`
@@ -52,6 +53,7 @@ func (l *Limits) validate(s *Scenario) error {
 		checkRange("limits.min_penalized", l.MinPenalized, 0, math.MaxInt32),
 		checkRange("limits.max_attacker_term_share", l.MaxAttackerTermShare, 0, 1),
 		checkRange("limits.min_trust", l.MinTrust, 0, int(reputation.MaxTrust)),
+		checkRange("limits.min_work_share", l.MinWorkShare, 0, int(reputation.MaxTrust)),
 		checkRange("limits.min_capacity_correlation", l.MinCapacityCorrelation, 0, 1),
 		checkRange("limits.max_switch_p99_ratio", l.MaxSwitchP99Ratio, 0, math.MaxInt32),
 		l.Health.validate(s),

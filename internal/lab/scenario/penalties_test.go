@@ -12,7 +12,7 @@ import (
 )
 
 func TestCheckPenalties(t *testing.T) {
-	validators := []rootchain.Validator{{}, {Penalty: rootchain.Penalty{IsBanned: true}}, {Penalty: rootchain.Penalty{EndEpoch: 9}}}
+	validators := []rootchain.Validator{{}, {Penalty: rootchain.Penalty{IsBanned: true}}, {Penalty: rootchain.Penalty{HasEquivocated: true}}}
 	report, limits := &Report{Report: &bench.Report{}, Attackers: []int{0, 1}}, Limits{MinPenalized: 3}
 	limits.checkPenalties(report, validators)
 	require.Equal(t, []int{1, 2}, report.Penalized)

@@ -19,15 +19,16 @@ type Scores struct {
 
 // ValidatorScore is the reputation of one validator.
 type ValidatorScore struct {
-	Class    string `json:"class,omitempty"`
-	Trust    int    `json:"trust"`
-	Capacity uint64 `json:"capacity"`
+	Class     string `json:"class,omitempty"`
+	Trust     int    `json:"trust"`
+	WorkShare int    `json:"work_share"`
+	Capacity  uint64 `json:"capacity"`
 }
 
 // checkScores adds the scores to report if a limit refers to them, and checks those limits.
 func (r *runner) checkScores(ctx context.Context, report *Report) {
 	limits := &r.scenario.Limits
-	if limits.MinCapacityCorrelation == 0 && limits.MinTrust == 0 {
+	if limits.MinCapacityCorrelation == 0 && limits.MinTrust == 0 && limits.MinWorkShare == 0 {
 		return
 	}
 	var err error
@@ -38,7 +39,7 @@ func (r *runner) checkScores(ctx context.Context, report *Report) {
 	limits.checkScores(report, slices.DeleteFunc(r.monitor.listHonest(), r.cluster.IsUnderprovisioned))
 }
 
-// checkScores applies MinTrust to the validators at trustedIndices.
+// checkScores applies MinTrust and MinWorkShare to the validators at trustedIndices.
 func (l *Limits) checkScores(report *Report, trustedIndices []int) {
 	if actual := report.Scores.CapacityCorrelation; l.MinCapacityCorrelation != 0 && actual < l.MinCapacityCorrelation {
 		report.addViolation("limits.min_capacity_correlation is %v, but it was %.3f", l.MinCapacityCorrelation, actual)
@@ -46,6 +47,9 @@ func (l *Limits) checkScores(report *Report, trustedIndices []int) {
 	for _, index := range trustedIndices {
 		if trust := report.Scores.Validators[index].Trust; trust < l.MinTrust {
 			report.addViolation("limits.min_trust is %d, but validator %d has %d", l.MinTrust, index, trust)
+		}
+		if share := report.Scores.Validators[index].WorkShare; share < l.MinWorkShare {
+			report.addViolation("limits.min_work_share is %d, but validator %d has %d", l.MinWorkShare, index, share)
 		}
 	}
 }
@@ -64,7 +68,7 @@ func (r *runner) fetchScores(ctx context.Context) (*Scores, error) {
 			return nil, err
 		}
 		status := validators[index]
-		scores.Validators = append(scores.Validators, ValidatorScore{limits.Class, int(status.GetTrust()), status.GetCapacity()})
+		scores.Validators = append(scores.Validators, ValidatorScore{limits.Class, int(status.GetTrust()), int(status.GetWorkShare()), status.GetCapacity()})
 	}
 	scores.CapacityCorrelation = scores.computeCapacityCorrelation()
 	return scores, nil

@@ -28,6 +28,7 @@ type Group struct {
 	FailedTerms      uint32           `json:"failed_terms"`
 	MeanTrust        int              `json:"mean_trust"`
 	MinTrust         reputation.Trust `json:"min_trust"`
+	MinWorkShare     reputation.Trust `json:"min_work_share"`
 
 	capacities []reputation.Capacity
 }
@@ -57,9 +58,9 @@ func New(state *rootchain.State, getGroupName func(protocol.ValidatorID) string)
 	for _, g := range r.Groups {
 		g.MeanTrust /= g.ValidatorCount
 		slices.Sort(g.capacities)
-		termCount += float64(g.LedTerms + g.InterruptedTerms)
+		termCount += float64(g.CountTerms())
 		if g.Name == AttackerGroup {
-			r.AttackerTermShare = float64(g.LedTerms + g.InterruptedTerms)
+			r.AttackerTermShare = float64(g.CountTerms())
 		}
 		if limits := new(hardware.Limits); limits.SetClass(g.Name) == nil {
 			for _, capacity := range g.capacities {
@@ -75,9 +76,12 @@ func (r *Report) getGroup(name string) *Group {
 	if index := slices.IndexFunc(r.Groups, func(g *Group) bool { return g.Name == name }); index >= 0 {
 		return r.Groups[index]
 	}
-	r.Groups = append(r.Groups, &Group{Name: name, MinTrust: reputation.MaxTrust})
+	r.Groups = append(r.Groups, &Group{Name: name, MinTrust: reputation.MaxTrust, MinWorkShare: reputation.MaxTrust})
 	return r.Groups[len(r.Groups)-1]
 }
+
+// CountTerms returns the number of terms that the group has led, with any result.
+func (g *Group) CountTerms() uint32 { return g.LedTerms + g.InterruptedTerms + g.FailedTerms }
 
 // addValidator sums trust in MeanTrust.
 func (g *Group) addValidator(score reputation.Score, counts reputation.Counts) {
@@ -86,7 +90,7 @@ func (g *Group) addValidator(score reputation.Score, counts reputation.Counts) {
 	g.InterruptedTerms += counts.InterruptedTerms
 	g.FailedTerms += counts.FailedTerms
 	g.MeanTrust += int(score.Trust)
-	g.MinTrust = min(g.MinTrust, score.Trust)
+	g.MinTrust, g.MinWorkShare = min(g.MinTrust, score.Trust), min(g.MinWorkShare, score.WorkShare)
 	g.capacities = append(g.capacities, score.Capacity)
 }
 
@@ -94,9 +98,9 @@ func (g *Group) addValidator(score reputation.Score, counts reputation.Counts) {
 func (r *Report) String() string {
 	lines := []string{fmt.Sprintf("Capacity correlation %.3f; attackers led %.0f%% of the terms", r.CapacityCorrelation, 100*r.AttackerTermShare)}
 	for _, g := range r.Groups {
-		lines = append(lines, fmt.Sprintf("  %s: %d of %d are candidates; %d to %d kB/s, median %d; mean trust %d, lowest %d; terms: %d completed, %d interrupted, %d with withheld work",
+		lines = append(lines, fmt.Sprintf("  %s: %d of %d are candidates; %d to %d kB/s, median %d; mean trust %d, lowest %d; lowest work share %d; terms: %d completed, %d shortened, %d failed",
 			g.Name, g.CandidateCount, g.ValidatorCount, g.capacities[0], g.capacities[g.ValidatorCount-1], g.capacities[g.ValidatorCount/2],
-			g.MeanTrust, g.MinTrust, g.LedTerms, g.InterruptedTerms, g.FailedTerms))
+			g.MeanTrust, g.MinTrust, g.MinWorkShare, g.LedTerms, g.InterruptedTerms, g.FailedTerms))
 	}
 	return strings.Join(lines, "\n")
 }

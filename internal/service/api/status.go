@@ -123,7 +123,8 @@ func describeValidators(root *rootchain.State) []*salvorav1.ValidatorStatus {
 	for id := range root.Validators {
 		validator := &root.Validators[id]
 		statuses[id] = &salvorav1.ValidatorStatus{
-			Id: uint32(id), Unseated: true, Trust: uint32(validator.Trust), Capacity: uint64(validator.Capacity), ApiUrl: validator.APIURL,
+			Id: uint32(id), Unseated: true, Trust: uint32(validator.Trust), WorkShare: uint32(validator.WorkShare),
+			Capacity: uint64(validator.Capacity), ApiUrl: validator.APIURL,
 		}
 	}
 	for shard, committee := range root.Assignment.Shards {
@@ -148,7 +149,7 @@ func describeScore(root *rootchain.State, text string) *salvorav1.ValidatorDetai
 	return &salvorav1.ValidatorDetails{
 		Status: describeValidators(root)[id], Address: validator.Identity.String(), Bond: validator.Membership.Bond.String(),
 		TrustReason: root.ExplainTrust(id), CapacityReason: root.ExplainCapacity(id),
-		SampleCount: evidence.Samples, VoteCount: evidence.Votes, ExcusedSampleCount: evidence.ExcusedSamples,
+		SampleCount: evidence.Samples, VoteCount: evidence.Votes,
 		LedTermCount: evidence.LedTerms, FailedTermCount: evidence.FailedTerms,
 		SeatedEpochCount: uint32(evidence.RegisteredEpochs), WindowEpochCount: uint32(evidence.WindowEpochs),
 	}

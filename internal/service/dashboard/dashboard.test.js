@@ -117,7 +117,8 @@ test("shows amounts on a phone, fees, and the reason for a rejection", async (co
 
 test("explains a validator's score, and shows its rewards under its address", async () => {
   await submitQuery("3");
-  await result.getByText(/withheld work and a new seat lower it: \d+ votes on \d+ sample blocks, \d+ missed while online and excused/).waitFor();
+  await result.getByText("only a proof of misbehavior can lower it").waitFor();
+  await result.getByText(/\d+ votes on \d+ sample blocks, \d+ terms led, \d+ failed/).waitFor();
   await result.getByRole("link", { name: "sal1" }).click();
   await result.getByRole("row", { name: "reward" }).first().waitFor();
   assert.match(await result.innerText(), /Validator 3/);

@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -10,9 +9,6 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
-
-// unsentRootHeight is the forwardRootHeight of a transfer that is only queued or relayed, and so may not have arrived.
-const unsentRootHeight protocol.RootHeight = math.MaxUint64
 
 // forwarder sends a member's admitted transfers to the newest leader of one shard, directly or through other members.
 type forwarder struct {
@@ -56,7 +52,6 @@ func (f *forwarder) followTerm() {
 	for _, r := range f.listAdmittedRequests(f.shard) {
 		for e := range r.listOpenEntries() {
 			e.isProposed, e.isOffered = !hasDroppedBlocks && f.checkProposed(e), false
-			e.forwardRootHeight = unsentRootHeight
 			f.route.queueEntry(e)
 		}
 	}
@@ -69,7 +64,6 @@ func (f *forwarder) addEntries(entries []*entry) {
 		f.Loop.Post(func() { f.route.sendUnsent() })
 	}
 	for _, e := range entries {
-		e.forwardRootHeight = unsentRootHeight
 		f.route.queueEntry(e)
 	}
 }
@@ -100,9 +94,6 @@ func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []
 	for _, e := range entries {
 		if e.member = peer; !e.isOffered {
 			e.isOffered, e.offerTime = true, f.Loop.Elapsed()
-		}
-		if peer == f.term.Leader {
-			e.forwardRootHeight = min(e.forwardRootHeight, f.getRoot().Height)
 		}
 	}
 	forward := Forward{ID: id, Origin: f.Self, Shard: f.shard, Term: f.term.Number, Transfers: listTransfers(entries), RefusedCount: f.refusedCount}
@@ -162,7 +153,7 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 // refuseEntry passes the leader's refusal to the requester of e. If that has left, it forwards e again after one
 // delay target.
 func (f *forwarder) refuseEntry(e *entry, reason BusyReason) {
-	e.isOffered, e.forwardRootHeight = false, 0
+	e.isOffered = false
 	if !e.request.isUnattended() {
 		f.reportBusy(e, reason)
 		return
@@ -215,6 +206,6 @@ func (f *forwarder) reportOverdue() {
 		overdue, f.refused = append(overdue, f.refused), nil
 	}
 	for _, e := range overdue {
-		f.OnOverdue(f.shard, e.transfer, e.isOffered && e.offerTime <= lastTime, e.forwardRootHeight)
+		f.OnOverdue(f.shard, e.transfer, e.isOffered && e.offerTime <= lastTime)
 	}
 }

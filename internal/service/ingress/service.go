@@ -38,9 +38,7 @@ type Config struct {
 	View       *query.Service
 	// OnOverdue receives a sample of the verified transfers that the current leader has left out of its blocks
 	// for two rounds. isIgnored reports that this node sent transfer at least that long ago, and has had no refusal.
-	// forwardRootHeight is the final root height when this node sent it directly to the leader, the largest height
-	// until then, or 0 after a refusal.
-	OnOverdue func(shard protocol.ShardID, transfer *protocol.Transfer, isIgnored bool, forwardRootHeight protocol.RootHeight)
+	OnOverdue func(shard protocol.ShardID, transfer *protocol.Transfer, isIgnored bool)
 }
 
 // environment is what all parts of a Service share.

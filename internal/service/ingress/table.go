@@ -72,8 +72,6 @@ type entry struct {
 	offerTime      time.Duration
 	// unpaidProofCount is the number of proofs that were fetched for its payees. It becomes 0 if the transfer executes.
 	unpaidProofCount int
-	// forwardRootHeight is the final root height when it was first sent directly to the current leader, or unsentRootHeight.
-	forwardRootHeight protocol.RootHeight
 }
 
 // listOpenEntries yields the entries that are open when their turn comes.

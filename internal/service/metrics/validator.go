@@ -21,9 +21,13 @@ func listValidatorGauges() (gauges []gauge[*query.Health]) {
 			return getValue(h.Root, h.Self)
 		}})
 	}
-	addGauge("trust_ratio", "This validator's trust, from 0 to 1. Its rewards are proportional to it.",
+	addGauge("trust_ratio", "This validator's trust, from 0 to 1. Only a proof of misbehavior lowers it.",
 		func(s *rootchain.State, id protocol.ValidatorID) float64 {
 			return float64(s.Validators[id].Trust) / float64(reputation.MaxTrust)
+		})
+	addGauge("work_share_ratio", "The share of its duties that it performed in time. Its rewards are proportional to it.",
+		func(s *rootchain.State, id protocol.ValidatorID) float64 {
+			return float64(s.Validators[id].WorkShare) / float64(reputation.MaxTrust)
 		})
 	addGauge("missed_vote_ratio", "The share of the scoring window's sample blocks that lack its vote.",
 		func(s *rootchain.State, id protocol.ValidatorID) float64 {

@@ -77,7 +77,7 @@ func (a *application) SyncFinalBlocks() bool { return checkDisk(a.loop, a.store.
 // IsPenalized implements rootengine.Application.
 func (a *application) IsPenalized(member protocol.ValidatorID) bool {
 	final := a.store.head.state
-	return final.Validators[member].Penalty.IsActive(final.Epoch)
+	return final.Validators[member].Penalty.IsActive()
 }
 
 // IsIdle implements rootengine.Application.

@@ -180,7 +180,7 @@ func (d *duplicateDetector) handleReport(from protocol.ValidatorID, report *leas
 		hasOtherLease = true
 		d.recordLease(&other, from, isWitness)
 		if isOlder && other.ObservedID == d.own.ProcessID {
-			d.loop.Fail(fmt.Errorf("%w since %s; stop it first, because conflicting votes would forfeit the bond",
+			d.loop.Fail(fmt.Errorf("%w since %s; stop it first, because conflicting votes would cost the seat and part of the bond",
 				ErrDuplicateProcess, other.StartTime.Time().Format(time.RFC3339)))
 			return nil
 		}

@@ -66,8 +66,7 @@ type censorshipDetector struct {
 // overdueTransfer holds the arguments of ingress.Config.OnOverdue.
 type overdueTransfer struct {
 	*protocol.Transfer
-	isIgnored         bool
-	forwardRootHeight protocol.RootHeight
+	isIgnored bool
 }
 
 // backlogPeriod counts the transfers in blocks since a transfer of reporter was seen waiting at start.
@@ -94,9 +93,9 @@ func newCensorshipDetector(env *environment, shard protocol.ShardID) *censorship
 }
 
 // reportOverdue ignores deposits, of which even a block with spare capacity holds only MaxBlockDeposits.
-func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer, isIgnored bool, forwardRootHeight protocol.RootHeight) {
+func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer, isIgnored bool) {
 	if !transfer.Payments[0].IsDeposit() {
-		d.overdue = bounded.Append(d.overdue, overdueTransfer{transfer, isIgnored, forwardRootHeight}, maxOverdueTransfers)
+		d.overdue = bounded.Append(d.overdue, overdueTransfer{transfer, isIgnored}, maxOverdueTransfers)
 	}
 }
 
@@ -114,11 +113,11 @@ func (d *censorshipDetector) addCandidate(member protocol.ValidatorID, transfer 
 
 // observeTick calls a low rate slowness only if transfers still wait at the end of the period. Otherwise the leader
 // has drained the backlog, and the demand has limited the rate.
-func (d *censorshipDetector) observeTick() verdict {
+func (d *censorshipDetector) observeTick() timeoutReason {
 	d.now++
 	period := d.backlog
 	if period == nil || d.now-period.start < backlogTicks {
-		return verdict{}
+		return timeoutReason{}
 	}
 	switch tickCount := d.now - period.start; {
 	// Members escalate only every progressTicks, so a confirmation may take a second period.
@@ -126,12 +125,12 @@ func (d *censorshipDetector) observeTick() verdict {
 		d.discardBacklog()
 	case d.hasOmission || d.request != nil && d.now >= d.request.deadline || period.latestConfirmation >= d.now-1:
 		d.discardBacklog()
-		return verdict{protocol.TimeoutSlow, "transfers wait, and blocks carry fewer than before the term"}
+		return timeoutReason{protocol.TimeoutSlow, "transfers wait, and blocks carry fewer than before the term"}
 	}
-	return verdict{}
+	return timeoutReason{}
 }
 
-// discardBacklog ends the period without a verdict.
+// discardBacklog ends the period without a vote.
 func (d *censorshipDetector) discardBacklog() { d.backlog = nil }
 
 // observeBacklog takes the member whose transfer waits.
@@ -144,13 +143,13 @@ func (d *censorshipDetector) observeBacklog(member protocol.ValidatorID) {
 }
 
 // observeBlock takes a valid block of the term, with its root state and the state after it.
-func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) (result verdict) {
+func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) (result timeoutReason) {
 	result = d.checkRequest(view, block, state)
 	d.hasOmission = false
 	for _, overdue := range d.overdue {
 		if d.isPassedOver(overdue.Transfer, view, block, state) {
 			d.hasOmission = true
-			result = cmp.Or(result, d.observeOmission(overdue, view))
+			result = cmp.Or(result, d.observeOmission(overdue))
 		}
 	}
 	d.overdue = nil
@@ -187,9 +186,9 @@ func hasPayer(block *protocol.ShardBlock, payer protocol.Address) bool {
 }
 
 // checkRequest takes each block of the term as a proposal or, if the leader has withheld that, once it is final.
-func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) (result verdict) {
+func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) (result timeoutReason) {
 	if block.Header.Height <= d.height {
-		return verdict{}
+		return timeoutReason{}
 	}
 	d.recentStates = bounded.Append(d.recentStates, state, maxRecentStates)
 	for destination := range protocol.ShardID(len(view.Shards)) {
@@ -216,7 +215,7 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 	default:
 		d.sendRequest()
 		if d.now >= request.deadline && view.Height >= request.sendRootHeight+responseRootHeights {
-			result = d.judgeOmission(view, request.sendRootHeight, "the leader passes over an escalated transfer")
+			result = timeoutReason{protocol.TimeoutFault, "the leader passes over an escalated transfer"}
 		}
 	}
 	return result
@@ -224,7 +223,7 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 
 // observeOmission takes an own forward that a block has passed over. One omission is no fault, because the leader
 // may have refused the transfer on a different root state.
-func (d *censorshipDetector) observeOmission(overdue overdueTransfer, view *rootchain.State) verdict {
+func (d *censorshipDetector) observeOmission(overdue overdueTransfer) timeoutReason {
 	transfer := overdue.Transfer
 	if d.latestOmission == 0 {
 		d.omissionStart = d.now
@@ -241,21 +240,9 @@ func (d *censorshipDetector) observeOmission(overdue overdueTransfer, view *root
 	// The leader refuses a payer that exceeds its share of the queue, and nobody offers that transfer again.
 	isPayerServed := slices.ContainsFunc(d.spareBlocks, func(block *protocol.ShardBlock) bool { return hasPayer(block, transfer.Payer) })
 	if isPayerServed && !overdue.isIgnored || d.now-d.omissionStart < responseTicks {
-		return verdict{}
+		return timeoutReason{}
 	}
-	return d.judgeOmission(view, overdue.forwardRootHeight, "blocks with spare capacity pass over forwarded transfers")
-}
-
-// judgeOmission takes the root state of a block that lacks a transfer, which this member sent at sendRootHeight, or
-// which the leader has refused if that is 0. Only a leader that had the transfer withholds it.
-//
-// A member votes on a block with a root height above sendRootHeight only after that send. If such a block is final in
-// view, the leader had a quorum's votes on it, so the members whose messages take longer are too few to lower its trust.
-func (d *censorshipDetector) judgeOmission(view *rootchain.State, sendRootHeight protocol.RootHeight, cause string) verdict {
-	if sendRootHeight > 0 && (view.GetHead(d.shard).RootHeight <= sendRootHeight || view.Height < sendRootHeight+responseRootHeights) {
-		return verdict{protocol.TimeoutFault, "forwarded transfers return in blocks too late"}
-	}
-	return verdict{protocol.TimeoutWithholding, cause}
+	return timeoutReason{protocol.TimeoutFault, "blocks with spare capacity pass over forwarded transfers"}
 }
 
 // isAdmissible is false for a transfer that awaits undecided credits (S23), the replay table or a slot move.

@@ -26,10 +26,10 @@ func newTestDetector() (*ledgertest.Network, *censorshipDetector) {
 // Every second block stages a credit for the payer, which the next one drops. A transfer that needs the credit is then
 // inadmissible either before or after each block, so an honest leader includes it in none.
 func TestL3TransferThatAwaitsCreditsIsNotPassedOver(t *testing.T) {
-	for amount, isVerdictExpected := range map[protocol.Amount]bool{1: true, protocol.DevelopmentBalance + 1: false} {
+	for amount, isTimeoutExpected := range map[protocol.Amount]bool{1: true, protocol.DevelopmentBalance + 1: false} {
 		n, detector := newTestDetector()
 		payer, funder := n.Accounts[0][0], n.Accounts[1][0]
-		transfer, hasVerdict := n.NewTransfer(payer, funder.Address, amount), false
+		transfer, hasTimeout := n.NewTransfer(payer, funder.Address, amount), false
 		for index := range 4 * backlogTicks {
 			var draft ledger.Draft
 			if index%2 == 0 {
@@ -43,30 +43,30 @@ func TestL3TransferThatAwaitsCreditsIsNotPassedOver(t *testing.T) {
 			require.Len(t, execution.Block.Body.Staged, len(draft.Staged))
 			n.FinalizeBlock(execution)
 			detector.observeTick()
-			detector.reportOverdue(transfer, true, 0)
-			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
+			detector.reportOverdue(transfer, true)
+			hasTimeout = detector.observeBlock(detector.root, execution.Block, execution.State) != timeoutReason{} || hasTimeout
 		}
-		require.Equal(t, isVerdictExpected, hasVerdict, "amount %d", amount)
+		require.Equal(t, isTimeoutExpected, hasTimeout, "amount %d", amount)
 	}
 }
 
 // A lagging member forwards transfers whose payers do not exist yet, and the leader refuses them. The member checks
 // each one delay blocks after the block that creates its payer.
 func TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock(t *testing.T) {
-	for delay, isVerdictExpected := range []bool{false, false, false, false, false, true} {
+	for delay, isTimeoutExpected := range []bool{false, false, false, false, false, true} {
 		n, detector := newTestDetector()
-		funder, hasVerdict := n.Accounts[0][0], false
+		funder, hasTimeout := n.Accounts[0][0], false
 		var transfers []*protocol.Transfer
 		for index := range 4 * backlogTicks {
 			key := ledgertest.FindAccount(detector.root.Slots.SlotTable, 0, 100+index)
 			transfers = append(transfers, ledgertest.SignTransfer(detector.network, key, 1, n.Root.Timestamp.Add(ledgertest.MaxValidity), protocol.Payment{Payee: funder.Address, Amount: 1}))
 			execution := n.CommitBlock(0, n.NewTransfer(funder, key.Public(), 1))
 			if detector.observeTick(); index > delay {
-				detector.reportOverdue(transfers[index-delay], false, 0)
+				detector.reportOverdue(transfers[index-delay], false)
 			}
-			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
+			hasTimeout = detector.observeBlock(detector.root, execution.Block, execution.State) != timeoutReason{} || hasTimeout
 		}
-		require.Equal(t, isVerdictExpected, hasVerdict, "delay %d", delay)
+		require.Equal(t, isTimeoutExpected, hasTimeout, "delay %d", delay)
 	}
 }
 
@@ -74,7 +74,7 @@ func TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock(t *testing.T) {
 func TestL3ServedPayerExcusesOnlyARefusedTransfer(t *testing.T) {
 	for _, isIgnored := range []bool{false, true} {
 		n, detector := newTestDetector()
-		payer, hasVerdict := n.Accounts[0][0], false
+		payer, hasTimeout := n.Accounts[0][0], false
 		omitted := n.NewTransfer(payer, payer.Address, 1)
 		for index := range 4 * backlogTicks {
 			var transfers []*protocol.Transfer
@@ -83,9 +83,9 @@ func TestL3ServedPayerExcusesOnlyARefusedTransfer(t *testing.T) {
 			}
 			execution := n.CommitBlock(0, transfers...)
 			detector.observeTick()
-			detector.reportOverdue(omitted, isIgnored, 0)
-			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
+			detector.reportOverdue(omitted, isIgnored)
+			hasTimeout = detector.observeBlock(detector.root, execution.Block, execution.State) != timeoutReason{} || hasTimeout
 		}
-		require.Equal(t, isIgnored, hasVerdict)
+		require.Equal(t, isIgnored, hasTimeout)
 	}
 }

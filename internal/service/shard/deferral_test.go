@@ -30,7 +30,7 @@ func TestL3PayersThatAreCreatedLateCauseNoVoteAgainstTheLeader(t *testing.T) {
 			var submission rootnode.Submission
 			if packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil {
 				for _, vote := range submission.Items.Timeouts {
-					if vote.Reason == protocol.TimeoutWithholding {
+					if vote.Reason == protocol.TimeoutFault {
 						voters[packet.From] = true
 					}
 				}
@@ -82,7 +82,7 @@ func TestS23SmallPaymentToANewPayeeDoesNotWaitForAStalledCommittee(t *testing.T)
 }
 
 // The leader refuses the payer's excess, and then drains its backlog into blocks with spare capacity.
-func TestL3BurstOfOnePayerAtEveryMemberCausesNoWithholdingVote(t *testing.T) {
+func TestL3BurstOfOnePayerAtEveryMemberCausesNoFaultVote(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	n.world.RunFor(3 * time.Second)
 	term, busyCount := n.getTerm(), 0
@@ -90,7 +90,7 @@ func TestL3BurstOfOnePayerAtEveryMemberCausesNoWithholdingVote(t *testing.T) {
 		var submission rootnode.Submission
 		if packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil {
 			for _, vote := range submission.Items.Timeouts {
-				require.NotEqual(t, protocol.TimeoutWithholding, vote.Reason)
+				require.NotEqual(t, protocol.TimeoutFault, vote.Reason)
 			}
 		}
 		return hosttest.Link{Delay: 20 * time.Millisecond, Jitter: 60 * time.Millisecond}

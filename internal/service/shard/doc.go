@@ -27,7 +27,7 @@
 // A member whose forwarded transfer is overdue escalates it to its committee. Each member checks the signature and
 // admission itself, and sends the transfer to the leader. It judges only its own request, so false escalations
 // cannot depose an honest leader. Requests bypass the leader's queue and block size limit, so an honest leader can
-// include them under any load (inclusion.go). watchdog.go has the verdicts (L3).
+// include them under any load (inclusion.go). watchdog.go casts the timeout votes (L3).
 //
 // # Restarts
 //

@@ -152,9 +152,9 @@ func (m *Manager) prioritizeVotes() {
 }
 
 // ReportOverdue takes a verified transfer that the leader of its shard has ignored or refused.
-func (m *Manager) ReportOverdue(shard protocol.ShardID, transfer *protocol.Transfer, isIgnored bool, forwardRootHeight protocol.RootHeight) {
+func (m *Manager) ReportOverdue(shard protocol.ShardID, transfer *protocol.Transfer, isIgnored bool) {
 	if r := m.replicas[shard]; r != nil {
-		r.watchdog.censorship.reportOverdue(transfer, isIgnored, forwardRootHeight)
+		r.watchdog.censorship.reportOverdue(transfer, isIgnored)
 	}
 }
 

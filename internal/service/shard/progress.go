@@ -53,11 +53,11 @@ func (m *progressMonitor) getInputLimit() int { return m.limit - responseTicks }
 
 // observeRoot judges a final header whose proposal has not arrived. Otherwise a leader could send its blocks to
 // only a quorum, whose honest members are too few for a timeout. Finality may take another input limit.
-func (m *progressMonitor) observeRoot() verdict {
+func (m *progressMonitor) observeRoot() timeoutReason {
 	head := m.root.GetHead(m.shard)
 	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height <= head.Height })
 	if head.Height <= m.newest.Height {
-		return verdict{}
+		return timeoutReason{}
 	}
 	return m.observeHeader(head, m.getInputLimit())
 }
@@ -74,34 +74,34 @@ func (m *progressMonitor) observeCertificate(height protocol.Height) {
 	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height == height })
 }
 
-func (m *progressMonitor) observeTick() verdict {
+func (m *progressMonitor) observeTick() timeoutReason {
 	if m.Loop.Elapsed()-m.rootArrival > m.parameters.RootInterval*3/2 {
-		return verdict{}
+		return timeoutReason{}
 	}
 	m.now++
 	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, 2*m.getInputLimit()+1)
 	switch {
 	case len(m.pending) > 0:
 		if m.now >= m.pending[0].deadline {
-			return verdict{protocol.TimeoutFault, "a block has no certificate"}
+			return timeoutReason{protocol.TimeoutFault, "a block has no certificate"}
 		}
 		if len(m.pending) < proposer.MaxUncertifiedBlocks && m.now-m.newestTime >= m.limit {
-			return verdict{protocol.TimeoutSlow, "no block follows a large one"}
+			return timeoutReason{protocol.TimeoutSlow, "no block follows a large one"}
 		}
 	case m.isPipelineFull(): // Of certified headers.
 		m.expectBlock()
 	case m.newest.Closing && m.newest.Term == m.root.Shards[m.shard].Term.Number: // Only the root can end the term now.
 	case m.now-m.newestTime >= m.limit:
-		return verdict{protocol.TimeoutFault, "the leader proposes no block"}
+		return timeoutReason{protocol.TimeoutFault, "the leader proposes no block"}
 	}
-	return verdict{}
+	return timeoutReason{}
 }
 
 // observeProposal ignores a block that arrives after a higher one or its own finality: this member is the late one.
-func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) verdict {
+func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) timeoutReason {
 	header, previous := new(block.Header), m.newest
 	if header.Height <= previous.Height {
-		return verdict{}
+		return timeoutReason{}
 	}
 	extraTicks := countExtraTicks(proposer.CountPayments(block.Body.Transfers))
 	for height := previous.Height + 1; height <= header.Height; height++ {
@@ -116,20 +116,16 @@ func countExtraTicks(paymentCount int) int {
 }
 
 // observeHeader takes a header above newest, which may have been proposed delayTicks ago.
-func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks int) verdict {
+func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks int) timeoutReason {
 	previous, limit := m.newest, m.getInputLimit()+delayTicks
 	m.newest, m.newestTime = header, m.now
 	if index := len(m.rootHeights) - 1 - limit; index >= 0 && header.RootHeight < m.rootHeights[index] {
-		return verdict{protocol.TimeoutFault, "a block has a stale root height"}
+		return timeoutReason{protocol.TimeoutFault, "a block has a stale root height"}
 	}
-	// One source can withhold its credits from an honest leader, but not most of them at once.
-	switch overdueCount := m.countOverdueStreams(previous.Cursors, header, limit); {
-	case 2*overdueCount > len(m.streams):
-		return verdict{protocol.TimeoutWithholding, "the leader passes over the credits of most sources"}
-	case overdueCount > 0:
-		return verdict{protocol.TimeoutFault, "the leader passes over final credits"}
+	if m.countOverdueStreams(previous.Cursors, header, limit) > 0 {
+		return timeoutReason{protocol.TimeoutFault, "the leader passes over final credits"}
 	}
-	return verdict{}
+	return timeoutReason{}
 }
 
 // countOverdueStreams exempts a stream that advances in a block full of credits, and a source without a recent

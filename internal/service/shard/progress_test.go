@@ -37,33 +37,33 @@ func TestL4OnlyACertifiedClosingBlockEndsALeadersDuty(t *testing.T) {
 	}
 }
 
-func TestL3ProgressVerdicts(t *testing.T) {
+func TestL3ProgressTimeoutReasons(t *testing.T) {
 	for name, test := range map[string]struct {
-		editHeader      func(*protocol.ShardHeader)
-		isRootStalled   bool
-		areSourcesDead  bool
-		expectedVerdict verdict
+		editHeader     func(*protocol.ShardHeader)
+		isRootStalled  bool
+		areSourcesDead bool
+		expectedReason timeoutReason
 	}{
 		"honest leader": {editHeader: func(*protocol.ShardHeader) {}},
 		"stale root height": {
-			editHeader: func(h *protocol.ShardHeader) { h.RootHeight = 0 }, expectedVerdict: verdict{protocol.TimeoutFault, "a block has a stale root height"},
+			editHeader: func(h *protocol.ShardHeader) { h.RootHeight = 0 }, expectedReason: timeoutReason{protocol.TimeoutFault, "a block has a stale root height"},
 		},
 		"one stream is passed over": {
-			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] = 0 }, expectedVerdict: verdict{protocol.TimeoutFault, "the leader passes over final credits"},
+			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] = 0 }, expectedReason: timeoutReason{protocol.TimeoutFault, "the leader passes over final credits"},
 		},
 		"one stream advances too slowly": {
-			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] /= 4 }, expectedVerdict: verdict{protocol.TimeoutFault, "the leader passes over final credits"},
+			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] /= 4 }, expectedReason: timeoutReason{protocol.TimeoutFault, "the leader passes over final credits"},
 		},
 		"all streams are passed over": {
-			editHeader:      func(h *protocol.ShardHeader) { clear(h.Cursors) },
-			expectedVerdict: verdict{protocol.TimeoutWithholding, "the leader passes over the credits of most sources"},
+			editHeader:     func(h *protocol.ShardHeader) { clear(h.Cursors) },
+			expectedReason: timeoutReason{protocol.TimeoutFault, "the leader passes over final credits"},
 		},
 		"the sources are dead": {editHeader: func(h *protocol.ShardHeader) { clear(h.Cursors) }, areSourcesDead: true},
 		"the root is stalled":  {editHeader: func(h *protocol.ShardHeader) { clear(h.Cursors) }, isRootStalled: true},
 	} {
 		m, c, world := newTestMonitor()
-		var actual verdict
-		for height := protocol.Height(1); height < 4*progressTicks && actual == (verdict{}); height++ {
+		var actual timeoutReason
+		for height := protocol.Height(1); height < 4*progressTicks && actual == (timeoutReason{}); height++ {
 			world.RunFor(m.getTickInterval())
 			if height == 1 || height%2 == 1 && !test.isRootStalled {
 				var sources []*protocol.ShardHeader
@@ -81,7 +81,7 @@ func TestL3ProgressVerdicts(t *testing.T) {
 			actual = cmp.Or(m.observeTick(), m.observeProposal(&protocol.ShardBlock{Header: header}))
 			m.observeCertificate(height)
 		}
-		require.Equal(t, test.expectedVerdict, actual, name)
+		require.Equal(t, test.expectedReason, actual, name)
 	}
 }
 
@@ -106,11 +106,11 @@ func TestL3OnlyABacklogAtALowRateIsSlowness(t *testing.T) {
 		if test.isPipelineFull {
 			d.discardBacklog()
 		}
-		var actual verdict
+		var actual timeoutReason
 		for range backlogTicks {
 			actual = d.observeTick()
 		}
-		require.Equal(t, test.isSlow, actual.reason == protocol.TimeoutSlow, "%+v", test)
+		require.Equal(t, test.isSlow, actual.code == protocol.TimeoutSlow, "%+v", test)
 	}
 }
 

@@ -63,10 +63,10 @@ func (r *replica) observeRoot() {
 	}
 	r.updateLeaders()
 	if r.mustResign() {
-		r.watchdog.raiseVerdict(verdict{protocol.TimeoutFault, "this leader can add no block"})
+		r.watchdog.startTimeoutVote(timeoutReason{protocol.TimeoutFault, "this leader can add no block"})
 	}
 	if !r.barrier.CanExtendHead(r.getRecord()) { // Such members end the term exactly if the others are no quorum.
-		r.watchdog.judgeLeader(verdict{protocol.TimeoutFault, "this member has restarted and abstains"})
+		r.watchdog.judgeLeader(timeoutReason{protocol.TimeoutFault, "this member has restarted and abstains"})
 	}
 	r.reportReadiness()
 	r.scheduleWork()

@@ -181,9 +181,9 @@ func TestUnfairScoreOmittedVotesReachTheRoot(t *testing.T) {
 	filterMessages(n, func(packet hosttest.Packet, _ *shard.Vote) bool { return packet.From == omitted })
 	n.runUntil(func() bool { return n.root.Epoch == 4 }, time.Minute)
 	for _, other := range n.root.Validators {
-		require.GreaterOrEqual(t, n.root.Validators[omitted].Trust, other.Trust*99/100)
+		require.GreaterOrEqual(t, n.root.Validators[omitted].WorkShare, other.WorkShare*99/100)
 	}
-	require.Less(t, n.root.Validators[absent].Trust, n.root.Validators[omitted].Trust*9/10)
+	require.Less(t, n.root.Validators[absent].WorkShare, n.root.Validators[omitted].WorkShare*9/10)
 }
 
 func TestForgedForwardIsRefused(t *testing.T) {
@@ -227,7 +227,7 @@ func FuzzComparison(f *testing.F) {
 	codectest.Fuzz(f, &shard.Comparison{Proposals: make([]shard.SignedProposal, 1)})
 }
 
-func TestEquivocatingLeaderIsBanned(t *testing.T) {
+func TestEquivocatingLeaderIsPenalized(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	leader, follower := n.getTerm().Leader, n.getFollower()
 	var second *shard.Proposal
@@ -241,7 +241,7 @@ func TestEquivocatingLeaderIsBanned(t *testing.T) {
 		}
 		return false
 	})
-	n.runUntil(func() bool { return n.root.Validators[leader].Penalty.IsBanned }, 3*time.Second)
+	n.runUntil(func() bool { return n.root.Validators[leader].Penalty.HasEquivocated }, 3*time.Second)
 }
 
 func TestConflictingVoterIsPenalized(t *testing.T) {
@@ -256,7 +256,7 @@ func TestConflictingVoterIsPenalized(t *testing.T) {
 		}
 		return false
 	})
-	n.runUntil(func() bool { return n.root.Validators[follower].Penalty.IsActive(0) }, 3*time.Second)
+	n.runUntil(func() bool { return n.root.Validators[follower].Penalty.HasEquivocated }, 3*time.Second)
 	require.False(t, n.root.Validators[follower].Penalty.IsBanned)
 }
 

@@ -54,7 +54,7 @@ func (v *voter) observeFinalBlock(record *rootchain.ShardRecord, header *protoco
 }
 
 // isTooSlow reports whether this member should only fetch final blocks. It then verifies no signatures, and relays upload
-// nothing for it. Candidates never do so, because they are the quorum's reserve. The verdict holds for one term,
+// nothing for it. Candidates never do so, because they are the quorum's reserve. The decision holds for one term,
 // because a faulty leader can cause the misses, and the next leader may need the vote (L4).
 func (v *voter) isTooSlow(record *rootchain.ShardRecord) bool {
 	// The last part of a period lets the pause expire.

@@ -96,9 +96,9 @@ func (w *watchdog) observeRoot() {
 	switch {
 	case record.Nominee == nil || record.Nominee.ID != w.self:
 	case w.voteMeter.isTooSlowToLead():
-		w.raiseVerdict(verdict{protocol.TimeoutDecline, "this validator is too slow to lead at the present load"})
+		w.startTimeoutVote(timeoutReason{protocol.TimeoutDecline, "this validator is too slow to lead at the present load"})
 	case w.pipeline.hasRecentState():
-		w.raiseVerdict(verdict{protocol.TimeoutHandover, "this validator is ready to lead"})
+		w.startTimeoutVote(timeoutReason{protocol.TimeoutHandover, "this validator is ready to lead"})
 	}
 }
 
@@ -113,7 +113,7 @@ func (w *watchdog) observeTick() {
 		timer.tickCount++
 	}
 	if timer := w.silences[0]; timer.tickCount >= max(timer.limit, w.rootMeter.intervalTicks) {
-		w.judgeLeader(verdict{protocol.TimeoutFault, "the leader is silent"})
+		w.judgeLeader(timeoutReason{protocol.TimeoutFault, "the leader is silent"})
 	}
 	w.judgeLeader(w.progress.observeTick())
 	if w.progress.isPipelineFull() || w.progress.newest.Closing || w.root.IsThrottled(w.pipeline.shard) {
@@ -156,31 +156,29 @@ func (w *watchdog) observeFinalBlock(block *protocol.ShardBlock, state *ledger.S
 	}
 }
 
-// verdict is a reason to end the current term. The zero value stands for none.
-type verdict struct {
-	reason protocol.TimeoutReason
-	cause  string
+// timeoutReason is why this validator votes to end the current term. The zero value stands for none.
+type timeoutReason struct {
+	code  protocol.TimeoutReason
+	cause string
 }
 
-// judgeLeader ignores a verdict on this validator itself, whose vote would be a resignation.
-func (w *watchdog) judgeLeader(v verdict) {
-	if term := &w.getRecord().Term; v.cause == "" || term.Leader == w.self || !term.Committee.HasMember(w.self) {
+// judgeLeader ignores a reason against this validator itself, whose vote would be a resignation.
+func (w *watchdog) judgeLeader(reason timeoutReason) {
+	if term := &w.getRecord().Term; reason.cause == "" || term.Leader == w.self || !term.Committee.HasMember(w.self) {
 		return
 	}
-	if w.raiseVerdict(v); v.reason == protocol.TimeoutWithholding {
-		w.raiseVerdict(verdict{protocol.TimeoutFault, v.cause})
-	}
+	w.startTimeoutVote(reason)
 }
 
-func (w *watchdog) raiseVerdict(v verdict) {
+func (w *watchdog) startTimeoutVote(reason timeoutReason) {
 	if !w.barrier.IsSynced() {
 		return
 	}
-	if term := &w.getRecord().Term; w.latestVotes[v.reason].Term != term.Number {
-		w.Loop.Logger().Info("voted to end a term", "shard", w.pipeline.shard, "term", term.Number, "leader", term.Leader, "reason", v.reason, "cause", v.cause)
+	if term := &w.getRecord().Term; w.latestVotes[reason.code].Term != term.Number {
+		w.Loop.Logger().Info("voted to end a term", "shard", w.pipeline.shard, "term", term.Number, "leader", term.Leader, "reason", reason.code, "cause", reason.cause)
 	}
-	w.remainingTicks[v.reason] = responseTicks
-	w.castVote(v.reason)
+	w.remainingTicks[reason.code] = responseTicks
+	w.castVote(reason.code)
 }
 
 // castVote dates the vote by the root's clock, on which members agree even if their own clocks differ.

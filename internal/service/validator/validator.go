@@ -180,8 +180,8 @@ func (v *Validator) buildArchiveConfig(config *Config, ledgerConfig *ledger.Conf
 func (v *Validator) buildIngressConfig(config *Config, ledgerConfig *ledger.Config) ingress.Config {
 	return ingress.Config{
 		Loop: config.QueryLoop, Self: config.ID, Network: ledgerConfig.Network, Parameters: ledgerConfig.Parameters, View: v.Query,
-		OnOverdue: func(id protocol.ShardID, transfer *protocol.Transfer, isIgnored bool, forwardRootHeight protocol.RootHeight) {
-			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer, isIgnored, forwardRootHeight) })
+		OnOverdue: func(id protocol.ShardID, transfer *protocol.Transfer, isIgnored bool) {
+			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer, isIgnored) })
 		},
 	}
 }

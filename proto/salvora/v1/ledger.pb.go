@@ -1624,8 +1624,10 @@ type ValidatorStatus struct {
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The shard that it serves in the current epoch.
 	Committee uint32 `protobuf:"varint,2,opt,name=committee,proto3" json:"committee,omitempty"`
-	// 0 to 10,000.
+	// 0 to 10,000. Epochs with a correct vote raise it, and only a proof of misbehavior lowers it.
 	Trust uint32 `protobuf:"varint,3,opt,name=trust,proto3" json:"trust,omitempty"`
+	// 0 to trust: the share of its duties in the scoring window that it performed in time. Rewards follow it.
+	WorkShare uint32 `protobuf:"varint,7,opt,name=work_share,json=workShare,proto3" json:"work_share,omitempty"`
 	// Kilobytes per second.
 	Capacity uint64 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	ApiUrl   string `protobuf:"bytes,5,opt,name=api_url,json=apiUrl,proto3" json:"api_url,omitempty"`
@@ -1690,6 +1692,13 @@ func (x *ValidatorStatus) GetTrust() uint32 {
 	return 0
 }
 
+func (x *ValidatorStatus) GetWorkShare() uint32 {
+	if x != nil {
+		return x.WorkShare
+	}
+	return 0
+}
+
 func (x *ValidatorStatus) GetCapacity() uint64 {
 	if x != nil {
 		return x.Capacity
@@ -1739,15 +1748,13 @@ type ValidatorDetails struct {
 	SampleCount  uint32 `protobuf:"varint,6,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
 	VoteCount    uint32 `protobuf:"varint,7,opt,name=vote_count,json=voteCount,proto3" json:"vote_count,omitempty"`
 	LedTermCount uint32 `protobuf:"varint,8,opt,name=led_term_count,json=ledTermCount,proto3" json:"led_term_count,omitempty"`
-	// Terms in which a quorum saw it withhold work.
+	// Terms that ended by a timeout or a resignation. Each lowers its work share like 4 missed votes.
 	FailedTermCount uint32 `protobuf:"varint,9,opt,name=failed_term_count,json=failedTermCount,proto3" json:"failed_term_count,omitempty"`
-	// A validator gets full trust only if it was seated for the whole window.
+	// A validator gets a full work share only if it was seated for the whole window.
 	SeatedEpochCount uint32 `protobuf:"varint,10,opt,name=seated_epoch_count,json=seatedEpochCount,proto3" json:"seated_epoch_count,omitempty"`
 	WindowEpochCount uint32 `protobuf:"varint,11,opt,name=window_epoch_count,json=windowEpochCount,proto3" json:"window_epoch_count,omitempty"`
-	// The sample blocks that it missed while it was online. They count as votes for its trust.
-	ExcusedSampleCount uint32 `protobuf:"varint,12,opt,name=excused_sample_count,json=excusedSampleCount,proto3" json:"excused_sample_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ValidatorDetails) Reset() {
@@ -1853,13 +1860,6 @@ func (x *ValidatorDetails) GetSeatedEpochCount() uint32 {
 func (x *ValidatorDetails) GetWindowEpochCount() uint32 {
 	if x != nil {
 		return x.WindowEpochCount
-	}
-	return 0
-}
-
-func (x *ValidatorDetails) GetExcusedSampleCount() uint32 {
-	if x != nil {
-		return x.ExcusedSampleCount
 	}
 	return 0
 }
@@ -3071,17 +3071,19 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\thot_slots\x18\x0e \x03(\v2\x13.salvora.v1.HotSlotR\bhotSlots\"O\n" +
 	"\aHotSlot\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x120\n" +
-	"\x14transfers_per_second\x18\x02 \x01(\rR\x12transfersPerSecond\"\xe1\x01\n" +
+	"\x14transfers_per_second\x18\x02 \x01(\rR\x12transfersPerSecond\"\x80\x02\n" +
 	"\x0fValidatorStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1c\n" +
 	"\tcommittee\x18\x02 \x01(\rR\tcommittee\x12\x14\n" +
-	"\x05trust\x18\x03 \x01(\rR\x05trust\x12\x1a\n" +
+	"\x05trust\x18\x03 \x01(\rR\x05trust\x12\x1d\n" +
+	"\n" +
+	"work_share\x18\a \x01(\rR\tworkShare\x12\x1a\n" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x17\n" +
 	"\aapi_url\x18\x05 \x01(\tR\x06apiUrl\x12\x1a\n" +
 	"\bunseated\x18\x0f \x01(\bR\bunseated\x12\x18\n" +
 	"\aleaving\x18\x0e \x01(\bR\aleaving\x12\x1f\n" +
 	"\vroot_member\x18\x06 \x01(\bR\n" +
-	"rootMember\"\xe3\x03\n" +
+	"rootMember\"\xb7\x03\n" +
 	"\x10ValidatorDetails\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.salvora.v1.ValidatorStatusR\x06status\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3095,8 +3097,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x11failed_term_count\x18\t \x01(\rR\x0ffailedTermCount\x12,\n" +
 	"\x12seated_epoch_count\x18\n" +
 	" \x01(\rR\x10seatedEpochCount\x12,\n" +
-	"\x12window_epoch_count\x18\v \x01(\rR\x10windowEpochCount\x120\n" +
-	"\x14excused_sample_count\x18\f \x01(\rR\x12excusedSampleCount\"\xc1\x05\n" +
+	"\x12window_epoch_count\x18\v \x01(\rR\x10windowEpochCountJ\x04\b\f\x10\r\"\xc1\x05\n" +
 	"\x18GetNetworkStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x1c\n" +

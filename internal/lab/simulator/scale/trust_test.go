@@ -31,12 +31,12 @@ func startLimitedNetwork(t *testing.T, cores float64) *network {
 }
 
 func TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust(t *testing.T) {
-	const epochCount, minTrust = 17, reputation.Trust(8000)
+	const epochCount = 17
 	n := startLimitedNetwork(t, 0.002)
 	for range epochCount {
 		require.NoError(t, n.runFor(t.Context(), n.options.EpochDuration))
 		root := n.getNewestRoot().State
-		require.GreaterOrEqual(t, root.Validators[limitedID].Trust, minTrust, "epoch %d", root.Epoch)
+		require.Equal(t, reputation.MaxTrust, root.Validators[limitedID].Trust, "epoch %d", root.Epoch)
 		require.Equal(t, rootchain.Seated, root.Validators[limitedID].Membership.Status, "epoch %d", root.Epoch)
 	}
 	require.Positive(t, n.getNewestRoot().State.Validators[limitedID].Membership.HeartbeatTime)

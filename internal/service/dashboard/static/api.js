@@ -4,10 +4,10 @@
  * @typedef {{ committee: number, condition: string, transfers_per_second: number, commit_p99_ms: number,
  *   queued_payments: number, credit_backlog: string, quorum_capacity: number }} CommitteeHealth
  * @typedef {{ leader: number, members: number[], incoming_count: number, incoming_ready_count: number }} ShardStatus
- * @typedef {{ id: number, committee: number, trust: number, capacity: string, api_url: string, unseated: boolean,
- *   leaving: boolean }} ValidatorStatus
+ * @typedef {{ id: number, committee: number, trust: number, work_share: number, capacity: string, api_url: string,
+ *   unseated: boolean, leaving: boolean }} ValidatorStatus
  * @typedef {{ status: ValidatorStatus, address: string, bond: string, trust_reason: string, capacity_reason: string,
- *   sample_count: number, vote_count: number, excused_sample_count: number, led_term_count: number, failed_term_count: number,
+ *   sample_count: number, vote_count: number, led_term_count: number, failed_term_count: number,
  *   seated_epoch_count: number, window_epoch_count: number }} ValidatorDetails
  * @typedef {{ epoch: string, problems: string[], repairs: string[], health: CommitteeHealth[], shards: ShardStatus[],
  *   validators: ValidatorStatus[], validator_details?: ValidatorDetails, stale: boolean, fee: string }} NetworkStatus

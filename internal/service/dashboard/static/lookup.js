@@ -123,12 +123,13 @@ async function lookUpValidator(query) {
   const validator = details.status;
   const role = shards[validator.committee]?.leader === validator.id ? "leader" : "member";
   const evidence =
-    `${details.vote_count} votes on ${details.sample_count} sample blocks, ${details.excused_sample_count} missed while online and excused, ` +
+    `${details.vote_count} votes on ${details.sample_count} sample blocks, ` +
     `${details.led_term_count} terms led, ${details.failed_term_count} failed, ` +
     `seated for ${details.seated_epoch_count} of ${details.window_epoch_count} epochs`;
   return createDetails(`Validator ${validator.id}`, validator.api_url || "No public API", {
     Committee: validator.unseated ? "no seat" : `${validator.committee} (${role})`,
-    Trust: createExplained(formatTrust(validator.trust), `${details.trust_reason}: ${evidence}`),
+    Trust: createExplained(formatTrust(validator.trust), details.trust_reason),
+    "Work share": createExplained(formatTrust(validator.work_share), evidence),
     Capacity: createExplained(formatCapacity(Number(validator.capacity)), details.capacity_reason),
     "Next reshuffle": validator.leaving ? "leaves the committee" : validator.unseated ? "unknown" : "no move scheduled",
     Bond: formatInteger(details.bond),

@@ -43,8 +43,6 @@ function createCommitteeTable(network) {
   const rows = network.health.flatMap((health) => {
     const shard = network.shards[health.committee];
     if (!shard) return [];
-    const trustSum = shard.members.reduce((sum, id) => sum + (network.validators[id]?.trust ?? 0), 0);
-    const meanTrust = trustSum / Math.max(shard.members.length, 1);
     return {
       Committee: String(health.committee),
       Condition: createBadge(network.stale ? "unknown" : health.condition),
@@ -58,12 +56,25 @@ function createCommitteeTable(network) {
       }),
       Members: String(shard.members.length),
       Leader: createLookupLink(String(shard.leader)),
-      "Mean trust": network.validators.length > 0 ? createBar(meanTrust, MAX_TRUST, formatTrust(meanTrust)) : "unknown",
+      "Mean trust": createMeanScore(network, shard.members, "trust"),
+      "Mean work share": createMeanScore(network, shard.members, "work_share"),
       Capacity: network.stale ? "unknown" : createBar(health.quorum_capacity, maxCapacity, formatCapacity(health.quorum_capacity)),
       Handover: createHandover(shard),
     };
   });
   return createTable(rows);
+}
+
+/**
+ * @param {NetworkStatus} network
+ * @param {number[]} members
+ * @param {"trust" | "work_share"} score
+ * @returns {Content}
+ */
+function createMeanScore(network, members, score) {
+  if (network.validators.length === 0) return "unknown";
+  const mean = members.reduce((sum, id) => sum + (network.validators[id]?.[score] ?? 0), 0) / Math.max(members.length, 1);
+  return createBar(mean, MAX_TRUST, formatTrust(mean));
 }
 
 /**

@@ -71,7 +71,7 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 	})
 	n.Ingress = ingress.New(ingress.Config{
 		Loop: editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, View: n.Service,
-		OnOverdue: func(_ protocol.ShardID, transfer *protocol.Transfer, isIgnored bool, _ protocol.RootHeight) {
+		OnOverdue: func(_ protocol.ShardID, transfer *protocol.Transfer, isIgnored bool) {
 			if n.Overdue = append(n.Overdue, transfer); isIgnored {
 				n.Ignored = append(n.Ignored, transfer)
 			}
