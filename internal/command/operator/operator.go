@@ -93,11 +93,11 @@ func (o *Operator) Join(ctx context.Context) (*Status, error) {
 			return false, errors.New("the validator loses its seat, because it has signed two conflicting statements; another seat needs new keys")
 		}
 		isCurrent := isRegistered && request.Info == entry.ValidatorInfo && entry.Membership.Status != rootchain.Released
-		if isCurrent && !entry.Membership.IsExitRequested && !entry.Penalty.IsBanned {
-			return true, nil
-		}
 		if err := o.config.CheckPeerAddress(request.Info.PeerAddress); err != nil {
 			return false, err
+		}
+		if isCurrent && !entry.Membership.IsExitRequested && !entry.Penalty.IsBanned {
+			return true, nil
 		}
 		return false, o.submitRequest(ctx, state, request)
 	})
@@ -169,6 +169,10 @@ func (o *Operator) awaitStatus(ctx context.Context, isDone func(*rootchain.State
 	hasState := false
 	state, err := o.client.AwaitEpochState(ctx, func(state *rootchain.State) (bool, error) {
 		hasState = true
+		entry, _ := o.findEntry(state)
+		if err := o.config.CheckVotingKey(o.keys, entry.VotingKey); err != nil {
+			return false, err
+		}
 		return isDone(state)
 	})
 	if !hasState && errors.Is(ctx.Err(), context.DeadlineExceeded) {

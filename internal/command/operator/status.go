@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -57,8 +58,7 @@ func newStatus(state *rootchain.State, identity protocol.Address, balance protoc
 		Trust: entry.Trust, WorkShare: entry.WorkShare, Bond: m.Bond, IsExitRequested: m.IsExitRequested,
 		IsBanned: entry.Penalty.IsBanned, HasEquivocated: entry.Penalty.HasEquivocated, Forfeit: entry.Penalty.ComputeForfeit(m.Bond),
 	}
-	// The state of epoch 0 has no evidence, so CheckExit would count every validator as offline.
-	if err := rootchain.CheckExit(state, id); err != nil && state.Epoch > 0 && m.IsExitRequested && m.Status == rootchain.Seated {
+	if err := rootchain.CheckExit(state, id); err != nil && !errors.Is(err, rootchain.ErrNoSample) && m.IsExitRequested && m.Status == rootchain.Seated {
 		status.ExitWait = err.Error()
 	}
 	if err := rootchain.CheckAdmission(state, id); err != nil && m.Status == rootchain.Waiting {

@@ -2,18 +2,24 @@ package rootchain
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/salvora/salvora/protocol"
 )
 
+// ErrNoSample reports a wait that only the evidence of a later epoch can decide.
+var ErrNoSample = errors.New("the last epoch holds no sample block that shows which validators run")
+
 // seatCounts counts seats by what their holders contribute to progress. A validator without evidence, such as a joiner
 // that may never have started, contributes nothing, but may need connections.
 type seatCounts struct {
 	total, running, reachable, outboundOnly int
+	unreachable                             int // Those that have a peer address, and do not count as running.
 	// hasStopped holds, by ID, who has missed the latest sample or is in a stalled committee. A vote of the last epoch may be much older.
-	hasStopped []bool
-	hasNewSeat bool // An admitted validator has not completed its first epoch.
+	hasStopped   []bool
+	hasNewSeat   bool // An admitted validator has not completed its first epoch.
+	isOptimistic bool // Validators without a sample in the last epoch count as running.
 }
 
 func hasRecentHeartbeat(s *State, m *Membership) bool {
@@ -26,7 +32,7 @@ func wasOnline(s *State, id protocol.ValidatorID) bool {
 }
 
 func (c *seatCounts) isRunning(s *State, id protocol.ValidatorID) bool {
-	return wasOnline(s, id) && !c.hasStopped[id]
+	return (wasOnline(s, id) || c.isOptimistic && !s.Evidence.IsSampledInNewestEpoch(id)) && !c.hasStopped[id]
 }
 
 // addSeat adds change to each count that includes validator id.
@@ -39,12 +45,16 @@ func (c *seatCounts) addSeat(s *State, id protocol.ValidatorID, change int) {
 	switch hasAddress := s.Validators[id].PeerAddress != ""; {
 	case hasAddress && isRunning:
 		c.reachable += change
-	case !hasAddress && (countAbsentEpochs(s, id) == 0 || s.Evidence.GetEvidence(id).Samples == 0):
+	case hasAddress:
+		c.unreachable += change
+	case countAbsentEpochs(s, id) == 0 || s.Evidence.GetEvidence(id).Samples == 0:
 		c.outboundOnly += change
 	}
 }
 
-func countSeats(s *State) (counts seatCounts) {
+func countSeats(s *State) seatCounts { return addSeats(s, seatCounts{}) }
+
+func addSeats(s *State, counts seatCounts) seatCounts {
 	counts.hasStopped = make([]bool, len(s.Validators))
 	for _, record := range s.Shards {
 		stopped := record.Absent
@@ -71,8 +81,26 @@ func (c *seatCounts) checkRootQuorum() error {
 
 // CheckAdmission returns why the waiting validator id may not take the next seat.
 func CheckAdmission(s *State, id protocol.ValidatorID) error {
-	counts := countSeats(s)
-	return cmp.Or(checkAdmission(s, counts, &s.Validators[id]), checkPendingRelease(s, counts, &s.Validators[id]))
+	return explainWait(s, func(counts seatCounts) error {
+		return cmp.Or(checkAdmission(s, counts, &s.Validators[id]), checkPendingRelease(s, counts, &s.Validators[id]))
+	})
+}
+
+// explainWait returns an error if check does. A validator without a sample does not count as running, but that is
+// no sign that it has stopped, so the error names only a cause that would remain if it runs.
+func explainWait(s *State, check func(seatCounts) error) error {
+	if check(countSeats(s)) == nil {
+		return nil
+	}
+	return cmp.Or(check(addSeats(s, seatCounts{isOptimistic: true})), ErrNoSample)
+}
+
+func (c *seatCounts) checkOutboundOnlyShare() error {
+	err := protocol.CheckOutboundOnlyShare(c.outboundOnly, c.reachable)
+	if err != nil && c.unreachable > 0 {
+		return fmt.Errorf("%w; %d more have one, but are offline or in a stalled committee", err, c.unreachable)
+	}
+	return err
 }
 
 // checkPendingRelease returns an error if validator must wait for a release, after which the root does not need its vote.
@@ -110,7 +138,8 @@ func findReleaseCandidate(s *State, counts *seatCounts) (id protocol.ValidatorID
 // It does so for one joiner at a time, because each may have stopped since.
 func checkAdmission(s *State, counts seatCounts, validator *Validator) error {
 	if validator.PeerAddress == "" {
-		if err := protocol.CheckOutboundOnlyShare(counts.outboundOnly+1, counts.reachable); err != nil {
+		counts.outboundOnly++
+		if err := counts.checkOutboundOnlyShare(); err != nil {
 			return err
 		}
 	}
@@ -132,10 +161,11 @@ func CheckExit(s *State, id protocol.ValidatorID) error {
 	if !wasOnline(s, id) && s.Evidence.IsSampledInNewestEpoch(id) {
 		return nil
 	}
-	counts := countSeats(s)
-	counts.addSeat(s, id, -1)
-	if err := counts.checkRootQuorum(); err != nil || s.Validators[id].PeerAddress == "" {
-		return err
-	}
-	return protocol.CheckOutboundOnlyShare(counts.outboundOnly, counts.reachable)
+	return explainWait(s, func(counts seatCounts) error {
+		counts.addSeat(s, id, -1)
+		if err := counts.checkRootQuorum(); err != nil || s.Validators[id].PeerAddress == "" {
+			return err
+		}
+		return counts.checkOutboundOnlyShare()
+	})
 }

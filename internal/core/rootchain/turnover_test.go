@@ -25,6 +25,28 @@ func (d membershipDriver) seatJoiner(isOutboundOnly bool) {
 	d.closeEpochsUntil(func() bool { return d.hasSeat(id) })
 }
 
+func TestWaitBeforeTheFirstSampleBlamesNoValidator(t *testing.T) {
+	d := newMembershipDriver(t, 4, 1)
+	d.VotingKeys = append(d.VotingKeys, newOperatorKeys(4).voting)
+	d.commitDeposit(newOperatorKeys(4).identity.Public())
+	d.commitRequest(4, func(request *protocol.MembershipRequest) { request.Info.PeerAddress = "" })
+	for range 2 {
+		require.ErrorIs(t, rootchain.CheckAdmission(d.State, 4), rootchain.ErrNoSample)
+		require.ErrorIs(t, rootchain.CheckExit(d.State, 0), rootchain.ErrNoSample)
+		d.closeEpoch()
+	}
+	d.closeEpochsUntil(func() bool { return d.hasSeat(4) })
+}
+
+func TestOutboundOnlyJoinerIsToldOfStalledValidators(t *testing.T) {
+	d := newMembershipDriver(t, 4, 1)
+	id := d.joinValidator()
+	d.commitRequest(id, func(request *protocol.MembershipRequest) { request.IsExit, request.Info.PeerAddress = true, "" })
+	d.isDisconnected[0] = true
+	d.runUntil(func() bool { return d.State.IsStalled(0) })
+	require.ErrorContains(t, rootchain.CheckAdmission(d.State, id), "4 more have one, but are offline or in a stalled committee")
+}
+
 func TestS13ExitWaitsForAReachableReplacement(t *testing.T) {
 	d := newMembershipDriver(t, 4, 1)
 	for range 4 {

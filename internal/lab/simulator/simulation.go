@@ -155,8 +155,8 @@ func (s *simulation) repeatUntilHealing(meanInterval time.Duration, callback fun
 
 // observeUpdate checks a root state that is final on some validator.
 func (s *simulation) observeUpdate(update *rootchain.Update) error {
-	state := update.State
-	isNew := state.Height > s.chain.GetLatest().Height
+	state, previous := update.State, s.chain.GetLatest()
+	isNew := state.Height > previous.Height
 	if err := s.chain.ObserveUpdate(update); err != nil || !isNew {
 		return err
 	}
@@ -171,6 +171,9 @@ func (s *simulation) observeUpdate(update *rootchain.Update) error {
 		m.recordViolation(m.signer.CheckFinalVotes())
 		if penalty := state.Validators[m.id].Penalty; penalty != (rootchain.Penalty{}) {
 			m.recordViolation(fmt.Errorf("S6: penalty %+v for an honest validator", penalty))
+		}
+		if int(m.id) < len(previous.Validators) && state.Validators[m.id].Trust < previous.Validators[m.id].Trust {
+			m.recordViolation(fmt.Errorf("S15: an honest validator's trust fell to %d", state.Validators[m.id].Trust))
 		}
 	}
 	s.injector.observeBlock(state)

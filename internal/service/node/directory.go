@@ -24,14 +24,21 @@ type peerDirectory struct {
 	endpoints []transport.Endpoint // By validator ID.
 }
 
+// storedLookup is the content of the file peerFileName.
+type storedLookup struct {
+	peerDirectory
+	entry protocol.ValidatorInfo // This validator's own.
+}
+
 // Code implements codec.Value.
-func (d *peerDirectory) Code(c *codec.Codec) {
-	c.Version("peer directory", 1)
-	codec.Uint(c, &d.height)
-	codec.ListFunc(c, &d.endpoints, protocol.MaxValidators, func(c *codec.Codec, endpoint *transport.Endpoint) {
+func (l *storedLookup) Code(c *codec.Codec) {
+	c.Version("peer directory", 2)
+	codec.Uint(c, &l.height)
+	codec.ListFunc(c, &l.endpoints, protocol.MaxValidators, func(c *codec.Codec, endpoint *transport.Endpoint) {
 		endpoint.Identity.Code(c)
 		c.Text(&endpoint.Address, protocol.MaxEndpointSize)
 	})
+	l.entry.Code(c)
 }
 
 func getEndpoint(info *protocol.ValidatorInfo) transport.Endpoint {
@@ -71,31 +78,40 @@ func (d *peerDirectory) assignID(identity *Identity) bool {
 // loadPeerDirectory returns a directory that lists identity, and sets identity.ID. Peers accept only
 // registered validators, so one that is not in the genesis finds its ID as a light client (S10).
 func loadPeerDirectory(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*peerDirectory, error) {
-	peers, registry := new(peerDirectory), identity.Genesis.ListRegistry()
-	for _, info := range registry {
-		peers.endpoints = append(peers.endpoints, getEndpoint(&info))
+	lookup, err := findRegistration(ctx, config, identity, data, logger)
+	if err != nil {
+		return nil, err
 	}
-	if peers.assignID(identity) {
-		return peers, identity.checkRegistration(config, registry[identity.ID])
+	lookup.assignID(identity)
+	return &lookup.peerDirectory, identity.checkRegistration(config, lookup.entry)
+}
+
+// findRegistration reads the genesis, the stored lookup or the network, whichever is the first to list identity.
+func findRegistration(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*storedLookup, error) {
+	lookup, registry, address := new(storedLookup), identity.Genesis.ListRegistry(), identity.Keys.Identity.Public()
+	for _, info := range registry {
+		if lookup.endpoints = append(lookup.endpoints, getEndpoint(&info)); info.Identity == address {
+			lookup.entry = info
+		}
+	}
+	if lookup.entry.Identity == address {
+		return lookup, nil
 	}
 	stored, err := storage.ReadFile(data, peerFileName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, storage.ErrCorrupt) {
 		return nil, err
 	}
-	if peers = new(peerDirectory); err == nil && codec.Decode(stored, peers) == nil && peers.assignID(identity) {
-		return peers, nil
+	if lookup = new(storedLookup); err == nil && codec.Decode(stored, lookup) == nil && lookup.entry.Identity == address {
+		return lookup, nil
 	}
 	state, err := awaitRegistration(ctx, config, identity, data, logger)
 	if err != nil {
 		return nil, fmt.Errorf("key_file: no validator in %s has the keys in %s, and the lookup failed: %w", config.GenesisFile, config.KeyFile, err)
 	}
-	peers = new(peerDirectory)
-	peers.updateFrom(state)
-	peers.assignID(identity)
-	if err := identity.checkRegistration(config, state.Validators[identity.ID].ValidatorInfo); err != nil {
-		return nil, err
-	}
-	return peers, storage.WriteFile(data, peerFileName, codec.Encode(peers))
+	id, _ := state.FindIdentity(address)
+	lookup = &storedLookup{entry: state.Validators[id].ValidatorInfo}
+	lookup.updateFrom(state)
+	return lookup, storage.WriteFile(data, peerFileName, codec.Encode(lookup))
 }
 
 // awaitRegistration needs no proof of the heads, because a halted root may need this validator's vote to resume.

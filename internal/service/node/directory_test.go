@@ -10,7 +10,9 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -25,6 +27,20 @@ func TestValidatorReleasedInGenesisStartsWithoutALookup(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, peers.endpoints, 2)
 	require.EqualValues(t, 1, identity.ID)
+}
+
+func TestJoinerWithAStoredLookupIsCheckedLikeAFounder(t *testing.T) {
+	registered, disk := keys.GenerateValidator(), storagetest.NewMemoryFS()
+	lookup := &storedLookup{entry: registered.BuildInfo("", "")}
+	lookup.endpoints = append(lookup.endpoints, getEndpoint(&lookup.entry))
+	require.NoError(t, storage.WriteFile(disk, peerFileName, codec.Encode(lookup)))
+	loadDirectory := func(config *Config, secrets *keys.Validator) error {
+		_, err := loadPeerDirectory(t.Context(), config, &Identity{Genesis: new(protocol.Genesis), Keys: secrets}, disk, slog.New(slog.DiscardHandler))
+		return err
+	}
+	require.NoError(t, loadDirectory(new(Config), registered))
+	require.ErrorContains(t, loadDirectory(new(Config), &keys.Validator{Identity: registered.Identity, Voting: keys.GenerateValidator().Voting}), "another voting key")
+	require.ErrorContains(t, loadDirectory(&Config{PeerListenAddress: "127.0.0.1:7000"}, registered), "set peer_address")
 }
 
 func TestFounderWhoseAddressKindHasChangedNeedsPeerAddress(t *testing.T) {

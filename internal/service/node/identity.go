@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/protocol"
 )
@@ -35,11 +36,20 @@ func loadIdentity(config *Config) (*Identity, error) {
 
 // checkRegistration checks that the keys and config agree with the registry entry.
 func (i *Identity) checkRegistration(config *Config, entry protocol.ValidatorInfo) error {
-	if entry.VotingKey != i.Keys.Voting.Public() {
-		return fmt.Errorf("key_file: validator %d is registered with another voting key than the one in %s", i.ID, config.KeyFile)
+	if err := config.CheckVotingKey(i.Keys, entry.VotingKey); err != nil {
+		return err
 	}
 	if err := config.CheckPeerAddress(config.GetAddresses().ApplyTo(entry).PeerAddress); err != nil {
 		return fmt.Errorf(`%w; set peer_address to the current address, or to "" for an outbound-only validator`, err)
+	}
+	return nil
+}
+
+// CheckVotingKey returns an error unless secrets, the contents of KeyFile, hold the voting key that is registered for their identity.
+func (c *Config) CheckVotingKey(secrets *keys.Validator, registered crypto.BLSPublicKey) error {
+	if registered != secrets.Voting.Public() {
+		return fmt.Errorf("key_file: %s is registered with another voting key than the one in %s; restore that file from a backup",
+			protocol.Address(secrets.Identity.Public()), c.KeyFile)
 	}
 	return nil
 }
