@@ -34,6 +34,13 @@ func TestSettledRegistryCanStartANetwork(t *testing.T) {
 	require.ErrorContains(t, l.RemoveValidators([]protocol.Address{registry[1].Identity}), "none of the 7 seated")
 }
 
+func TestPendingForfeitGoesToTheRewardPool(t *testing.T) {
+	l := new(Ledger)
+	payouts := l.settleRegistry([]Validator{{Bond: 1000, Owed: 7, Forfeit: 30}, {Bond: 1000, Forfeit: 1000}, {Bond: 1000, Forfeit: 1000, IsBanned: true}})
+	require.Equal(t, []protocol.Payment{{Amount: 977}}, payouts)
+	require.EqualValues(t, 2030, l.RewardPool)
+}
+
 func TestReleasedValidatorGetsASeatWhereTheGenesisNeedsItsPeerAddress(t *testing.T) {
 	registry := []Validator{{IsSeated: true}, {IsSeated: true}, {IsSeated: true}, {IsReleased: true}, {IsReleased: true}}
 	for id := range registry {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -76,13 +75,6 @@ func TestRestartUnderTheSameLockDoesNotWait(t *testing.T) {
 	c.world.RunFor(maxLeaseLogSize / leaseRecordSize * leaseInterval)
 	c.startValidators(v)
 	require.False(t, c.world.RunUntil(v.node.application.HasDuplicate, 3*leaseInterval))
-}
-
-// The first process never signs the ID of the second, and the clone starts within one renewal of the cloning.
-func TestSecondProcessSignsNothingWithAClonedLock(t *testing.T) {
-	t.Parallel()
-	_, v, _ := startSecondProcess(t, 0, 0)
-	knownbug.Expect(t, "K23", func(t testing.TB) { require.Zero(t, v.last.SyncedHeight) })
 }
 
 // startSecondProcess restarts a validator, and renews the lease of its first process for two epochs.

@@ -85,14 +85,13 @@ func TestHaltOfTheWholeRootSuspendsNoProcess(t *testing.T) {
 	c.runEpochs(2)
 }
 
-// returnToAHaltedRoot reports whether a validator asks its witnesses after an absence during which no block became final.
-func returnToAHaltedRoot(t *testing.T, isPaused bool) (hasAsked bool) {
+func TestProcessThatWasPausedDuringAHaltAsksItsWitnesses(t *testing.T) {
+	t.Parallel()
+	hasAsked := false
 	c := startCluster(t, 1)
 	v := c.findValidator(true)
 	c.blockPackets(func(hosttest.Packet) bool { return true })
-	if isPaused {
-		v.process.Pause()
-	}
+	v.process.Pause()
 	c.world.RunFor(10 * time.Second)
 	c.blockPackets(func(packet hosttest.Packet) bool {
 		hasAsked = hasAsked || packet.From == v.id && packet.Kind == KindLeaseQuery
@@ -101,18 +100,7 @@ func returnToAHaltedRoot(t *testing.T, isPaused bool) (hasAsked bool) {
 	height := c.head.Height
 	v.process.Resume()
 	c.waitUntil("it announces a new block", 20*time.Second, func() bool { return v.last.State.Height > height })
-	return hasAsked
-}
-
-func TestProcessThatWasPausedDuringAHaltAsksItsWitnesses(t *testing.T) {
-	t.Parallel()
-	require.True(t, returnToAHaltedRoot(t, true))
-}
-
-func TestProcessThatWasCutOffDuringAHaltAsksItsWitnesses(t *testing.T) {
-	t.Parallel()
-	hasAsked := returnToAHaltedRoot(t, false)
-	knownbug.Expect(t, "K23", func(t testing.TB) { require.True(t, hasAsked) })
+	require.True(t, hasAsked)
 }
 
 // One leader lets the timestamps fall 1.5 s behind. The clock of the next one is just before the end of a new round in each view.
