@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -57,8 +58,14 @@ func TestStatusReportsAHandoverThatOutlastsTheBondLock(t *testing.T) {
 
 func TestStatusReportsNoExitWaitBeforeTheFirstEvidence(t *testing.T) {
 	state := &rootchain.State{Validators: make([]rootchain.Validator, 4)}
-	state.Validators[0].Membership.IsExitRequested = true
-	require.Empty(t, newStatus(state, protocol.Address{}, 0, t.TempDir()).ExitWait)
-	state.Epoch = 1
+	state.Validators[0].Membership.IsExitRequested, state.Parameters.WindowEpochs = true, 8
+	for state.Epoch = range 2 {
+		require.Empty(t, newStatus(state, protocol.Address{}, 0, t.TempDir()).ExitWait)
+	}
+	var sample reputation.ShardTally
+	sample.AddVotes([]protocol.ValidatorID{0, 1, 2, 3}, protocol.Bitmap{0b0111})
+	tally := reputation.NewTally(4)
+	tally.AddShard(sample)
+	state.Evidence = state.Evidence.Advance(tally, 8)
 	require.Contains(t, newStatus(state, protocol.Address{}, 0, t.TempDir()).ExitWait, "would be offline")
 }

@@ -19,7 +19,7 @@ type seatCounts struct {
 	// hasStopped holds, by ID, who has missed the latest sample or is in a stalled committee. A vote of the last epoch may be much older.
 	hasStopped   []bool
 	hasNewSeat   bool // An admitted validator has not completed its first epoch.
-	isOptimistic bool // Validators without a sample in the last epoch count as running.
+	isOptimistic bool // Founders and former voters count as running if they had no sample in the last epoch.
 }
 
 func hasRecentHeartbeat(s *State, m *Membership) bool {
@@ -32,7 +32,8 @@ func wasOnline(s *State, id protocol.ValidatorID) bool {
 }
 
 func (c *seatCounts) isRunning(s *State, id protocol.ValidatorID) bool {
-	return (wasOnline(s, id) || c.isOptimistic && !s.Evidence.IsSampledInNewestEpoch(id)) && !c.hasStopped[id]
+	isAssumed := c.isOptimistic && s.Validators[id].ProbationEpochs < s.Parameters.WindowEpochs && !s.Evidence.IsSampledInNewestEpoch(id)
+	return (wasOnline(s, id) || isAssumed) && !c.hasStopped[id]
 }
 
 // addSeat adds change to each count that includes validator id.
