@@ -57,7 +57,7 @@ func TestStatusReportsAHandoverThatOutlastsTheBondLock(t *testing.T) {
 }
 
 func TestStatusReportsNoExitWaitBeforeTheFirstEvidence(t *testing.T) {
-	state := &rootchain.State{Validators: make([]rootchain.Validator, 4)}
+	state := &rootchain.State{Validators: make([]rootchain.Validator, 4), Assignment: new(rootchain.Assignment)}
 	state.Validators[0].Membership.IsExitRequested, state.Parameters.WindowEpochs = true, 8
 	for state.Epoch = range 2 {
 		require.Empty(t, newStatus(state, protocol.Address{}, 0, t.TempDir()).ExitWait)
