@@ -17,7 +17,7 @@ type pageResult struct {
 	Payouts        []treasuryPayoutResult `json:"payouts"`
 	OpeningBalance *protocol.Amount       `json:"opening_balance,omitempty"`
 	Cursor         protocol.FeedCursor    `json:"cursor"`
-	// IsBalanceChecked is set on the last page of a history whose events explain a verified balance.
+	// IsBalanceChecked is set on the last page of a history that is proved complete.
 	IsBalanceChecked bool `json:"balance_checked,omitempty"`
 	// BeforeMigration is set on the last page of a history. The opening balance includes its events.
 	BeforeMigration *pageResult `json:"before_migration,omitempty"`
@@ -41,6 +41,8 @@ type eventResult struct {
 	Payer        protocol.Address    `json:"payer"`
 	Payees       []protocol.Address  `json:"payees"`
 	ID           protocol.TransferID `json:"id"`
+	// DebitIndex counts the transfers of Payer. Formats 1 to 3 have none.
+	DebitIndex protocol.DebitIndex `json:"debit_index,omitzero"`
 	referenceResult
 	Shard  protocol.ShardID `json:"shard"`
 	Height protocol.Height  `json:"height"`
@@ -73,7 +75,7 @@ func newPageResult(address protocol.Address, page *client.PaymentPage) *pageResu
 		result.Events[index] = eventResult{
 			Time: event.Timestamp.Time(), Status: event.Status.String(), Received: event.Received, Sent: event.Sent,
 			Fee: event.Fee, AccountPrice: event.AccountPrice,
-			Payer: transfer.Payer, ID: transfer.ID, referenceResult: newReferenceResult(transfer.Reference),
+			Payer: transfer.Payer, ID: transfer.ID, DebitIndex: event.DebitIndex, referenceResult: newReferenceResult(transfer.Reference),
 			Shard: event.Shard, Height: event.Offset.GetHeight(), Index: event.Offset.GetIndex(),
 		}
 		for _, payment := range transfer.Payments {

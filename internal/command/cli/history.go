@@ -36,7 +36,7 @@ func (r *accountReader) newReadCommand(use, summary string, timeout time.Duratio
 		}
 		err := run(ctx, command)
 		if gap, isGap := errors.AsType[*client.GapError](err); isGap {
-			return fmt.Errorf("%w. Ask another gateway, or skip the missing blocks with --cursor %s", err, gap.ResumeCursor)
+			return fmt.Errorf("%w. Ask another gateway, or accept the loss with --cursor %s", err, gap.ResumeCursor)
 		}
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/csvtable"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -104,16 +105,10 @@ func (r *Report) WriteOutcomes(writer io.Writer) error {
 			id = paid.id.String()
 		}
 		table = append(table, []string{
-			strconv.Itoa(row.LineNumber), r.getStatus(paid), id, row.Payee.String(), row.Amount.String(), quoteReference(row.Reference),
+			strconv.Itoa(row.LineNumber), r.getStatus(paid), id, row.Payee.String(), row.Amount.String(), csvtable.QuoteText(row.Reference),
 		})
 	}
 	return csv.NewWriter(writer).WriteAll(table)
-}
-
-// quoteReference returns a Go string literal, which a spreadsheet takes for neither a formula, a number nor a
-// date. It has no semicolon, at which a spreadsheet may start a new cell.
-func quoteReference(reference string) string {
-	return strings.ReplaceAll(strconv.Quote(reference), ";", `\x3b`)
 }
 
 // checkOutcomes names the rows whose outcome is unknown, or else those whose transfer has failed.

@@ -29,7 +29,7 @@ type Request struct {
 	Address protocol.Address
 	// Start is the genesis cursor, or a cursor of the account's feed from before the period.
 	Start protocol.FeedCursor
-	// The period includes From and excludes To. By default, it begins at Start and ends at the newest root block.
+	// The period includes From and excludes To. By default, it has every event after Start, up to the newest root block.
 	From, To protocol.Timestamp
 	// Timeout bounds each wait for a shard.
 	Timeout time.Duration
@@ -53,7 +53,7 @@ type Entry struct {
 
 // Read returns a proved statement, or an error that says what cannot be proved.
 func Read(ctx context.Context, request Request) (*Statement, error) {
-	r := &reader{Request: request, later: protocol.NewAccountTotals(0, 0)}
+	r := &reader{Request: request, startsAtCursor: request.From == 0, later: protocol.NewAccountTotals(0, 0)}
 	if err := r.setStart(); err != nil {
 		return nil, err
 	}
@@ -73,7 +73,9 @@ func Read(ctx context.Context, request Request) (*Statement, error) {
 // reader is one call of Read.
 type reader struct {
 	Request
-	heads *client.Heads // Each is of time To or later, so the period ends before them.
+	// startsAtCursor keeps an event that was not final or settled at a feed's cursor, although its block time is before From.
+	startsAtCursor bool
+	heads          *client.Heads // Each is of time To or later, so the period ends before them.
 
 	entries  []Entry
 	cut      protocol.FeedCursor    // After the events before To. buildStatement sets its totals.
@@ -149,7 +151,7 @@ func (r *reader) addPage(page *client.PaymentPage) error {
 			r.later = r.later.Add(entry.AccountTotals)
 			continue
 		}
-		if r.cut = r.cut.Advance(entry.Effect); entry.Timestamp >= r.From {
+		if r.cut = r.cut.Advance(entry.Effect); entry.Timestamp >= r.From || r.startsAtCursor {
 			r.entries = append(r.entries, entry)
 		}
 	}

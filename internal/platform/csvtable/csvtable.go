@@ -1,4 +1,4 @@
-// Package csvtable reads CSV files as people and spreadsheets save them: with any common delimiter, line
+// Package csvtable quotes text for spreadsheets, and reads CSV files as people and spreadsheets save them: with any common delimiter, line
 // ending and column order, with titles and with empty rows. Its errors name the line.
 package csvtable
 
