@@ -15,32 +15,33 @@ import (
 
 // linkRoot accepts a final header only as part of the client's chain (S25). Consecutive blocks need no request.
 //
-// The tip moves only to a block that is not stale, and an older block must be an ancestor of the tip. So a node that
-// replays a lost chain gets its proof refused, but can neither lead the client onto that chain nor cause ErrForked.
+// The tip moves only to a block that is not stale, and an older block must be an ancestor of a tip that is not stale. So a
+// node that replays a lost chain gets its proof refused, and can neither hide the fork nor cause ErrForked.
 func (v *verifier) linkRoot(ctx context.Context, node *endpoint, header *protocol.RootHeader) error {
 	reference := header.GetReference()
-	for hasFetchedTip := false; ; {
+	for isTipFresh := false; ; {
 		tip := v.chain.getTip()
 		switch {
 		case v.directory.ctx.Err() != nil:
 			return context.Cause(v.directory.ctx)
-		case tip.covers(header.Timestamp):
+		case tip.covers(header.Timestamp) && (isTipFresh || v.isTipRecent(v.maxAge)):
 			err := v.checkAncestors(ctx, node, tip, reference)
 			if errors.Is(err, ErrForked) {
 				return fmt.Errorf("%w: root block %s is not in the live chain", protocol.ErrInvalidProof, reference)
 			}
 			return err
-		case header.Timestamp >= tip.getNewest().Timestamp && v.checkAge(ctx, header.Timestamp, time.Now()) == nil:
+		case header.Timestamp >= tip.getNewest().Timestamp && v.light.IsRecent(header.Epoch) && v.checkAge(ctx, header.Timestamp, time.Now()) == nil:
 			if err := v.advanceTip(ctx, node, tip, header); err != nil {
 				return err
 			}
-		case hasFetchedTip:
+			isTipFresh = v.chain.getTip().covers(header.Timestamp)
+		case isTipFresh:
 			return fmt.Errorf("%w: the node's newest root block is older than its block %s", receipt.ErrBehind, reference)
 		default:
 			if err := v.fetchTip(ctx, node); err != nil {
 				return err
 			}
-			hasFetchedTip = true
+			isTipFresh = true
 		}
 	}
 }
@@ -87,7 +88,7 @@ func (v *verifier) prefetchAncestors(ctx context.Context, node *endpoint, header
 	for _, header := range headers {
 		references = append(references, header.GetReference())
 	}
-	if len(references) > 1 && (v.chain.getTip().covers(0) || v.fetchTip(ctx, node) == nil) {
+	if len(references) > 0 && (v.isTipRecent(v.maxAge) || v.fetchTip(ctx, node) == nil) {
 		_ = v.checkAncestors(ctx, node, v.chain.getTip(), slices.Compact(references)...)
 	}
 }

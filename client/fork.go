@@ -131,7 +131,7 @@ func removeRootBlocks(tokens []protocol.Token) []protocol.Token {
 func (v *verifier) probeFork(ctx context.Context, node *endpoint, err error) {
 	if connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeResourceExhausted &&
 		!v.chain.getTip().getNewest().IsZero() && !v.isTipRecent(v.directory.answerTimeout) {
-		_ = v.fetchTip(ctx, node) // A fork closes the client.
+		_ = v.getPresent().fetchTip(ctx, node) // A fork closes the client.
 	}
 }
 

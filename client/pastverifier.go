@@ -36,7 +36,7 @@ func (v *pastVerifier) verifyHeader(ctx context.Context, node *endpoint, proof *
 	if err := v.verifyFinality(ctx, node, proof); err != nil {
 		return err
 	}
-	return v.recent.acceptRoot(ctx, node, &proof.Root.Header)
+	return v.recent.getPresent().acceptRoot(ctx, node, &proof.Root.Header)
 }
 
 func (v *pastVerifier) verifyFinality(ctx context.Context, node *endpoint, proof *protocol.HeaderProof) error {

@@ -39,7 +39,9 @@ type verifier struct {
 	maxAge, defaultMaxAge time.Duration
 	getGenesisCheckpoint  func() Checkpoint
 	onStale               func(*StaleError)
-	closeClient           context.CancelCauseFunc
+	// getPresent returns the verifier that may follow the epochs to the present without retiring the committees of a backlog.
+	getPresent  func() *verifier
+	closeClient context.CancelCauseFunc
 	// downloadLock keeps all streams from fetching the same transition at the start of an epoch.
 	downloadLock chan struct{}
 }
@@ -49,6 +51,7 @@ func newVerifier(c *Client, options Options, closeClient context.CancelCauseFunc
 		chain: newRootChain(), session: c.session, directory: c.directory, clock: new(networkClock), closeClient: closeClient,
 		onStale:              options.OnStale,
 		defaultMaxAge:        receipt.GetDefaultMaxAge(&c.genesis.Parameters),
+		getPresent:           func() *verifier { return c.getAccountReader().verifier },
 		getGenesisCheckpoint: sync.OnceValue(func() Checkpoint { return receipt.NewGenesisCheckpoint(c.genesis) }),
 	}
 	if v.maxAge = cmp.Or(options.MaxAge, v.defaultMaxAge); options.AcceptFrozen {

@@ -100,6 +100,9 @@ func (l *LightClient) GetCheckpoint() Checkpoint {
 	return *l.findCheckpoint(l.epoch)
 }
 
+// IsRecent reports whether the committee of epoch may prove the present.
+func (l *LightClient) IsRecent(epoch protocol.Epoch) bool { return epoch+retainedEpochs > l.GetEpoch() }
+
 // FindCheckpoint returns the Checkpoint of epoch, or nil if its committee is not retained.
 func (l *LightClient) FindCheckpoint(epoch protocol.Epoch) *Checkpoint {
 	l.mutex.Lock()

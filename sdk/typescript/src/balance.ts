@@ -23,7 +23,7 @@ export interface Balance {
   debitCount: bigint;
   blockTimeMs: bigint;
   shard: number;
-  /** The root block at which the account had this amount, and its time. */
+  /** The root block at which the account had this amount, and its time: the time as of which the read holds. */
   rootHeight: bigint;
   timestampMs: bigint;
   /** @internal */

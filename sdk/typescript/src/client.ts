@@ -1,23 +1,24 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { base64 } from "@scure/base";
 
+import { StaleAnswers, UNLIMITED_AGE_MS, type AgeOptions } from "./age.js";
+import { getRootReference, isAncestryError, parseRootReference } from "./ancestry.js";
 import { verifySegment, type Segment, type SegmentQuery } from "./archive.js";
 import { ArchiveSearch, MissingSegmentError } from "./archivesearch.js";
 import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
-import { NetworkClock } from "./clock.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue, MAX_UINT64 } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
 import { readHeaderProof, type HeaderProof, type ShardHeader } from "./headers.js";
 import { isSignedBy, normalizeAddress, type SigningKey } from "./keys.js";
 import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.js";
-import { buildPaymentProof, verifyInclusion, type PaymentProof, type Receipt } from "./paymentproof.js";
+import { buildPaymentProof, verifyInclusion, verifyPayment, type PaymentProof, type Receipt } from "./paymentproof.js";
 import { Session } from "./session.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
 import { verifyStatus } from "./status.js";
-import { Survey } from "./survey.js";
 import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
+import { Verifier } from "./verifier.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
 const DEFAULT_TIMEOUT_MS = 2 * DEFAULT_VALIDITY_MS;
@@ -56,58 +57,51 @@ export class OutcomeUnknownError extends Error {
 export class Client {
   private readonly connections: Connection[];
   private readonly initialCheckpoint: Checkpoint;
-  private readonly acceptsFrozen: boolean;
-  private readonly light: LightClient;
   private readonly session = new Session();
-  private readonly clock = new NetworkClock();
-  private readonly survey = new Survey({
-    clock: this.clock,
-    getEpoch: () => this.light.getEpoch(),
-    fetchRoot: async (connection, signal) => void (await this.fetchHead(connection, 0, signal)),
-  });
+  /** @internal */
+  readonly verifier: Verifier;
 
-  /** With acceptFrozen, getBalance returns the newest state that a node proves however old it is, as during a halt. */
-  constructor({ urls, checkpoint, acceptFrozen = false }: { urls: string[]; checkpoint: Checkpoint; acceptFrozen?: boolean }) {
+  constructor({ urls, checkpoint, ...ageOptions }: { urls: string[]; checkpoint: Checkpoint } & AgeOptions) {
     if (urls.length === 0) throw new RangeError("urls is empty, expected at least one node");
     this.connections = [...new Set(urls)].map((url) => new Connection(url));
     this.initialCheckpoint = checkpoint;
-    this.acceptsFrozen = acceptFrozen;
-    this.light = new LightClient(checkpoint);
+    this.verifier = new Verifier(checkpoint, ageOptions);
   }
 
   /** Returns a recent verified checkpoint, from which a later client can start. */
   getCheckpoint(): Checkpoint {
-    return this.light.getCheckpoint();
+    return this.verifier.addRootBlock(this.verifier.light.getCheckpoint());
+  }
+
+  /** Returns the newest root block of this client's session. Every proof that it has accepted is of that block or of an ancestor. */
+  getRootBlock(): string | undefined {
+    return this.verifier.getRootBlock();
+  }
+
+  /** Takes a result of getRootBlock, or a read token. Throws ForkedError if the live chain is proved not to contain that block. */
+  async checkRootBlock(text: string, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<void> {
+    const reference = parseRootReference(text);
+    await this.retryCall((connection) => this.verifier.checkRootBlocks(connection, [reference], signal), signal);
+    this.session.raiseRootHeight(reference.height);
   }
 
   /**
    * Returns a verified balance that reflects every transfer that this client has seen committed, and every root block that it has verified.
-   * It waits while the newest root block is over 10 s old and does not advance.
+   * It tries other nodes while the root block is over maxAgeMs from the local clock, and then throws StaleError.
    */
   async getBalance(address: string, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<Balance> {
-    const request = { address: normalizeAddress(address), timeoutMs: NODE_WAIT_MS };
-    const fetchBalance = async (connection: Connection) => {
+    const request = { address: normalizeAddress(address), timeoutMs: NODE_WAIT_MS, maxAgeMs: UNLIMITED_AGE_MS };
+    const fetchBalance = async (connection: Connection, answers: StaleAnswers) => {
       const assertReflected = this.session.createCheck();
       const after = [`t1.${this.session.getRootHeight()}.0.0.0`];
       const { proof } = await connection.ledger.getBalance({ ...request, after }, { signal, timeoutMs: 2 * NODE_WAIT_MS });
       const { balance, final } = verifyBalance(proof, address);
       assertReflected(final);
-      await this.verifyRecentHeader(connection, final, signal);
+      await this.verifyRecentHeader(connection, final, signal, answers);
       this.session.recordProof(final);
       return balance;
     };
-    const needsSurvey = this.survey.createCheck();
-    const balance = await this.retryCall(fetchBalance, signal);
-    if (this.connections.length > 1 && needsSurvey()) await this.survey.pollNodes(this.connections, signal);
-    else if (this.clock.isFresh() && !this.clock.hasLaterBlock(balance.timestampMs)) return balance;
-
-    const assertFresh = this.clock.createFreshnessCheck(this.session.getRootHeight());
-    const fetchFreshBalance = async (connection: Connection) => {
-      const next = await fetchBalance(connection);
-      if (!this.acceptsFrozen) assertFresh(next);
-      return next;
-    };
-    return this.retryCall(fetchFreshBalance, signal);
+    return this.retryCall(fetchBalance, signal);
   }
 
   /** @internal */
@@ -120,19 +114,18 @@ export class Client {
    * @internal
    */
   readHeads(signal: AbortSignal): Promise<HeaderProof[]> {
-    return this.retryCall((connection) => this.fetchHeads(connection, signal), signal);
+    return this.retryCall((connection, answers) => this.fetchHeads(connection, signal, answers), signal);
   }
 
-  /** Is signTransfer, except that it corrects a local clock that is behind, and throws ClockAheadError for one that is ahead. */
+  /** Is signTransfer, except that it follows block time. It throws StaleError if the local clock is over maxAgeMs from that. */
   async createTransfer(
     key: SigningKey,
     options: Pick<TransferOptions, "payments" | "reference" | "maxCharge">,
     { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {},
   ): Promise<Transfer> {
-    const fetchTime = (connection: Connection) => this.fetchHead(connection, 0, signal);
-    if (this.clock.isLocalClockAhead()) await this.retryCall(fetchTime, signal);
-    if (this.clock.isLocalClockAhead()) await Promise.allSettled(this.connections.map(fetchTime)); // The first node may be behind.
-    const validUntilMs = BigInt(this.clock.getSigningTime() + DEFAULT_VALIDITY_MS);
+    const { clock } = this.verifier;
+    if (clock.needsBlock()) await this.retryCall((connection, answers) => this.verifier.fetchTip(connection, signal, answers), signal);
+    const validUntilMs = BigInt(clock.getTimeMs() + DEFAULT_VALIDITY_MS);
     const { maxCharge = this.computeFees(options.payments.length) } = options;
     return signTransfer(key, { ...options, networkId: this.initialCheckpoint.network_id, validUntilMs, maxCharge });
   }
@@ -173,12 +166,20 @@ export class Client {
   }
 
   /**
-   * Is the offline verifyPayment, except that it downloads the epoch transitions. It throws RetiredProofError after 24 hours.
-   * An error other than InvalidProofError, such as BehindError, says nothing about the proof.
+   * Is the offline verifyPayment, except that it downloads the epoch transitions. It throws RetiredProofError after 24 hours,
+   * and ForkedError for a proof of a lost chain. Any other error but InvalidProofError, such as BehindError, says nothing about the proof.
    */
   async verifyPayment(proof: unknown, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<Transfer> {
     const { transfer, final, header, destinationMask } = verifyInclusion(proof);
-    await this.tryEachNode((connection) => connection.verifyPastHeader(this.light, final, signal));
+    const verifyOnline = async (connection: Connection) => {
+      let isInLiveEpoch = true;
+      await this.verifier.verifyFinality(connection, final, signal).catch((error: unknown) => {
+        if (isAncestryError(error) || error instanceof RetiredProofError || !this.isValidOffline(proof, final)) throw error;
+        isInLiveEpoch = false;
+      });
+      await this.verifier.checkRootBlocks(connection, [getRootReference(final.root.header)], signal, isInLiveEpoch ? final.root.header : undefined);
+    };
+    await this.tryEachNode(verifyOnline, signal);
     this.session.recordProof({ header, root: final.root }, destinationMask);
     return transfer;
   }
@@ -188,8 +189,19 @@ export class Client {
     const { final } = verifyInclusion(proof);
     const light = new LightClient(this.initialCheckpoint);
     const transitions: string[] = [];
-    await this.tryEachNode((connection) => connection.verifyPastHeader(light, final, signal, (data) => transitions.push(base64.encode(data))));
+    await this.tryEachNode((connection) => connection.verifyPastHeader(light, final, signal, (data) => transitions.push(base64.encode(data))), signal);
     return { ...proof, transitions };
+  }
+
+  /** A proof of a lost chain may be of an epoch that the live chain has closed earlier, or has not reached. */
+  private isValidOffline(proof: unknown, final: HeaderProof): boolean {
+    return [this.verifier.light.findCheckpoint(final.root.header.epoch), this.initialCheckpoint].some((checkpoint) => {
+      try {
+        return checkpoint && verifyPayment(proof, checkpoint);
+      } catch {
+        return false;
+      }
+    });
   }
 
   /** A proof of absence says nothing about a transfer of another network, such as one from before a migration, or one that has changed. */
@@ -250,7 +262,7 @@ export class Client {
   }
 
   private async fetchHead(connection: Connection, shard: number, signal: AbortSignal): Promise<ShardHeader> {
-    const head = (await connection.ledger.getHeads({}, { signal, timeoutMs: 2 * NODE_WAIT_MS })).heads[shard];
+    const head = (await connection.ledger.getHeads({ maxAgeMs: UNLIMITED_AGE_MS }, { signal, timeoutMs: 2 * NODE_WAIT_MS })).heads[shard];
     const proof = head && decodeValue(head.proof, readHeaderProof);
     assertValid(proof?.header.shard === shard, `the node has no head of shard ${shard}`);
     await this.verifyRecentHeader(connection, proof, signal);
@@ -258,15 +270,15 @@ export class Client {
   }
 
   /** Returns the head of each shard at one root height. They reflect the session's root height and the blocks before cursor. */
-  private async fetchHeads(connection: Connection, signal: AbortSignal): Promise<HeaderProof[]> {
+  private async fetchHeads(connection: Connection, signal: AbortSignal, answers: StaleAnswers): Promise<HeaderProof[]> {
     const minRootHeight = this.session.getRootHeight();
-    const { heads, rootHeight } = await connection.ledger.getHeads({ minRootHeight }, { signal, timeoutMs: 2 * NODE_WAIT_MS });
+    const { heads, rootHeight } = await connection.ledger.getHeads({ minRootHeight, maxAgeMs: UNLIMITED_AGE_MS }, { signal, timeoutMs: 2 * NODE_WAIT_MS });
     const proofs = heads.map((head) => decodeValue(head.proof, readHeaderProof));
     assertValid(proofs.length === proofs[0]?.header.shardCount, `the node has ${proofs.length} heads, expected one for each shard`);
     for (const [shard, proof] of proofs.entries()) {
       const isHead = proof.header.shard === shard && proof.path.index === shard && proof.root.header.height === rootHeight;
       assertValid(isHead, `the header is not the head of shard ${shard} at root height ${rootHeight}`);
-      await this.verifyRecentHeader(connection, proof, signal);
+      await this.verifyRecentHeader(connection, proof, signal, answers);
     }
     assertCurrent(rootHeight >= minRootHeight, `the heads are of root height ${rootHeight}, expected at least ${minRootHeight}`);
     return proofs;
@@ -285,12 +297,11 @@ export class Client {
     return { ...outcome, final, heads, proof: buildPaymentProof(transfer, result.headerProof, result.transferProof) };
   }
 
-  /** Checks that proof.header is final, by a committee that may prove the present. */
-  private async verifyRecentHeader(connection: Connection, proof: HeaderProof, signal: AbortSignal): Promise<void> {
-    const { epoch, height, timestampMs } = proof.root.header;
-    await connection.verifyPastHeader(this.light, proof, signal);
+  /** Checks that proof.header is final, by a committee that may prove the present. With answers, it must not be stale either. */
+  private async verifyRecentHeader(connection: Connection, proof: HeaderProof, signal: AbortSignal, answers?: StaleAnswers): Promise<void> {
+    const { epoch, height } = proof.root.header;
+    await (answers ? this.verifier.verifyCurrentHeader(connection, proof, signal, answers) : this.verifier.verifyPastHeaders(connection, [proof], signal));
     assertCurrent(epoch >= this.getCheckpoint().epoch, `the answer is of retired epoch ${epoch}`);
-    this.clock.observeBlock(timestampMs);
     this.session.raiseRootHeight(height);
   }
 
@@ -303,7 +314,7 @@ export class Client {
     const fetchVerified = async (connection: Connection) => {
       const segment = verifySegment(await connection.archive.getSegment(request, { signal, timeoutMs: SEGMENT_TIMEOUT_MS }), query);
       try {
-        await connection.verifyPastHeader(this.light, segment.final, signal);
+        await this.verifier.verifyPastHeaders(connection, [segment.final], signal);
       } catch (error) {
         if (!(error instanceof RetiredProofError)) throw error;
         if (segment.linked && segment.linked.epoch > this.initialCheckpoint.epoch) throw error;
@@ -326,26 +337,31 @@ export class Client {
     return result;
   }
 
-  /** Repeats tryEachNode until signal aborts. */
-  private async retryCall<T>(call: (connection: Connection) => Promise<T>, signal: AbortSignal): Promise<T> {
+  /** Repeats tryEachNode until signal aborts, or until no node can change the result. */
+  private async retryCall<T>(call: (connection: Connection, answers: StaleAnswers) => Promise<T>, signal: AbortSignal): Promise<T> {
+    const answers = new StaleAnswers();
     let failure: unknown;
     for (let failureCount = 0; !signal.aborted; await waitBeforeRetry(failureCount++)) {
       try {
-        return await this.tryEachNode(call);
+        return await this.tryEachNode((connection) => call(connection, answers), signal, answers);
       } catch (error) {
+        if (isAncestryError(error) || error === answers.finalError) throw error;
         if (!signal.aborted) failure = error;
       }
     }
-    throw failure ?? signal.reason;
+    throw (this.verifier.isTipRecent() ? undefined : answers.newest) ?? failure ?? signal.reason;
   }
 
   /** Returns the first result, or throws the last error. A node that fails moves behind the others. */
-  private async tryEachNode<T>(call: (connection: Connection) => Promise<T>): Promise<T> {
+  private async tryEachNode<T>(call: (connection: Connection) => Promise<T>, signal: AbortSignal, answers = new StaleAnswers()): Promise<T> {
     let failure: unknown;
     for (const connection of [...this.connections]) {
       try {
         return await call(connection);
       } catch (error) {
+        if (isAncestryError(error)) throw error;
+        await this.verifier.probeFork(connection, error, signal);
+        answers.recordError(error);
         failure = error;
         this.connections.push(...this.connections.splice(this.connections.indexOf(connection), 1));
       }

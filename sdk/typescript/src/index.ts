@@ -1,7 +1,8 @@
+export { ClockAheadError, StaleError, type AgeOptions } from "./age.js";
+export { BeyondHorizonError, ForkedError } from "./ancestry.js";
 export type { Balance } from "./balance.js";
 export { BehindError } from "./behind.js";
 export { Client, OutcomeUnknownError, type CallOptions, type SettlementReceipt } from "./client.js";
-export { ClockAheadError } from "./clock.js";
 export { InvalidProofError } from "./encoding.js";
 export { IncompleteError, type PaymentEvent, type PayoutEvent } from "./events.js";
 export { GapError, watchPayments, type FeedOptions, type PaymentPage } from "./feed.js";

@@ -20,6 +20,10 @@ export interface Checkpoint {
   network_id: string;
   epoch: number;
   root_committee: { members: number[]; keys: string[] };
+  /** A block that the chain must contain. Otherwise a client throws ForkedError. */
+  root_block?: string;
+  /** The hash of the root committee of epoch 0, from which a client proves a fork that began in an earlier epoch. */
+  genesis_committee?: string;
   /** The network's prices, as decimal integers. */
   fee: string;
   account_price: string;
@@ -60,6 +64,10 @@ export class LightClient {
   /** Returns the oldest committee that may prove the present. */
   getCheckpoint(): Checkpoint {
     return this.retired.at(1 - RECENT_EPOCHS)?.checkpoint ?? this.getOldestCheckpoint();
+  }
+
+  findCheckpoint(epoch: number): Checkpoint | undefined {
+    return [...this.retired.map(({ checkpoint }) => checkpoint), this.newest].find((checkpoint) => checkpoint.epoch === epoch);
   }
 
   /** Ignores a transition of an earlier epoch, which a concurrent caller may have applied. */

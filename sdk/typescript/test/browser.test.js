@@ -32,16 +32,16 @@ after(() => server.close());
  * @param {string} url Of the node.
  * @param {number} clockLeadMs
  */
-async function payFromPage(url, clockLeadMs) {
+async function payFromPage(url, clockLeadMs, maxAgeMs = 10_000) {
   const page = await browser.newPage();
   await page.addInitScript(`{ const now = Date.now; Date.now = () => now() + ${clockLeadMs}; }`);
   await page.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`);
   return page.evaluate(
-    async ({ url, checkpointText, keyText, modulePath }) => {
+    async ({ url, checkpointText, keyText, modulePath, maxAgeMs }) => {
       /** @type {unknown[]} */
       const inputs = [await import(modulePath), JSON.parse(checkpointText)];
       const [{ Client, SigningKey, verifyPayment }, checkpoint] = /** @type {[typeof import("salvora"), import("salvora").Checkpoint]} */ (inputs);
-      const client = new Client({ urls: [url], checkpoint });
+      const client = new Client({ urls: [url], checkpoint, maxAgeMs });
       const key = SigningKey.fromKeyFile(keyText);
       const payee = new SigningKey(crypto.getRandomValues(new Uint8Array(32))).address;
       const transfer = await client.createTransfer(key, { payments: [{ payee, amount: 25n }] });
@@ -56,7 +56,7 @@ async function payFromPage(url, clockLeadMs) {
         proven: verifyPayment(await client.addTransitions(receipt.proof), checkpoint).payments[0]?.amount,
       };
     },
-    { url, checkpointText, keyText, modulePath: "/salvora.js" },
+    { url, checkpointText, keyText, maxAgeMs, modulePath: "/salvora.js" },
   );
 }
 
@@ -66,7 +66,8 @@ test("a page of another origin reads balances, pays and verifies, through a gate
   for (const url of [gatewayURL, String(listValidators()[0]?.api_url)]) assert.deepEqual(await payFromPage(url, 0), expected);
 });
 
-test("a payer whose clock is an hour behind pays, and one whose clock is an hour ahead signs nothing", async () => {
-  assert.deepEqual(await payFromPage(gatewayURL, -HOUR_MS), expected);
-  await assert.rejects(payFromPage(gatewayURL, HOUR_MS), /ClockAheadError: .* by 36\d\d s, so no transfer was signed/);
+test("a payer whose clock is an hour wrong signs nothing, and pays with a larger maxAgeMs", async () => {
+  await assert.rejects(payFromPage(gatewayURL, -HOUR_MS), /StaleError: stale: the local clock is wrong: .* is 3[56]\d\d(\.\d)? s ahead of it/);
+  await assert.rejects(payFromPage(gatewayURL, HOUR_MS), /ClockAheadError: stale: .* 36\d\d(\.\d)? s behind the local clock/);
+  for (const clockLeadMs of [-HOUR_MS, HOUR_MS]) assert.deepEqual(await payFromPage(gatewayURL, clockLeadMs, 2 * HOUR_MS), expected);
 });

@@ -7,12 +7,13 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { fromBinary } from "@bufbuild/protobuf";
-import { BehindError, Client, computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer } from "salvora";
+import { BehindError, Client, ClockAheadError, computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer, StaleError } from "salvora";
 
+import { StaleAnswers } from "../dist/age.js";
+import { verifyAncestor } from "../dist/ancestry.js";
 import { ArchiveSearch, MissingSegmentError } from "../dist/archivesearch.js";
 import { verifyBalance } from "../dist/balance.js";
 import { verifyBody } from "../dist/body.js";
-import { NetworkClock } from "../dist/clock.js";
 import { Connection } from "../dist/connection.js";
 import { FeedCursor } from "../dist/cursor.js";
 import { decodeValue, encodeUint } from "../dist/encoding.js";
@@ -24,7 +25,6 @@ import { LightClient } from "../dist/lightclient.js";
 import { Session } from "../dist/session.js";
 import { isSettled } from "../dist/settlement.js";
 import { verifyStatus } from "../dist/status.js";
-import { Survey } from "../dist/survey.js";
 
 /** @param {string} fileName */
 function loadVectors(fileName) {
@@ -167,27 +167,28 @@ test("S7: an archive search reports another body with the same id", async () => 
   assert.equal(await searchBlock([{ ...other, id: "ab".repeat(16) }], [0]), "expired");
 });
 
-test("a root that advances shows a clock that is ahead only up to 30 s", (context) => {
+test("a delayed replay is stale although it advances, and so is a block from the future", (context) => {
   let nowMs = 1e12;
   context.mock.method(Date, "now", () => nowMs);
-  context.mock.method(performance, "now", () => nowMs);
-  const acceptsDelay = (/** @type {number} */ delayMs) => {
-    const clock = new NetworkClock();
-    clock.observeBlock(BigInt(nowMs - delayMs));
-    const assertFresh = clock.createFreshnessCheck(0n);
-    const timestampMs = BigInt((nowMs += 2_000) - delayMs);
-    clock.observeBlock(timestampMs);
-    try {
-      assertFresh({ rootHeight: 8n, timestampMs });
-    } catch (error) {
-      assert(error instanceof BehindError);
+  const readReplay = (/** @type {number} */ delayMs) => {
+    for (const answers = new StaleAnswers(); ; nowMs += 500) {
+      try {
+        return answers.assertAge(BigInt(nowMs - delayMs), 10_000);
+      } catch (error) {
+        answers.recordError(error);
+      }
     }
-    return clock.isFresh();
   };
-  assert.deepEqual([-3_600_000, 30_000, 30_001].map(acceptsDelay), [true, true, false]);
-  const clock = new NetworkClock();
-  clock.observeBlock(BigInt(nowMs + 3_600_000));
-  assert(!clock.isFresh(), "with a clock that is behind, a block has an unknown age until the root advances");
+  for (const delayMs of [-10_000, 0, 10_000]) readReplay(delayMs);
+  for (const delayMs of [10_001, 11_000, 30_000, 90_000, 3_600_000]) assert.throws(() => readReplay(delayMs), ClockAheadError);
+  assert.throws(() => readReplay(-10_001), (error) => error instanceof StaleError && /the local clock is wrong/.test(error.message));
+});
+
+test("S25: an ancestor proof verifies only at its height, and not after any change", () => {
+  const { header } = decodeValue(getVector("header_proof"), readHeaderProof).root;
+  assert.equal(verifyAncestor(getVector("ancestor_proof"), header, 2n), "0c".padEnd(32, "0"));
+  assert.throws(() => verifyAncestor(getVector("ancestor_proof"), header, 3n), InvalidProofError);
+  assertChangesAreRefused(getVector("ancestor_proof"), (data) => verifyAncestor(data, header, 2n), 1);
 });
 
 test("a feed cursor refuses a repeated event", () => {
@@ -247,25 +248,6 @@ test("a root certificate is verified once for all of its blocks", (context) => {
   const sumSignerKeys = context.mock.method(/** @type {{ sumSignerKeys: () => unknown }} */ (/** @type {unknown} */ (light)), "sumSignerKeys");
   for (let count = 0; count < 3; count++) light.verifyHeader(decodeValue(getVector("header_proof"), readHeaderProof));
   assert.equal(sumSignerKeys.mock.callCount(), 1);
-});
-
-test("one caller's signal does not end the survey of another", async () => {
-  const [first, second] = [new AbortController(), new AbortController()];
-  let answerCount = 0;
-  const survey = new Survey({
-    clock: new NetworkClock(),
-    getEpoch: () => 0,
-    async fetchRoot(_, signal) {
-      await new Promise(setImmediate);
-      signal.throwIfAborted();
-      answerCount++;
-    },
-  });
-  const connections = [new Connection(await startEmptyNode()), new Connection(await startEmptyNode())];
-  const calls = [first, second].map(({ signal }) => survey.pollNodes(connections, signal));
-  first.abort();
-  await Promise.all(calls);
-  assert.equal(answerCount, connections.length);
 });
 
 test("an archive search reads the other side of a gap, and a moved slot's former shard", async () => {
