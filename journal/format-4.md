@@ -68,7 +68,7 @@ The peak came from the first response, which cannot tell a long round trip from 
 | Version | Covers | Changes by |
 |---|---|---|
 | `GenesisVersion` | The genesis file, and so the network id | A move to a new genesis |
-| `Rules.Version` | Validity rules, with the parameters | An activation at an epoch boundary. Each root header names it and the parameters' hash. |
+| `Rules.ProtocolVersion` | Validity rules, with the parameters | An activation at an epoch boundary. Each root header names it and the parameters' hash. |
 | `peerProtocolVersion` | Frames and messages | The TLS handshake |
 | One for each file and proof | That encoding | Its own decoder |
 
@@ -79,6 +79,6 @@ These are decided, and enter the encoding with their features. A field that noth
 | Feature | Fields | Plain transfers pay |
 |---|---|---|
 | Holds | Kinds 1 `open`, 2 `capture` and 3 `void`. Each keeps the common head, so the replay table, the debit index and `max_charge` apply. A capture is a debit of the hold's payer, signed by the capture key; `Debit` then also states the change of held funds, so that histories still sum. A fifth table, keyed by the payer's slot, moves with it. The account proof gains the held sum. | Nothing more than the kind |
-| Live upgrades | The root state holds the scheduled `Rules` with their epoch, and each registry entry its signal. A deposit records its amount in the shard header, as a bond already does. | Nothing |
+| Live upgrades | The root state also holds the scheduled `Rules` with their epoch, and each registry entry its signal. The ledger selects them by a header's epoch, and a genesis may name its first version. A deposit records its amount in the shard header, as a bond already does. | Nothing |
 | A changing committee count | `shard_count` becomes the capacity, which fixes the lengths of `sent`, `cursors` and feed cursors. The genesis and the root state gain the active count. Encodings omit trailing zeros. | Nothing |
-| Owners | `ValidatorInfo.Owner`, below. Exits and key changes that it signs are a further operation kind. | Nothing |
+| Owners | `ValidatorInfo` gains an owner address, which a migration sets to the identity. Rewards and the bond go to it, and no request of the online keys changes it. Exits and key changes that it signs are a further operation kind. | Nothing |

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// GenesisVersion is the version of the genesis file, and of the rules, messages and validator files of the
-	// network that it starts. TestRecordingOfThisVersionReplays in the simulator fails if they change without it.
+	// GenesisVersion is the version of the genesis file. The network id depends on it.
 	GenesisVersion = 4
 	// MaxEndpointSize bounds ValidatorInfo.PeerAddress and APIURL, in bytes.
 	MaxEndpointSize = 512

@@ -5,9 +5,6 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
-// ProtocolVersion is the version of the rules that this release runs.
-const ProtocolVersion = 4
-
 // RootRunLength is the number of consecutive views that one root leader serves. A faulty leader loses the rest
 // of its run, so long runs give most of the time to leaders that work (journal/root-long-runs.md).
 const RootRunLength = 16
@@ -44,8 +41,8 @@ type RootHeader struct {
 	HeadersRoot   Hash
 	NextCommittee Hash // Closing blocks only: Committee.Hash of the next epoch's root committee.
 	StateHash     Hash // Closing blocks and every 256th height only: the hash of the root state after this block.
-	// ProtocolVersion and ParametersHash name the rules of Epoch. They do not change the format of any proof.
-	ProtocolVersion uint32
+	// ProtocolVersion and ParametersHash name the Rules of Epoch. They do not change the format of any proof.
+	ProtocolVersion ProtocolVersion
 	ParametersHash  Hash
 	// AncestorsRoot is the list tree of the hashes of all earlier blocks, by height. Height 0 has the hash of the genesis state.
 	AncestorsRoot Hash
@@ -72,9 +69,6 @@ func (h *RootHeader) Code(c *codec.Codec) {
 
 // Hash returns the block hash.
 func (h *RootHeader) Hash() Hash { return crypto.SumEncoding(crypto.DomainRootHeader, h.Code) }
-
-// Hash returns the value of RootHeader.ParametersHash.
-func (p *Parameters) Hash() Hash { return crypto.SumEncoding(crypto.DomainParameters, p.Code) }
 
 // RootBody is the input of a root block. It never holds transfers.
 type RootBody struct {

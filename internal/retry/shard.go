@@ -252,7 +252,7 @@ func (s *shard) takeBatch(f *flow) (batch []*Transfer) {
 	}
 	for paymentCount := 0; paymentCount < limit && f.canSend(len(batch)); {
 		if transfer := f.getNextQueue().popTransfer(); transfer.needsOutcome() && s.getFlow(transfer) == f {
-			batch, paymentCount = append(batch, transfer), paymentCount+len(transfer.Signed.Payments)
+			batch, paymentCount = append(batch, transfer), paymentCount+transfer.Signed.GetWeight()
 		} else {
 			s.queueTransfer(transfer)
 		}

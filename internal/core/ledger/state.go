@@ -11,15 +11,15 @@ import (
 
 // Config holds the network-wide inputs of execution. It is immutable.
 type Config struct {
-	Network    protocol.NetworkID
-	Parameters protocol.Parameters
+	Network protocol.NetworkID
+	protocol.Rules
 }
 
 // NewConfig returns the Config of the network that starts from genesis.
 func NewConfig(genesis *protocol.Genesis) *Config {
 	return &Config{
-		Network:    genesis.NetworkID(),
-		Parameters: genesis.Parameters,
+		Network: genesis.NetworkID(),
+		Rules:   genesis.GetRules(),
 	}
 }
 

@@ -183,7 +183,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 		Network: s.Network, Epoch: s.Epoch, View: s.lastView, Height: s.Height, Timestamp: s.Timestamp,
 		Parent: t.parent.BlockHash, ParentView: parentView,
 		BodyHash: body.Hash(), AncestorsRoot: s.Ancestors.Root(),
-		ProtocolVersion: protocol.ProtocolVersion, ParametersHash: t.parent.Parameters.Hash(),
+		ProtocolVersion: t.parent.ProtocolVersion, ParametersHash: t.parent.Parameters.Hash(),
 	}
 	shardCount := protocol.ShardID(len(s.Shards))
 	for shard := range shardCount {

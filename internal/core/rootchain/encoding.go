@@ -1,6 +1,7 @@
 package rootchain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,7 +26,7 @@ func DecodeState(data []byte, header *protocol.RootHeader, schedule Schedule) (*
 		return nil, fmt.Errorf("root state at height %d has hash %s, expected %s", header.Height, hash, header.StateHash)
 	}
 	var coder stateCoder
-	if err := codec.Decode(data, &coder); err != nil {
+	if err := cmp.Or(header.ProtocolVersion.CheckSupported(), codec.Decode(data, &coder)); err != nil {
 		return nil, err
 	}
 	coder.state.BlockHash = header.Hash()
@@ -48,6 +49,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	s := d.state
 	c.Version("root state", stateVersion)
 	s.Network.Code(c)
+	codec.Uint(c, &s.ProtocolVersion)
 	s.Parameters.Code(c)
 	codeSlotMap(c, &s.Slots)
 	s.planner.Code(c)

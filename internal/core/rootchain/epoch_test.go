@@ -186,6 +186,10 @@ func TestDecodeStateRefusesOtherData(t *testing.T) {
 	data, closing := d.State.Encode(), &d.Updates[d.State.Height].Block.Header
 	_, err := schedule.DecodeState(data, &d.Updates[1].Block.Header)
 	require.ErrorContains(t, err, "has hash")
+	upgraded := *closing
+	upgraded.ProtocolVersion++
+	_, err = schedule.DecodeState(data, &upgraded)
+	require.ErrorContains(t, err, "protocol version is 5, expected 4")
 	data[len(data)/2]++
 	_, err = schedule.DecodeState(data, closing)
 	require.ErrorContains(t, err, "has hash")

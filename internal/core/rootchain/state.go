@@ -29,15 +29,15 @@ type Validator struct {
 
 // State is the root chain's state after the block at Height.
 type State struct {
-	Network    protocol.NetworkID
-	Parameters protocol.Parameters
-	Slots      protocol.SlotMap
-	Epoch      protocol.Epoch     // Of the next block.
-	EpochStart protocol.Timestamp // Of the closing block or genesis that opened Epoch.
-	Height     protocol.RootHeight
-	Timestamp  protocol.Timestamp
-	BlockHash  protocol.Hash      // At genesis, the hash of the state.
-	Ancestors  merkle.Accumulator // Of the hashes of the blocks below Height.
+	Network        protocol.NetworkID
+	protocol.Rules // Of Epoch.
+	Slots          protocol.SlotMap
+	Epoch          protocol.Epoch     // Of the next block.
+	EpochStart     protocol.Timestamp // Of the closing block or genesis that opened Epoch.
+	Height         protocol.RootHeight
+	Timestamp      protocol.Timestamp
+	BlockHash      protocol.Hash      // At genesis, the hash of the state.
+	Ancestors      merkle.Accumulator // Of the hashes of the blocks below Height.
 
 	Validators     []Validator       // Indexed by ValidatorID.
 	Evidence       reputation.Window // The source of the scores in Validators.
@@ -82,7 +82,7 @@ func newGenesisRegistry(genesis *protocol.Genesis) *State {
 	parameters, registry, seatCount := genesis.Parameters, genesis.ListRegistry(), len(genesis.Validators)
 	s := &State{
 		Network:    genesis.NetworkID(),
-		Parameters: parameters,
+		Rules:      genesis.GetRules(),
 		Slots:      protocol.SlotMap{SlotTable: protocol.NewSlotTable(parameters.ShardCount)},
 		EpochStart: genesis.Timestamp,
 		RewardPool: genesis.RewardPool,
