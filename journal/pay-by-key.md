@@ -1,0 +1,76 @@
+# `salvora pay` on idempotency keys
+
+## Problem
+
+Only local files knew what was paid, so a payer who lost them paid again ([K3](bug-k3-lost-record.md)). Each report had added a
+file: two kinds of record, an index, its replicas, counts by path and by first transfer, and markers for finished payouts. Format 4
+lets a client prove that none of an account's debits has a key. The question was how much of the old behavior survives without
+trusted files, because most of it protected against the user's mistakes and not against crashes.
+
+## A row's key
+
+| Option | Result |
+|---|---|
+| Hash of the file and the line number | Any edit or reordering pays every row again |
+| Hash of the name, payee, amount, reference and occurrence | An edited amount is a new row, and is paid |
+| The same without the amount, as one hash | An edited amount is a conflict. But a spreadsheet that saves `0042` as `42` makes a new key, and nothing on the ledger connects the two. |
+| Normalize the reference before hashing | Covers leading zeros, and not `1.23457E+16` or `2-Jan` |
+| **6 bytes from the name, 9 from the payee, reference and occurrence, and 1 for the attempt** | Chosen |
+
+With the prefix, the debits list what a payout has paid. An open row whose payee has a debit that no row matches is a conflict, which
+covers amounts and references with one rule and no local state. The middle part does not depend on the name, so a payout without
+a name also sees that another has paid its rows. By calculation, two of 100,000 rows collide with a chance of 1e-12; the second then
+takes the next occurrence. Two of 1,000 names collide with a chance of 2e-9.
+
+My first numbering of occurrences was by line. Rows that differ only in their amounts then swap keys when the file is sorted, and
+conflict. Numbering by amount fixed that, but an added smaller row took the key of a paid one. Now paid rows are matched by their
+contents first, and the open ones take the unused occurrences in the order of their amounts. Runs that have seen different subsets
+of the debits agree on every key, and `TestS7FaultsAndStaleReadsPayEveryRowOnce` checks that with 100 seeds.
+
+A rejection is final for a key. The attempt byte counts the row's rejected debits, so a new attempt needs the proof of the last.
+A single payment has no attempts: its caller has been told `rejected`, and may have paid otherwise.
+
+## What the ledger cannot know
+
+| Mistake | Why | What catches it |
+|---|---|---|
+| An interrupted payment without a name is repeated | It equals a second payment | A locked marker file. It is in both the key's and the configuration directory: with one, either a container or a copied key lost the protection that they had. |
+| Next month's file is run under this month's name | It equals a repetition | The journal's file name and hash of the rows |
+| A row is edited while its transfer is in flight | It has no debit yet | The journal's heartbeat, and a wait of 61 s |
+| A payout's record from before format 4 is deleted | Its transfers have no keys | One bit in the keys of the rows that continued it. A payout that had finished before the upgrade has no such row. |
+
+I expected the third case to need the signed transfers in the journal, as before. A time bound is enough, and costs one `utimes` a second.
+A waiting period for every run without a journal would close it fully, but would add a minute to each first payout.
+
+## What `--record` names
+
+A resolved absolute path as the key keeps the old meaning, but pays again from another directory. The base name merges
+`17/payment.json` with `18/payment.json`. The typed path pays again for `./a` and `/home/x/a`. The key is the cleaned path, and
+the journal maps each resolved location to the first name that it had. The cost is an upgrade step: one relative name in two
+directories is now one payment. That errs toward paying once, and `pay` says so.
+
+## Charges
+
+`--max-charge` bounds a payout's sum. If each of k small rows to a new payee signed for the account price, the bound would be k prices.
+So the largest row of each new payee settles first, and the others sign for the fee alone.
+
+## Costs
+
+Measured on 4 cores of a shared machine, which also ran the 8 validators in 2 committees. The first five rows alternated three times.
+
+| Command | eb550a5 | Now |
+|---|---|---|
+| 5,000 rows | 10.0-10.5 s (490 rows/s) | 1.0-1.2 s |
+| 100,000 rows to 20,000 payees | 205 s (extrapolated) | 11.2-12.8 s (7,800-8,900 rows/s) |
+| The same again, all paid | | 1.6-2.0 s; 2.6 s without the journal (one run) |
+| CPU of a named payment after 5,000 debits | 18-41 ms | 22-28 ms |
+| The same after 100,000 debits | | 174-274 ms, and 25 MB of journal |
+| 100,000 rows to 20,000 existing payees, with an account price (one run) | | 16.3 s |
+| 20,000 rows to as many new payees, with an account price (one run) | | 30.4 s |
+
+The gain is from 4,096 rows in flight instead of groups of 128, each of which waited for an fsync and its slowest row.
+New payees are the slow case. I guessed that the wait for settlement was the cause, and dropped it for payees with one row: 34.1 s
+became 30.4 s. Each is still read twice, for the plan and before the signature, and the command uses 0.75 ms of CPU for each.
+
+Reading the journal takes time in proportion to the account's debits, and nothing compacts it. A payment with a generated name
+therefore only appends to it.
