@@ -104,6 +104,10 @@ func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) (err erro
 	if charge, isTooHigh := errors.AsType[*client.ChargeError](err); isTooHigh {
 		return fmt.Errorf("%w\nTo accept that charge, pass --max-charge %d", err, charge.Required)
 	}
+	if errors.Is(err, client.ErrForked) {
+		return fmt.Errorf("%w\nEarlier payments may be on the lost chain. Once the network's operators keep this one, drop the read tokens, "+
+			"delete the journal, which by default is %s.journal, and repeat the commands", err, f.keyPath)
+	}
 	if _, isUnchecked := errors.AsType[*client.UncheckedOrderError](err); isUnchecked {
 		return fmt.Errorf("%w\nPass --gateway URL, or --created-at TIME", err)
 	}

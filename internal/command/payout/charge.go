@@ -18,9 +18,10 @@ const maxPayeeReads = 64
 
 // schedule orders the open rows so that a new payee costs one account price at most.
 type schedule struct {
-	// first holds the largest row of each payee that is new and has a row below the account price. It settles before the rest is signed.
+	// charges is by the largest row of each payee that is new and has a row below the account price. Any other row costs the fee.
+	charges map[int]protocol.Amount
+	// first holds those of them whose payee has more rows. They settle before the rest is signed.
 	first, rest []int
-	charges     map[int]protocol.Amount // By row of first. Any other costs the fee.
 }
 
 func (r *run) newSchedule(ctx context.Context) (*schedule, error) {
@@ -56,12 +57,14 @@ func (r *run) newSchedule(ctx context.Context) (*schedule, error) {
 	for index, payee := range payees {
 		if isNew[index] {
 			row := slices.MaxFunc(rowsByPayee[payee], compareAmounts)
-			s.first, s.charges[row] = append(s.first, row), charges[index]
+			if s.charges[row] = charges[index]; len(rowsByPayee[payee]) > 1 {
+				s.first = append(s.first, row)
+			}
 		}
 	}
 	s.rest = slices.DeleteFunc(slices.Clone(r.plan.openRows), func(row int) bool {
-		_, isFirst := s.charges[row]
-		return isFirst
+		_, isLargest := s.charges[row]
+		return isLargest && len(rowsByPayee[r.plan.rows[row].Payee]) > 1
 	})
 	return s, nil
 }
