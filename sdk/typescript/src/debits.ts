@@ -1,8 +1,10 @@
+import { isAncestryError } from "./ancestry.js";
 import { verifyAncestry, verifyGroup } from "./blocks.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { createPaymentEvent, IncompleteError, type PaymentEvent, type ProvenBlock } from "./events.js";
 import { normalizeAddress } from "./keys.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
+import { Verifier } from "./verifier.js";
 
 /** The time for which a gateway may lack the next debit. It trails the validators. */
 const DEBIT_WAIT_MS = 3_000;
@@ -11,6 +13,8 @@ const PAGE_TIMEOUT_MS = 30_000;
 export interface DebitOptions {
   /** Of a gateway. */
   url: string;
+  /** Checks that each block is in the live chain. The default starts from checkpoint. */
+  verifier?: Verifier;
   /** It must not be newer than the debit at firstIndex. */
   checkpoint: Checkpoint;
   payer: string;
@@ -23,7 +27,8 @@ export interface DebitOptions {
  * Yields the proved transfers of payer, from the debit at lastIndex down to that at firstIndex without a gap. Rejections are
  * debits too. It throws IncompleteError at the first debit that the gateway does not prove.
  */
-export async function* readDebits({ url, checkpoint, payer, firstIndex, lastIndex, signal }: DebitOptions): AsyncGenerator<PaymentEvent[], void> {
+export async function* readDebits(options: DebitOptions): AsyncGenerator<PaymentEvent[], void> {
+  const { url, checkpoint, verifier = new Verifier(checkpoint), payer, firstIndex, lastIndex, signal } = options;
   const [connection, light, address] = [new Connection(url), new LightClient(checkpoint), normalizeAddress(payer)];
   const first = firstIndex > 1n ? firstIndex : 1n;
   for (let next = lastIndex, failureCount = 0, progressTimeMs = performance.now(); next >= first; ) {
@@ -31,9 +36,10 @@ export async function* readDebits({ url, checkpoint, payer, firstIndex, lastInde
     let cause: unknown;
     try {
       const { groups } = await connection.gateway.getDebits({ payer: address, firstIndex: first, lastIndex: next }, { signal, timeoutMs: PAGE_TIMEOUT_MS });
-      let block: ProvenBlock | undefined;
-      for (const { blockProof, transferProof } of groups) {
-        if (!block || blockProof.length > 0) await connection.verifyPastHeader(light, (block = verifyAncestry(blockProof)).final, signal);
+      let latest: ProvenBlock | undefined;
+      const proved = groups.map(({ blockProof, transferProof }) => ({ transferProof, block: (latest = latest && blockProof.length === 0 ? latest : verifyAncestry(blockProof)) }));
+      await verifier.verifyPastHeaders(connection, [...new Set(proved.map(({ block }) => block.final))], signal, light);
+      for (const { block, transferProof } of proved) {
         const { transfers, debits } = verifyGroup(transferProof, block.header);
         for (const [index, debit] of [...debits.entries()].reverse()) {
           const transfer = transfers[index];
@@ -44,6 +50,7 @@ export async function* readDebits({ url, checkpoint, payer, firstIndex, lastInde
       }
     } catch (error) {
       signal?.throwIfAborted();
+      if (isAncestryError(error)) throw error;
       cause = error;
     }
     if (events.length > 0) {

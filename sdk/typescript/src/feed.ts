@@ -1,4 +1,6 @@
 import { createGenesisCursor, formatAccountCursor, getRootHeight, parseAccountCursor, type AccountCursor } from "./accountcursor.js";
+import type { AgeOptions } from "./age.js";
+import { isAncestryError } from "./ancestry.js";
 import { checkString } from "./arguments.js";
 import { verifyOpeningTotals } from "./balance.js";
 import { Client } from "./client.js";
@@ -17,7 +19,7 @@ const READ_TIMEOUT_MS = 10_000;
 /** The time in which a gateway normally sends the events that a proof counts. */
 const GATEWAY_DELAY_MS = 1_500;
 
-export interface FeedOptions {
+export interface FeedOptions extends AgeOptions {
   /** Of a gateway. */
   url: string;
   address: string;
@@ -71,7 +73,7 @@ export async function* watchPayments(options: FeedOptions): AsyncGenerator<Payme
       }
     } catch (error) {
       if (options.signal?.aborted) return;
-      feed.stream.handleError(error);
+      await feed.stream.handleError(error);
       options.onRetry?.(error as Error);
     }
   }
@@ -87,6 +89,8 @@ class Feed {
   /** Undefined until the totals at the start are known. */
   private buffer?: FeedBuffer<AccountEvent>;
   private hasOpening = true;
+  /** Of the caller's cursor, until it is found in the live chain. */
+  private uncheckedRootBlock?: string;
   /** The time since the last progress, without the gateway's outages. */
   private waitMs = 0;
   private waitUpdateMs = performance.now();
@@ -94,14 +98,17 @@ class Feed {
   private end?: bigint[];
 
   constructor(private readonly options: FeedOptions) {
-    const { url, balanceUrls = [url], checkpoint, signal } = options;
+    const { url, balanceUrls = [url], checkpoint, signal, maxAgeMs, acceptFrozen } = options;
     this.address = normalizeAddress(options.address);
     this.light = new LightClient(checkpoint);
-    this.client = new Client({ urls: balanceUrls, checkpoint });
-    this.stream = new FeedStream(url, this.light, this.address, signal);
+    this.client = new Client({ urls: balanceUrls, checkpoint, maxAgeMs, acceptFrozen });
+    this.stream = new FeedStream(url, this.client.verifier, this.light, this.address, signal);
     this.genesis = createGenesisCursor(checkpoint.network_id, this.address, checkpoint.genesis_state_roots.length);
     const cursor = checkString("cursor", options.cursor ?? "").trim();
-    if (!/^(|now|c1(\.1-0)+)$/.test(cursor)) this.restartAt(parseAccountCursor(cursor, this.genesis));
+    if (/^(|now|c1(\.1-0)+)$/.test(cursor)) return;
+    const start = parseAccountCursor(cursor, this.genesis);
+    this.restartAt(start);
+    this.uncheckedRootBlock = start.rootBlock;
   }
 
   async resolveStart(): Promise<void> {
@@ -135,7 +142,7 @@ class Feed {
       const pages = buffer.takePages(target);
       for (const { events, cursor } of pages) {
         const [payments, payouts] = [events.flatMap(({ payment }) => payment ?? []), events.flatMap(({ payout }) => payout ?? [])];
-        yield { events: payments, payouts, cursor: formatAccountCursor(cursor), checkpoint: this.light.getOldestCheckpoint() };
+        yield { events: payments, payouts, cursor: formatAccountCursor(cursor), checkpoint: this.client.verifier.addRootBlock(this.light.getOldestCheckpoint()) };
       }
       [this.hasOpening, this.end] = [true, undefined];
       this.recordProgress();
@@ -177,18 +184,27 @@ class Feed {
     }
   }
 
-  /** Returns undefined after a failure that the caller can retry. */
-  private async readAccountCursor(minRootHeight: bigint): Promise<AccountCursor | undefined> {
-    this.client.raiseRootHeight(minRootHeight);
+  /** Is runRead, but returns undefined after a failure that the caller can retry. */
+  private async tryRead<T>(read: (signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
     try {
-      const { amount, debitCount, timestampMs, position } = await this.runRead((signal) => this.client.getBalance(this.address, { signal }));
-      return { ...this.genesis, ...position, balance: amount, debitCount, timestampMs };
+      return await this.runRead(read);
     } catch (cause) {
       this.options.signal?.throwIfAborted();
+      if (isAncestryError(cause)) throw cause;
       if (this.hasTimedOut()) throw new IncompleteError("no node proves the account, so events may be missing", { cause });
       this.options.onRetry?.(cause as Error);
       return undefined;
     }
+  }
+
+  private readAccountCursor(minRootHeight: bigint): Promise<AccountCursor | undefined> {
+    return this.tryRead(async (signal) => {
+      if (this.uncheckedRootBlock !== undefined) await this.client.checkRootBlock(this.uncheckedRootBlock, { signal });
+      this.uncheckedRootBlock = undefined;
+      this.client.raiseRootHeight(minRootHeight);
+      const { amount, debitCount, timestampMs, position } = await this.client.getBalance(this.address, { signal });
+      return { ...this.genesis, ...position, balance: amount, debitCount, timestampMs };
+    });
   }
 
   /** If events are waiting, the target is of a later root block than the previous one, and than their blocks. */

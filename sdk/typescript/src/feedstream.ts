@@ -9,6 +9,7 @@ import { verifyEvent, verifyPayout, type AccountEvent, type ProvenBlock } from "
 import { GapSchema, type PageStart, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
 import type { HeaderProof } from "./headers.js";
 import type { LightClient } from "./lightclient.js";
+import type { Verifier } from "./verifier.js";
 
 /** The longest time without a byte. An idle feed has a message each second. */
 export const SILENCE_TIMEOUT_MS = 15_000;
@@ -23,6 +24,7 @@ export class FeedStream {
 
   constructor(
     url: string,
+    private readonly verifier: Verifier,
     private readonly light: LightClient,
     private readonly address: string,
     private readonly signal?: AbortSignal,
@@ -64,9 +66,8 @@ export class FeedStream {
     assertCurrent(this.isOwnStart(response.start), "the response is not for this address and cursor; a proxy may be replaying responses");
     const transfers = this.verifyEach(response.events, verifyEvent, response.cursor);
     const payouts = this.verifyEach(response.payouts, verifyPayout, response.cursor);
-    // The light client discards a committee a day after its epoch, and a page can span more.
-    const proofs = [...transfers.proofs, ...payouts.proofs].sort((first, second) => first.root.header.epoch - second.root.header.epoch);
-    for (const proof of proofs) await this.connection.verifyPastHeader(this.light, proof, this.signal);
+    const proofs = [...transfers.proofs, ...payouts.proofs];
+    if (proofs.length > 0) await this.verifier.verifyPastHeaders(this.connection, proofs, this.signal, this.light);
     this.position = response.cursor;
     return [...transfers.events, ...payouts.events].sort(
       (first, second) => Number(first.header.timestampMs - second.header.timestampMs) || first.header.shard - second.header.shard || Number(first.offset - second.offset),
@@ -74,7 +75,8 @@ export class FeedStream {
   }
 
   /** Skips a gap, which matters only if it holds an event. A 404 is transient, because a reverse proxy sends it while its backend restarts. */
-  handleError(error: unknown): void {
+  async handleError(error: unknown): Promise<void> {
+    await this.verifier.probeFork(this.connection, error, this.signal);
     if (error instanceof BehindError) return;
     if (!(error instanceof ConnectError) || error.code === Code.InvalidArgument) throw error;
     const [gap] = error.findDetails(GapSchema);
