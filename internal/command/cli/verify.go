@@ -90,6 +90,9 @@ func decodeProvedTransfer(data []byte) (*export.Transfer, error) {
 
 // verifyProof accepts a proof of any released format. It returns the height and the time by which the transfer is final.
 func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*export.Transfer, *protocol.RootHeader, error) {
+	if proof.Version == 0 {
+		return nil, nil, errors.New("not a payment proof: payment_proof_version is 0 or missing")
+	}
 	transfer, err := decodeProvedTransfer(proof.Transfer)
 	if err != nil {
 		return nil, nil, err
