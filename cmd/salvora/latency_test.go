@@ -90,7 +90,7 @@ func runLatencyBenchmarks(b *testing.B, c *cluster.Cluster, payeeCount int) {
 	})
 }
 
-func postRequest(b *testing.B, c *cluster.Cluster, method string, request any) []byte {
+func postRequest(b testing.TB, c *cluster.Cluster, method string, request any) []byte {
 	body, err := json.Marshal(request)
 	require.NoError(b, err)
 	response, err := http.Post(c.Validators[0].APIURL+"/salvora.v1.LedgerService/"+method, "application/json", bytes.NewReader(body))

@@ -43,11 +43,6 @@ func replayOutcomes(initial []protocol.Amount, schedule Schedule, outcomes []Out
 	for row, entry := range schedule {
 		payer, payee := &ranges[entry.Payer], &ranges[entry.Payee]
 		result := &outcomes[row]
-		// A receipt does not tell whether the payee was new. The history checker verifies the charges.
-		if entry.Amount < parameters.AccountPrice && result.Status != client.StatusRejected && result.Status != client.StatusExpired {
-			payer.lowest -= parameters.AccountPrice
-			payer.addWidth(parameters.AccountPrice)
-		}
 		switch {
 		case result.isPaid():
 			payer.lowest -= entry.Amount + fee

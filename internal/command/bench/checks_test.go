@@ -41,11 +41,11 @@ func TestReplayComparesBalancesWithOutcomes(t *testing.T) {
 	}
 }
 
-func TestReplayAllowsOneAccountChargeForASmallPayment(t *testing.T) {
+func TestReplayAllowsNoAccountPriceForAnExistingPayee(t *testing.T) {
 	schedule, outcomes := Schedule{{Payer: 0, Payee: 1, Amount: 3}}, []Outcome{{Status: client.StatusSettled}}
 	expected := replayOutcomes([]protocol.Amount{100, 100}, schedule, outcomes, &protocol.Parameters{AccountPrice: 10})
-	require.NoError(t, checkBalances(expected, []protocol.Amount{87, 103}))
-	require.ErrorContains(t, checkBalances(expected, []protocol.Amount{77, 103}), "expected 87 to 97")
+	require.NoError(t, checkBalances(expected, []protocol.Amount{97, 103}))
+	require.ErrorContains(t, checkBalances(expected, []protocol.Amount{87, 103}), "expected 97")
 }
 
 func TestAssignmentDivergesIsReported(t *testing.T) {

@@ -53,7 +53,7 @@ func corruptSyncResponses(i *interceptor) {
 }
 
 // corruptQueryAnswers lies to the peers that route their clients' requests to this validator: it
-// reports each outcome as a rejection, and proves balances against a forged header.
+// reports each outcome as a rejection, proves balances against a forged header, and inverts whether a payee exists.
 func corruptQueryAnswers(i *interceptor) {
 	alterSends(i, func(notification *ingress.Notification) {
 		for _, event := range notification.Events {
@@ -65,6 +65,11 @@ func corruptQueryAnswers(i *interceptor) {
 	alterSends(i, func(response *query.Response) {
 		if response.Balance != nil {
 			forgeState(&response.Balance.Final.Header)
+		}
+		if response.Payees != nil {
+			for _, proof := range response.Payees.Proofs {
+				proof.Exists = !proof.Exists
+			}
 		}
 		for _, data := range response.Data {
 			corruptBytes(data)

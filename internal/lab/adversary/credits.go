@@ -41,10 +41,23 @@ func (h draftingHost) BuildBlock(parent *ledger.State, view ledger.RootView, dra
 }
 
 // buildOnStaleRoot makes a leader keep its parent's root height for as long as members tolerate it. Its blocks then
-// treat credits that clients have proved settled as undecided.
+// treat credits that clients have proved settled as undecided, and charge the account price by the first proof of
+// absence that the leader has seen, for as long as it is valid.
 func buildOnStaleRoot(i *interceptor) {
 	const maxLag = 3 // In root blocks.
 	var stale *rootchain.State
+	absences := make(map[protocol.Address]*protocol.PayeeProof)
+	i.onDraft = func(parent *ledger.State, view ledger.RootView, draft *ledger.Draft) {
+		for index, transfer := range draft.Transfers {
+			for _, proof := range transfer.Witness.GetProofs() {
+				if old := absences[proof.Payee]; old != nil && parent.CheckAdmission(view, transfer.WithWitness(old)) == nil {
+					draft.Transfers[index] = transfer.WithWitness(old)
+				} else if old == nil && !proof.Exists {
+					absences[proof.Payee] = proof
+				}
+			}
+		}
+	}
 	i.selectView = func(parent *protocol.ShardHeader, newest *rootchain.State) *rootchain.State {
 		if stale == nil || stale.Height < parent.RootHeight || stale.Height+maxLag < newest.Height ||
 			stale.Shards[parent.Shard].GetNewestTerm().Number != newest.Shards[parent.Shard].GetNewestTerm().Number ||
@@ -80,7 +93,7 @@ func pushFalseCredits(i *interceptor) {
 }
 
 // stageFalseCredits makes a destination leader stage credits that no source has sent, under claims that stay
-// undecided for as long as possible. They pay the leader and a payer of its block.
+// undecided for as long as possible. They pay the leader, and the payer and a payee of a transfer in its block.
 func stageFalseCredits(i *interceptor) {
 	i.onDraft = func(parent *ledger.State, view ledger.RootView, draft *ledger.Draft) {
 		header := parent.Header()
@@ -90,6 +103,7 @@ func stageFalseCredits(i *interceptor) {
 		credits := []protocol.Payment{{Payee: i.config.Keys.Identity.Public(), Amount: protocol.MaxAmount}}
 		if len(draft.Transfers) > 0 {
 			credits = append(credits, protocol.Payment{Payee: draft.Transfers[0].Payer, Amount: protocol.MaxAmount})
+			credits = append(credits, draft.Transfers[0].Payments[0])
 		}
 		var forged []*protocol.StagedDelivery
 		for source := range protocol.ShardID(len(header.Cursors)) {

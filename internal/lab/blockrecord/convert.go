@@ -14,7 +14,7 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 	header := &block.Header
 	record := checker.Block{
 		Shard: int(header.Shard), Height: uint64(header.Height), Hash: header.Hash().String(), Parent: header.Parent.String(),
-		TimeMillis: uint64(header.Timestamp), Fees: uint64(header.Fees),
+		RootHeight: uint64(header.RootHeight), TimeMillis: uint64(header.Timestamp), Fees: uint64(header.Fees),
 		Deposited: uint64(header.Treasury.Deposited), PaidOut: uint64(header.Treasury.PaidOut), Payouts: convertPayments(block.Body.Payouts),
 		Sent: ConvertIntegers[uint64](header.Sent), Cursors: ConvertIntegers[uint64](header.Cursors), SlotVersion: uint64(header.Slots.Version),
 	}
@@ -34,10 +34,11 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 		}
 	}
 	for index, transfer := range block.Body.Transfers {
+		debit := &block.Body.Debits[index]
 		record.Transfers = append(record.Transfers, checker.Transfer{
 			Payer: checker.Address(transfer.Payer), ID: hex.EncodeToString(transfer.ID[:]), ValidUntilMillis: uint64(transfer.GetValidUntil()),
-			Payments: convertPayments(transfer.Payments), IsCommitted: block.Body.Debits[index].Result == protocol.ResultCommitted,
-			AccountPrice: uint64(block.Body.Debits[index].AccountPrice),
+			Payments: convertPayments(transfer.Payments), IsCommitted: debit.Result == protocol.ResultCommitted,
+			MaxCharge: uint64(transfer.MaxCharge), DebitIndex: uint64(debit.Index), Fee: uint64(debit.Fee), AccountPrice: uint64(debit.AccountPrice),
 		})
 	}
 	return record

@@ -69,6 +69,7 @@ func Check(input Input) (*Report, error) {
 	checkSubmissions(h, m, report)
 	indexSettlements(h, m)
 	checkRejections(h, m, report)
+	checkAccountPrices(h, m, report)
 	checkReads(h, m, report)
 	checkAudits(h, m, report)
 	checkAssignments(h.assignments, report)

@@ -10,10 +10,11 @@
 //     replay.
 //   - P2: An overdraft. An audit sum other than the supply. A transfer that no client sent, that executed twice or
 //     in the wrong shard. A credit without an equal debit, or applied twice. Wrong sums of fees, deposits or
-//     payouts. A bond deposit from an account outside the history is accepted unchecked.
+//     payouts. A charge above max_charge, an account price for an existing payee, or none for a new one. A bond
+//     deposit from an account outside the history is accepted unchecked.
 //   - P3: A rejection although the committed order leaves enough funds. A transfer ordered before a block that was
 //     acknowledged before it was sent. A read that differs from the replay, misses the reader's write, or is older
-//     than the same client's earlier read.
+//     than the same client's earlier read. A gap or repeat in a payer's debit indexes.
 //   - P4: A debit that records no credit. A skipped or reordered credit, or one that is final before its debit.
 //     settled without the credit, or before a transfer in the credit's block was sent. rejected, expired or conflict
 //     for a transfer that paid. expired before valid_until.

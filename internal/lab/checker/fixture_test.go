@@ -24,6 +24,7 @@ const (
 type fixture struct {
 	Input
 	payer, localPayee, remotePayee uint64
+	debitCounts                    map[uint64]uint64
 }
 
 func findAccount(shard int, firstIndex uint64) uint64 {
@@ -35,6 +36,7 @@ func findAccount(shard int, firstIndex uint64) uint64 {
 
 func newFixture() *fixture {
 	f := &fixture{payer: findAccount(0, 0), remotePayee: findAccount(1, 0)}
+	f.debitCounts = map[uint64]uint64{f.payer: 7}
 	f.localPayee = findAccount(0, f.payer+1)
 	f.Records = []Record{
 		{Type: TypeStart, Version: HistoryVersion, ShardCount: 2, Fee: 1, Supply: fixtureSupply},
@@ -96,11 +98,17 @@ func (f *fixture) getRecord(recordType string, row int) *Record {
 
 // appendTransfer adds the transfer of row to a block of shard 0.
 func (f *fixture) appendTransfer(height uint64, row int, isCommitted bool) {
-	sent, block := f.getRecord(TypeSend, row), f.getBlock(0, height)
+	f.appendShardTransfer(f.getBlock(0, height), row, isCommitted)
+}
+
+func (f *fixture) appendShardTransfer(block *Block, row int, isCommitted bool) {
+	sent := f.getRecord(TypeSend, row)
 	block.Transfers = append(block.Transfers, Transfer{
 		Payer: deriveAddress(sent.From), ID: sent.ID, ValidUntilMillis: sent.ValidUntilMillis,
 		Payments: []Payment{{deriveAddress(sent.To), sent.Amount}}, IsCommitted: isCommitted,
+		MaxCharge: 1, Fee: 1, DebitIndex: f.debitCounts[sent.From] + 1,
 	})
+	f.debitCounts[sent.From]++
 }
 
 // newDeliveries returns one credit of shard 0 for remotePayee.

@@ -23,6 +23,7 @@ type Block struct {
 	Height     uint64
 	Hash       string
 	Parent     string
+	RootHeight uint64 // Of the root block whose time is TimeMillis.
 	TimeMillis uint64
 	// Fees, Deposited, PaidOut, Sent (by destination) and Cursors (by source) count from genesis.
 	Fees       uint64
@@ -64,7 +65,10 @@ type Transfer struct {
 	ID               string
 	ValidUntilMillis uint64
 	Payments         []Payment
-	IsCommitted      bool   // False if it was rejected for insufficient funds.
+	IsCommitted      bool // False if it was rejected for insufficient funds.
+	MaxCharge        uint64
+	DebitIndex       uint64
+	Fee              uint64
 	AccountPrice     uint64 // The account prices that the block charges for it.
 }
 

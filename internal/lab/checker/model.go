@@ -24,6 +24,7 @@ type account struct {
 	isInGenesis    bool
 	initialBalance uint64 // In the state of its chain's base.
 	versions       []balanceVersion
+	debitCount     uint64 // The latest debit index in the run, or 0.
 }
 
 func (a *account) String() string { return fmt.Sprintf("account %d", a.index) }
@@ -78,9 +79,10 @@ func newTransferBody(transfer *Transfer) transferBody {
 // execution is a transfer's position in the committed order.
 type execution struct {
 	*Transfer
-	block     *Block
-	batches   []*creditBatch // That hold its credits for other shards.
-	shortfall uint64         // The further balance with which a rejected transfer would have committed.
+	block         *Block
+	batches       []*creditBatch // That hold its credits for other shards.
+	shortfall     uint64         // The further balance with which a rejected transfer would have committed.
+	unknownPayees []*account     // Those for which a committed transfer may cost the account price.
 }
 
 // model is the ledger that results from applying the final blocks one transfer at a time.
@@ -88,7 +90,8 @@ type model struct {
 	chains           []chain
 	owners           *ownership
 	accountCount     uint64 // Of the genesis.
-	knownPayees      map[knownPayee]bool
+	startsAtGenesis  bool
+	executions       []*execution // In the order of the replay.
 	accountByIndex   map[uint64]*account
 	accountByAddress map[Address]*account
 	streams          [][]stream             // By source, then destination.
@@ -101,7 +104,7 @@ type model struct {
 
 func newModel(h *history, chains []chain) *model {
 	m := &model{
-		accountCount: cmp.Or(h.start.AccountCount, math.MaxUint64), knownPayees: map[knownPayee]bool{},
+		accountCount: cmp.Or(h.start.AccountCount, math.MaxUint64), startsAtGenesis: h.before == nil,
 		chains: chains, accountByIndex: map[uint64]*account{}, accountByAddress: map[Address]*account{},
 		executionByBody: map[transferBody]*execution{}, executionByKey: map[transferKey]*execution{}, creditsByBlock: map[*Block][][]Payment{},
 	}

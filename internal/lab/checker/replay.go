@@ -93,6 +93,9 @@ func (r *replayer) admitTransfer(transfer *Transfer) *execution {
 		r.report.addViolation(Atomicity, "%v at time %d holds transfer %q of %v, which was valid only until %d",
 			r.block, r.block.TimeMillis, transfer.ID, payer, transfer.ValidUntilMillis)
 	}
+	if transfer.ValidUntilMillis > r.block.TimeMillis+executionWindowMillis {
+		r.report.addViolation(Ordering, "%v at time %d holds transfer %q of %v, whose anchor time is later", r.block, r.block.TimeMillis, transfer.ID, payer)
+	}
 	executed := &execution{Transfer: transfer, block: r.block}
 	if first := r.executionByKey[body.transferKey]; first != nil {
 		r.report.addViolation(Conservation, "transfer %q of %v executed twice: in %v and in %v", transfer.ID, payer, first.block, r.block)
@@ -104,22 +107,24 @@ func (r *replayer) admitTransfer(transfer *Transfer) *execution {
 
 // applyTransfer follows the block's result even where it is wrong, so that one fault is reported once.
 func (r *replayer) applyTransfer(executed *execution) {
-	payer, newPayees := r.accountByAddress[executed.Payer], r.listNewPayees(executed.Transfer)
+	payer, unknownPayees := r.accountByAddress[executed.Payer], r.listUnknownPayees(executed.Transfer)
 	balance, fee := payer.getBalance(r.block), multiplySaturating(r.fee, uint64(len(executed.Payments)))
 	var total uint64
 	for _, payment := range executed.Payments {
 		total = addSaturating(total, payment.Amount)
 	}
 	if !executed.IsCommitted {
+		prices := min(multiplySaturating(r.accountPrice, uint64(len(unknownPayees))), executed.MaxCharge-min(fee, executed.MaxCharge))
 		// The payer must also keep one account price.
-		required := addSaturating(addSaturating(total, fee), multiplySaturating(r.accountPrice, uint64(1+len(newPayees))))
+		required := addSaturating(addSaturating(total, fee), addSaturating(prices, r.accountPrice))
 		if executed.shortfall = required - min(balance, required); executed.shortfall == 0 {
 			r.report.addViolation(Ordering, "%v rejects transfer %q of %v for %d, but the committed order leaves a balance of %d",
 				r.block, executed.ID, payer, required, balance)
 		}
-		total, newPayees = 0, nil
+		total, unknownPayees = 0, nil
 	}
-	r.chargeNewPayees(executed.Transfer, newPayees)
+	r.checkDebit(executed, payer, fee)
+	executed.unknownPayees, r.executions = unknownPayees, append(r.executions, executed)
 	fee = addSaturating(fee, executed.AccountPrice)
 	debit := addSaturating(total, fee)
 	if spendable := balance - min(balance, r.accountPrice); debit > spendable {

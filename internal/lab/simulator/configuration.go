@@ -22,6 +22,8 @@ const (
 	maxBehaviorCount = 5
 	// One seed in costlySeedRatio has a large network, and one a long fault phase.
 	costlySeedRatio = 40
+	// One seed in pricedSeedRatio has accountPrice, which most payments are below.
+	pricedSeedRatio, accountPrice = 4, 900
 	// longFaultDuration outlasts the evidence window and the retention of replay entries.
 	longFaultDuration = 150 * time.Second
 )
@@ -45,6 +47,7 @@ type configuration struct {
 	epochDuration time.Duration
 	faultDuration time.Duration // Of the phase before healing.
 	fee           protocol.Amount
+	accountPrice  protocol.Amount
 	creditBacklog protocol.Position
 	exitCount     int           // 0 or 1.
 	loadWindow    time.Duration // Short enough for random load to move slots; 0 disables moves.
@@ -57,7 +60,7 @@ type configuration struct {
 	attackEpoch                      protocol.Epoch
 }
 
-func drawConfiguration(random *rand.Rand) configuration {
+func drawConfiguration(seed uint64, random *rand.Rand) configuration {
 	c := configuration{
 		shape:           drawElement(random, []shape{{5, 1, 5}, {7, 1, 7}, {6, 2, 4}, {9, 3, 7}, {10, 2, 7}, {10, 2, 10}}),
 		epochDuration:   drawDuration(random, 4*time.Second, 10*time.Second),
@@ -67,6 +70,9 @@ func drawConfiguration(random *rand.Rand) configuration {
 		loadWindow:      drawElement(random, []time.Duration{0, 500 * time.Millisecond, time.Second, time.Second}),
 		linkDelay:       drawElement(random, []time.Duration{time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond}),
 		backgroundDelay: drawElement(random, []time.Duration{time.Millisecond, 30 * time.Millisecond}),
+	}
+	if seed%pricedSeedRatio == 2 {
+		c.accountPrice = accountPrice
 	}
 	if random.IntN(costlySeedRatio) == 0 {
 		c.shape = shape{21, 3, 13}
@@ -103,7 +109,7 @@ func drawConfiguration(random *rand.Rand) configuration {
 func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 	parameters := genesis.Shape{CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize}.GetParameters(c.validatorCount)
 	parameters.Fee, parameters.MaxCreditBacklog = c.fee, c.creditBacklog
-	parameters.Bond = 1000 * c.fee
+	parameters.Bond, parameters.AccountPrice = 1000*c.fee, c.accountPrice
 	if seed%3 > 0 {
 		parameters.FragmentSize = int(seed%3) * smallFragmentSize
 	}

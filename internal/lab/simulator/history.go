@@ -20,6 +20,7 @@ func newHistory(s *simulation) *history {
 	h.addRecord(checker.Record{
 		Type: checker.TypeStart, Version: checker.HistoryVersion,
 		ShardCount: s.shardCount, Fee: uint64(s.fee), Supply: uint64(s.genesis.Genesis.Supply),
+		AccountCount: accountCount, AccountPrice: uint64(s.accountPrice),
 	})
 	return h
 }

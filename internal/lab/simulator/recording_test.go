@@ -65,10 +65,10 @@ func restoreFiles(t *testing.T, files map[string][]byte) *storagetest.MemoryFS {
 	return disk
 }
 
-// recordSeed returns nil unless the run is honest, and has fees, an exit and a completed slot move.
+// recordSeed returns nil unless the run is honest, and has fees, an account price, an exit and a completed slot move.
 func recordSeed(t *testing.T, seed uint64) *recording {
 	s := newSimulation(seed, nil)
-	if s.fee == 0 || s.exitCount == 0 || s.loadWindow == 0 || s.shardCount != 2 || len(s.adversaries) > 0 {
+	if s.fee == 0 || s.accountPrice == 0 || s.exitCount == 0 || s.loadWindow == 0 || s.shardCount != 2 || len(s.adversaries) > 0 {
 		return nil
 	}
 	r, states := &recording{Seed: seed, Packets: map[host.Kind]hosttest.Packet{}}, storagetest.NewMemoryFS()

@@ -60,7 +60,7 @@ type simulation struct {
 
 func newSimulation(seed uint64, trace io.Writer) *simulation {
 	world := hosttest.NewWorld(seed)
-	return &simulation{configuration: drawConfiguration(world.Random()), world: world, random: world.Random(), logger: newLogger(world, trace)}
+	return &simulation{configuration: drawConfiguration(seed, world.Random()), world: world, random: world.Random(), logger: newLogger(world, trace)}
 }
 
 // RunSeed simulates one seed. If trace is not nil, it receives the faults, root blocks and validator logs.

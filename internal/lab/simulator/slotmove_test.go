@@ -24,7 +24,7 @@ func TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove(t *testing.T) {
 		if len(missing) > 0 || completedCount == 0 {
 			require.Less(t, seed, uint64(maxSeed), "%d completed moves, missing faults %v", completedCount, missing)
 		}
-		if c := drawConfiguration(hosttest.NewWorld(seed).Random()); c.loadWindow == 0 || c.shape != (shape{9, 3, 7}) || c.faultDuration > 30*time.Second {
+		if c := drawConfiguration(seed, hosttest.NewWorld(seed).Random()); c.loadWindow == 0 || c.shape != (shape{9, 3, 7}) || c.faultDuration > 30*time.Second {
 			continue // The other seeds have few moves for their cost.
 		}
 		result := RunSeed(seed, nil)

@@ -16,6 +16,8 @@ const (
 	meanTransferInterval = 300 * time.Millisecond
 	meanReplayInterval   = 2 * time.Second
 	meanHotSpotInterval  = 8 * time.Second
+	// newPayeePeriod is the number of transfers after which the payee outside the genesis changes.
+	newPayeePeriod = 10
 )
 
 // account is a development account.
@@ -41,8 +43,7 @@ type workload struct {
 func startWorkload(s *simulation) *workload {
 	w := &workload{simulation: s, history: newHistory(s)}
 	for index := range uint64(accountCount) {
-		key := protocol.DeriveDevelopmentKey(index)
-		next := &account{index, key, key.Public(), s.chain.GetLatest().Slots.GetOwner(key.Public())}
+		next := w.deriveAccount(index)
 		w.accounts = append(w.accounts, next)
 		if slices.ContainsFunc(w.canaryPayers, func(other *account) bool { return other.shard == next.shard }) {
 			w.payers = append(w.payers, next)
@@ -57,6 +58,11 @@ func startWorkload(s *simulation) *workload {
 	s.repeatUntilHealing(meanReplayInterval, w.replayRandomTransfer)
 	s.repeatUntilHealing(meanHotSpotInterval, func() { w.hotShard = w.getOwner(drawElement(s.random, w.payers)) })
 	return w
+}
+
+func (w *workload) deriveAccount(index uint64) *account {
+	key := protocol.DeriveDevelopmentKey(index)
+	return &account{index, key, key.Public(), w.simulation.chain.GetLatest().Slots.GetOwner(key.Public())}
 }
 
 func (w *workload) listAddresses() (addresses []protocol.Address) {
@@ -88,11 +94,21 @@ func (w *workload) submitRandomTransfer() {
 	amount := protocol.Amount(1 + random.IntN(drawElement(random, []int{1000, 1000, 1000, protocol.DevelopmentBalance})))
 	validity := drawDuration(random, 0, drawElement(random, []time.Duration{2 * time.Second, 30 * time.Second, 30 * time.Second}))
 	id := len(w.submissions)
+	if w.simulation.accountPrice > 0 && random.IntN(2) == 0 {
+		// Several payers pay each new payee at about the time of its creation, some with a recent anchor.
+		payee = w.deriveAccount(uint64(accountCount + id/newPayeePeriod))
+		if allowsAccountPrice(id) && random.IntN(2) == 0 {
+			validity = protocol.ExecutionWindow
+		}
+	}
 	w.submitTransfer(id, payer, payee, amount, validity)
 	if random.IntN(20) == 0 {
 		w.submitTransfer(id, payer, payee, amount+1, validity)
 	}
 }
+
+// allowsAccountPrice selects three of four transfers. The others are refused if their payee is new.
+func allowsAccountPrice(id int) bool { return id%4 > 0 }
 
 // replayRandomTransfer resends an old transfer, whose replay entry may be pruned by now (S7).
 func (w *workload) replayRandomTransfer() {
@@ -115,8 +131,11 @@ func (w *workload) submitTransfer(id int, payer, payee *account, amount protocol
 	s := w.simulation
 	transfer := &protocol.Transfer{
 		Network: s.chain.GetLatest().Network, Payer: payer.address, AnchorTime: protocol.GetAnchorTime(s.world.Now().Add(validity)),
-		MaxCharge: protocol.MaxAmount,
+		MaxCharge: s.fee,
 		Payments:  []protocol.Payment{{Payee: payee.address, Amount: amount}},
+	}
+	if allowsAccountPrice(id) {
+		transfer.MaxCharge += s.accountPrice
 	}
 	binary.BigEndian.PutUint64(transfer.ID[8:], uint64(id)+1)
 	transfer.Sign(payer.key)

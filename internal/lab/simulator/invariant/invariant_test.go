@@ -81,6 +81,13 @@ func (f *fixture) finalizeCredit() *ledger.Execution {
 	return f.finalizeBlock(1, ledger.Draft{Deliveries: []*protocol.Delivery{delivery}})
 }
 
+// setPayment sets an account price of 10, and replaces the transfer of execution by one of 7 to payee that costs charged.
+func (f *fixture) setPayment(execution *ledger.Execution, payee protocol.Address, charged protocol.Amount) {
+	f.root.Genesis.Parameters.AccountPrice, f.transfer.MaxCharge = 10, 10
+	f.transfer.Payments[0].Payee, execution.Block.Body.Debits[0].AccountPrice = payee, charged
+	f.model.ObserveTransfer(f.transfer)
+}
+
 func TestRootChainDetectsViolations(t *testing.T) {
 	for expected, alterUpdate := range map[string]func(*rootchain.Update){
 		"P1: root blocks":                        func(u *rootchain.Update) { u.State.Height = 0 },
@@ -117,11 +124,16 @@ func TestLedgerDetectsViolations(t *testing.T) {
 		"is not signed by its payer": func(f *fixture, _ *ledger.Execution) { f.transfer.Signature[0]++ },
 		"has a second outcome": func(f *fixture, e *ledger.Execution) {
 			e.Block.Body.Transfers = []*protocol.Transfer{f.transfer, f.transfer}
+			e.Block.Body.Debits = append(e.Block.Body.Debits, protocol.Debit{Index: 2})
 		},
 		"executes at time": func(f *fixture, e *ledger.Execution) { e.Block.Header.Timestamp = f.transfer.GetValidUntil() + 1 },
 		"P3: transfer": func(_ *fixture, e *ledger.Execution) {
 			e.Block.Body.Debits[0].Result = protocol.ResultInsufficientFunds
 		},
+		"debit index 2, expected 1":            func(_ *fixture, e *ledger.Execution) { e.Block.Body.Debits[0].Index++ },
+		"with max_charge 0 costs":              func(_ *fixture, e *ledger.Execution) { e.Block.Body.Debits[0].AccountPrice = 10 },
+		"but creates no account":               func(f *fixture, e *ledger.Execution) { f.setPayment(e, f.transfer.Payments[0].Payee, 10) },
+		"creates an account for free":          func(f *fixture, e *ledger.Execution) { f.setPayment(e, protocol.Address{2}, 0) },
 		"S9: cursor 1":                         func(_ *fixture, e *ledger.Execution) { e.Block.Header.Cursors = []protocol.Position{0, 1} },
 		"has balance 999993, expected 1000000": func(_ *fixture, e *ledger.Execution) { e.Block.Body.Transfers = nil },
 		"sum to 8000000, expected 8000001":     func(f *fixture, _ *ledger.Execution) { f.root.Genesis.Supply++ },

@@ -22,6 +22,10 @@ type Ledger struct {
 	outcomes   map[protocol.TransferKey]*outcome
 	blocks     []*protocol.ShardBlock
 
+	debitCounts      map[protocol.Address]protocol.DebitIndex
+	paidPayees       map[paidPayee]bool
+	transfersByPayee map[protocol.Address][]*protocol.Transfer // The committed ones.
+
 	nextAuditHeight protocol.RootHeight
 }
 
@@ -52,6 +56,7 @@ func NewLedger(chain *RootChain, genesis *protocol.Genesis, accounts []protocol.
 	l := &Ledger{
 		chain: chain, genesis: genesis,
 		signatures: map[protocol.Hash][64]byte{}, outcomes: map[protocol.TransferKey]*outcome{},
+		debitCounts: map[protocol.Address]protocol.DebitIndex{}, paidPayees: map[paidPayee]bool{}, transfersByPayee: map[protocol.Address][]*protocol.Transfer{},
 	}
 	for _, state := range states {
 		l.shards = append(l.shards, &shardModel{
@@ -63,15 +68,20 @@ func NewLedger(chain *RootChain, genesis *protocol.Genesis, accounts []protocol.
 		l.shards[chain.states[0].Slots.GetOwner(address)].balances[0][address] = protocol.DevelopmentBalance
 	}
 	l.accounts = slices.Clone(accounts)
-	for _, validator := range genesis.Validators {
-		l.accounts = append(l.accounts, validator.Identity)
-	}
 	return l
 }
 
 // ObserveTransfer records a transfer that its payer signed. No other transfer may execute.
 func (l *Ledger) ObserveTransfer(transfer *protocol.Transfer) {
 	l.signatures[transfer.BodyHash()] = transfer.Signature
+	l.addAccount(transfer.Payments[0].Payee)
+}
+
+// addAccount makes the audits count an address that the genesis may lack.
+func (l *Ledger) addAccount(address protocol.Address) {
+	if !slices.Contains(l.accounts, address) {
+		l.accounts = append(l.accounts, address)
+	}
 }
 
 // ListBlocks returns the blocks that the model has executed.
@@ -138,10 +148,11 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 	}
 	for _, payout := range body.Payouts { // The audit of each root height detects an unfunded one.
 		model.balances[header.Height][payout.Payee] += payout.Amount
+		l.addAccount(payout.Payee)
 	}
 	outbound := make([][]*outcome, len(l.shards))
 	for index, transfer := range body.Transfers {
-		executed, err := l.debitPayer(header, transfer)
+		executed, err := l.debitPayer(header, transfer, &body.Debits[index])
 		if err != nil {
 			return err
 		}
@@ -186,8 +197,8 @@ func (l *Ledger) creditPayee(header *protocol.ShardHeader, executed *outcome) {
 	executed.creditShard, executed.creditHeight = header.Shard, header.Height
 }
 
-func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Transfer) (*outcome, error) {
-	balances, fee := l.shards[header.Shard].balances[header.Height], l.genesis.Parameters.Fee
+func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Transfer, debit *protocol.Debit) (*outcome, error) {
+	balances, fee, price := l.shards[header.Shard].balances[header.Height], l.genesis.Parameters.Fee, l.genesis.Parameters.AccountPrice
 	if err := l.checkOwnership(header, transfer); err != nil {
 		return nil, err
 	}
@@ -201,13 +212,22 @@ func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Tra
 		return nil, fmt.Errorf("S7: transfer %s with anchor_time %d executes at time %d", transfer.ID, transfer.AnchorTime, header.Timestamp)
 	case !exists:
 		return nil, fmt.Errorf("S17: transfer %s debits an account that its shard does not hold", transfer.ID)
-	case balance < fee:
+	case balance < fee+price && fee > 0:
 		return nil, fmt.Errorf("P2: transfer %s takes fee %d from balance %d", transfer.ID, fee, balance)
 	}
 	executed := &outcome{transfer: transfer, debit: header, result: protocol.ResultInsufficientFunds}
-	balance -= fee
-	if amount := transfer.Payments[0].Amount; balance >= amount {
-		balance, executed.result = balance-amount, protocol.ResultCommitted
+	mayBeNew, err := l.checkDebit(header, transfer, debit)
+	if err != nil {
+		return nil, err
+	}
+	payment := transfer.Payments[0]
+	cost := payment.Amount + debit.AccountPrice
+	if mayBeNew && debit.Result != protocol.ResultCommitted {
+		cost += price
+	}
+	if balance -= fee; balance >= cost+price {
+		balance, executed.result = balance-cost, protocol.ResultCommitted
+		l.transfersByPayee[payment.Payee] = append(l.transfersByPayee[payment.Payee], transfer)
 	}
 	balances[transfer.Payer], l.outcomes[transfer.Key()] = balance, executed
 	return executed, nil
