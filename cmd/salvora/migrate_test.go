@@ -28,13 +28,13 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// fixture is an extracted directory of format 1.
+// fixture is an extracted directory of a released format.
 type fixture string
 
 func (f fixture) getPath(name string) string { return filepath.Join(string(f), name) }
 
 func (f fixture) listDataDirectories() []string {
-	return cluster.ListDataDirectories(f.getPath("cluster"), 6)
+	return cluster.ListDataDirectories(f.getPath("cluster"), protocol.MaxValidators)
 }
 
 func getFixturePayee() string {
@@ -136,8 +136,8 @@ func TestOperatorsDeriveTheSameNetworkAsMigrate(t *testing.T) {
 
 func TestImportPublishesTheArchiveOfTheExport(t *testing.T) {
 	t.Parallel()
-	f := fixture(legacytest.Extract(t, "format-2-load"))
-	clitest.RunCommand(t, append([]string{"ledger", "export", "--genesis", f.getPath("cluster/genesis.json"), "--out", f.getPath("ledger.export")}, f.listDataDirectories()...)...)
+	f := fixture(legacytest.Extract(t, "format-3-membership"))
+	clitest.RunCommand(t, append([]string{"ledger", "export", "--root-height", "1", "--genesis", f.getPath("cluster/genesis.json"), "--out", f.getPath("ledger.export")}, f.listDataDirectories()...)...)
 	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
 	expected := legacytest.HashFiles(t, f.getPath("cluster/archives"))
 	require.NoError(t, os.RemoveAll(f.getPath("cluster")))
@@ -145,10 +145,9 @@ func TestImportPublishesTheArchiveOfTheExport(t *testing.T) {
 	require.Equal(t, expected, legacytest.HashFiles(t, f.getPath("network/archives")))
 
 	require.NoError(t, os.RemoveAll(f.getPath("ledger.export.archives")))
-	output, err := clitest.NewCommand(t, "ledger", "import", f.getPath("ledger.export"), "--out", f.getPath("other")).CombinedOutput()
-	require.NoError(t, err)
-	require.Contains(t, string(output), "no archived block")
-	require.Contains(t, string(output), imported["network"])
+	arguments := []string{"ledger", "import", f.getPath("ledger.export"), "--out", f.getPath("other")}
+	clitest.RequireFailure(t, "put the directory FILE.archives", arguments...)
+	require.Equal(t, imported["network"], clitest.RunJSONCommand[map[string]any](t, append(arguments, "--accept-unknown-outcomes")...)["network"])
 }
 
 func TestProofFromTheOutcomesFileNeedsACommittedAndSignedTransfer(t *testing.T) {

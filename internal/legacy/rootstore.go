@@ -50,10 +50,10 @@ func readRootState(genesis *Genesis, dataDirectories []string) (*rootState, erro
 		s.directory = directory
 		err := cmp.Or(storage.ScanLog(filesystem, "root/transitions", s.addTransition), s.addCheckpoints(directory, "checkpoint"), s.addCheckpoints(directory, "snapshot"))
 		tailErr := errors.Join(s.scanBlocks(filesystem, "root/blocks", s.addFinalBlock), s.scanBlocks(filesystem, "simplex", s.addVoteRecord))
-		if storage.IsReadError(tailErr) {
-			return nil, fmt.Errorf("%w; %w", tailErr, export.ErrUnreadableTail)
+		if tailErr != nil { // A scan skips a torn record, so this one was written whole.
+			return nil, fmt.Errorf("%s: %w; %w", directory, tailErr, export.ErrUnreadableTail)
 		}
-		if err = cmp.Or(err, tailErr); err != nil {
+		if err != nil {
 			s.readErr = cmp.Or(s.readErr, fmt.Errorf("%s: %w", directory, err))
 		}
 	}
@@ -167,7 +167,8 @@ func (s *rootStore) addVoteRecord(key uint64, data []byte) error {
 		}
 		return vote
 	}
-	_, err := decodeVersioned(s.genesis.Version, data, func(r *reader) []*rootBlock {
+	_, err := decodeAll(s.genesis.Version, data, func(r *reader) []*rootBlock {
+		r.readVersion(uint64(min(r.format, Format2)))
 		readList(r, readVote)
 		for range r.readElements() {
 			vote := readVote(r)

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/migrate"
 	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -201,22 +201,53 @@ func TestWatermarkOfAnotherSlotLeavesNoOutcomeUnknown(t *testing.T) {
 // migratePrunedPayment migrates a cluster of format 1, and returns a paid transfer whose outcome it had pruned.
 func migratePrunedPayment(t *testing.T) (directory string, _ *protocol.Genesis, _ *legacy.Transfer) {
 	directory = extractCluster(t, "first-epoch")
-	text, err := os.ReadFile(filepath.Join(directory, "../pruned-payment.json"))
+	return directory, convertCluster(t, directory, migrate.Changes{}), readRecordedTransfer(t, filepath.Join(directory, "../pruned-payment.json"))
+}
+
+func readRecordedTransfer(t *testing.T, path string) *legacy.Transfer {
+	text, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var record struct{ Transfer []byte }
 	require.NoError(t, json.Unmarshal(text, &record))
 	transfer := new(legacy.Transfer)
 	require.NoError(t, codec.Decode(record.Transfer, transfer))
-	return directory, convertCluster(t, directory, migrate.Changes{}), transfer
+	return transfer
 }
 
-func TestPaymentOfFormat1WithoutItsBlockGetsItsOutcome(t *testing.T) {
+func TestPaymentOfFormat1WithoutItsBlockStopsWithTheNextStep(t *testing.T) {
 	t.Parallel()
 	directory, network, transfer := migratePrunedPayment(t)
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "predecessors")))
-	status := getOutcome(t, wallet.NewLedger(nil, network, directory), transfer)
-	require.NotEqual(t, client.StatusExpired, status)
-	knownbug.Expect(t, "K8", func(t testing.TB) { require.Equal(t, client.StatusCommitted, status) })
+	_, err := wallet.NewLedger(nil, network, directory).ResolveLegacyTransfer(t.Context(), transfer, client.StatusUnknown)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "copy the old genesis.json there, with the store of a gateway")
+}
+
+// A payer that has only the published files follows the step that the error names.
+func TestCopyOfAGatewayStoreResolvesPrunedTransfers(t *testing.T) {
+	for _, name := range []string{"load", "format-2-load", "format-3-load"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := extractCluster(t, name)
+			exported, paid := exportWithPrunedOutcomes(t, directory), readRecordedTransfer(t, filepath.Join(directory, "../paid-payment.json"))
+			exported.Archives = nil
+			_, published := importLedger(t, exported)
+			network, err := protocol.ReadGenesis(filepath.Join(published, genesis.FileName))
+			require.NoError(t, err)
+			transfers := []*legacy.Transfer{paid, signUnsentTransfer(paid.Network, 0, exported.Timestamp.Add(-8*time.Second)), signUnsentTransfer(paid.Network, 0, exported.Timestamp)}
+			requireOutcomes := func(expected ...client.Status) {
+				ledger := wallet.NewLedger(nil, network, published)
+				for index, transfer := range transfers {
+					require.Equal(t, expected[index], getOutcome(t, ledger, transfer), "transfer %d", index)
+				}
+			}
+			requireOutcomes(client.StatusUnknown, client.StatusUnknown, client.StatusUnknown)
+			for _, name := range []string{genesis.FileName, cluster.GatewayDirectoryName} {
+				require.NoError(t, storage.MovePath(filepath.Join(directory, name), filepath.Join(cluster.GetPredecessorDirectory(published, paid.Network), name)))
+			}
+			requireOutcomes(client.StatusCommitted, client.StatusExpired, client.StatusUnknown)
+		})
+	}
 }
 
 func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
@@ -271,9 +302,12 @@ func TestExportReadsCopiesThatHoldOnlyAnArchive(t *testing.T) {
 	_, err = migrate.Export(t.Context(), genesisPath, archiveCopies)
 	require.ErrorContains(t, err, "no data directory has root/")
 	require.NoError(t, os.Mkdir(filepath.Join(archiveCopies[0], "root"), 0o700))
-	exported, err = migrate.Export(t.Context(), genesisPath, archiveCopies)
-	require.NoError(t, err)
-	require.ErrorContains(t, migrate.CheckAllDirectories(genesisPath, archiveCopies, exported), "pass --root-height")
+	request := migrate.ExportRequest{GenesisPath: genesisPath, DataDirectories: archiveCopies}
+	_, err = migrate.WriteExport(t.Context(), request)
+	require.ErrorIs(t, err, migrate.ErrLaterBlocks)
+	request.AcceptsLostPayments = true
+	_, err = migrate.WriteExport(t.Context(), request)
+	require.ErrorContains(t, err, "pass --root-height")
 }
 
 func TestBodyWithAUsedIDIsAConflictAfterAMove(t *testing.T) {

@@ -170,7 +170,12 @@ func TestMigrationContinuesAfterACrashAtEachRename(t *testing.T) {
 
 func TestExportNeedsOneIntactCopyOfEachPart(t *testing.T) {
 	t.Parallel()
-	directory := extractCluster(t, "load")
+	for _, name := range []string{"load", "format-2-load", "format-3-load"} {
+		requireExportAfterDamage(t, extractCluster(t, name))
+	}
+}
+
+func requireExportAfterDamage(t *testing.T, directory string) {
 	expected, err := exportCluster(t, directory)
 	require.NoError(t, err)
 

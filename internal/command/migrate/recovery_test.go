@@ -118,7 +118,7 @@ func TestBanAndRemovalSurviveTwoMigrations(t *testing.T) {
 }
 
 func TestUnreadableRootLogStopsTheExport(t *testing.T) {
-	for _, name := range []string{"load", "format-2-load", "current"} {
+	for _, name := range []string{"load", "format-2-load", "format-3-load", "current"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			directory := extractCluster(t, cmp.Or(map[string]string{"current": "load"}[name], name))
@@ -130,6 +130,17 @@ func TestUnreadableRootLogStopsTheExport(t *testing.T) {
 				path := filepath.Join(directory, "validators/0/data", log, storage.FormatNumberedName(99, ".log"))
 				require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.Symlink(path, path)))
 				_, err := migrate.ConvertCluster(t.Context(), directory, nil, migrate.Changes{CommitteeCount: 1})
+				require.ErrorContains(t, err, "may hold the last root blocks")
+				require.NoError(t, os.Remove(path))
+
+				// A record with a valid checksum and an unknown version.
+				logPath := t.TempDir()
+				written, err := storage.OpenLog(storage.NewUnlockedDirectory(logPath), "log")
+				require.NoError(t, err)
+				_, err = written.Append(1, []byte{99})
+				require.NoError(t, errors.Join(err, written.Sync(), written.Close()))
+				require.NoError(t, os.Rename(listPaths(t, logPath, "log/*.log")[0], path))
+				_, err = migrate.ConvertCluster(t.Context(), directory, nil, migrate.Changes{CommitteeCount: 1})
 				require.ErrorContains(t, err, "may hold the last root blocks")
 				require.NoError(t, os.Remove(path))
 			}

@@ -1,6 +1,8 @@
 package migrate_test
 
 import (
+	"encoding/json"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -8,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/migrate"
 	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -19,7 +23,7 @@ func TestEachFormatExportsAsItsOwnReleaseDid(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{
 		"format-2-load", "format-2-move", "format-2-membership", "format-2-continued",
-		"format-3-load", "format-3-move", "format-3-membership", "format-3-continued", "format-3-rules",
+		"format-3-load", "format-3-move", "format-3-membership", "format-3-continued", "format-3-rules", "format-3-carried",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -28,7 +32,7 @@ func TestEachFormatExportsAsItsOwnReleaseDid(t *testing.T) {
 			require.NoError(t, err)
 			actual, err := exportCluster(t, directory)
 			require.NoError(t, err)
-			require.Len(t, actual.Membership.Banned, strings.Count(name, "membership"))
+			require.Len(t, actual.Membership.Banned, strings.Count(name, "membership")+strings.Count(name, "carried"))
 			expected.StartTime, expected.ShardEnds = actual.StartTime, actual.ShardEnds // No release exported them.
 			if expected.GetSource().Version == legacy.Format2 {
 				expected.Epoch, expected.Membership.Banned = actual.Epoch, actual.Membership.Banned // That release exported neither.
@@ -70,4 +74,79 @@ func TestRootSizesAreThoseOfFormat2(t *testing.T) {
 		sizes = append(sizes, protocol.Parameters{}.GetRootSize(validatorCount))
 	}
 	require.Equal(t, []int{64, 400, 400, 504, 600}, sizes)
+}
+
+func TestOutcomesOfFormat3AreThoseThatItsClientsSaw(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-3-rules")
+	text, err := os.ReadFile(filepath.Join(directory, "../outcomes.json"))
+	require.NoError(t, err)
+	var seen []struct {
+		Transfer *legacy.Transfer
+		Status   string
+	}
+	require.NoError(t, json.Unmarshal(text, &seen))
+	exported, err := exportCluster(t, directory)
+	require.NoError(t, err)
+	fromOutcomesFile, _ := importLedger(t, exported)
+	fromArchive, _ := importLedger(t, exportWithPrunedOutcomes(t, directory))
+	conflictCount := 0
+	for _, sent := range seen {
+		require.Equal(t, sent.Status, getOutcome(t, fromOutcomesFile, sent.Transfer).String())
+		if status := getOutcome(t, fromArchive, sent.Transfer); sent.Status != "conflict" || status != client.StatusUnknown {
+			require.Equal(t, sent.Status, status.String())
+		}
+		conflictCount += strings.Count(sent.Status, "conflict")
+	}
+	require.Equal(t, 4, conflictCount)
+}
+
+// The events come from replayed blocks and from the archive, and the balances from the last snapshot.
+func TestEventsExplainTheBalances(t *testing.T) {
+	for _, name := range []string{"format-2-load", "format-3-load", "format-3-rules"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := extractCluster(t, name)
+			network := convertCluster(t, directory, migrate.Changes{})
+			balances := readBalances(t, directory, network)
+			for index := range uint64(4) {
+				address, expected := protocol.Address(protocol.DeriveDevelopmentKey(index).Public()), protocol.Amount(protocol.DevelopmentBalance)
+				history, err := migrate.ReadPredecessorHistory(t.Context(), network, directory, network.Predecessors[0].Network, address)
+				require.NoError(t, err)
+				require.Empty(t, history.MissingRanges)
+				for _, event := range history.Events {
+					if event.Transfer.Payer == address {
+						expected -= event.Fee + event.AccountPrice
+					}
+					for _, payment := range event.Transfer.Payments {
+						if event.Status == client.StatusCommitted && event.Transfer.Payer == address {
+							expected -= payment.Amount
+						}
+						if event.Status == client.StatusCommitted && payment.Payee == address {
+							expected += payment.Amount
+						}
+					}
+				}
+				require.Equal(t, expected, balances[address.AccountKey()], "account %d", index)
+			}
+		})
+	}
+}
+
+func TestGatewayStoreHasTheEventsOfTheValidatorsBlocks(t *testing.T) {
+	for _, name := range []string{"format-2-load", "format-3-load"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := extractCluster(t, name)
+			genesisPath, validator := filepath.Join(directory, genesis.FileName), genesis.DeriveValidatorKeys(0, 0).Identity.Public()
+			for _, address := range []protocol.Address{protocol.DeriveDevelopmentKey(0).Public(), protocol.DeriveDevelopmentKey(1).Public(), validator} {
+				stored, err := migrate.ReadHistory(t.Context(), migrate.HistorySource{GenesisPath: genesisPath, GatewayDirectory: filepath.Join(directory, "gateway")}, address)
+				require.NoError(t, err)
+				all, err := migrate.ReadHistory(t.Context(), migrate.HistorySource{GenesisPath: genesisPath, DataDirectories: listPaths(t, directory, "validators/*/data")}, address)
+				require.NoError(t, err)
+				require.NotEmpty(t, stored.Events)
+				require.Equal(t, slices.DeleteFunc(all.Events, func(event export.Event) bool { return event.Timestamp > stored.Events[0].Timestamp }), stored.Events)
+			}
+		})
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// ErrUnreadableTail reports a root block log or vote log that cannot be read. No other copy shows that it ends no later.
+// ErrUnreadableTail reports a root block log or vote log that cannot be read or decoded. No other copy shows that it ends no later.
 var ErrUnreadableTail = errors.New("that file may hold the last root blocks; repair it, or move its data directory away if the others include over a third of the root committee")
 
 // Manifest is everything but the accounts and the outcomes.

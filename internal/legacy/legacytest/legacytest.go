@@ -13,7 +13,7 @@
 //
 // Format 3 has the same four, with the replicas of the payer's index. "format-3-continued" follows "format-2-load", and has
 // the default records of an interrupted payment and payout. "format-3-rules" has reused ids, deferred account prices and a
-// completed slot move, and lists their outcomes in outcomes.json.
+// completed slot move, and lists their outcomes in outcomes.json. "format-3-carried" follows "first-epoch".
 package legacytest
 
 import (

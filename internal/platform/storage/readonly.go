@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path"
 )
@@ -34,12 +33,6 @@ func ScanLog(filesystem FS, directory string, visit func(key uint64, data []byte
 		}
 	}
 	return err
-}
-
-// IsReadError reports whether err is a failure of the filesystem, as opposed to invalid contents.
-func IsReadError(err error) bool {
-	_, isPathError := errors.AsType[*fs.PathError](err)
-	return isPathError
 }
 
 func scanSegment(filesystem FS, name string, visit func(key uint64, data []byte) error) error {

@@ -55,12 +55,13 @@ type Searcher struct {
 
 	mutex      sync.Mutex
 	cache      map[string]*indexedSegment // By path.
+	readErrors map[string]error           // By path, so that a payout reads an invalid segment only once.
 	shardCount int                        // 0 until a segment has been read.
 }
 
 // NewSearcher returns the Searcher of archive.
 func NewSearcher(archive *Archive) *Searcher {
-	return &Searcher{archive: archive, cache: make(map[string]*indexedSegment)}
+	return &Searcher{archive: archive, cache: make(map[string]*indexedSegment), readErrors: make(map[string]error)}
 }
 
 // SearchTransfer returns what the blocks up to the time watermark show of transfer's id: committed, rejected, conflict,
@@ -195,9 +196,10 @@ func (s *Searcher) searchShard(shard int, transfer *export.Transfer, period expo
 }
 
 func (s *Searcher) readSegment(file segmentFile) (*indexedSegment, error) {
-	if s.cache[file.path] == nil {
+	if s.cache[file.path] == nil && s.readErrors[file.path] == nil {
 		segment, _, err := s.archive.readSegment(file)
 		if err != nil {
+			s.readErrors[file.path] = err
 			return nil, err
 		}
 		if len(s.cache) == maxCachedSegments {
@@ -205,5 +207,5 @@ func (s *Searcher) readSegment(file segmentFile) (*indexedSegment, error) {
 		}
 		s.cache[file.path] = newIndexedSegment(segment)
 	}
-	return s.cache[file.path], nil
+	return s.cache[file.path], s.readErrors[file.path]
 }

@@ -43,7 +43,7 @@ func ReadLastState(genesis *rootchain.State, directories []storage.FS) (*rootcha
 	for _, directory := range directories {
 		readErr = cmp.Or(readErr, storage.ScanLog(directory, transitionDirectory, c.addTransition), c.addCheckpoints(directory))
 		tailErr := errors.Join(storage.ScanLog(directory, blockDirectory, c.addFinalBlock), simplex.ScanVoteLog(directory, c.addBlock, c.addCertificate))
-		if readErr = cmp.Or(readErr, tailErr); storage.IsReadError(tailErr) {
+		if tailErr != nil { // A scan skips a torn record, so this one was written whole.
 			return nil, fmt.Errorf("%w; %w", tailErr, export.ErrUnreadableTail)
 		}
 	}

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Usage: record.sh PROGRAM_DIRECTORY load|move|membership|continued|rules OUTPUT_DIRECTORY 2|3
+# Usage: record.sh PROGRAM_DIRECTORY load|move|membership|continued|rules|carried OUTPUT_DIRECTORY 2|3
 # Writes one fixture of that format. PROGRAM_DIRECTORY holds salvora, salvora-lab, generate and rules, built at commit b671b9f
 # for format 2 and at eb550a5 for format 3.
 set -eu
@@ -21,6 +21,16 @@ rules)
 	mkdir "$directory" && cd "$directory"
 	$salvora cluster up --dir cluster --validators 6 --committees 2 --accounts 200 --epoch 60s --root-size 4 --fee 1 --account-price 50
 	"$1/rules" >outcomes.json
+	until $salvora status --dir cluster | grep -q '^Epoch 1'; do sleep 1; done
+	sleep 3 # The snapshot of that epoch holds the deferrals.
+	kill_validators
+	;;
+carried) # Its genesis has a ban and an exit request.
+	mkdir "$directory" && cd "$directory"
+	tar --zstd -xf "$testdata/first-epoch.tar.zst" ./cluster
+	$salvora migrate --dir cluster
+	rm -r cluster/predecessor*
+	$salvora cluster up --dir cluster
 	kill_validators
 	;;
 continued)

@@ -61,7 +61,7 @@ func main() {
 			time.Sleep(10 * time.Second)
 			second := newTransfer(payer, payee, 8)
 			if second.ID, second.ValidUntil = first.ID, first.ValidUntil+1; index%2 == 1 {
-				second.ValidUntil = first.ValidUntil.Add(62 * time.Second)
+				second.ValidUntil = first.ValidUntil.Add(122 * time.Second)
 			}
 			second.Sign(payer)
 			recordOutcome(second)
