@@ -202,7 +202,7 @@ func FuzzDecodeState(f *testing.F) {
 	f.Add(data)
 	f.Add(data[:len(data)*3/4])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		closing := &protocol.RootHeader{Kind: protocol.RootClosing, StateHash: crypto.Sum(crypto.DomainRootState, data)}
+		closing := &protocol.RootHeader{ProtocolVersion: protocol.LatestProtocolVersion, Kind: protocol.RootClosing, StateHash: crypto.Sum(crypto.DomainRootState, data)}
 		if state, err := schedule.DecodeState(data, closing); err != nil {
 			require.ErrorIs(t, err, codec.ErrMalformed)
 		} else {
