@@ -228,12 +228,6 @@ func (t *debitTracker) getGap(account *Balance) (first, last protocol.DebitIndex
 	return t.log.GetGap(account.DebitCount)
 }
 
-func (t *debitTracker) getLastIndex() protocol.DebitIndex {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.log.GetLastIndex()
-}
-
 func (t *debitTracker) listDebits(earliest protocol.Timestamp) (debits []Debit) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -230,7 +230,8 @@ func (c *orderCall) reportDebit(ctx context.Context, debit *Debit) (OrderResult,
 	case debit.Result != protocol.ResultCommitted:
 		result.Status, result.Reason = StatusRejected, debit.Result.String()
 	default:
-		c.settlement.awaitStatus(ctx, &result, c.debits.getLastIndex(), c.until)
+		result.Status = StatusCommitted
+		result.Err = c.settlement.awaitStatus(ctx, &result.Receipt, c.until)
 	}
 	return result, result.getError(c.until)
 }

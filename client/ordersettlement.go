@@ -4,13 +4,10 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -18,92 +15,76 @@ import (
 const maxSettlementPolls = 4
 
 // settlementWatcher proves the settlement of debits whose blocks are unknown. A debit is settled once its payees' shards hold
-// all credits that any shard had sent them by a later root height. One set of heads serves all debits up to an index.
+// all credits that any shard had sent them by a later root height. Concurrent waits share their reads.
 type settlementWatcher struct {
 	client   *Client
 	pollLock *semaphore.Weighted
+	latest   atomic.Pointer[settlementSample]
+}
 
-	mutex     sync.Mutex
-	heads     *Heads
-	lastIndex protocol.DebitIndex // The debits up to it precede heads.
-	unsettled []protocol.Token    // The streams of heads that are not settled. It is not modified.
+// settlementSample holds heads, and the streams that are not settled at them.
+type settlementSample struct {
+	*Heads
+	unsettled []protocol.Token
 }
 
 func newSettlementWatcher(c *Client) *settlementWatcher {
 	return &settlementWatcher{client: c, pollLock: semaphore.NewWeighted(1)}
 }
 
-// awaitStatus sets the status of a committed result to until, with its tokens. If ctx ends first, it sets Err.
-// The client has verified a root block at which result and the debit at lastIndex are final.
-func (w *settlementWatcher) awaitStatus(ctx context.Context, result *OrderResult, lastIndex protocol.DebitIndex, until Status) {
-	result.Status = StatusCommitted
-	payments, lastIndex := result.Transfer.Payments, max(lastIndex, result.DebitIndex)
-	heads, coveredIndex, tokens := w.getState()
-	for coveredIndex < result.DebitIndex {
-		if result.Err = w.pollHeads(ctx, heads, lastIndex); result.Err != nil {
-			return
-		}
-		heads, coveredIndex, tokens = w.getState()
+// awaitStatus raises a committed result to until, and sets its tokens. The result must be final at its RootHeight.
+func (w *settlementWatcher) awaitStatus(ctx context.Context, result *Receipt, until Status) error {
+	sample, err := w.readSample(ctx, result.RootHeight)
+	if err != nil {
+		return err
 	}
-	var positions receipt.SettledPositions
-	for pollCount, slotVersion := 0, heads.Headers[heads.GetSlotAuthority()].Slots.Version; ; pollCount++ {
+	payments, tokens, slotVersion := result.Transfer.Payments, slices.Clone(sample.unsettled), sample.Headers[sample.GetSlotAuthority()].Slots.Version
+	for pollCount := 0; ; pollCount++ {
 		mask := w.client.session.GetDestinationMask(payments, slotVersion)
-		tokens = slices.DeleteFunc(slices.Clone(tokens), func(token protocol.Token) bool {
-			return mask&protocol.GetDestinationBit(token.Destination) == 0 || positions.Get(token.Destination, token.Source) >= token.Position
+		tokens = slices.DeleteFunc(tokens, func(token protocol.Token) bool {
+			return mask&protocol.GetDestinationBit(token.Destination) == 0 || sample.proofs[token.Destination].Reflects(token)
 		})
 		if len(tokens) == 0 && until == StatusSettled {
-			result.Status, result.SettledRootHeight = StatusSettled, heads.RootHeight
+			result.Status, result.SettledRootHeight = StatusSettled, sample.RootHeight
 		}
 		if result.Status == until {
-			result.Tokens = append(slices.Clip(tokens), receipt.NewHeightToken(heads.RootHeight, result.Shard, 0))
+			result.Tokens = slices.Concat(protocol.GetTokens(sample.proofs[result.Shard], new(protocol.Outcome)), tokens)
 			w.client.session.AddTokens(result.Tokens)
-			return
+			return nil
 		}
 		if pollCount == maxSettlementPolls {
 			w.client.locatePayees(ctx, payments, slotVersion)
 		}
-		if result.Err = w.pollHeads(ctx, heads, lastIndex); result.Err != nil {
-			return
-		}
-		heads, _, _ = w.getState()
-		for _, token := range tokens {
-			positions.AddProof(heads.proofs[token.Destination])
+		if sample, err = w.readSample(ctx, sample.RootHeight+1); err != nil {
+			return err
 		}
 	}
 }
 
-func (w *settlementWatcher) getState() (*Heads, protocol.DebitIndex, []protocol.Token) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.heads, w.lastIndex, w.unsettled
-}
-
-// pollHeads replaces the heads, unless they are newer than known.
-func (w *settlementWatcher) pollHeads(ctx context.Context, known *Heads, lastIndex protocol.DebitIndex) error {
+// readSample returns a sample of minHeight or later.
+func (w *settlementWatcher) readSample(ctx context.Context, minHeight protocol.RootHeight) (*settlementSample, error) {
+	if sample := w.latest.Load(); sample != nil && sample.RootHeight >= minHeight {
+		return sample, nil
+	}
 	if w.pollLock.Acquire(ctx, 1) != nil {
-		return context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
 	defer w.pollLock.Release(1)
-	if heads, _, _ := w.getState(); heads != known {
-		return nil
+	if sample := w.latest.Load(); sample != nil && sample.RootHeight >= minHeight {
+		return sample, nil
 	}
-	if known != nil && known.RootHeight == w.client.session.GetRootHeight() {
-		realtime.Sleep(ctx, min(w.client.genesis.Parameters.RootInterval/2, time.Second))
-	}
-	heads, err := w.client.readHeads(ctx, nil)
+	heads, err := w.client.readHeads(ctx, []protocol.Token{{RootHeight: minHeight}})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var unsettled []protocol.Token
+	sample := &settlementSample{Heads: heads}
 	for _, source := range heads.proofs {
 		for _, token := range protocol.GetTokens(source, &protocol.Outcome{DestinationMask: math.MaxUint64}) {
-			if token.Source != token.Destination && heads.proofs[token.Destination].GetSettledPosition(token.Source) < token.Position {
-				unsettled = append(unsettled, token)
+			if !heads.proofs[token.Destination].Reflects(token) {
+				sample.unsettled = append(sample.unsettled, token)
 			}
 		}
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.heads, w.lastIndex, w.unsettled = heads, max(w.lastIndex, lastIndex), unsettled
-	return nil
+	w.latest.Store(sample)
+	return sample, nil
 }

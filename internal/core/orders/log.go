@@ -105,14 +105,6 @@ func (l *Log) GetGap(count protocol.DebitIndex) (first, last protocol.DebitIndex
 	return first + 1, l.spans[index].Start.Count
 }
 
-// GetLastIndex returns the highest index that is known to be final.
-func (l *Log) GetLastIndex() protocol.DebitIndex {
-	if len(l.spans) == 0 {
-		return 0
-	}
-	return l.spans[len(l.spans)-1].End.Count
-}
-
 // FindDebit returns the first known debit with id, or nil.
 func (l *Log) FindDebit(id protocol.TransferID) *Debit { return l.byID[id] }
 
