@@ -132,8 +132,7 @@ func (c *Client) GetCheckpoint() Checkpoint {
 	root := c.GetRootBlock() // Read first, so that the committee is not older.
 	checkpoint := c.verifier.light.GetCheckpoint()
 	checkpoint.RootBlock, checkpoint.GenesisCommittee = root, new(c.verifier.getGenesisCheckpoint().Committee).Hash()
-	checkpoint.Fee, checkpoint.AccountPrice = c.genesis.Parameters.Fee, c.genesis.Parameters.AccountPrice
-	checkpoint.GenesisStateRoots = c.genesis.ListStateRoots()
+	checkpoint.SetGenesisFields(c.genesis)
 	return checkpoint
 }
 

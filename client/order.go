@@ -12,9 +12,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// firstKeyedVersion is the first genesis version whose accounts count their debits.
-const firstKeyedVersion = 4
-
 // Errors of an order for which the call has signed nothing.
 var (
 	ErrInvalidOrder  = errors.New("invalid order")
@@ -89,11 +86,11 @@ func (c *Client) getEarliestTime(createdAt time.Time, blockTime protocol.Timesta
 	if createdAt.IsZero() {
 		return 0, nil
 	}
-	timestamp, predecessors := protocol.Timestamp(max(createdAt.UnixMilli(), 0)), c.genesis.Predecessors
+	timestamp := protocol.Timestamp(max(createdAt.UnixMilli(), 0))
 	if !orders.IsCreationTimeValid(timestamp, protocol.NewTimestamp(time.Now()), blockTime) {
 		return 0, fmt.Errorf("%w: the creation time %s is in the future", ErrInvalidOrder, createdAt.Format(time.RFC3339))
 	}
-	if len(predecessors) > 0 && predecessors[len(predecessors)-1].Version < firstKeyedVersion && timestamp < c.genesis.Timestamp {
+	if timestamp < c.genesis.GetKeyedSince() {
 		return 0, fmt.Errorf("%w: the creation time %s precedes the upgrade of %s, before which payments had no keys; "+
 			"check the old network's history for the payment, and state a later creation time if it is unpaid",
 			ErrInvalidOrder, createdAt.Format(time.RFC3339), c.genesis.Timestamp.Time().Format(time.RFC3339))

@@ -49,6 +49,15 @@ func (g *Genesis) FindPredecessor(network NetworkID) *Predecessor {
 	return nil
 }
 
+// GetKeyedSince returns Timestamp if the latest predecessor's payments had no idempotency keys, and otherwise 0.
+func (g *Genesis) GetKeyedSince() Timestamp {
+	const firstKeyedVersion = 4
+	if count := len(g.Predecessors); count > 0 && g.Predecessors[count-1].Version < firstKeyedVersion {
+		return g.Timestamp
+	}
+	return 0
+}
+
 // checkGenesisVersion names the upgrade step for any version but GenesisVersion.
 func checkGenesisVersion(version int) error {
 	switch {

@@ -44,14 +44,23 @@ type Checkpoint struct {
 	AccountPrice protocol.Amount `json:"account_price"`
 	// GenesisStateRoots, by shard, prove opening balances to such a client.
 	GenesisStateRoots []protocol.Hash `json:"genesis_state_roots"`
+	// GenesisTime and KeyedSince are Genesis.Timestamp and Genesis.GetKeyedSince, for the orders of such a client.
+	GenesisTime protocol.Timestamp `json:"genesis_timestamp_ms"`
+	KeyedSince  protocol.Timestamp `json:"keyed_since_ms,omitzero"`
 }
 
 // NewGenesisCheckpoint returns the Checkpoint of epoch 0. genesis must be valid.
 func NewGenesisCheckpoint(genesis *protocol.Genesis) Checkpoint {
-	return Checkpoint{
-		Network: genesis.NetworkID(), Committee: *rootchain.DrawGenesisRoot(genesis),
-		Fee: genesis.Parameters.Fee, AccountPrice: genesis.Parameters.AccountPrice, GenesisStateRoots: genesis.ListStateRoots(),
-	}
+	checkpoint := Checkpoint{Network: genesis.NetworkID(), Committee: *rootchain.DrawGenesisRoot(genesis)}
+	checkpoint.SetGenesisFields(genesis)
+	return checkpoint
+}
+
+// SetGenesisFields sets the fields that repeat parts of genesis.
+func (c *Checkpoint) SetGenesisFields(genesis *protocol.Genesis) {
+	c.Fee, c.AccountPrice = genesis.Parameters.Fee, genesis.Parameters.AccountPrice
+	c.GenesisStateRoots = genesis.ListStateRoots()
+	c.GenesisTime, c.KeyedSince = genesis.Timestamp, genesis.GetKeyedSince()
 }
 
 // Validate checks that the checkpoint is well-formed and belongs to network.

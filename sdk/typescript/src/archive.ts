@@ -2,7 +2,7 @@
 import { concatBytes, equalBytes } from "@noble/curves/utils.js";
 
 import { hashGroup, readDebit, TRANSFER_GROUP_SIZE, verifyAncestry } from "./blocks.js";
-import { assertEqualBytes, assertValid, decodeValue, encodeUint, Reader } from "./encoding.js";
+import { assertEqualBytes, assertValid, decodeValue, encodeList, encodeUint, Reader } from "./encoding.js";
 import type { BlockTransfers, GetSegmentResponse } from "./generated/salvora/v1/archive_pb.js";
 import { computeListRoot, listSiblings } from "./hashing.js";
 import { readShardHeader, type HeaderProof, type ShardHeader } from "./headers.js";
@@ -14,7 +14,7 @@ import { decodeTransfer } from "./transfer.js";
 export interface SegmentQuery {
   shard: number;
   timestampMs: bigint;
-  child?: ShardHeader;
+  child?: Pick<ShardHeader, "shard" | "height" | "parent">;
 }
 
 type Block = ReturnType<typeof verifyBlock>;
@@ -73,8 +73,4 @@ export function buildReceipt({ blocks, blockProof }: Segment, block: Block, inde
   const path = [encodeUint(leafIndex), encodeUint(block.leaves.length), encodeList(listSiblings(block.leaves, leafIndex))];
   const group = concatBytes(encodeList(transfers.slice(start, end)), encodeList(debits.slice(start, end)), ...path);
   return { status: "committed", proof: buildArchivedPaymentProof(transfer, ancestry, group) };
-}
-
-function encodeList(encodings: Uint8Array[]): Uint8Array {
-  return concatBytes(encodeUint(encodings.length), ...encodings);
 }

@@ -16,7 +16,7 @@ export class MissingSegmentError extends Error {
 }
 
 /** Supplies verified data. */
-interface SegmentReader {
+export interface SegmentReader {
   /** Returns undefined for a query without a child whose segment is from before the checkpoint. */
   fetchSegment: (query: SegmentQuery) => Promise<Segment | undefined>;
   fetchHead: (shard: number) => Promise<ShardHeader>;
@@ -86,7 +86,7 @@ export class ArchiveSearch {
   private async searchBackwards(shard: number, { startMs, endMs }: BlockPeriod): Promise<boolean> {
     const slot = computeSlot(this.transfer.payer);
     const isOwnerByVersion = new Map(shard === this.owner.shard ? [[this.owner.slotVersion, true]] : []);
-    for (let segment = await this.readAfter(shard, endMs); ; segment = await this.readParent(segment.first)) {
+    for (let segment = await readAfter(this.reader, shard, endMs); ; segment = await readParent(this.reader, segment.first)) {
       if (this.searchSegment(segment)) return true;
       for (const { header, transfers } of listProvenBlocks(segment)) {
         if (!isOwnerByVersion.get(header.slotVersion)) isOwnerByVersion.set(header.slotVersion, transfers.some(({ payer }) => computeSlot(payer) === slot));
@@ -98,7 +98,7 @@ export class ArchiveSearch {
   /** Reports whether the transfer is between the start of the period and the first missing block. */
   private async searchForwards(shard: number, { startMs, endMs }: BlockPeriod): Promise<boolean> {
     for (let timestampMs = startMs - 1n; timestampMs <= endMs; ) {
-      const segment = await this.readAfter(shard, timestampMs);
+      const segment = await readAfter(this.reader, shard, timestampMs);
       if (this.searchSegment(segment)) return true;
       timestampMs = segment.last.timestampMs;
     }
@@ -118,25 +118,25 @@ export class ArchiveSearch {
     }
     return false;
   }
+}
 
-  /** Doubles its distance from timestampMs until the checkpoint can prove a segment, whose hashes then prove the earlier ones. */
-  private async readAfter(shard: number, timestampMs: bigint): Promise<Segment> {
-    for (let step = FIRST_STEP_MS, queryTimeMs = timestampMs; ; step *= 2n) {
-      const segment = await this.reader.fetchSegment({ shard, timestampMs: queryTimeMs });
-      if (segment) return segment;
-      const head = await this.reader.fetchHead(shard);
-      if (head.timestampMs <= timestampMs) throw new MissingSegmentError(`shard ${shard} has no block after time ${timestampMs}`);
-      queryTimeMs += step;
-      if (queryTimeMs >= head.timestampMs) return this.readParent(head);
-    }
-  }
-
-  private async readParent(child: ShardHeader): Promise<Segment> {
-    return (await this.reader.fetchSegment({ shard: child.shard, timestampMs: 0n, child })) as Segment;
+/** Doubles its distance from timestampMs until the checkpoint can prove a segment, whose hashes then prove the earlier ones. */
+export async function readAfter(reader: SegmentReader, shard: number, timestampMs: bigint): Promise<Segment> {
+  for (let step = FIRST_STEP_MS, queryTimeMs = timestampMs; ; step *= 2n) {
+    const segment = await reader.fetchSegment({ shard, timestampMs: queryTimeMs });
+    if (segment) return segment;
+    const head = await reader.fetchHead(shard);
+    if (head.timestampMs <= timestampMs) throw new MissingSegmentError(`shard ${shard} has no block after time ${timestampMs}`);
+    queryTimeMs += step;
+    if (queryTimeMs >= head.timestampMs) return readParent(reader, head);
   }
 }
 
+export async function readParent(reader: SegmentReader, child: NonNullable<SegmentQuery["child"]>): Promise<Segment> {
+  return (await reader.fetchSegment({ shard: child.shard, timestampMs: 0n, child })) as Segment;
+}
+
 /** The blocks after the linked one have been searched, and may be unproven. */
-function listProvenBlocks({ blocks, linked }: Segment) {
+export function listProvenBlocks({ blocks, linked }: Segment) {
   return linked ? blocks.slice(0, blocks.findIndex(({ header }) => header === linked) + 1) : blocks;
 }

@@ -4,9 +4,10 @@ import { base64 } from "@scure/base";
 import { StaleAnswers, UNLIMITED_AGE_MS, type AgeOptions } from "./age.js";
 import { getRootReference, isAncestryError, parseRootReference } from "./ancestry.js";
 import { verifySegment, type Segment, type SegmentQuery } from "./archive.js";
-import { ArchiveSearch, MissingSegmentError } from "./archivesearch.js";
+import { ArchiveSearch, MissingSegmentError, type SegmentReader } from "./archivesearch.js";
 import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
+import { ChargeError, computeCharge, listSmallPayees } from "./charge.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue, MAX_UINT64 } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
@@ -16,8 +17,8 @@ import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.j
 import { buildPaymentProof, verifyInclusion, verifyPayment, type PaymentProof, type Receipt } from "./paymentproof.js";
 import { Session } from "./session.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
-import { verifyStatus } from "./status.js";
-import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
+import { verifyStatus, type Outcome, type ProvenStatus } from "./status.js";
+import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, parsePayments, SIGNATURE_SIZE, signTransfer, type Payment, type Transfer, type TransferOptions } from "./transfer.js";
 import { Verifier } from "./verifier.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
@@ -26,6 +27,7 @@ const NODE_WAIT_MS = 4_000;
 const SEGMENT_TIMEOUT_MS = 20_000;
 /** A segment is missing after this many answers say so, if they come from most of the nodes. */
 const MAX_REFUSALS = 4;
+const MAX_KNOWN_PAYEES = 2 ** 16;
 
 interface StatusQuery {
   method: "submit" | "awaitStatus";
@@ -57,6 +59,8 @@ export class OutcomeUnknownError extends Error {
 export class Client {
   private readonly connections: Connection[];
   private readonly initialCheckpoint: Checkpoint;
+  /** They have an account, which is never deleted. */
+  private readonly knownPayees = new Set<string>();
   private readonly session = new Session();
   /** @internal */
   readonly verifier: Verifier;
@@ -110,11 +114,11 @@ export class Client {
   }
 
   /**
-   * Returns the verified head of each shard, at or after every root block that this client has verified.
+   * Returns the verified head of each shard, at or after minRootHeight and every root block that this client has verified.
    * @internal
    */
-  readHeads(signal: AbortSignal): Promise<HeaderProof[]> {
-    return this.retryCall((connection, answers) => this.fetchHeads(connection, signal, answers), signal);
+  readHeads(signal: AbortSignal, minRootHeight = 0n): Promise<HeaderProof[]> {
+    return this.retryCall((connection, answers) => this.fetchHeads(connection, signal, answers, minRootHeight), signal);
   }
 
   /** Is signTransfer, except that it follows block time. It throws StaleError if the local clock is over maxAgeMs from that. */
@@ -127,15 +131,49 @@ export class Client {
     if (clock.needsBlock()) await this.retryCall((connection, answers) => this.verifier.fetchTip(connection, signal, answers), signal);
     const validUntilMs = BigInt(clock.getTimeMs() + DEFAULT_VALIDITY_MS);
     const { maxCharge = this.computeFees(options.payments.length) } = options;
-    return signTransfer(key, { ...options, networkId: this.initialCheckpoint.network_id, validUntilMs, maxCharge });
+    const transfer = signTransfer(key, { ...options, networkId: this.initialCheckpoint.network_id, validUntilMs, maxCharge });
+    this.checkCharge(transfer);
+    return transfer;
   }
 
   /** Returns the maxCharge that covers paymentCount payments to existing accounts. */
   computeFees(paymentCount: number): bigint {
-    return BigInt(this.initialCheckpoint.fee) * BigInt(paymentCount);
+    return computeCharge(this.initialCheckpoint, paymentCount, 0);
   }
 
-  /** Resends transfer until its outcome is proven, which cannot pay twice (S7). Throws only OutcomeUnknownError. */
+  /** Returns the maxCharge that payments need: the fees, and the account price of each payee that gets less than that price and is proved to have no account. */
+  async getRequiredCharge(payments: Payment[], options: CallOptions = {}): Promise<bigint> {
+    const payees = listSmallPayees(this.initialCheckpoint, parsePayments(payments)).filter((payee) => !this.knownPayees.has(payee));
+    const balances = await Promise.all(payees.map((payee) => this.getBalance(payee, options)));
+    const existing = payees.filter((_, index) => balances[index]?.exists);
+    if (this.knownPayees.size >= MAX_KNOWN_PAYEES) this.knownPayees.clear();
+    for (const payee of existing) this.knownPayees.add(payee);
+    return computeCharge(this.initialCheckpoint, payments.length, payees.length - existing.length);
+  }
+
+  /**
+   * Resends transfer until the state or a block proves a status.
+   * @internal
+   */
+  fetchOutcome(transfer: Transfer, signal: AbortSignal): Promise<{ status: ProvenStatus; outcome?: Outcome; proof: PaymentProof }> {
+    return this.retryCall((connection) => this.fetchStatus(connection, { method: "submit", transfer, waitFor: Status.COMMITTED }, signal), signal);
+  }
+
+  /** @internal */
+  getRootHeight(): bigint {
+    return this.session.getRootHeight();
+  }
+
+  /** @internal */
+  createSegmentReader(signal?: AbortSignal, onUnavailable?: () => void): SegmentReader {
+    const createSignal = () => signal ?? AbortSignal.timeout(DEFAULT_TIMEOUT_MS);
+    return {
+      fetchSegment: (query) => this.fetchSegment(query, createSignal(), onUnavailable),
+      fetchHead: (shard, headSignal = createSignal()) => this.retryCall((connection) => this.fetchHead(connection, shard, headSignal), headSignal),
+    };
+  }
+
+  /** Resends transfer until its outcome is proven, which cannot pay twice (S7). Throws OutcomeUnknownError, or ChargeError if it can never execute. */
   submitTransfer(transfer: Transfer, options: CallOptions = {}): Promise<Receipt> {
     return this.resolveTransfer("submit", transfer, options);
   }
@@ -144,6 +182,7 @@ export class Client {
   async settleTransfer(transfer: Transfer, options: CallOptions = {}): Promise<SettlementReceipt> {
     const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
     this.checkTransfer(transfer);
+    this.checkCharge(transfer);
     let committed: Receipt | undefined;
     const fetchReceipt = async (connection: Connection): Promise<SettlementReceipt | undefined> => {
       const result = await this.fetchStatus(connection, { method: "submit", transfer, waitFor: Status.SETTLED }, signal);
@@ -215,6 +254,12 @@ export class Client {
     }
   }
 
+  /** No block admits a transfer that does not allow its fees. */
+  private checkCharge({ payments, maxCharge }: Transfer): void {
+    const fees = this.computeFees(payments.length);
+    if (maxCharge < fees) throw new ChargeError(fees, maxCharge);
+  }
+
   private async resolveTransfer(
     method: StatusQuery["method"],
     transfer: Transfer,
@@ -222,6 +267,7 @@ export class Client {
   ): Promise<Receipt> {
     const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
     this.checkTransfer(transfer);
+    if (method === "submit") this.checkCharge(transfer);
     try {
       const query = { method, transfer, waitFor: Status.COMMITTED };
       const result = await this.retryCall((connection) => this.fetchStatus(connection, query, signal), signal);
@@ -234,12 +280,8 @@ export class Client {
   }
 
   private async searchArchive(transfer: Transfer, pruned: HeaderProof, watermarkMs: bigint, options: CallOptions): Promise<Receipt> {
-    const createSignal = () => options.signal ?? AbortSignal.timeout(DEFAULT_TIMEOUT_MS);
     const findOutcome = (onUnavailable?: () => void) =>
-      new ArchiveSearch(transfer, pruned.header, {
-        fetchSegment: (query) => this.fetchSegment(query, createSignal(), onUnavailable),
-        fetchHead: (shard, signal = createSignal()) => this.retryCall((connection) => this.fetchHead(connection, shard, signal), signal),
-      }).findOutcome(watermarkMs);
+      new ArchiveSearch(transfer, pruned.header, this.createSegmentReader(options.signal, onUnavailable)).findOutcome(watermarkMs);
     // The first search passes over the unavailable segments, such as those of a stalled shard. The second waits for them.
     let wasUnavailable = false;
     const { receipt, header } = await findOutcome(() => (wasUnavailable = true)).catch((error: unknown) => {
@@ -270,8 +312,8 @@ export class Client {
   }
 
   /** Returns the head of each shard at one root height. They reflect the session's root height and the blocks before cursor. */
-  private async fetchHeads(connection: Connection, signal: AbortSignal, answers: StaleAnswers): Promise<HeaderProof[]> {
-    const minRootHeight = this.session.getRootHeight();
+  private async fetchHeads(connection: Connection, signal: AbortSignal, answers: StaleAnswers, minRootHeight: bigint): Promise<HeaderProof[]> {
+    if (minRootHeight < this.session.getRootHeight()) minRootHeight = this.session.getRootHeight();
     const { heads, rootHeight } = await connection.ledger.getHeads({ minRootHeight, maxAgeMs: UNLIMITED_AGE_MS }, { signal, timeoutMs: 2 * NODE_WAIT_MS });
     const proofs = heads.map((head) => decodeValue(head.proof, readHeaderProof));
     assertValid(proofs.length === proofs[0]?.header.shardCount, `the node has ${proofs.length} heads, expected one for each shard`);

@@ -28,6 +28,10 @@ export function encodeBytes(bytes: Uint8Array): Uint8Array {
   return concatBytes(encodeUint(bytes.length), bytes);
 }
 
+export function encodeList(encodings: Uint8Array[]): Uint8Array {
+  return concatBytes(encodeUint(encodings.length), ...encodings);
+}
+
 export type Decoder<T> = (reader: Reader) => T;
 
 /** Decodes exactly one value from data. */

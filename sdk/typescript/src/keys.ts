@@ -1,4 +1,6 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { hmac } from "@noble/hashes/hmac.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { bech32m, hex } from "@scure/base";
 
 import { checkString, copyBytes } from "./arguments.js";
@@ -51,6 +53,11 @@ export class SigningKey {
       throw new TypeError("expected a key file with version 1 and a signing_seed of 64 hexadecimal digits");
     }
     return new SigningKey(hex.decode(seed));
+  }
+
+  /** @internal */
+  deriveSecret(label: string): Uint8Array {
+    return hmac(sha256, this.#seed, new TextEncoder().encode(label));
   }
 
   signMessage(message: Uint8Array): Uint8Array {

@@ -29,6 +29,9 @@ export interface Checkpoint {
   account_price: string;
   /** By shard. They prove opening balances. */
   genesis_state_roots: string[];
+  genesis_timestamp_ms: number;
+  /** Payments before this time had no idempotency keys. */
+  keyed_since_ms?: number;
 }
 
 /** The proof may be genuine, but is over a day old, or older than the checkpoint. */

@@ -18,13 +18,25 @@ const REPLAY_GRACE_MS = 61_000n;
 // The layouts of two state tables, with the byte ranges of the fields in use.
 const SLOTS = { recordSize: 32, partitionBits: 7, leafCapacity: 32, watermark: [2, 10], owner: [22, 24], ownedSince: [24, 32] } as const;
 const REPLAY = {
-  recordSize: 72, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, anchorTime: [49, 56], destinationMask: [64, 72],
+  recordSize: 72, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, anchorTime: [49, 56],
+  delay: [56, 58], debitIndex: [58, 64], destinationMask: [64, 72],
 } as const;
 
 export type ExecutionStatus = "committed" | "rejected";
 export type ProvenStatus = ExecutionStatus | "expired" | "conflict" | "pruned";
 
+/** What the ledger records about the transfer that has executed with a payer and id. */
+export interface Outcome {
+  bodyHash: Uint8Array;
+  status: ExecutionStatus;
+  timestampMs: bigint;
+  anchorTimeMs: bigint;
+  debitIndex: bigint;
+}
+
 type TransferResult = {
+  /** Of the transfer or, with `conflict`, of the other body. */
+  outcome?: Outcome;
   /** Of the transfer's outcome, or 0 without one. */
   destinationMask: bigint;
 } & ({ status: Exclude<ProvenStatus, "pruned"> } | { status: "pruned"; watermarkMs: bigint });
@@ -53,18 +65,18 @@ function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer):
   const outcome = readHashed(reader, Domain.Outcome, () => ({
     key: reader.readHash(),
     bodyHash: reader.readHash(),
-    result: reader.readEnum(0xff),
+    status: convertResult(reader.readEnum(0xff)),
     timestampMs: reader.readUint(),
     anchorTimeMs: reader.readUint(),
     debitIndex: reader.readUint(),
     destinationMask: reader.readUint(),
   }));
   verifyPath(readPath(reader), outcome.hash, header.outcomeRoot);
-  if (equalBytes(outcome.bodyHash, computeBodyHash(transfer))) return { status: convertResult(outcome.result), destinationMask: outcome.destinationMask };
+  if (equalBytes(outcome.bodyHash, computeBodyHash(transfer))) return { status: outcome.status, destinationMask: outcome.destinationMask, outcome };
   assertEqualBytes(outcome.key, computeTransferKey(transfer), "the outcome's key");
   // In a later block, the transfer may have executed and been pruned.
   const isRetained = header.timestampMs < transfer.validUntilMs + REPLAY_GRACE_MS;
-  return verifyConflict(isRetained && !canOutlive(transfer, header, outcome.anchorTimeMs));
+  return verifyConflict(outcome, isRetained && !canOutlive(transfer, header, outcome.anchorTimeMs));
 }
 
 function computeTransferKey({ payer, id }: Transfer): Uint8Array {
@@ -76,9 +88,9 @@ function canOutlive({ validUntilMs }: Transfer, header: ShardHeader, outcomeAnch
   return validUntilMs >= header.timestampMs && validUntilMs >= outcomeAnchorTimeMs + EXECUTION_WINDOW_MS + REPLAY_GRACE_MS;
 }
 
-function verifyConflict(isExcluded: boolean): TransferResult {
+function verifyConflict(outcome: Outcome, isExcluded: boolean): TransferResult {
   assertValid(isExcluded, "the outcome of another body does not exclude this transfer");
-  return { status: "conflict", destinationMask: 0n };
+  return { status: "conflict", destinationMask: 0n, outcome };
 }
 
 /** Reads a StateProof up to its record, and checks that the shard of header owns the slot of address. */
@@ -100,17 +112,29 @@ export function readSlotProof(reader: Reader, header: Pick<ShardHeader, "shard" 
   return { summary, slotKey, slot, ownedSince: bytesToNumberBE(slot.subarray(...SLOTS.ownedSince)) };
 }
 
+function parseReplayRecord(record: Uint8Array): Outcome & { destinationMask: bigint } {
+  const readField = (range: readonly [number, number]) => bytesToNumberBE(record.subarray(...range));
+  const anchorTimeMs = readField(REPLAY.anchorTime);
+  return {
+    bodyHash: record.subarray(...REPLAY.bodyHash),
+    status: convertResult(record[REPLAY.result]),
+    timestampMs: anchorTimeMs + readField(REPLAY.delay),
+    anchorTimeMs,
+    debitIndex: readField(REPLAY.debitIndex),
+    destinationMask: readField(REPLAY.destinationMask),
+  };
+}
+
 function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): TransferResult {
   const { summary, slotKey, slot } = readSlotProof(reader, header, transfer.payer);
   const replayKey = concatBytes(slotKey, computeTransferKey(transfer)).subarray(...REPLAY.key);
-  const outcome = readProvenRecord(reader, REPLAY, summary.replay, replayKey);
-  if (outcome && equalBytes(outcome.subarray(...REPLAY.bodyHash), computeBodyHash(transfer))) {
-    return { status: convertResult(outcome[REPLAY.result]), destinationMask: bytesToNumberBE(outcome.subarray(...REPLAY.destinationMask)) };
-  }
+  const record = readProvenRecord(reader, REPLAY, summary.replay, replayKey);
+  const outcome = record && parseReplayRecord(record);
+  if (outcome && equalBytes(outcome.bodyHash, computeBodyHash(transfer))) return { status: outcome.status, destinationMask: outcome.destinationMask, outcome };
   // Absence proves expiry only if the transfer's outcome cannot have been pruned (S7).
   const watermarkMs = bytesToNumberBE(slot.subarray(...SLOTS.watermark));
   if (transfer.validUntilMs <= watermarkMs) return { status: "pruned", destinationMask: 0n, watermarkMs };
-  if (outcome) return verifyConflict(!canOutlive(transfer, header, bytesToNumberBE(outcome.subarray(...REPLAY.anchorTime))));
+  if (outcome) return verifyConflict(outcome, !canOutlive(transfer, header, outcome.anchorTimeMs));
   assertValid(transfer.validUntilMs < header.timestampMs, `absence at block time ${header.timestampMs} is not final for a transfer that is valid until ${transfer.validUntilMs}`);
   return { status: "expired", destinationMask: 0n };
 }

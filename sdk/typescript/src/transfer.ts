@@ -8,7 +8,7 @@ import { ADDRESS_SIZE, formatAddress, hasSmallOrder, normalizeAddress, parseAddr
 
 const TRANSFER_VERSION = 2;
 const PAYMENT_KIND = 0;
-const ID_SIZE = 16;
+export const ID_SIZE = 16;
 const MAX_PAYEES = 256;
 const MAX_REFERENCE_SIZE = 32;
 export const SIGNATURE_SIZE = 64;
@@ -21,10 +21,11 @@ export interface Payment {
   amount: bigint;
 }
 
-interface TransferBody {
+export interface TransferBody {
   /** In hexadecimal, as is id. */
   networkId: string;
   payer: string;
+  /** The ledger refuses a second transfer with it only if the anchors differ by at most 60 s. Payer.payOrder makes a key permanent. */
   id: string;
   /** The last block time at which the transfer may execute. The first, its anchor, is 60 s earlier. */
   validUntilMs: bigint;
@@ -53,17 +54,25 @@ export interface TransferOptions {
 /** Returns a transfer with a random id. To survive a crash without paying twice, store it before submitting it. */
 export function signTransfer(key: SigningKey, options: TransferOptions): Transfer {
   checkKeys("options", options, ["networkId", "payments", "reference", "validUntilMs", "maxCharge"]);
+  return signBody(key, buildBody(key, hex.encode(randomBytes(ID_SIZE)), options));
+}
+
+export function buildBody(key: SigningKey, id: string, options: TransferOptions): TransferBody {
   const { networkId, payments, reference = "", validUntilMs = BigInt(Date.now() + DEFAULT_VALIDITY_MS), maxCharge = 0n } = options;
   const body = {
     networkId: checkString("networkId", networkId),
     payer: key.address,
-    id: hex.encode(randomBytes(ID_SIZE)),
+    id,
     validUntilMs: checkBigint("validUntilMs", validUntilMs),
     maxCharge: checkBigint("maxCharge", maxCharge),
     reference: parseReference(reference),
     payments: parsePayments(payments),
   };
   validateBody(body);
+  return body;
+}
+
+export function signBody(key: SigningKey, body: TransferBody): Transfer {
   return { ...body, signature: key.signMessage(computeBodyHash(body)) };
 }
 

@@ -51,7 +51,7 @@ const networkId = "aa0000000000000000000000000000bb";
 const firstDevelopmentKey = new SigningKey(createHash("sha256").update(Uint8Array.of(13)).update(new Uint8Array(8)).digest());
 
 function createLightClient() {
-  return new LightClient({ network_id: networkId, epoch: 2, root_committee: decodeValue(getVector("root_committee"), readCommittee), fee: "0", account_price: "0", genesis_state_roots: [] });
+  return new LightClient({ network_id: networkId, epoch: 2, root_committee: decodeValue(getVector("root_committee"), readCommittee), fee: "0", account_price: "0", genesis_state_roots: [], genesis_timestamp_ms: 0 });
 }
 
 test("a transfer has the encoding, hash and signature of the Go client", () => {

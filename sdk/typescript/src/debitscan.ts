@@ -1,0 +1,101 @@
+// A payer's debits from the archive.
+import type { Segment } from "./archive.js";
+import { listProvenBlocks, MissingSegmentError, readAfter, readParent, type SegmentReader } from "./archivesearch.js";
+import type { Balance } from "./balance.js";
+import { selectMax, selectMin, type OrderDebit } from "./debitlog.js";
+import type { ShardHeader } from "./headers.js";
+import { computeSlot, convertResult } from "./status.js";
+
+/** The length from which a scan skips a period whose debits are known. */
+const MAX_KNOWN_PERIOD_MS = 60_000n;
+
+/** The position of a scan in one shard. */
+interface ScanCursor {
+  head: ShardHeader;
+  /** Of the latest segment. */
+  first?: ShardHeader;
+  /** It is not before any unread block. */
+  timestampMs: bigint;
+  seekTimeMs: bigint;
+  /** Of the payer, at first. */
+  isOwner: boolean;
+  error?: MissingSegmentError;
+}
+
+interface ScanOptions {
+  reader: SegmentReader;
+  payer: string;
+  account: Balance;
+  /** Of every shard, and not older than account. */
+  heads: ShardHeader[];
+  genesisTimeMs: bigint;
+}
+
+/** Reads blocks backwards from an account proof. It follows one shard while the blocks show that it owned the payer, and otherwise reads every shard. */
+export class DebitScan {
+  /** The latest known owner is first. */
+  private readonly cursors: ScanCursor[];
+
+  constructor(private readonly options: ScanOptions) {
+    const cursors = options.heads.map((head) => ({ head, timestampMs: 0n, seekTimeMs: 0n, isOwner: false }));
+    this.cursors = [...cursors.splice(options.account.shard, 1), ...cursors];
+  }
+
+  /** Reads at most one segment. startMs is that of the account proof's span, which moves back to the result once it has the debits. */
+  async readBefore(startMs: bigint): Promise<{ debits: OrderDebit[]; startMs: bigint }> {
+    if (startMs < this.options.genesisTimeMs) throw new MissingSegmentError("the debits precede the genesis");
+    const cursor = this.cursors.find(({ error, first, timestampMs }) => !error && (!first || timestampMs >= startMs));
+    if (!cursor) {
+      const error = this.cursors.find(({ error }) => error)?.error;
+      if (error) throw error;
+      return { debits: [], startMs: this.cursors.map(({ timestampMs }) => timestampMs).reduce(selectMax) };
+    }
+    try {
+      const { debits, isOwner } = await this.readSegment(cursor, startMs);
+      if (isOwner) this.cursors.unshift(...this.cursors.splice(this.cursors.indexOf(cursor), 1));
+      return { debits, startMs: isOwner ? selectMin(startMs, cursor.timestampMs) : startMs };
+    } catch (error) {
+      if (!(error instanceof MissingSegmentError)) throw error;
+      cursor.error = error;
+      return { debits: [], startMs };
+    }
+  }
+
+  /** Advances cursor, and reports whether its shard owned the payer from there until startMs. */
+  private async readSegment(cursor: ScanCursor, startMs: bigint): Promise<{ debits: OrderDebit[]; isOwner: boolean }> {
+    const { reader, payer, account, genesisTimeMs } = this.options;
+    const isAccountShard = cursor.head.shard === account.shard;
+    let { isOwner } = cursor;
+    let segment: Segment;
+    if (!cursor.first || selectMin(cursor.timestampMs, cursor.seekTimeMs) - startMs > MAX_KNOWN_PERIOD_MS) {
+      segment = await this.readThrough(cursor.head, startMs);
+      // A shard that has no block after startMs may have lost the slot since its head.
+      [cursor.seekTimeMs, isOwner] = [startMs, isAccountShard || (segment.linked ?? segment.last).timestampMs > startMs];
+    } else {
+      segment = await readParent(reader, cursor.first);
+    }
+    const [blocks, slot] = [listProvenBlocks(segment), computeSlot(payer)];
+    const debits: OrderDebit[] = [];
+    const ownership = new Map<bigint, boolean>();
+    const showsOwnership = (version: bigint) =>
+      blocks.some(({ header, transfers }) => header.slotVersion === version && transfers.some((transfer) => computeSlot(transfer.payer) === slot));
+    for (const { header, transfers, debits: results } of blocks.toReversed()) {
+      const version = header.slotVersion;
+      // A later version than the proof's is only in blocks that execute none of its debits.
+      cursor.isOwner = ownership.get(version) ?? ((isAccountShard && version >= account.slotVersion) || showsOwnership(version));
+      ownership.set(version, cursor.isOwner);
+      isOwner &&= cursor.isOwner;
+      for (const [offset, { index, result }] of [...results.entries()].reverse()) {
+        const transfer = transfers[offset];
+        if (transfer?.payer === payer && index <= account.debitCount) debits.push({ transfer, index, status: convertResult(result), timestampMs: header.timestampMs });
+      }
+    }
+    [cursor.first, cursor.timestampMs] = [segment.first, segment.first.height === 1n ? genesisTimeMs - 1n : segment.first.timestampMs];
+    return { debits, isOwner };
+  }
+
+  private readThrough(head: ShardHeader, timestampMs: bigint): Promise<Segment> {
+    const { reader } = this.options;
+    return head.timestampMs > timestampMs ? readAfter(reader, head.shard, timestampMs) : readParent(reader, { shard: head.shard, height: head.height + 1n, parent: head.hash });
+  }
+}

@@ -1,0 +1,146 @@
+// What is proved about one payer's debits. Concurrent orders share one read and one download.
+import type { Balance } from "./balance.js";
+import type { Client } from "./client.js";
+import { DebitLog, isCovering, type OrderDebit } from "./debitlog.js";
+import { DebitScan } from "./debitscan.js";
+import type { JournalWriter } from "./orderjournal.js";
+import { SharedCall } from "./sharedcall.js";
+
+/** The time for which one account proof serves all orders. */
+const ACCOUNT_REUSE_MS = 1_000;
+
+/** Missing debits may hold the order. Nothing was paid twice, and the same order can be repeated. */
+export class UncheckedOrderError extends Error {
+  override name = "UncheckedOrderError";
+
+  constructor(
+    readonly firstMissing: bigint,
+    readonly lastMissing: bigint,
+    cause: unknown,
+  ) {
+    super(
+      `the order may be among the payer's debits ${firstMissing} to ${lastMissing}, which are unavailable; pass gatewayUrls of a gateway that has them, ` +
+        `or the order's creation time as createdAt if it is later than they are: ${JSON.stringify(String(cause))}`,
+      { cause },
+    );
+  }
+}
+
+/** What one order must know. */
+export interface DebitQuery {
+  /** Its debit answers the query. */
+  id: string;
+  /** Earlier debits do not matter. */
+  earliestMs: bigint;
+  /** Requires every debit of the account proof. Otherwise those before a usable anchor suffice. */
+  needsAll: boolean;
+  /** The read of the account proof must start at this performance.now() or later. */
+  minReadTimeMs: number;
+}
+
+export interface OrderCheck {
+  account: Balance;
+  debit?: OrderDebit;
+  /** It is safe if there is no debit. */
+  anchorMs: bigint;
+  isAnswered: boolean;
+}
+
+export class DebitTracker {
+  private readonly log = new DebitLog();
+  private readonly accountRead = new SharedCall<{ account: Balance; readTimeMs: number }>();
+  private readonly download = new SharedCall<void>();
+  private latest?: { account: Balance; readTimeMs: number };
+  private isJournalLoaded = false;
+
+  constructor(
+    private readonly client: Client,
+    private readonly payer: string,
+    private readonly gatewayUrls: string[],
+    private readonly journal?: JournalWriter,
+  ) {}
+
+  /** Downloads debits until it can answer query. */
+  async checkOrder(query: DebitQuery, signal: AbortSignal): Promise<OrderCheck> {
+    for (;;) {
+      const account = await this.readAccount(query.minReadTimeMs, signal);
+      const evaluateQuery = () => this.evaluateQuery(query, account);
+      let check = evaluateQuery();
+      if (check.isAnswered) return check;
+      while (!check.isAnswered) {
+        let isOwnDownload = false;
+        const downloadDebits = (sharedSignal: AbortSignal) => {
+          isOwnDownload = true;
+          return this.downloadDebits(account, () => evaluateQuery().isAnswered, sharedSignal);
+        };
+        const gap = String(this.log.getGap(account.debitCount));
+        await this.download.joinCall(downloadDebits, signal).catch((error: unknown) => {
+          // Another order's download counts as this one's if it has failed at the same gap.
+          const isFinal = isOwnDownload || signal.aborted || gap === String(this.log.getGap(account.debitCount));
+          if (isFinal && !evaluateQuery().isAnswered) throw new UncheckedOrderError(...this.log.getGap(account.debitCount), error);
+        });
+        check = evaluateQuery();
+      }
+      // After a long download, a transfer needs a newer proof. The debits of a busy payer would never be all known at one.
+      if (check.debit || query.needsAll) return check;
+    }
+  }
+
+  /** Returns an account proof that the log holds as a boundary. */
+  async readAccount(minReadTimeMs: number, signal: AbortSignal): Promise<Balance> {
+    let latest = this.latest && performance.now() - this.latest.readTimeMs < ACCOUNT_REUSE_MS ? this.latest : undefined;
+    while (!latest || latest.readTimeMs < minReadTimeMs) latest = await this.accountRead.joinCall((sharedSignal) => this.fetchAccount(sharedSignal), signal);
+    return latest.account;
+  }
+
+  addDebits(debits: OrderDebit[]): void {
+    const added = debits.filter((debit) => this.log.addDebit(debit));
+    this.journal?.addEntries({ debits: added });
+  }
+
+  private async fetchAccount(signal: AbortSignal): Promise<{ account: Balance; readTimeMs: number }> {
+    const readTimeMs = performance.now();
+    if (!this.isJournalLoaded) await this.loadJournal(signal);
+    const account = await this.client.getBalance(this.payer, { signal });
+    this.log.addBoundary({ count: account.debitCount, timestampMs: account.blockTimeMs });
+    return (this.latest = { account, readTimeMs });
+  }
+
+  /** Throws ForkedError if the journal has debits of a lost chain. */
+  private async loadJournal(signal: AbortSignal): Promise<void> {
+    const records = (await this.journal?.readRecords()) ?? [];
+    signal.throwIfAborted();
+    for (const { debits, boundaries } of records) {
+      for (const debit of debits) this.log.addDebit(debit);
+      for (const boundary of boundaries) this.log.addBoundary(boundary);
+    }
+    this.isJournalLoaded = true;
+  }
+
+  private evaluateQuery({ id, earliestMs, needsAll }: DebitQuery, account: Balance): OrderCheck {
+    const debit = this.log.findDebit(id);
+    const { anchorMs, isUsable } = this.log.selectAnchor(earliestMs, account.blockTimeMs, this.getGenesisTime());
+    return { account, debit, anchorMs, isAnswered: debit !== undefined || (needsAll ? isCovering(this.log.getSpan(account.debitCount), earliestMs) : isUsable) };
+  }
+
+  private getGenesisTime(): bigint {
+    return BigInt(this.client.getCheckpoint().genesis_timestamp_ms);
+  }
+
+  /** Fills the gaps below account, newest first. A source can withhold a debit, but its index then stays missing. */
+  private async downloadDebits(account: Balance, isComplete: () => boolean, signal: AbortSignal): Promise<void> {
+    if (isComplete()) return;
+    const heads = (await this.client.readHeads(signal)).map(({ header }) => header);
+    const scan = new DebitScan({ reader: this.client.createSegmentReader(signal), payer: this.payer, account, heads, genesisTimeMs: this.getGenesisTime() });
+    const getStart = () => this.log.getSpan(account.debitCount).start;
+    while (!isComplete()) {
+      const { debits, startMs } = await scan.readBefore(getStart().timestampMs);
+      this.addDebits(debits);
+      if (startMs < getStart().timestampMs) {
+        const boundary = { count: getStart().count, timestampMs: startMs };
+        this.log.addBoundary(boundary);
+        this.journal?.addEntries({ boundaries: [boundary] });
+      }
+    }
+  }
+}

@@ -1,0 +1,220 @@
+// Orders that are paid exactly once by their names.
+import { equalBytes } from "@noble/curves/utils.js";
+
+import { checkBigint, checkKeys, checkString } from "./arguments.js";
+import { ChargeError, listPossibleCharges } from "./charge.js";
+import type { CallOptions, Client } from "./client.js";
+import { waitBeforeRetry } from "./connection.js";
+import { computeOrderId, getEarliestTime, isCreationTimeValid, isProofRecent, type OrderDebit } from "./debitlog.js";
+import { DebitTracker, UncheckedOrderError, type DebitQuery } from "./debittracker.js";
+import type { HeaderProof } from "./headers.js";
+import type { SigningKey } from "./keys.js";
+import { JournalWriter, type Journal } from "./orderjournal.js";
+import type { PaymentProof } from "./paymentproof.js";
+import { estimateDestinationMask, isSettled } from "./settlement.js";
+import { SharedCall } from "./sharedcall.js";
+import type { Outcome } from "./status.js";
+import { buildBody, computeBodyHash, EXECUTION_WINDOW_MS, signBody, type Payment, type Transfer, type TransferBody } from "./transfer.js";
+
+/** It outlasts one expiry. */
+const DEFAULT_TIMEOUT_MS = 2 * Number(EXECUTION_WINDOW_MS);
+
+/** A set of payments that executes at most once for its payer and name, however often and wherever it is repeated. */
+export interface Order {
+  /** The idempotency key, such as an invoice number. */
+  name: string;
+  /** States that the order was not signed earlier, so that earlier debits need no check. Store it: a repetition with the current time pays again. */
+  createdAt?: Date;
+  payments: Payment[];
+  /** At most 32 bytes. A string is encoded as UTF-8. */
+  reference?: string | Uint8Array;
+  /** Limits fees and account prices. The default is the fees alone. The transfer allows only what the payees need. */
+  maxCharge?: bigint;
+}
+
+/** The one execution of an order's name. */
+export interface OrderResult {
+  /** `rejected` is final for the name. `conflict` means that other payments, those of transfer, have used it. */
+  status: "committed" | "settled" | "rejected" | "conflict";
+  transfer: Transfer;
+  debitIndex: bigint;
+  /** Block time. */
+  timestampMs: bigint;
+  /** Another call has signed transfer. Concurrent calls can sign the same bytes, and then none is a repeat. */
+  isRepeat: boolean;
+  /** Of a commit that this call has waited for. Client.awaitOutcome(transfer) returns that of any other. */
+  proof?: PaymentProof;
+}
+
+/** The sources of a payer's earlier debits. The validators' archive of 24 hours is always the last. */
+export interface PayerOptions {
+  /** Keeps the debits between processes. By default they are only in memory. */
+  journal?: Journal;
+  gatewayUrls?: string[];
+}
+
+/** The order may be paid already, or later. Repeat the same order. */
+export class OrderOutcomeUnknownError extends Error {
+  override name = "OrderOutcomeUnknownError";
+
+  constructor(orderName: string, cause: unknown) {
+    super(`the outcome of order ${JSON.stringify(orderName)} is unknown: ${JSON.stringify(String(cause))}`, { cause });
+  }
+}
+
+/** The payer has no account, or cannot pay the fees. */
+export class FeeNotCoveredError extends Error {
+  override name = "FeeNotCoveredError";
+}
+
+/** The state of one call for an order. */
+interface OrderCall {
+  template: TransferBody;
+  query: DebitQuery;
+  sent: Transfer[];
+  signal: AbortSignal;
+}
+
+/** Pays the orders of one account exactly once. Concurrent calls share their reads, and other processes may use the same account. */
+export class Payer {
+  private readonly debits: DebitTracker;
+  private readonly journal?: JournalWriter;
+  private readonly headsRead = new SharedCall<HeaderProof[]>();
+  private heads: HeaderProof[] = [];
+
+  constructor(
+    private readonly client: Client,
+    private readonly key: SigningKey,
+    options: PayerOptions = {},
+  ) {
+    checkKeys("options", options, ["journal", "gatewayUrls"]);
+    this.journal = options.journal && new JournalWriter(options.journal, key, client.getCheckpoint().network_id, () => String(client.getRootHeight()));
+    this.debits = new DebitTracker(client, key.address, [...(options.gatewayUrls ?? [])], this.journal);
+  }
+
+  /**
+   * Pays order unless it has executed already, and waits until it is settled. It returns `committed` if signal aborts after the commit.
+   * A transfer that expires is signed again. After any error, it is safe to repeat the order.
+   */
+  payOrder(order: Order, options: CallOptions = {}): Promise<OrderResult> {
+    return this.runCall(order, options, async (call) => {
+      const result = await this.executeOrder(call);
+      if (result.status !== "committed") return result;
+      return this.waitForSettlement(result.transfer, call.signal).then(() => ({ ...result, status: "settled" }), () => result);
+    });
+  }
+
+  /** Signs nothing. Returns undefined if the order had not executed about a second ago. */
+  findOrder(order: Order, options: CallOptions = {}): Promise<OrderResult | undefined> {
+    return this.runCall(order, options, async (call) => {
+      const { debit } = await this.debits.checkOrder({ ...call.query, needsAll: true }, call.signal);
+      return debit && reportDebit(call, debit);
+    });
+  }
+
+  /** Writes the remaining debits to the journal, and throws the journal's first error. No such error affects a payment. */
+  async flushJournal(): Promise<void> {
+    await this.journal?.flushRecords();
+  }
+
+  private async runCall<T>(order: Order, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions, run: (call: OrderCall) => Promise<T>): Promise<T> {
+    checkKeys("order", order, ["name", "createdAt", "payments", "reference", "maxCharge"]);
+    const { name, createdAt, payments, reference, maxCharge } = order;
+    if (createdAt !== undefined && !(createdAt instanceof Date && createdAt.getTime() >= 0)) throw new TypeError("createdAt is not a valid Date");
+    const createdAtMs = createdAt && BigInt(createdAt.getTime());
+    const template = buildBody(this.key, computeOrderId(checkString("name", name)), { networkId: this.client.getCheckpoint().network_id, payments, reference });
+    template.maxCharge = maxCharge === undefined ? this.client.computeFees(payments.length) : checkBigint("maxCharge", maxCharge);
+    const throwUnknown = (error: unknown): never => {
+      const isDefinite = [ChargeError, FeeNotCoveredError, UncheckedOrderError].some((type) => error instanceof type);
+      throw isDefinite ? error : new OrderOutcomeUnknownError(name, error);
+    };
+    const { blockTimeMs } = await this.debits.readAccount(-Infinity, signal).catch(throwUnknown);
+    const earliestMs = createdAtMs === undefined ? 0n : this.getEarliestTime(createdAtMs, blockTimeMs);
+    return run({ template, query: { id: template.id, earliestMs, needsAll: false, minReadTimeMs: -Infinity }, sent: [], signal }).catch(throwUnknown);
+  }
+
+  private getEarliestTime(createdAtMs: bigint, blockTimeMs: bigint): bigint {
+    const text = new Date(Number(createdAtMs)).toISOString();
+    if (!isCreationTimeValid(createdAtMs, BigInt(Date.now()), blockTimeMs)) throw new RangeError(`createdAt ${text} is in the future`);
+    if (createdAtMs < (this.client.getCheckpoint().keyed_since_ms ?? 0)) {
+      throw new RangeError(
+        `createdAt ${text} precedes the upgrade before which payments had no keys; check the old network's history for the payment, and pass a later time if it is unpaid`,
+      );
+    }
+    return getEarliestTime(createdAtMs);
+  }
+
+  private async executeOrder(call: OrderCall): Promise<OrderResult> {
+    const { template, query, sent, signal } = call;
+    for (let attempt = 0; ; attempt++) {
+      const { debit, account, anchorMs } = await this.debits.checkOrder(query, signal);
+      if (debit) return reportDebit(call, debit);
+      const fees = this.client.computeFees(template.payments.length);
+      const spendable = account.amount - BigInt(this.client.getCheckpoint().account_price);
+      if (!isProofRecent(account.blockTimeMs, BigInt(Date.now()))) {
+        await waitBeforeRetry(attempt);
+        if (signal.aborted) throw new Error(`the newest block of the payer's shard is ${Date.now() - Number(account.blockTimeMs)} ms old; check the local clock`);
+      } else if (!account.exists || (fees > 0n && spendable < fees)) {
+        if (query.needsAll) throw new FeeNotCoveredError(`${template.payer} has a balance of ${account.amount}, expected the account price and ${fees} in fees`);
+        // A credit may be newer than the proof, or the order itself may have taken the balance.
+        Object.assign(query, { needsAll: true, minReadTimeMs: performance.now() });
+      } else {
+        const maxCharge = await this.client.getRequiredCharge(template.payments, { signal });
+        if (maxCharge > template.maxCharge) throw new ChargeError(maxCharge, template.maxCharge);
+        const transfer = signBody(this.key, { ...template, maxCharge, validUntilMs: anchorMs + EXECUTION_WINDOW_MS });
+        sent.push(transfer);
+        const { status, outcome, proof } = await this.client.fetchOutcome(transfer, signal);
+        if (outcome && status === "conflict") return reportDebit(call, await this.resolveConflict(call, outcome));
+        if (outcome) return { ...reportDebit(call, this.recordOutcome(transfer, outcome)), ...(status === "committed" && { proof }) };
+        query.minReadTimeMs = performance.now();
+        await waitBeforeRetry(attempt);
+      }
+    }
+  }
+
+  private recordOutcome(transfer: Transfer, { debitIndex: index, status, timestampMs }: Outcome): OrderDebit {
+    const debit = { transfer, index, status, timestampMs };
+    this.debits.addDebits([debit]);
+    return debit;
+  }
+
+  /** Returns the debit of another body with the order's key. */
+  private async resolveConflict({ template, query, signal }: OrderCall, outcome: Outcome): Promise<OrderDebit> {
+    for (const maxCharge of listPossibleCharges(this.client.getCheckpoint(), template.payments)) {
+      const other = { ...template, maxCharge, validUntilMs: outcome.anchorTimeMs + EXECUTION_WINDOW_MS };
+      if (equalBytes(computeBodyHash(other), outcome.bodyHash)) return this.recordOutcome(signBody(this.key, other), outcome);
+    }
+    // A hash that differs proves no other payments, because the other signer may have chosen any charge.
+    const { debit } = await this.debits.checkOrder({ id: query.id, earliestMs: outcome.timestampMs, needsAll: true, minReadTimeMs: performance.now() }, signal);
+    if (!debit) throw new Error(`the account proof lacks debit ${outcome.debitIndex}`);
+    return debit;
+  }
+
+  /** A debit is settled once its payees' shards hold all credits that any shard had sent them by a later root height. */
+  private async waitForSettlement(transfer: Transfer, signal: AbortSignal): Promise<void> {
+    const sources = await this.readHeads(this.client.getRootHeight(), signal);
+    for (const { header } of sources) {
+      const mask = estimateDestinationMask(header, transfer);
+      for (let heads = this.heads; !isSettled(header, mask, heads); ) heads = await this.readHeads(getRootHeight(heads) + 1n, signal);
+    }
+  }
+
+  private async readHeads(minRootHeight: bigint, signal: AbortSignal): Promise<HeaderProof[]> {
+    while (getRootHeight(this.heads) < minRootHeight) {
+      const heads = await this.headsRead.joinCall((sharedSignal) => this.client.readHeads(sharedSignal, minRootHeight), signal);
+      if (getRootHeight(heads) > getRootHeight(this.heads)) this.heads = heads;
+    }
+    return this.heads;
+  }
+}
+
+function getRootHeight(heads: HeaderProof[]): bigint {
+  return heads[0]?.root.header.height ?? -1n;
+}
+
+function reportDebit({ template, sent }: OrderCall, { transfer, index, status, timestampMs }: OrderDebit): OrderResult {
+  const { reference, payments } = transfer;
+  const isSameOrder = equalBytes(computeBodyHash({ ...template, reference, payments }), computeBodyHash(template));
+  const isRepeat = !sent.some(({ signature }) => equalBytes(signature, transfer.signature));
+  return { status: isSameOrder ? status : "conflict", transfer: structuredClone(transfer), debitIndex: index, timestampMs, isRepeat };
+}
