@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,7 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/orders"
 	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
@@ -274,4 +277,56 @@ func TestConcurrentPayersConvergeWithSharedReads(t *testing.T) {
 	require.Equal(t, indexes[0], indexes[2])
 	require.Less(t, n.balanceCount.Load(), int64(orderCount/2))
 	n.requireDebitCount(orderCount)
+}
+
+func TestExpiredOrderIsCheckedAndSignedAgain(t *testing.T) {
+	n := newPrunedOrderNetwork(t)
+	n.Do(func(simulation *querytest.Network) { simulation.Shards[0].Refusal = ingress.BusyOverloaded })
+	order := n.newOrder("delayed", 5)
+	order.CreatedAt = time.Now().Add(-8 * time.Second) // The first anchor is 30 s earlier.
+	firstExpiry := protocol.NewTimestamp(order.CreatedAt.Add(protocol.ExecutionWindow - orders.CreationMargin))
+	time.AfterFunc(time.Until(firstExpiry.Time())+time.Second, func() {
+		n.Do(func(simulation *querytest.Network) { simulation.Shards[0].Refusal = 0 })
+	})
+	result := n.payOrder(n.newPayer(nil), order, nil)
+	require.Greater(t, result.Transfer.GetValidUntil(), firstExpiry)
+	require.False(t, result.IsRepeat)
+	n.requireDebitCount(3)
+}
+
+func TestOrderIsNotSignedWithAnOldProof(t *testing.T) {
+	n := newOrderNetwork(t, apitest.Options{
+		Options: querytest.Options{Round: lateRound}, Age: orders.MaxProofAge + 2*time.Second,
+		RunPast: func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = true },
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	result, err := n.newPayer(nil).PayOrder(ctx, n.newOrder("stalled", 5), client.StatusCommitted)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Nil(t, result.Transfer)
+}
+
+func TestOrderAllowsAnAccountPriceOnlyForANewPayee(t *testing.T) {
+	n := newOrderNetwork(t, apitest.Options{Options: querytest.Options{Fee: 1, AccountPrice: 1000}})
+	payer, absent := n.newPayer(nil), protocol.NewSigningKey([32]byte{7})
+	order := n.newOrder("small", 5)
+	order.Payments = append(order.Payments, protocol.Payment{Payee: absent.Public(), Amount: 5})
+	result, err := payer.PayOrder(t.Context(), order, client.StatusSettled)
+	require.Equal(t, &client.ChargeError{Required: 1002, Limit: 2}, err)
+	require.Nil(t, result.Transfer)
+	_, err = n.newClient().NewTransferWithCharge(n.payer, 1, nil, order.Payments...)
+	require.Equal(t, &client.ChargeError{Required: 2, Limit: 1}, err)
+
+	order.MaxCharge = 5000
+	require.EqualValues(t, 1002, n.payOrder(payer, order, nil).Transfer.MaxCharge)
+	order.MaxCharge = 0
+	require.True(t, n.payOrder(n.newPayer(nil), order, nil).IsRepeat)
+	order.Name, order.MaxCharge = "again", 5000
+	require.EqualValues(t, 2, n.payOrder(payer, order, nil).Transfer.MaxCharge)
+	balance, err := n.newClient().GetBalance(t.Context(), n.payer.Public())
+	require.NoError(t, err)
+	require.Equal(t, initialBalance-20-1004, balance.Amount)
+
+	n.payer = absent // It has 10, which is below the account price.
+	n.payOrder(n.newPayer(nil), n.newOrder("unfunded", 1), client.ErrFeeNotCovered)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -67,10 +68,16 @@ func (w *journalWriter) loadRecords(log *orders.Log) (tokens []protocol.Token) {
 		} else if predecessor := w.client.genesis.FindPredecessor(record.Network); predecessor == nil || record.RootHeight > predecessor.RootHeight {
 			continue
 		}
+		latest := protocol.Timestamp(math.MaxUint64)
+		if record.Network != w.client.network { // A predecessor's clocks may have been ahead of the new genesis.
+			latest = w.client.genesis.Timestamp - 1
+		}
 		for _, debit := range record.Debits {
+			debit.Timestamp = min(debit.Timestamp, latest)
 			log.AddDebit(debit)
 		}
 		for _, boundary := range record.Boundaries {
+			boundary.Timestamp = min(boundary.Timestamp, latest)
 			log.AddBoundary(boundary)
 		}
 	}

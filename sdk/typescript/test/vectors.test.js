@@ -144,7 +144,9 @@ test("S7: the outcome of another body with the same id proves a conflict", () =>
   for (const proof of [Uint8Array.of(2, 1, ...getStateVector("outcome_proof")), blockProof]) {
     assert.equal(verifyStatus(proof, header, paid).status, "committed");
     for (const validUntilMs of [header.timestampMs - 1n, pruneTimeMs - 1n]) {
-      assert.deepEqual(verifyStatus(proof, header, { ...other, validUntilMs }), { status: "conflict", destinationMask: 0n });
+      const { outcome, ...result } = verifyStatus(proof, header, { ...other, validUntilMs });
+      assert.deepEqual(result, { status: "conflict", destinationMask: 0n });
+      assert.deepEqual([outcome?.anchorTimeMs, outcome?.debitIndex], [paid.validUntilMs - 60_000n, 1n]);
     }
     assert.throws(() => verifyStatus(proof, header, { ...other, validUntilMs: pruneTimeMs }), /does not exclude/);
   }

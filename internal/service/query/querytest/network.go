@@ -24,17 +24,18 @@ import (
 
 // Options configures a Network. Each zero field has a default.
 type Options struct {
-	Seed           uint64
-	Bond           protocol.Amount
-	ValidatorCount int                // Default 8.
-	ShardCount     int                // Default 2.
-	AccountCount   uint64             // Default 64.
-	Round          time.Duration      // Default 250 ms. An epoch has at least 16 rounds.
-	StartTime      protocol.Timestamp // Default hosttest.StartTime.
-	BLS            crypto.BLS         // Default cryptotest.NewFastBLS.
-	MovesSlots     bool               // Lets StartMove cause one slot move in each epoch.
-	IsOutboundOnly func(protocol.ValidatorID) bool
-	GetAPIURL      func(protocol.ValidatorID) string
+	Seed              uint64
+	Bond              protocol.Amount
+	Fee, AccountPrice protocol.Amount
+	ValidatorCount    int                // Default 8.
+	ShardCount        int                // Default 2.
+	AccountCount      uint64             // Default 64.
+	Round             time.Duration      // Default 250 ms. An epoch has at least 16 rounds.
+	StartTime         protocol.Timestamp // Default hosttest.StartTime.
+	BLS               crypto.BLS         // Default cryptotest.NewFastBLS.
+	MovesSlots        bool               // Lets StartMove cause one slot move in each epoch.
+	IsOutboundOnly    func(protocol.ValidatorID) bool
+	GetAPIURL         func(protocol.ValidatorID) string
 }
 
 // Network is the simulation. It is not thread-safe.
@@ -72,6 +73,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	parameters.RootInterval, parameters.BlockInterval, parameters.IdleBlockInterval = round, round, round
 	parameters.RootTimeout, parameters.LeaderTimeout = 4*round, 8*round
 	parameters.MaxEpochMoves, parameters.Bond = 0, options.Bond
+	parameters.Fee, parameters.AccountPrice = options.Fee, options.AccountPrice
 	if options.MovesSlots {
 		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = 1, 0, 8*round
 		parameters.TermDuration = time.Minute // A change of leader would postpone the freeze.
