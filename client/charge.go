@@ -72,6 +72,15 @@ func (c *Client) GetRequiredCharge(ctx context.Context, payments ...protocol.Pay
 	return c.computeCharge(len(payments), newPayeeCount), nil
 }
 
+// getLimitedCharge is GetRequiredCharge, but fails with a ChargeError above limit.
+func (c *Client) getLimitedCharge(ctx context.Context, limit protocol.Amount, payments ...protocol.Payment) (protocol.Amount, error) {
+	charge, err := c.GetRequiredCharge(ctx, payments...)
+	if charge > limit {
+		return 0, &ChargeError{Required: charge, Limit: limit}
+	}
+	return charge, err
+}
+
 func (c *Client) readExistence(ctx context.Context, payee protocol.Address) (bool, error) {
 	if c.payees.readSlots.Acquire(ctx, 1) != nil {
 		return false, context.Cause(ctx)

@@ -93,7 +93,9 @@ func (n *orderNetwork) newOrder(name string, amount protocol.Amount) client.Orde
 
 func (n *orderNetwork) payOrder(payer *client.Payer, order client.Order, expected error) client.OrderResult {
 	n.t.Helper()
-	result, err := payer.PayOrder(n.t.Context(), order, client.StatusSettled)
+	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+	defer cancel()
+	result, err := payer.PayOrder(ctx, order, client.StatusSettled)
 	require.ErrorIs(n.t, err, expected)
 	return result
 }
@@ -314,6 +316,8 @@ func TestOrderAllowsAnAccountPriceOnlyForANewPayee(t *testing.T) {
 	result, err := payer.PayOrder(t.Context(), order, client.StatusSettled)
 	require.Equal(t, &client.ChargeError{Required: 1002, Limit: 2}, err)
 	require.Nil(t, result.Transfer)
+	_, err = n.newClient().Pay(t.Context(), n.payer, absent.Public(), 5)
+	require.Equal(t, &client.ChargeError{Required: 1001, Limit: 1}, err)
 	_, err = n.newClient().NewTransferWithCharge(n.payer, 1, nil, order.Payments...)
 	require.Equal(t, &client.ChargeError{Required: 2, Limit: 1}, err)
 
@@ -325,7 +329,7 @@ func TestOrderAllowsAnAccountPriceOnlyForANewPayee(t *testing.T) {
 	require.EqualValues(t, 2, n.payOrder(payer, order, nil).Transfer.MaxCharge)
 	balance, err := n.newClient().GetBalance(t.Context(), n.payer.Public())
 	require.NoError(t, err)
-	require.Equal(t, initialBalance-20-1004, balance.Amount)
+	require.EqualValues(t, initialBalance-20-1004, balance.Amount)
 
 	n.payer = absent // It has 10, which is below the account price.
 	n.payOrder(n.newPayer(nil), n.newOrder("unfunded", 1), client.ErrFeeNotCovered)

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +53,8 @@ type debitTracker struct {
 	journal  *journalWriter
 
 	readLock, downloadLock *semaphore.Weighted
-	loadJournal            func() []protocol.Token
+	loadJournal            func() protocol.RootReference
+	isJournalChecked       bool // Under readLock.
 	isCatchingUp           atomic.Bool
 	catchUps               sync.WaitGroup
 	failure                *UncheckedOrderError // Of the latest download; under downloadLock.
@@ -69,7 +72,7 @@ func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) 
 		readLock: semaphore.NewWeighted(1), downloadLock: semaphore.NewWeighted(1),
 	}
 	t.ctx, t.cancel = context.WithCancel(c.directory.ctx)
-	t.loadJournal = sync.OnceValue(func() []protocol.Token {
+	t.loadJournal = sync.OnceValue(func() protocol.RootReference {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		return t.journal.loadRecords(&t.log)
@@ -119,7 +122,7 @@ func (t *debitTracker) evaluateQuery(query debitQuery, account *Balance) (check 
 // readAccount returns an account proof that log holds as a boundary.
 func (t *debitTracker) readAccount(ctx context.Context, query debitQuery) (*Balance, error) {
 	// A proof that arrives during the call is recent enough, however long its read has taken.
-	minReadTime, tokens := query.minReadTime, t.loadJournal()
+	minReadTime := query.minReadTime
 	known, readTime := t.getAccount()
 	if known != nil && !readTime.Before(minReadTime) && time.Since(readTime) < accountReuseTime {
 		return known, nil
@@ -132,7 +135,10 @@ func (t *debitTracker) readAccount(ctx context.Context, query debitQuery) (*Bala
 		return account, nil
 	}
 	readTime = time.Now()
-	account, err := t.client.GetBalance(ctx, t.payer, append(tokens[:len(tokens):len(tokens)], query.after...)...)
+	if err := t.checkJournal(ctx); err != nil {
+		return nil, err
+	}
+	account, err := t.client.GetBalance(ctx, t.payer, query.after...)
 	if err != nil {
 		return nil, err
 	}
@@ -141,6 +147,23 @@ func (t *debitTracker) readAccount(ctx context.Context, query debitQuery) (*Bala
 	t.account, t.readTime = &account, readTime
 	t.log.AddBoundary(orders.Boundary{Count: account.DebitCount, Timestamp: account.BlockTime})
 	return t.account, nil
+}
+
+// checkJournal fails if the journal has debits of a lost chain, whose indexes the live chain gives to other transfers.
+func (t *debitTracker) checkJournal(ctx context.Context) error {
+	if t.isJournalChecked {
+		return nil
+	}
+	root := t.loadJournal()
+	switch err := t.client.CheckRootBlock(ctx, root); {
+	case errors.Is(err, ErrForked):
+		return fmt.Errorf("the order journal has payments of a lost chain; check which of them the live chain has, and delete the journal: %w", err)
+	case err != nil && !errors.Is(err, ErrBeyondHorizon):
+		return err
+	}
+	t.client.session.RaiseRootHeight(root.Height)
+	t.isJournalChecked = true
+	return nil
 }
 
 func (t *debitTracker) getAccount() (*Balance, time.Time) {
@@ -194,13 +217,12 @@ func (t *debitTracker) startCatchUp(earliest protocol.Timestamp) {
 	})
 }
 
-// addDebits records debits that token reflects.
-func (t *debitTracker) addDebits(token protocol.Token, debits ...*Debit) {
+func (t *debitTracker) addDebits(debits ...*Debit) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, debit := range debits {
 		if t.log.AddDebit(debit) {
-			t.journal.addDebit(debit, token)
+			t.journal.addDebit(debit)
 		}
 	}
 }
@@ -212,7 +234,7 @@ func (t *debitTracker) lowerStart(account *Balance, timestamp protocol.Timestamp
 	if start := t.log.GetSpan(account.DebitCount).Start; timestamp < start.Timestamp {
 		start.Timestamp = timestamp
 		t.log.AddBoundary(start)
-		t.journal.addBoundary(start, account.GetToken())
+		t.journal.addBoundary(start)
 	}
 }
 

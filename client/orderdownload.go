@@ -19,14 +19,50 @@ type debitDownload struct {
 	isComplete func() bool
 }
 
+// errDebitsComplete ends the pages of a gateway.
+var errDebitsComplete = errors.New("no more debits are needed")
+
+// run repeats the sources while any makes progress, because each may have the debits before a gap of another.
 func (d *debitDownload) run(ctx context.Context) error {
 	for attempt := 0; ; attempt++ {
+		var failures []error
+		_, lastMissing := d.tracker.getGap(d.account)
+		for _, gateway := range d.tracker.gateways {
+			failures = append(failures, d.readGateway(ctx, gateway))
+		}
 		reader := &debitSegmentReader{segmentReader: segmentReader{ctx: ctx, client: d.tracker.client}}
 		err := d.scanArchive(reader)
-		if err == nil || !reader.wasUnavailable || !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
-			return err
+		if err == nil {
+			return nil
+		}
+		_, remaining := d.tracker.getGap(d.account)
+		if remaining == lastMissing && !reader.wasUnavailable || !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
+			return errors.Join(append(failures, err)...)
 		}
 	}
+}
+
+func (d *debitDownload) readGateway(ctx context.Context, gateway *Gateway) (err error) {
+	for err == nil && !d.isComplete() {
+		first, last := d.tracker.getGap(d.account)
+		err = gateway.ReadDebits(ctx, d.tracker.payer, first, last, func(events []PaymentEvent) error {
+			for _, event := range events {
+				debit := &Debit{Transfer: event.Transfer, Index: event.DebitIndex, Timestamp: event.Timestamp}
+				if event.Status != StatusCommitted {
+					debit.Result = protocol.ResultInsufficientFunds
+				}
+				d.tracker.addDebits(debit)
+			}
+			if d.isComplete() {
+				return errDebitsComplete
+			}
+			return nil
+		})
+	}
+	if errors.Is(err, errDebitsComplete) {
+		return nil
+	}
+	return err
 }
 
 func (d *debitDownload) scanArchive(reader *debitSegmentReader) error {
@@ -36,7 +72,7 @@ func (d *debitDownload) scanArchive(reader *debitSegmentReader) error {
 		if err := errors.Join(err, context.Cause(reader.ctx)); err != nil {
 			return fmt.Errorf("scan the archive: %w", err)
 		}
-		t.addDebits(d.account.GetToken(), debits...)
+		t.addDebits(debits...)
 		t.lowerStart(d.account, start)
 	}
 	return nil

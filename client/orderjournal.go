@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/orders"
-	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -41,8 +40,41 @@ func newJournalWriter(c *Client, key *protocol.SigningKey, journal Journal) *jou
 	return &journalWriter{client: c, key: orders.NewRecordKey(key), journal: journal}
 }
 
-// loadRecords adds the journal's entries to log, and returns the tokens that a chain with all of them reflects.
-func (w *journalWriter) loadRecords(log *orders.Log) (tokens []protocol.Token) {
+// loadRecords adds the journal's entries to log, and returns the newest root block of this network that they name. Its writer
+// has checked the earlier ones.
+func (w *journalWriter) loadRecords(log *orders.Log) (newest protocol.RootReference) {
+	for _, data := range w.readRecords() {
+		record := w.key.OpenRecord(data)
+		if record == nil {
+			continue
+		}
+		root, err := protocol.ParseRootReference(record.RootBlock)
+		latestTime := protocol.Timestamp(math.MaxUint64)
+		switch predecessor := w.client.genesis.FindPredecessor(record.Network); {
+		case err != nil:
+			continue
+		case record.Network == w.client.network:
+			if root.Timestamp > newest.Timestamp {
+				newest = root
+			}
+		case predecessor != nil && root.Height <= predecessor.RootHeight:
+			latestTime = w.client.genesis.Timestamp - 1 // Its clocks may have been ahead of the new genesis.
+		default:
+			continue
+		}
+		for _, debit := range record.Debits {
+			debit.Timestamp = min(debit.Timestamp, latestTime)
+			log.AddDebit(debit)
+		}
+		for _, boundary := range record.Boundaries {
+			boundary.Timestamp = min(boundary.Timestamp, latestTime)
+			log.AddBoundary(boundary)
+		}
+	}
+	return newest
+}
+
+func (w *journalWriter) readRecords() [][]byte {
 	if w.journal == nil {
 		return nil
 	}
@@ -52,48 +84,19 @@ func (w *journalWriter) loadRecords(log *orders.Log) (tokens []protocol.Token) {
 	if err != nil {
 		w.err = fmt.Errorf("read the order journal: %w", err)
 	}
-	for _, data := range records {
-		record := w.key.OpenRecord(data)
-		if record == nil {
-			continue
-		}
-		if record.Network == w.client.network {
-			token, err := protocol.ParseToken(record.Token)
-			if err != nil {
-				continue
-			}
-			if token.RootHeight >= receipt.GetRootHeight(tokens) {
-				tokens = []protocol.Token{token}
-			}
-		} else if predecessor := w.client.genesis.FindPredecessor(record.Network); predecessor == nil || record.RootHeight > predecessor.RootHeight {
-			continue
-		}
-		latest := protocol.Timestamp(math.MaxUint64)
-		if record.Network != w.client.network { // A predecessor's clocks may have been ahead of the new genesis.
-			latest = w.client.genesis.Timestamp - 1
-		}
-		for _, debit := range record.Debits {
-			debit.Timestamp = min(debit.Timestamp, latest)
-			log.AddDebit(debit)
-		}
-		for _, boundary := range record.Boundaries {
-			boundary.Timestamp = min(boundary.Timestamp, latest)
-			log.AddBoundary(boundary)
-		}
-	}
-	return tokens
+	return records
 }
 
-func (w *journalWriter) addDebit(debit *Debit, token protocol.Token) {
-	w.editRecord(token, func(record *orders.Record) { record.Debits = append(record.Debits, debit) })
+func (w *journalWriter) addDebit(debit *Debit) {
+	w.editRecord(func(record *orders.Record) { record.Debits = append(record.Debits, debit) })
 }
 
-func (w *journalWriter) addBoundary(boundary orders.Boundary, token protocol.Token) {
-	w.editRecord(token, func(record *orders.Record) { record.Boundaries = append(record.Boundaries, boundary) })
+func (w *journalWriter) addBoundary(boundary orders.Boundary) {
+	w.editRecord(func(record *orders.Record) { record.Boundaries = append(record.Boundaries, boundary) })
 }
 
-// editRecord lets addEntry add an entry that token reflects to a pending record.
-func (w *journalWriter) editRecord(token protocol.Token, addEntry func(*orders.Record)) {
+// editRecord lets addEntry add one entry to a pending record.
+func (w *journalWriter) editRecord(addEntry func(*orders.Record)) {
 	if w.journal == nil {
 		return
 	}
@@ -106,11 +109,7 @@ func (w *journalWriter) editRecord(token protocol.Token, addEntry func(*orders.R
 	if count == 0 || len(w.pending[count-1].Debits)+len(w.pending[count-1].Boundaries) == orders.MaxRecordEntries {
 		w.pending = append(w.pending, &orders.Record{Network: w.client.network})
 	}
-	record := w.pending[len(w.pending)-1]
-	if record.Token == "" || token.RootHeight > record.RootHeight {
-		record.RootHeight, record.Token = token.RootHeight, token.String()
-	}
-	addEntry(record)
+	addEntry(w.pending[len(w.pending)-1])
 }
 
 func (w *journalWriter) flushRecords() error {
@@ -121,6 +120,7 @@ func (w *journalWriter) flushRecords() error {
 	w.pending = nil
 	w.mutex.Unlock()
 	for _, record := range records {
+		record.RootBlock = w.client.GetRootBlock().String()
 		if err := w.journal.AppendRecord(w.key.SealRecord(record)); err != nil {
 			w.err = cmp.Or(w.err, fmt.Errorf("write the order journal: %w", err))
 		}

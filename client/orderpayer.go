@@ -66,7 +66,7 @@ func (p *Payer) PayOrder(ctx context.Context, order Order, until Status, after .
 		submitted, err := p.client.SubmitAndWait(ctx, transfer, until, call.listTokens()...)
 		switch outcome := &submitted.outcome; submitted.Status {
 		case StatusCommitted, StatusSettled, StatusRejected:
-			p.debits.addDebits(submitted.Tokens[0], newDebit(transfer, outcome))
+			p.debits.addDebits(newDebit(transfer, outcome))
 			return OrderResult{Receipt: submitted, DebitIndex: outcome.DebitIndex, Timestamp: outcome.Timestamp}, err
 		case StatusConflict:
 			return call.resolveConflict(ctx, outcome)
@@ -79,8 +79,8 @@ func (p *Payer) PayOrder(ctx context.Context, order Order, until Status, after .
 	}
 }
 
-// FindOrder is PayOrder until StatusCommitted, except that it signs nothing. If the order had not executed about a second
-// ago, it returns StatusUnknown and no error.
+// FindOrder is PayOrder until StatusCommitted, except that it signs nothing. If an account proof lacks the order, it returns
+// StatusUnknown and no error. That proof is at most a second older than a read of GetBalance.
 func (p *Payer) FindOrder(ctx context.Context, order Order) (OrderResult, error) {
 	call, err := p.startCall(ctx, &order, nil)
 	if err != nil {
@@ -176,12 +176,9 @@ func (c *orderCall) prepareTransfer(ctx context.Context) (*Debit, *protocol.Tran
 }
 
 func (c *orderCall) signTransfer(ctx context.Context, anchor protocol.Timestamp) (*protocol.Transfer, error) {
-	charge, err := c.client.GetRequiredCharge(ctx, c.template.Payments...)
+	charge, err := c.client.getLimitedCharge(ctx, c.chargeLimit, c.template.Payments...)
 	if err != nil {
 		return nil, err
-	}
-	if charge > c.chargeLimit {
-		return nil, &ChargeError{Required: charge, Limit: c.chargeLimit}
 	}
 	transfer := *c.template
 	transfer.AnchorTime, transfer.MaxCharge = anchor, charge

@@ -12,16 +12,14 @@ const (
 	recordVersion = 1
 	// MaxRecordEntries bounds the debits of a Record, and its boundaries.
 	MaxRecordEntries = 512
-	maxTokenSize     = 1024
+	maxReferenceSize = 128
 )
 
 // Record is a unit of a payer's journal. It holds no proofs: the payer has verified its entries, and authenticates them.
 type Record struct {
 	Network protocol.NetworkID
-	// RootHeight is a height at which every entry is final.
-	RootHeight protocol.RootHeight
-	// Token is the text of a read token. A chain that has lost the entries does not reflect it.
-	Token      string
+	// RootBlock is the text of a protocol.RootReference at which every entry is final.
+	RootBlock  string
 	Boundaries []Boundary
 	Debits     []*Debit
 }
@@ -30,8 +28,7 @@ type Record struct {
 func (r *Record) Code(c *codec.Codec) {
 	c.Version("order journal record", recordVersion)
 	r.Network.Code(c)
-	codec.Uint(c, &r.RootHeight)
-	c.Text(&r.Token, maxTokenSize)
+	c.Text(&r.RootBlock, maxReferenceSize)
 	codec.List(c, &r.Boundaries, MaxRecordEntries)
 	codec.PointerList(c, &r.Debits, MaxRecordEntries)
 }

@@ -91,8 +91,8 @@ func (s *Scan) readSegment(cursor *scanCursor, start protocol.Timestamp) (debits
 	}
 	for _, block := range slices.Backward(segment.Blocks) {
 		version := block.Header.Slots.Version
-		// A later version than the proof's is only in blocks that execute none of its debits.
-		cursor.isOwner = cursor.shard == s.account.Shard && version >= s.account.SlotVersion || segment.ShowsOwnership(s.payer.Slot(), version)
+		// The shard can have lost the slot after the proof, but only in blocks that execute none of its debits.
+		cursor.isOwner = cursor.shard == s.account.Shard && version >= s.account.Coverage.OwnedSince || segment.ShowsOwnership(s.payer.Slot(), version)
 		isOwner = isOwner && cursor.isOwner
 		for index, transfer := range slices.Backward(block.Body.Transfers) {
 			if debit := block.Body.Debits[index]; transfer.Payer == s.payer && debit.Index <= s.account.DebitCount {

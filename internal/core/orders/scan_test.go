@@ -23,13 +23,14 @@ var errPruned = errors.New("pruned")
 
 // randomArchive holds shards that stall, while the payer's slot moves between them. It implements orders.SegmentReader.
 type randomArchive struct {
-	random    *rand.Rand
-	payer     protocol.Address
-	blocks    [shardCount][]*protocol.ShardBlock
-	debits    []*orders.Debit
-	account   receipt.Balance
-	lossRate  float64
-	readCount int
+	random     *rand.Rand
+	payer      protocol.Address
+	blocks     [shardCount][]*protocol.ShardBlock
+	debits     []*orders.Debit
+	account    receipt.Balance
+	ownedSince protocol.SlotVersion
+	lossRate   float64
+	readCount  int
 }
 
 func newRandomArchive(seed uint64, moveRate float64) *randomArchive {
@@ -50,7 +51,9 @@ func newRandomArchive(seed uint64, moveRate float64) *randomArchive {
 			}
 		}
 		if isMoving && round < 99 {
-			owner, version, now = next, version+1, now+1
+			if version, now = version+1, now+1; next != owner {
+				owner, a.ownedSince = next, version
+			}
 		}
 	}
 	return a
@@ -65,7 +68,8 @@ func (a *randomArchive) addBlock(shard protocol.ShardID, now protocol.Timestamp,
 		block.Body.Transfers, block.Body.Debits = append(block.Body.Transfers, debit.Transfer), append(block.Body.Debits, protocol.Debit{Index: debit.Index})
 	}
 	if a.blocks[shard] = append(a.blocks[shard], block); isOwner {
-		a.account = receipt.Balance{DebitCount: protocol.DebitIndex(len(a.debits)), BlockTime: now, Shard: shard, SlotVersion: version}
+		a.account = receipt.Balance{DebitCount: protocol.DebitIndex(len(a.debits)), BlockTime: now, Shard: shard}
+		a.account.Coverage.OwnedSince = a.ownedSince
 	}
 }
 

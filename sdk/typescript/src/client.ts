@@ -58,7 +58,8 @@ export class OutcomeUnknownError extends Error {
 /** Calls the validators or gateways of one network, and trusts none of them (S10). */
 export class Client {
   private readonly connections: Connection[];
-  private readonly initialCheckpoint: Checkpoint;
+  /** @internal */
+  readonly initialCheckpoint: Checkpoint;
   /** They have an account, which is never deleted. */
   private readonly knownPayees = new Set<string>();
   private readonly session = new Session();

@@ -81,8 +81,8 @@ export class DebitScan {
       blocks.some(({ header, transfers }) => header.slotVersion === version && transfers.some((transfer) => computeSlot(transfer.payer) === slot));
     for (const { header, transfers, debits: results } of blocks.toReversed()) {
       const version = header.slotVersion;
-      // A later version than the proof's is only in blocks that execute none of its debits.
-      cursor.isOwner = ownership.get(version) ?? ((isAccountShard && version >= account.slotVersion) || showsOwnership(version));
+      // The shard can have lost the slot after the proof, but only in blocks that execute none of its debits.
+      cursor.isOwner = ownership.get(version) ?? ((isAccountShard && version >= account.position.coverage.ownedSince) || showsOwnership(version));
       ownership.set(version, cursor.isOwner);
       isOwner &&= cursor.isOwner;
       for (const [offset, { index, result }] of [...results.entries()].reverse()) {

@@ -1,7 +1,9 @@
 // What is proved about one payer's debits. Concurrent orders share one read and one download.
+import { BeyondHorizonError, parseRootReference } from "./ancestry.js";
 import type { Balance } from "./balance.js";
 import type { Client } from "./client.js";
 import { DebitLog, isCovering, type OrderDebit } from "./debitlog.js";
+import { readDebits } from "./debits.js";
 import { DebitScan } from "./debitscan.js";
 import type { JournalWriter } from "./orderjournal.js";
 import { SharedCall } from "./sharedcall.js";
@@ -109,7 +111,14 @@ export class DebitTracker {
   /** Throws ForkedError if the journal has debits of a lost chain. */
   private async loadJournal(signal: AbortSignal): Promise<void> {
     const records = (await this.journal?.readRecords()) ?? [];
-    signal.throwIfAborted();
+    // The writer of the newest record has checked the earlier ones.
+    const rootBlocks = records.map(({ rootBlock }) => rootBlock);
+    const newest = rootBlocks.sort((first, second) => Number(parseRootReference(first).timestampMs - parseRootReference(second).timestampMs)).at(-1);
+    try {
+      if (newest) await this.client.checkRootBlock(newest, { signal });
+    } catch (error) {
+      if (!(error instanceof BeyondHorizonError)) throw error;
+    }
     for (const { debits, boundaries } of records) {
       for (const debit of debits) this.log.addDebit(debit);
       for (const boundary of boundaries) this.log.addBoundary(boundary);
@@ -129,7 +138,29 @@ export class DebitTracker {
 
   /** Fills the gaps below account, newest first. A source can withhold a debit, but its index then stays missing. */
   private async downloadDebits(account: Balance, isComplete: () => boolean, signal: AbortSignal): Promise<void> {
-    if (isComplete()) return;
+    const getLastMissing = () => this.log.getGap(account.debitCount)[1];
+    // Each source may have the debits before a gap of another.
+    for (let lastMissing = getLastMissing(); ; lastMissing = getLastMissing()) {
+      const failures: unknown[] = [];
+      const recordFailure = (error: unknown) => void failures.push(error);
+      for (const url of this.gatewayUrls) await this.readGateway(url, account, isComplete, signal).catch(recordFailure);
+      if (!isComplete()) await this.scanArchive(account, isComplete, signal).catch(recordFailure);
+      if (isComplete()) return;
+      if (getLastMissing() === lastMissing) throw new AggregateError(failures, failures.join("; "));
+    }
+  }
+
+  private async readGateway(url: string, account: Balance, isComplete: () => boolean, signal: AbortSignal): Promise<void> {
+    while (!isComplete()) {
+      const [firstIndex, lastIndex] = this.log.getGap(account.debitCount);
+      for await (const events of readDebits({ url, checkpoint: this.client.initialCheckpoint, payer: this.payer, firstIndex, lastIndex, signal })) {
+        this.addDebits(events.map(({ transfer, debitIndex: index, status, timestampMs }) => ({ transfer, index, status, timestampMs })));
+        if (isComplete()) return;
+      }
+    }
+  }
+
+  private async scanArchive(account: Balance, isComplete: () => boolean, signal: AbortSignal): Promise<void> {
     const heads = (await this.client.readHeads(signal)).map(({ header }) => header);
     const scan = new DebitScan({ reader: this.client.createSegmentReader(signal), payer: this.payer, account, heads, genesisTimeMs: this.getGenesisTime() });
     const getStart = () => this.log.getSpan(account.debitCount).start;

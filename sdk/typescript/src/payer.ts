@@ -1,6 +1,7 @@
 // Orders that are paid exactly once by their names.
 import { equalBytes } from "@noble/curves/utils.js";
 
+import { ForkedError } from "./ancestry.js";
 import { checkBigint, checkKeys, checkString } from "./arguments.js";
 import { ChargeError, listPossibleCharges } from "./charge.js";
 import type { CallOptions, Client } from "./client.js";
@@ -88,7 +89,7 @@ export class Payer {
     options: PayerOptions = {},
   ) {
     checkKeys("options", options, ["journal", "gatewayUrls"]);
-    this.journal = options.journal && new JournalWriter(options.journal, key, client.getCheckpoint().network_id, () => String(client.getRootHeight()));
+    this.journal = options.journal && new JournalWriter(options.journal, key, client.getCheckpoint().network_id, () => client.getRootBlock() ?? "");
     this.debits = new DebitTracker(client, key.address, [...(options.gatewayUrls ?? [])], this.journal);
   }
 
@@ -104,7 +105,7 @@ export class Payer {
     });
   }
 
-  /** Signs nothing. Returns undefined if the order had not executed about a second ago. */
+  /** Signs nothing. Returns undefined if an account proof lacks the order. That proof is at most a second older than a read of getBalance. */
   findOrder(order: Order, options: CallOptions = {}): Promise<OrderResult | undefined> {
     return this.runCall(order, options, async (call) => {
       const { debit } = await this.debits.checkOrder({ ...call.query, needsAll: true }, call.signal);
@@ -125,7 +126,7 @@ export class Payer {
     const template = buildBody(this.key, computeOrderId(checkString("name", name)), { networkId: this.client.getCheckpoint().network_id, payments, reference });
     template.maxCharge = maxCharge === undefined ? this.client.computeFees(payments.length) : checkBigint("maxCharge", maxCharge);
     const throwUnknown = (error: unknown): never => {
-      const isDefinite = [ChargeError, FeeNotCoveredError, UncheckedOrderError].some((type) => error instanceof type);
+      const isDefinite = [ChargeError, FeeNotCoveredError, UncheckedOrderError, ForkedError].some((type) => error instanceof type);
       throw isDefinite ? error : new OrderOutcomeUnknownError(name, error);
     };
     const { blockTimeMs } = await this.debits.readAccount(-Infinity, signal).catch(throwUnknown);
