@@ -9,7 +9,7 @@ import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
 import { ChargeError, computeCharge, listSmallPayees } from "./charge.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
-import { assertValid, decodeValue, MAX_UINT64 } from "./encoding.js";
+import { assertValid, decodeValue } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
 import { readHeaderProof, type HeaderProof, type ShardHeader } from "./headers.js";
 import { isSignedBy, normalizeAddress, type SigningKey } from "./keys.js";

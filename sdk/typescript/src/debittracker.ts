@@ -153,7 +153,7 @@ export class DebitTracker {
   private async readGateway(url: string, account: Balance, isComplete: () => boolean, signal: AbortSignal): Promise<void> {
     while (!isComplete()) {
       const [firstIndex, lastIndex] = this.log.getGap(account.debitCount);
-      for await (const events of readDebits({ url, checkpoint: this.client.initialCheckpoint, payer: this.payer, firstIndex, lastIndex, signal })) {
+      for await (const events of readDebits({ url, verifier: this.client.verifier, checkpoint: this.client.initialCheckpoint, payer: this.payer, firstIndex, lastIndex, signal })) {
         this.addDebits(events.map(({ transfer, debitIndex: index, status, timestampMs }) => ({ transfer, index, status, timestampMs })));
         if (isComplete()) return;
       }
