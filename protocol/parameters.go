@@ -191,7 +191,7 @@ func (p Parameters) GetNextRoundStart(timestamp Timestamp) Timestamp {
 }
 
 // IsSample reports whether header is the first block of its SampleInterval. Votes for sample blocks
-// are the evidence of trust and capacity.
+// are the evidence of the scores.
 func (p Parameters) IsSample(parent, header *ShardHeader) bool {
 	interval := Timestamp(p.SampleInterval.Milliseconds())
 	// Each shard has its own phase, or one root block would have to verify the reports of all shards.

@@ -23,6 +23,7 @@ import (
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
@@ -40,10 +41,12 @@ type openNetwork struct {
 	client *client.Client
 }
 
-func startOpenNetwork(t *testing.T, validatorCount int) *openNetwork {
+func startOpenNetwork(t *testing.T, validatorCount int, flags ...string) *openNetwork {
 	directory := newClusterDirectory(t)
-	clitest.RunCommand(t, "cluster", "up", "--dir", directory, "--validators", strconv.Itoa(validatorCount), "--committees", "2", "--accounts", "100",
-		"--epoch", "1500ms", "--round", "100ms", "--bond", testBond.String(), "--fee", testFee.String())
+	clitest.RunCommand(t, append([]string{
+		"cluster", "up", "--dir", directory, "--validators", strconv.Itoa(validatorCount), "--committees", "2", "--accounts", "100",
+		"--epoch", "1500ms", "--round", "100ms", "--bond", testBond.String(), "--fee", testFee.String(),
+	}, flags...)...)
 	c, err := cluster.Open(directory)
 	require.NoError(t, err)
 	observer := apitest.NewClient(t, client.Options{Genesis: c.Genesis})
@@ -162,4 +165,30 @@ func TestHomeNetworkReleasedValidatorReturnsUnaidedAtANewAddress(t *testing.T) {
 	state := n.awaitEpoch(func(s *rootchain.State) bool { return s.Evidence.GetEvidence(id).Votes > 0 })
 	require.Equal(t, address, state.Validators[id].PeerAddress)
 	require.Equal(t, testBond, state.Validators[id].Membership.Bond)
+}
+
+func TestJoinedValidatorRefusesAnotherVotingKey(t *testing.T) {
+	t.Parallel()
+	n, directory := startOpenNetwork(t, 4), t.TempDir()
+	created := clitest.RunJSONCommand[struct{ Identity, Config string }](t,
+		"validator", "init", "--out", filepath.Join(directory, "joiner"), "--genesis", getGenesisPath(n.Directory))
+	payerPath := filepath.Join(directory, "payer.json")
+	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", payerPath)
+	clitest.RunCommand(t, "pay", "--genesis", getGenesisPath(n.Directory), "--key", payerPath, "--to", created.Identity, "--amount", (testBond + testFee).String())
+	status := clitest.RunJSONCommand[operator.Status](t, "validator", "join", "--config", created.Config)
+	require.NotContains(t, status.AdmissionWait, "no peer address")
+	process := startProcess(t, "validator", "--config", created.Config)
+	n.awaitEpoch(func(s *rootchain.State) bool { return s.Validators[status.ID].Membership.HeartbeatTime > 0 })
+	require.NoError(t, process.Process.Kill())
+
+	config, err := node.ReadConfig(created.Config)
+	require.NoError(t, err)
+	secrets, err := keys.ReadValidator(config.KeyFile)
+	require.NoError(t, err)
+	secrets.Voting = keys.GenerateValidator().Voting
+	require.NoError(t, os.Remove(config.KeyFile))
+	require.NoError(t, keys.WriteValidator(config.KeyFile, secrets))
+	for _, command := range [][]string{{"validator"}, {"validator", "join"}, {"validator", "status"}, {"validator", "exit"}} {
+		clitest.RequireFailure(t, "is registered with another voting key", append(command, "--config", created.Config)...)
+	}
 }

@@ -17,8 +17,8 @@
 //
 // A sample is a shard's first block in each SampleInterval (staggered by shard). Once final, it accepts vote reports
 // for 3 LeaderTimeouts. The leader reports every vote, and a member that the leader omits reports its own vote. A
-// sample counts in the epoch in which it closes. If the shard has then had no header for one LeaderTimeout, it only
-// shows who was online, because the same fault may have blocked the reports. A forced end within half a TermDuration
+// sample counts in the epoch in which it closes. If the shard has then had no header for one LeaderTimeout, it does
+// not count, because the same fault may have blocked the reports. A forced end within half a TermDuration
 // removes the probe delays that the leader has reported in that epoch.
 //
 // # Terms
@@ -46,8 +46,8 @@
 // only completes the failed term's duration, or serves half of one if that is longer (L2). If it fails sooner, a
 // live candidate with twice its capacity is preferred.
 //
-// A forced end excludes the leader from the draws for a time. The term counts as failed, which costs trust, only if
-// a shard quorum votes that the leader withheld work.
+// A forced end excludes the leader from the draws for a time, and the term counts as failed in its work share. Votes
+// that the leader is slow cost neither. No timeout lowers trust.
 //
 // # Epochs
 //
@@ -64,9 +64,9 @@
 // # Operations
 //
 // An operation is a validator's signed request to the root. A block holds at most 8. Leaders spread those of 4 KiB
-// or more, so that 55 dealings take about half an epoch. Two shard or root votes for one height or view set trust to
-// 0 for a window, and are a ban if repeated in another epoch. Two proposals, or one with an invalid payer signature,
-// are a ban.
+// or more, so that 55 dealings take about half an epoch. A block with an invalid payer signature and a false key
+// share are a ban. Two votes or proposals for one height or view are an equivocation, which costs the seat and
+// Penalty.ComputeForfeit.
 //
 // A leader verifies at most 8 operations for a block: key dealings, proofs and joins, then heartbeats and other
 // requests, and last those of known forgers. It records each forger's first invalid operation, so no later leader
@@ -83,7 +83,7 @@
 // The block that opens epoch e changes only the cohort that is dealt for epoch e + 1. The seed of that deal is
 // released after the block is final, so nobody can choose a committee by timing a join or an exit. The steps are:
 //
-//  1. Remove the banned members.
+//  1. Remove the penalized members.
 //  2. Remove those that requested an exit, while 75% of the genesis seats and the forgery bound remain.
 //  3. Release those that were absent for a whole window, within the same limit. Released validators and those
 //     excluded from the root total at most 10% of the registry. A development network also releases below 75%, one
@@ -95,8 +95,7 @@
 //
 // A validator is absent if the root chain holds neither a vote nor a heartbeat from it for the whole window, while
 // its committee produced at least one sample block per epoch on average. A machine that is only too slow to vote
-// keeps its seat and its trust, but earns nothing: a vote or a heartbeat excuses the samples missed in its epoch.
-// A vote also excuses a shortened next epoch, and a heartbeat in an epoch without votes the gap before it.
+// keeps its seat, but earns nothing. Neither slowness nor a release costs trust or any of the bond.
 //
 // A running validator sends a heartbeat four times in a short epoch while IsHeartbeatDue holds, or while its
 // root state is older than that interval. Up to three peers receive it and submit
@@ -125,10 +124,10 @@
 //	  - Refund: A deposit that no join claims returns to its payer after 4 whole epochs, or earlier if its shard has
 //	    256 newer ones. A refused or repeated join therefore costs only the fee.
 //	  - Reward: Each closing block divides the fees and forfeited bonds among that epoch's committee members, in
-//	    proportion to GetWorkShare. The remainder of the division carries over.
+//	    proportion to their work share. The remainder of the division carries over.
 //	  - Return: The bond returns 13 epochs after the seat ends: the cohort count, plus the window, plus one. The lock
 //	    also lasts 5 full epoch durations.
-//	  - Forfeit: A ban forfeits the bond, during that lock too.
+//	  - Forfeit: A ban forfeits the bond at once, during that lock too. An equivocation costs its share when the lock ends.
 //
 // The root chain queues refunds, rewards and returned bonds for the payee's shard. A shard block is valid only if it
 // applies the queued payouts from its cursor, up to 1,024, and the root checks the cursor and the sum in each

@@ -48,7 +48,7 @@ func (s *State) IsReportable(operation *protocol.Operation) bool {
 }
 
 // IsRepeatable reports whether operation is a heartbeat or a registered validator's request. Faulty validators can
-// send valid ones without a limit on their total, whereas each valid proof or join costs them trust or a bond.
+// send valid ones without a limit on their total, whereas each valid proof or join costs them a seat or a bond.
 func (s *State) IsRepeatable(operation *protocol.Operation) bool {
 	var request protocol.MembershipRequest
 	if operation.Kind != kindMembership || codec.Decode(operation.Payload, &request) != nil {

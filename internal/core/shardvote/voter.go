@@ -84,7 +84,7 @@ func (v *Voter) VoteOnOwnBlock(term *rootchain.Term, execution *ledger.Execution
 }
 
 // VoteOnFinalSample gives a lagging member a late vote on a final block that it has executed and stored, so
-// that slowness costs no trust (S15).
+// that a late vote costs no work share (S15).
 func (v *Voter) VoteOnFinalSample(record *rootchain.ShardRecord, block *protocol.ShardBlock) {
 	index, isOpen := record.FindSample(block.Header.Reference())
 	if !isOpen {

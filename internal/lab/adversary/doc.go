@@ -18,9 +18,9 @@
 //
 //   - silent: Sends nothing, and leaves API calls unanswered; Times it out as a leader, bypasses it as a relay.
 //   - equivocate-shard: Proposes two valid chains to two halves of the committee; colluders vote for both; The root
-//     adopts one; the leader is banned.
+//     adopts one; the leader is penalized.
 //   - equivocate-root: Proposes two root blocks; colluders notarize, finalize and nullify both; At most one is
-//     notarized; the leader is banned once a member holds both.
+//     notarized; the leader is penalized once a member holds both.
 //   - forge-balances: Proposes a false state root or fee balance; colluders vote for it, and it claims a full
 //     certificate; Honest members and the root refuse it.
 //   - forge-signatures: Replaces one payer's signature in each block; colluders vote for it; Refused; the leader is

@@ -68,7 +68,7 @@ func withholdCredits(i *interceptor) {
 }
 
 // withholdVotes votes only for colluders' shard blocks. The honest core still sends its votes on
-// sample blocks to the root, so the validator keeps its trust.
+// sample blocks to the root, so the validator keeps its work share.
 func withholdVotes(i *interceptor) {
 	interceptSends(i, func(vote *shard.Vote, leaders []protocol.ValidatorID) {
 		if slices.ContainsFunc(leaders, i.isColluder) {

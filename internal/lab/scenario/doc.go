@@ -101,8 +101,8 @@
 //   - max_slow_time: Bounds the span from the first to the last 10 s window whose p99 exceeds 3 s.
 //   - invisible_reshuffles: The report's reshuffle_impact.invisible is true.
 //   - max_switch_p99_ratio: Bounds the p99 around reshuffles divided by the p99 between them.
-//   - max_attacker_term_share: Bounds the attackers' share of the terms. They, and no others, must have failed
-//     terms.
+//   - max_attacker_term_share: Bounds the attackers' share of the terms. They must have lost work share, and have
+//     failed a larger share of their terms than the honest validators, whose trust must be full.
 //   - max_growth: Bounds each resource's use in the last quarter of the load, divided by that in the second quarter.
 //     It applies to resident memory, disk, goroutines, open files and peer sockets, for the mean and the largest
 //     validator. The block archive fills for a day, so the ratio applies to its growth per quarter, and to its size

@@ -31,16 +31,25 @@ func (r *runner) checkLeadership(ctx context.Context, observer *client.Client, r
 	r.scenario.Limits.checkLeadership(report)
 }
 
-// checkLeadership also requires that attackers have lost work share for failed terms, and that no honest validator has lost trust.
+// checkLeadership also requires that attackers have lost work share for failed terms, that they have failed a larger share
+// of their terms than the honest validators, and that no honest validator has lost trust.
 func (l *Limits) checkLeadership(report *Report) {
 	if actual := report.Leadership.AttackerTermShare; actual > l.MaxAttackerTermShare {
 		report.addViolation("limits.max_attacker_term_share is %v, but it was %.2f", l.MaxAttackerTermShare, actual)
 	}
+	var attackers, honest scorereport.Group
 	for _, group := range report.Leadership.Groups {
-		if isAttacker := group.Name == scorereport.AttackerGroup; isAttacker && (group.FailedTerms == 0 || group.MinWorkShare == reputation.MaxTrust) {
-			report.addViolation("attackers have %d failed terms and a lowest work share of %d, expected a loss", group.FailedTerms, group.MinWorkShare)
-		} else if !isAttacker && group.MinTrust < reputation.MaxTrust {
+		if group.Name == scorereport.AttackerGroup {
+			attackers = *group
+			continue
+		}
+		honest.FailedTerms, honest.LedTerms = honest.FailedTerms+group.FailedTerms, honest.LedTerms+group.LedTerms+group.InterruptedTerms
+		if group.MinTrust < reputation.MaxTrust {
 			report.addViolation("the lowest trust of honest group %q is %d, expected %d", group.Name, group.MinTrust, reputation.MaxTrust)
 		}
+	}
+	if attackers.FailedTerms*honest.CountTerms() <= honest.FailedTerms*attackers.CountTerms() || attackers.MinWorkShare == reputation.MaxTrust {
+		report.addViolation("attackers failed %d of %d terms and their lowest work share is %d, expected a loss and more failures than the honest %d of %d",
+			attackers.FailedTerms, attackers.CountTerms(), attackers.MinWorkShare, honest.FailedTerms, honest.CountTerms())
 	}
 }
