@@ -178,7 +178,9 @@ func TestJoinedValidatorRefusesAnotherVotingKey(t *testing.T) {
 	status := clitest.RunJSONCommand[operator.Status](t, "validator", "join", "--config", created.Config)
 	require.NotContains(t, status.AdmissionWait, "no peer address")
 	process := startProcess(t, "validator", "--config", created.Config)
-	n.awaitEpoch(func(s *rootchain.State) bool { return s.Validators[status.ID].Membership.HeartbeatTime > 0 })
+	n.awaitEpoch(func(s *rootchain.State) bool {
+		return s.Validators[status.ID].Membership.HeartbeatTime > 0 || s.Evidence.HasVoteInNewestEpoch(status.ID)
+	})
 	require.NoError(t, process.Process.Kill())
 
 	config, err := node.ReadConfig(created.Config)
