@@ -3,7 +3,7 @@ import { verifyAncestry, verifyGroup } from "./blocks.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { createPaymentEvent, IncompleteError, type PaymentEvent, type ProvenBlock } from "./events.js";
 import { normalizeAddress } from "./keys.js";
-import { LightClient, type Checkpoint } from "./lightclient.js";
+import type { Checkpoint } from "./lightclient.js";
 import { Verifier } from "./verifier.js";
 
 /** The time for which a gateway may lack the next debit. It trails the validators. */
@@ -15,7 +15,6 @@ export interface DebitOptions {
   url: string;
   /** Checks that each block is in the live chain. The default starts from checkpoint. */
   verifier?: Verifier;
-  /** It must not be newer than the debit at firstIndex. */
   checkpoint: Checkpoint;
   payer: string;
   firstIndex: bigint;
@@ -29,7 +28,7 @@ export interface DebitOptions {
  */
 export async function* readDebits(options: DebitOptions): AsyncGenerator<PaymentEvent[], void> {
   const { url, checkpoint, verifier = new Verifier(checkpoint), payer, firstIndex, lastIndex, signal } = options;
-  const [connection, light, address] = [new Connection(url), new LightClient(checkpoint), normalizeAddress(payer)];
+  const [connection, address] = [new Connection(url), normalizeAddress(payer)];
   const first = firstIndex > 1n ? firstIndex : 1n;
   for (let next = lastIndex, failureCount = 0, progressTimeMs = performance.now(); next >= first; ) {
     const events: PaymentEvent[] = [];
@@ -38,7 +37,7 @@ export async function* readDebits(options: DebitOptions): AsyncGenerator<Payment
       const { groups } = await connection.gateway.getDebits({ payer: address, firstIndex: first, lastIndex: next }, { signal, timeoutMs: PAGE_TIMEOUT_MS });
       let latest: ProvenBlock | undefined;
       const proved = groups.map(({ blockProof, transferProof }) => ({ transferProof, block: (latest = latest && blockProof.length === 0 ? latest : verifyAncestry(blockProof)) }));
-      await verifier.verifyPastHeaders(connection, [...new Set(proved.map(({ block }) => block.final))], signal, light);
+      await verifier.verifyAncestralHeaders(connection, [...new Set(proved.map(({ block }) => block.final))], signal);
       for (const { block, transferProof } of proved) {
         const { transfers, debits } = verifyGroup(transferProof, block.header);
         for (const [index, debit] of [...debits.entries()].reverse()) {

@@ -11,7 +11,7 @@ import { FeedBuffer } from "./feedbuffer.js";
 import { FeedStream, SILENCE_TIMEOUT_MS } from "./feedstream.js";
 import type { WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
 import { normalizeAddress } from "./keys.js";
-import { LightClient, type Checkpoint } from "./lightclient.js";
+import type { Checkpoint } from "./lightclient.js";
 
 const DEFAULT_TIMEOUT_MS = 60_000;
 /** Bounds one read of the account or of the heads. */
@@ -23,7 +23,6 @@ export interface FeedOptions extends AgeOptions {
   /** Of a gateway. */
   url: string;
   address: string;
-  /** It must not be newer than the first event after cursor. */
   checkpoint: Checkpoint;
   /** A page's cursor, or "now" for the events that the current balance does not include. The default is the genesis. */
   cursor?: string | null;
@@ -81,8 +80,6 @@ export async function* watchPayments(options: FeedOptions): AsyncGenerator<Payme
 
 class Feed {
   readonly stream: FeedStream;
-  private readonly light: LightClient;
-  /** Has its own light client, which follows the epochs to the present and so retires the committees that prove an old backlog. */
   private readonly client: Client;
   private readonly address: string;
   private readonly genesis: AccountCursor;
@@ -100,9 +97,8 @@ class Feed {
   constructor(private readonly options: FeedOptions) {
     const { url, balanceUrls = [url], checkpoint, signal, maxAgeMs, acceptFrozen } = options;
     this.address = normalizeAddress(options.address);
-    this.light = new LightClient(checkpoint);
     this.client = new Client({ urls: balanceUrls, checkpoint, maxAgeMs, acceptFrozen });
-    this.stream = new FeedStream(url, this.client.verifier, this.light, this.address, signal);
+    this.stream = new FeedStream(url, this.client.verifier, this.address, signal);
     this.genesis = createGenesisCursor(checkpoint.network_id, this.address, checkpoint.genesis_state_roots.length);
     const cursor = checkString("cursor", options.cursor ?? "").trim();
     if (/^(|now|c1(\.1-0)+)$/.test(cursor)) return;
@@ -142,7 +138,7 @@ class Feed {
       const pages = buffer.takePages(target);
       for (const { events, cursor } of pages) {
         const [payments, payouts] = [events.flatMap(({ payment }) => payment ?? []), events.flatMap(({ payout }) => payout ?? [])];
-        yield { events: payments, payouts, cursor: formatAccountCursor(cursor), checkpoint: this.client.verifier.addRootBlock(this.light.getOldestCheckpoint()) };
+        yield { events: payments, payouts, cursor: formatAccountCursor(cursor), checkpoint: this.client.getCheckpoint() };
       }
       [this.hasOpening, this.end] = [true, undefined];
       this.recordProgress();

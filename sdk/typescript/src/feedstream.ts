@@ -8,7 +8,6 @@ import { computeOffset, FeedCursor } from "./cursor.js";
 import { verifyEvent, verifyPayout, type AccountEvent, type ProvenBlock } from "./events.js";
 import { GapSchema, type PageStart, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
 import type { HeaderProof } from "./headers.js";
-import type { LightClient } from "./lightclient.js";
 import type { Verifier } from "./verifier.js";
 
 /** The longest time without a byte. An idle feed has a message each second. */
@@ -25,7 +24,6 @@ export class FeedStream {
   constructor(
     url: string,
     private readonly verifier: Verifier,
-    private readonly light: LightClient,
     private readonly address: string,
     private readonly signal?: AbortSignal,
   ) {
@@ -66,8 +64,7 @@ export class FeedStream {
     assertCurrent(this.isOwnStart(response.start), "the response is not for this address and cursor; a proxy may be replaying responses");
     const transfers = this.verifyEach(response.events, verifyEvent, response.cursor);
     const payouts = this.verifyEach(response.payouts, verifyPayout, response.cursor);
-    const proofs = [...transfers.proofs, ...payouts.proofs];
-    if (proofs.length > 0) await this.verifier.verifyPastHeaders(this.connection, proofs, this.signal, this.light);
+    await this.verifier.verifyAncestralHeaders(this.connection, [...transfers.proofs, ...payouts.proofs], this.signal);
     this.position = response.cursor;
     return [...transfers.events, ...payouts.events].sort(
       (first, second) => Number(first.header.timestampMs - second.header.timestampMs) || first.header.shard - second.header.shard || Number(first.offset - second.offset),

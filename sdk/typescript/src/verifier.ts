@@ -8,6 +8,7 @@ import { assertCurrent, BehindError } from "./behind.js";
 import { NetworkClock } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { assertValid, decodeValue, InvalidProofError } from "./encoding.js";
+import { verifyPath } from "./hashing.js";
 import { readCommittee, readHeaderProof, type HeaderProof } from "./headers.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
 
@@ -58,23 +59,34 @@ export class Verifier {
     return this.tip !== undefined && isWithinAge(this.tip.timestampMs, maxAgeMs);
   }
 
-  /**
-   * Checks that each header is final, at most a day old, and of the live chain. That takes one request for all of them.
-   * pastLight, which does not follow the epochs to the present, lifts that limit for a reader of a backlog.
-   */
-  async verifyPastHeaders(connection: Connection, proofs: HeaderProof[], signal?: AbortSignal, pastLight?: LightClient): Promise<void> {
-    if (pastLight && !this.isTipRecent()) await this.fetchTip(connection, signal);
+  /** Checks that each header is final, at most a day old, and of the live chain. That takes one request for all of them. */
+  async verifyPastHeaders(connection: Connection, proofs: HeaderProof[], signal?: AbortSignal): Promise<void> {
     // The light client discards a committee a day after its epoch, and the proofs can span more.
     const sorted = [...proofs].sort((first, second) => Number(first.root.header.timestampMs - second.root.header.timestampMs));
-    for (const proof of sorted) await (pastLight ? connection.verifyPastHeader(pastLight, proof, signal) : this.verifyFinality(connection, proof, signal));
-    await this.linkRoots(connection, sorted, signal);
+    for (const proof of sorted) await this.verifyFinality(connection, proof, signal);
+    await this.linkRoots(connection, sorted, sorted.at(-1), signal);
+  }
+
+  /**
+   * Checks that each header is final, because its root block is an ancestor of the tip. That needs no retired committee,
+   * and one signature at most, for a new tip.
+   */
+  async verifyAncestralHeaders(connection: Connection, proofs: HeaderProof[], signal?: AbortSignal): Promise<void> {
+    let newTip: HeaderProof | undefined;
+    for (const proof of proofs) {
+      const { timestampMs, headersRoot } = proof.root.header;
+      verifyPath(proof.path, proof.leaf, headersRoot);
+      if (timestampMs > (newTip?.root.header ?? this.tip ?? { timestampMs: 0n }).timestampMs && isWithinAge(timestampMs, RECENT_TIP_MS)) newTip = proof;
+    }
+    if (newTip) await this.verifyFinality(connection, newTip, signal);
+    await this.linkRoots(connection, proofs, newTip, signal);
   }
 
   /** Is verifyPastHeaders for a read of the present, and also throws StaleError. */
   async verifyCurrentHeader(connection: Connection, proof: HeaderProof, signal: AbortSignal | undefined, answers: StaleAnswers): Promise<void> {
     await this.verifyFinality(connection, proof, signal);
     answers.assertAge(proof.root.header.timestampMs, this.maxAgeMs);
-    await this.linkRoots(connection, [proof], signal);
+    await this.linkRoots(connection, [proof], proof, signal);
   }
 
   /** Checks that proof.header is final, in any chain. */
@@ -128,11 +140,11 @@ export class Verifier {
     if (this.failure) throw this.failure;
   }
 
-  /** proofs are final, and in ascending order. */
-  private async linkRoots(connection: Connection, proofs: HeaderProof[], signal?: AbortSignal): Promise<void> {
+  /** final is the newest of proofs, if its certificate is verified. */
+  private async linkRoots(connection: Connection, proofs: HeaderProof[], final?: HeaderProof, signal?: AbortSignal): Promise<void> {
     const headers = proofs.map(({ root }) => root.header);
     try {
-      if (headers.length > 0) await this.checkRootBlocks(connection, headers.map(getRootReference), signal, headers.at(-1));
+      if (headers.length > 0) await this.checkRootBlocks(connection, headers.map(getRootReference), signal, final?.root.header);
     } catch (cause) {
       if (cause instanceof ForkedError && cause !== this.failure) throw new InvalidProofError("a root block is not in the live chain", { cause });
       throw cause;

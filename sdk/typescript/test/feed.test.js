@@ -16,7 +16,7 @@ import { advanceCursor, createGenesisCursor } from "../dist/accountcursor.js";
 import { readDebits } from "../dist/debits.js";
 import { FeedBuffer } from "../dist/feedbuffer.js";
 import { Connection } from "../dist/connection.js";
-import { readDebit } from "../dist/blocks.js";
+import { readDebit, verifyAncestry } from "../dist/blocks.js";
 import { Reader } from "../dist/encoding.js";
 import { readTransfer } from "../dist/transfer.js";
 import { PageStartSchema, WatchPaymentsRequestSchema, WatchPaymentsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
@@ -66,7 +66,7 @@ test("a feed outlasts 404 responses before its first page", async (context) => {
   await feed.return();
 });
 
-test("known bug N58: a feed with a backlog verifies a signature for each root block", async (context) => {
+test("a feed with a backlog verifies no signature for each root block", async (context) => {
   const paymentCount = 16;
   const address = new SigningKey(randomBytes(32)).address;
   const recentCheckpoint = /** @type {import("salvora").Checkpoint} */ (runJSONCommand("checkpoint", "--dir", "net"));
@@ -81,7 +81,7 @@ test("known bug N58: a feed with a backlog verifies a signature for each root bl
     if (eventCount >= paymentCount) break;
   }
   assert.equal(eventCount, paymentCount);
-  assert.ok(sumSignerKeys.mock.callCount() >= paymentCount, "known bug N58 no longer occurs: invert this assertion, and update the README");
+  assert.ok(sumSignerKeys.mock.callCount() < paymentCount / 2, `${sumSignerKeys.mock.callCount()} signatures were verified`);
 });
 
 test("a feed from a validator's URL fails with the cause", async () => {
@@ -178,24 +178,29 @@ test("a debit with an altered account price is invalid", async (context) => {
   await assert.rejects(readFirstPage(payer.address), { name: "InvalidProofError", message: /does not match/ });
 });
 
-test("a page verifies its oldest epochs first, because the later ones can retire their committees", async (context) => {
-  const { identity } = /** @type {{ identity: string }} */ (runJSONCommand("validator", "status", "--config", "net/validators/0/config.toml", "--json"));
-  const verifyPastHeader = context.mock.method(Connection.prototype, "verifyPastHeader");
-  const listEpochs = () => verifyPastHeader.mock.calls.map((call) => call.arguments[1].root.header.epoch);
-  await readFirstPage(identity);
-  const [payoutEpoch = assert.fail("the page has no payout")] = listEpochs();
-  while (Math.max(...listEpochs()) <= payoutEpoch) await client.getBalance(identity);
-  await client.submitTransfer(await client.createTransfer(payer, { payments: [{ payee: identity, amount: 1n }] }));
-  do verifyPastHeader.mock.resetCalls();
-  while ((await readFirstPage(identity)).events.length === 0);
-  assert.deepEqual(listEpochs(), listEpochs().sort((first, second) => first - second));
+test("a feed proves events from before its checkpoint, and refuses one whose root block is not in the chain", async (context) => {
+  let recent = checkpoint;
+  while (recent.epoch <= checkpoint.epoch + 1) recent = /** @type {import("salvora").Checkpoint} */ (runJSONCommand("checkpoint", "--dir", "net"));
+  assert.equal((await readNextPage({ address: payer.address, checkpoint: recent })).events[0]?.sent, 1007n);
+
+  const message = await fetchFirstMessage(payer.address);
+  const { blockProof } = message.events[0] ?? assert.fail("the page has no event");
+  const { bodyHash } = verifyAncestry(blockProof).final.root.header;
+  const index = Buffer.from(blockProof).indexOf(bodyHash);
+  blockProof[index] = (blockProof[index] ?? 0) ^ 1;
+  replaceNextFeed(context, message);
+  await assert.rejects(readFirstPage(payer.address), { name: "InvalidProofError", message: /not in the live chain/ });
 });
 
 test("a page whose bytes are arriving outlasts the timeout for silence", async (context) => {
   const address = new SigningKey(randomBytes(32)).address;
   const message = create(WatchPaymentsResponseSchema, { cursor: "c1.1-0.1-0", start: create(PageStartSchema, { address }) });
   context.mock.timers.enable({ apis: ["setTimeout"] });
-  replaceNextFeed(context, message, 6, () => context.mock.timers.tick(5_000));
+  let remainingParts = 6;
+  replaceNextFeed(context, message, remainingParts, () => {
+    context.mock.timers.tick(5_000);
+    if (--remainingParts === 0) context.mock.timers.reset(); // The read of the balance is real.
+  });
   assert.match((await readFirstPage(address, (error) => assert.fail(error))).cursor, /^c3\./);
 });
 
