@@ -73,3 +73,5 @@ because one block can hold both events. So the client must open every leaf, or t
 | Each account's record counts its events | A new proof, and the cheapest: one for each page. It changes the 28-byte record, the credits, the state sync and the migration. Not built. |
 
 `TestFeedRefusesAPageThatOmitsAnEvent` is expected to fail.
+
+Format 4 closes this: see [complete histories](complete-histories.md).

@@ -36,3 +36,5 @@ Found by an independent tester (a model). A proxy's 404 ended them, and 100 paym
 **Open.** The feed still verifies one signature for each root block. At 7c46a28 and eb96e66, `typescript-feed-falls-behind.py` failed in 3 of 4 runs, with 3,803-3,911 of 4,000 events.
 In the three runs that were examined, the feed used a whole core. Earlier, it failed in 6 of 6 runs on a saturated machine, and passed on an idle one. Verifying a page's certificates as one batch was not tried, for lack of time.
 The expected failure is "known bug N58" in `feed.test.js`.
+
+Format 4 closes this: the feed proves root blocks by their ancestry ([complete histories](complete-histories.md)).
