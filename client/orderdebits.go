@@ -51,9 +51,11 @@ type debitTracker struct {
 	payer    protocol.Address
 	gateways []*Gateway
 	journal  *journalWriter
+	// readEarlierDebits is PayerOptions.ReadEarlierDebits until it has succeeded; under downloadLock.
+	readEarlierDebits func(context.Context) ([]Debit, error)
 
 	readLock, downloadLock *semaphore.Weighted
-	loadJournal            func() protocol.RootReference
+	loadJournal            func() (protocol.RootReference, error)
 	isJournalChecked       bool // Under readLock.
 	isCatchingUp           atomic.Bool
 	catchUps               sync.WaitGroup
@@ -68,11 +70,11 @@ type debitTracker struct {
 
 func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) *debitTracker {
 	t := &debitTracker{
-		client: c, payer: key.Public(), gateways: options.Gateways, journal: newJournalWriter(c, key, options.Journal),
+		client: c, payer: key.Public(), gateways: options.Gateways, journal: newJournalWriter(c, key, options.Journal), readEarlierDebits: options.ReadEarlierDebits,
 		readLock: semaphore.NewWeighted(1), downloadLock: semaphore.NewWeighted(1),
 	}
 	t.ctx, t.cancel = context.WithCancel(c.directory.ctx)
-	t.loadJournal = sync.OnceValue(func() protocol.RootReference {
+	t.loadJournal = sync.OnceValues(func() (protocol.RootReference, error) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		return t.journal.loadRecords(&t.log)
@@ -154,8 +156,11 @@ func (t *debitTracker) checkJournal(ctx context.Context) error {
 	if t.isJournalChecked {
 		return nil
 	}
-	root := t.loadJournal()
-	switch err := t.client.CheckRootBlock(ctx, root); {
+	root, err := t.loadJournal()
+	if err == nil {
+		err = t.client.CheckRootBlock(ctx, root)
+	}
+	switch {
 	case errors.Is(err, ErrForked):
 		return fmt.Errorf("the order journal has payments of a lost chain; check which of them the live chain has, and delete the journal: %w", err)
 	case err != nil && !errors.Is(err, ErrBeyondHorizon):

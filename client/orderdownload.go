@@ -32,7 +32,10 @@ func (d *debitDownload) run(ctx context.Context) error {
 		}
 		reader := &debitSegmentReader{segmentReader: segmentReader{ctx: ctx, client: d.tracker.client}}
 		err := d.scanArchive(reader)
-		if err == nil {
+		if err != nil {
+			failures = append(failures, d.readPredecessors(ctx))
+		}
+		if err == nil || d.isComplete() {
 			return nil
 		}
 		_, remaining := d.tracker.getGap(d.account)
@@ -40,6 +43,22 @@ func (d *debitDownload) run(ctx context.Context) error {
 			return errors.Join(append(failures, err)...)
 		}
 	}
+}
+
+func (d *debitDownload) readPredecessors(ctx context.Context) error {
+	t := d.tracker
+	if t.readEarlierDebits == nil {
+		return nil
+	}
+	debits, err := t.readEarlierDebits(ctx)
+	for _, debit := range debits {
+		debit.Timestamp = min(debit.Timestamp, t.client.genesis.Timestamp-1) // As in loadRecords.
+		t.addDebits(&debit)
+	}
+	if err == nil {
+		t.readEarlierDebits = nil
+	}
+	return err
 }
 
 func (d *debitDownload) readGateway(ctx context.Context, gateway *Gateway) (err error) {

@@ -41,8 +41,8 @@ func newJournalWriter(c *Client, key *protocol.SigningKey, journal Journal) *jou
 }
 
 // loadRecords adds the journal's entries to log, and returns the newest root block of this network that they name. Its writer
-// has checked the earlier ones.
-func (w *journalWriter) loadRecords(log *orders.Log) (newest protocol.RootReference) {
+// has checked the earlier ones. The error is ErrForked if a move to a new genesis has used data from before some debits.
+func (w *journalWriter) loadRecords(log *orders.Log) (newest protocol.RootReference, lossErr error) {
 	for _, data := range w.readRecords() {
 		record := w.key.OpenRecord(data)
 		if record == nil {
@@ -59,6 +59,9 @@ func (w *journalWriter) loadRecords(log *orders.Log) (newest protocol.RootRefere
 			}
 		case predecessor != nil && root.Height <= predecessor.RootHeight:
 			latestTime = w.client.genesis.Timestamp - 1 // Its clocks may have been ahead of the new genesis.
+		case predecessor != nil && len(record.Debits) > 0:
+			lossErr = fmt.Errorf("%w: it has reached root height %d of network %s, which the genesis continues only up to %d", ErrForked, root.Height, record.Network, predecessor.RootHeight)
+			continue
 		default:
 			continue
 		}
@@ -71,7 +74,7 @@ func (w *journalWriter) loadRecords(log *orders.Log) (newest protocol.RootRefere
 			log.AddBoundary(boundary)
 		}
 	}
-	return newest
+	return newest, lossErr
 }
 
 func (w *journalWriter) readRecords() [][]byte {

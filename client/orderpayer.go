@@ -20,6 +20,9 @@ type PayerOptions struct {
 	Journal Journal
 	// Gateways belong to the Payer's Client.
 	Gateways []*Gateway
+	// ReadEarlierDebits, if set, returns verified debits of the payer on the genesis's predecessors, which no node of this network
+	// has. It may omit some, but must return none that the move has lost.
+	ReadEarlierDebits func(context.Context) ([]Debit, error)
 }
 
 // Payer pays the orders of one account exactly once. It is safe for concurrent use, and concurrent calls share their reads.

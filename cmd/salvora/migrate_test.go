@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -104,6 +105,57 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	for _, name := range []string{"proof.json", "new-proof.json", "late-proof.json"} {
 		clitest.RunCommand(t, "verify", f.getPath(name), "--dir", c.Directory)
 	}
+}
+
+func TestOrderIsPaidOnceAcrossAMoveAndStopsAfterOneThatLosesIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	keyPath, home := filepath.Join(t.TempDir(), "payer.json"), t.TempDir()
+	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", keyPath)
+	payOrder := func(name string) (string, error) {
+		command := clitest.NewCommand(t, "pay", "--dir", c.Directory, "--key", keyPath, "--to", getFixturePayee(), "--amount", "3", "--idempotency-key", name)
+		command.Env = append(command.Env, "HOME="+home, "XDG_CONFIG_HOME=", "TMPDIR="+home)
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	requirePaid := func(name string) {
+		output, err := payOrder(name)
+		require.NoError(t, err, output)
+	}
+	requirePaid("first")
+	require.NoError(t, c.Kill(c.ListLocal()...))
+	clitest.RunCommand(t, "migrate", "--dir", c.Directory, "--fee", "1")
+	clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory)
+	require.NoError(t, errors.Join(os.RemoveAll(keyPath+".journal"), os.RemoveAll(home), os.Mkdir(home, 0o700)))
+	requirePaid("first")
+	requirePaid("second")
+	require.Contains(t, auditBalances(t, c.Directory), fmt.Sprintf("\n1,%d\n", protocol.DevelopmentBalance+2*3))
+
+	require.NoError(t, c.Kill(c.ListLocal()...))
+	for _, directory := range cluster.ListDataDirectories(c.Directory, protocol.MaxValidators) {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	clitest.RequireFailure(t, "the move would lose confirmed payments", "migrate", "--dir", c.Directory, "--fee", "2")
+	clitest.RunCommand(t, "migrate", "--dir", c.Directory, "--fee", "2", "--accept-lost-payments")
+	clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory)
+	output, err := payOrder("second")
+	require.Error(t, err)
+	require.Contains(t, output, "the order journal has payments of a lost chain")
+}
+
+func TestPaymentThatAMoveHasLostIsNotCalledExpired(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "format-3-load"))
+	for _, directory := range f.listDataDirectories() {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"), "--accept-lost-payments")
+	command := clitest.NewCommand(t, "pay", "--genesis", f.getPath("cluster/genesis.json"), "--key", f.getPath("payer.json"),
+		"--to", getFixturePayee(), "--amount", "7", "--reference", "invoice-1", "--record", f.getPath("paid-payment.json"))
+	output, err := command.CombinedOutput()
+	require.EqualError(t, err, "exit status 1")
+	require.Contains(t, string(output), "Status: lost")
+	require.NotContains(t, string(output), "expired")
 }
 
 func TestOldFormatIsRefusedWithItsUpgradeStep(t *testing.T) {

@@ -133,7 +133,10 @@ func (f *payFlags) openWallet(ctx context.Context, command *cobra.Command) (_ *w
 		Journal: wallet.OpenJournal(f.keyPath, key.Public()), After: f.getTokens(ctx),
 	}
 	w.Journal.IsWriteOnly = f.getTypedName() == "" && f.filePath == ""
-	w.Payer = f.client.NewPayer(key, client.PayerOptions{Journal: w.Journal, Gateways: gateways})
+	w.Payer = f.client.NewPayer(key, client.PayerOptions{
+		Journal: w.Journal, Gateways: gateways,
+		ReadEarlierDebits: func(ctx context.Context) ([]client.Debit, error) { return w.Ledger.ReadEarlierDebits(ctx, w.Address) },
+	})
 	w.Records = &payerrecord.Reader{KeyPath: f.keyPath, Payer: w.Address, Genesis: f.genesis, Ledger: w.Ledger, OnWarning: func(err error) { printWarning(command, err) }}
 	return w, func() { printWarning(command, w.Payer.Close()) }, nil
 }

@@ -67,11 +67,11 @@ func (l *Ledger) ResolveLegacyTransfer(ctx context.Context, transfer *legacy.Tra
 	described := transfer.Describe()
 	status, err := files.getRetainedStatus(described)
 	switch isPaid := recorded == client.StatusCommitted || recorded == client.StatusSettled; {
-	case isPaid && (status == client.StatusCommitted || status == client.StatusPruned || err != nil && transfer.ValidUntil <= files.watermark):
+	case isPaid && (status == client.StatusCommitted || status == client.StatusPruned || err != nil && transfer.ValidUntil <= files.predecessor.Watermark):
 		return client.StatusCommitted, nil // A move loses only the last blocks, whose outcomes are not pruned.
 	case isPaid && err == nil:
-		return client.StatusUnknown, fmt.Errorf("%w, so transfer %s is %s there; ask the operators whether they will repeat the move with newer data before you pay again",
-			ErrPaymentLost, transfer.ID, status)
+		return client.StatusUnknown, fmt.Errorf("%w, so transfer %s is undone. Ask the operators whether they will repeat the move with newer data. "+
+			"If not, pay it again under another name, and pay the unpaid rows of a payout from a new file with --new", ErrPaymentLost, transfer.ID)
 	case err == nil && status != client.StatusPruned:
 		return status, nil
 	case recorded == client.StatusRejected || recorded == client.StatusExpired || recorded == client.StatusConflict:
@@ -83,6 +83,21 @@ func (l *Ledger) ResolveLegacyTransfer(ctx context.Context, transfer *legacy.Tra
 		return client.StatusUnknown, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	}
 	return status, nil
+}
+
+// ReadEarlierDebits returns the debits of payer that the files of the predecessors since format 4 hold, also with an error.
+func (l *Ledger) ReadEarlierDebits(ctx context.Context, payer protocol.Address) (debits []client.Debit, err error) {
+	for _, files := range l.predecessors {
+		events, readErr := files.readCountedEvents(ctx, payer)
+		for _, event := range events {
+			if event.Transfer != nil && event.Transfer.Payer == payer {
+				result := map[bool]protocol.Result{true: protocol.ResultCommitted, false: protocol.ResultInsufficientFunds}[event.Status == client.StatusCommitted]
+				debits = append(debits, client.Debit{Transfer: event.Transfer.Signed, Index: event.DebitIndex, Result: result, Timestamp: event.Timestamp})
+			}
+		}
+		err = errors.Join(err, readErr)
+	}
+	return debits, err
 }
 
 // ProveLegacyPayment is ProvePayment for a transfer of formats 1 to 3.

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"sync"
@@ -21,7 +22,7 @@ type predecessorFiles struct {
 	// archiveDirectory is empty for format 1, which has no archive.
 	archiveDirectory string
 	histories        *storedHistories
-	watermark        protocol.Timestamp // The highest one of any slot.
+	predecessor      *protocol.Predecessor
 }
 
 func newPredecessorFiles(network *protocol.Genesis, predecessor *protocol.Predecessor, directory string) *predecessorFiles {
@@ -32,7 +33,7 @@ func newPredecessorFiles(network *protocol.Genesis, predecessor *protocol.Predec
 			archive, err := offlinearchive.Open(predecessor, offlinearchive.Source{Directories: []string{archiveDirectory}})
 			return offlinearchive.NewSearcher(archive), err
 		}),
-		histories: newStoredHistories(network, directory), watermark: predecessor.Watermark,
+		histories: newStoredHistories(network, directory), predecessor: predecessor,
 	}
 	if predecessor.Version != legacy.Format1 {
 		files.archiveDirectory = archiveDirectory
@@ -77,6 +78,23 @@ func (p *predecessorFiles) newArchiveError(transfer *export.Transfer, cause erro
 	}
 	return fmt.Errorf("transfer %s is from before the network's migration, and %s does not show it: %w; that directory is published with the genesis file",
 		transfer.ID, p.archiveDirectory, cause)
+}
+
+// readCountedEvents returns events of payer that the move has included, if their format counts debits. Only the archive is sure to
+// have no others, unless the old cluster's files end where the move does.
+func (p *predecessorFiles) readCountedEvents(ctx context.Context, payer protocol.Address) (events []export.Event, _ error) {
+	if p.predecessor.Version <= legacy.Format3 {
+		return nil, nil
+	}
+	history := p.histories.loadHistory(ctx, p.predecessor.Network, payer)
+	if history.readErr == nil && !history.IsMissing && history.RootHeight == history.LastRootHeight {
+		return history.Events, nil
+	}
+	archive, err := offlinearchive.Open(p.predecessor, offlinearchive.Source{Directories: []string{p.archiveDirectory}})
+	if err == nil {
+		err = archive.VisitBlocks(ctx, func(protocol.SegmentRange) bool { return false }, func(block *export.Block) { events = append(events, block.ListEvents(payer)...) })
+	}
+	return events, errors.Join(err, history.readErr)
 }
 
 // provePayment takes the encoding of transfer. The last blocks of a predecessor are in no archive, so their transfers

@@ -16,9 +16,12 @@ import (
 // ErrNotPaid reports that the requested payment was not made.
 var ErrNotPaid = errors.New("nothing was paid")
 
+// statusLost is the Result.Status after ErrPaymentLost.
+const statusLost = "lost"
+
 // Result is what is known about a payment.
 type Result struct {
-	// Status is settled, committed, rejected or expired if IsFinal, and otherwise unknown.
+	// Status is settled, committed, rejected, expired or lost if IsFinal, and otherwise unknown.
 	Status  string `json:"status"`
 	IsFinal bool   `json:"final"`
 	Reason  string `json:"reason,omitempty"`
@@ -66,6 +69,8 @@ func newRecordedResult(transfer *legacy.Transfer, status client.Status, cause er
 		ID: transfer.ID, Payer: transfer.Payer, Amount: transfer.Payments[0].Amount, ValidUntil: transfer.ValidUntil, EncodedTransfer: codec.Encode(transfer),
 	}
 	switch {
+	case errors.Is(cause, ErrPaymentLost):
+		result.Status, result.Reason = statusLost, cause.Error()
 	case cause != nil:
 		result.Reason = cause.Error()
 	case status == client.StatusCommitted:

@@ -24,13 +24,15 @@ type Transfer struct {
 	MaxValidity time.Duration
 	// IDWindow is the range of ValidUntil of the bodies with ID that an outcome must account for.
 	IDWindow Period
+	// Signed is nil unless the transfer has the current format.
+	Signed *protocol.Transfer
 }
 
 // DescribeTransfer returns the Transfer of one of the current format.
 func DescribeTransfer(t *protocol.Transfer) *Transfer {
 	return &Transfer{
 		Network: t.Network, Payer: t.Payer, ID: t.ID, Reference: t.Reference, Payments: t.Payments, BodyHash: t.BodyHash(),
-		ValidUntil: t.GetValidUntil(), MaxValidity: protocol.ExecutionWindow, IDWindow: Period{t.GetValidUntil(), t.GetValidUntil()},
+		ValidUntil: t.GetValidUntil(), MaxValidity: protocol.ExecutionWindow, IDWindow: Period{t.GetValidUntil(), t.GetValidUntil()}, Signed: t,
 	}
 }
 
