@@ -15,8 +15,18 @@ const witnessBytesPerWeight = 256
 // Witness holds the proofs that decide which account prices a transfer costs (S23). A validator attaches it after the
 // payer has signed. It is immutable, and nil is the empty one.
 type Witness struct {
-	proofs []*PayeeProof
-	size   int
+	proofs payeeProofs
+	// encoding is that of proofs. A member encodes a block several times, to measure, hash, store and archive it.
+	encoding []byte
+}
+
+type payeeProofs []*PayeeProof
+
+// Code implements codec.Value.
+func (p *payeeProofs) Code(c *codec.Codec) {
+	if codec.PointerList(c, (*[]*PayeeProof)(p), MaxPayees); len(*p) == 0 {
+		c.Failf("a witness is empty, expected at least 1 proof")
+	}
 }
 
 // WithWitness returns a copy of t whose Witness consists of proofs.
@@ -24,7 +34,7 @@ func (t *Transfer) WithWitness(proofs ...*PayeeProof) *Transfer {
 	witnessed := *t
 	if witnessed.Witness = nil; len(proofs) > 0 {
 		witnessed.Witness = &Witness{proofs: proofs}
-		witnessed.Witness.size = codec.MeasureSize(witnessed.Witness)
+		witnessed.Witness.encoding = codec.Encode(&witnessed.Witness.proofs)
 	}
 	return &witnessed
 }
@@ -50,11 +60,11 @@ func (t *Transfer) VerifyWitness() error {
 
 // Code implements codec.Value.
 func (w *Witness) Code(c *codec.Codec) {
-	if codec.PointerList(c, &w.proofs, MaxPayees); len(w.proofs) == 0 {
-		c.Failf("a witness is empty, expected at least 1 proof")
+	if c.Bytes(&w.encoding, MaxPayloadSize); !c.IsDecoding() {
+		return
 	}
-	if c.IsDecoding() && c.IsValid() {
-		w.size = codec.MeasureSize(w)
+	if err := codec.DecodeShared(w.encoding, &w.proofs); err != nil {
+		c.Failf("witness: %v", err)
 	}
 }
 
@@ -66,12 +76,12 @@ func (w *Witness) GetProofs() []*PayeeProof {
 	return w.proofs
 }
 
-// GetSize returns the length of the encoding.
+// GetSize returns the length of the encoded proofs.
 func (w *Witness) GetSize() int {
 	if w == nil {
 		return 0
 	}
-	return w.size
+	return len(w.encoding)
 }
 
 // FindProof returns the first proof for payee, or nil.

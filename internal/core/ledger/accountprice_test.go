@@ -221,7 +221,8 @@ func TestS23VoterRefusesAFalseOrExpiredProofOfAPayee(t *testing.T) {
 
 	transfer := n.AttachWitness(n.NewTransfer(payer, absent, 1))
 	replaced := codec.Clone(n.BuildBlock(0, transfer).Block)
-	replaced.Body.Transfers[0].Witness.GetProofs()[0].Exists = true
+	replaced.Body.Transfers[0] = transfer.WithWitness(getProof(existing))
+	_, replaced.Header.PayloadSize = replaced.Body.ComputeHashAndSize()
 	require.ErrorContains(t, replaced.CheckPayload(), "the witnesses do not have the hash")
 	for range protocol.MaxPayeeProofAge {
 		require.NoError(t, n.States[0].CheckAdmission(n.Root, transfer))

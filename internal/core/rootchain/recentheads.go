@@ -29,6 +29,7 @@ func (h *headSnapshot) Code(c *codec.Codec) {
 func recordHeads(t *transition) {
 	s := t.state
 	if s.Parameters.AccountPrice == 0 {
+		s.recentHeads = nil
 		return
 	}
 	snapshot := &headSnapshot{timestamp: s.Timestamp, heads: make([]protocol.HeadState, len(s.Shards))}
