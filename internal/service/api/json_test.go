@@ -26,6 +26,7 @@ type object = map[string]any
 type jsonResponse struct {
 	Code, Message string
 	Balance       string
+	AsOfMs        string `json:"as_of_ms"`
 	Shard         *int
 	GenesisJSON   string `json:"genesis_json"`
 	Result        struct {

@@ -23,11 +23,11 @@ export class StaleError extends BehindError {
 
   /** ageMs is negative if the block proves that the clock is behind. */
   constructor(
-    readonly asOfMs: bigint,
+    readonly asOfMs: number,
     readonly ageMs: number,
     readonly maxAgeMs: number,
   ) {
-    const [asOf, age, limit] = [new Date(Number(asOfMs)).toISOString(), `${Math.round(Math.abs(ageMs) / 100) / 10} s`, `maxAgeMs is ${maxAgeMs}`];
+    const [asOf, age, limit] = [new Date(asOfMs).toISOString(), `${Math.round(Math.abs(ageMs) / 100) / 10} s`, `maxAgeMs is ${maxAgeMs}`];
     super(
       ageMs < 0
         ? `stale: the local clock is wrong: a final root block of ${asOf} is ${age} ahead of it, and ${limit}`
@@ -53,7 +53,7 @@ export function isWithinAge(asOfMs: bigint, maxAgeMs: number): boolean {
 }
 
 export function assertAge(asOfMs: bigint, maxAgeMs: number): void {
-  if (!isWithinAge(asOfMs, maxAgeMs)) throw new StaleError(asOfMs, Date.now() - Number(asOfMs), maxAgeMs);
+  if (!isWithinAge(asOfMs, maxAgeMs)) throw new StaleError(Number(asOfMs), Date.now() - Number(asOfMs), maxAgeMs);
 }
 
 /** The stale answers that one read has received. */
@@ -61,7 +61,7 @@ export class StaleAnswers {
   newest?: StaleError;
   finalError?: StaleError;
   private count = 0;
-  private polledAsOfMs = 0n;
+  private polledAsOfMs = 0;
 
   /** Throws finalError if waiting cannot help: a block proves that the clock is behind, or the root advances and is still stale. */
   recordError(error: unknown): void {

@@ -32,12 +32,16 @@ type Options struct {
 	ClockOffset time.Duration
 	// WrapHandler may put a fault in front of a validator's API.
 	WrapHandler func(protocol.ValidatorID, http.Handler) http.Handler
+
+	reverted *Network // Whose genesis and start time the network shares.
 }
 
 // Network is a running test network. It is safe for concurrent use.
 type Network struct {
 	Genesis *protocol.Genesis
 
+	options    Options
+	startTime  time.Time
 	servers    []*httptest.Server
 	mutex      sync.Mutex
 	simulation *querytest.Network
@@ -46,14 +50,21 @@ type Network struct {
 // NewNetwork returns a ready network, which stops when the test ends.
 func NewNetwork(t testing.TB, options Options) *Network {
 	t.Helper()
-	n := new(Network)
+	n := &Network{options: options}
 	options.Round, options.BLS = cmp.Or(options.Round, defaultRound), crypto.NewBLS()
 	startTime := time.Now().Add(-options.Round - options.Age)
+	if options.reverted != nil {
+		startTime = options.reverted.startTime
+	}
+	n.startTime = startTime
 	options.StartTime = protocol.NewTimestamp(startTime.Add(options.ClockOffset))
-	options.GetAPIURL = func(protocol.ValidatorID) string {
+	options.GetAPIURL = func(id protocol.ValidatorID) string {
 		server := httptest.NewUnstartedServer(nil)
 		n.servers = append(n.servers, server)
-		return "http://" + server.Listener.Addr().String()
+		if options.reverted != nil {
+			return options.reverted.Genesis.Validators[id].APIURL
+		}
+		return n.GetURL(id)
 	}
 	n.simulation = querytest.NewNetwork(t, options.Options)
 	n.Genesis = n.simulation.Chain.Genesis
@@ -90,6 +101,17 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	return n
 }
 
+// Revert halts n, and returns a network whose validators continue from the state that n had at Options.Age. They serve at new
+// URLs, which are not in the genesis. Those of n keep proving the lost chain.
+func (n *Network) Revert(t testing.TB) *Network {
+	t.Helper()
+	n.Do(func(simulation *querytest.Network) { simulation.IsHalted = true })
+	time.Sleep(2 * cmp.Or(n.options.Round, defaultRound)) // The first new block is later than the last lost one.
+	options := n.options
+	options.reverted = n
+	return NewNetwork(t, options)
+}
+
 // advanceClock runs the simulation up to the real time, and returns how long that took. Like a real network, it
 // produces fewer blocks on a slow machine: only the latest round that is due has any.
 func (n *Network) advanceClock(startTime time.Time, round time.Duration) (duration time.Duration) {
@@ -122,7 +144,9 @@ func (n *Network) NewTransfer(payer, payee *protocol.SigningKey, amount protocol
 }
 
 // GetURL returns the API URL of a validator.
-func (n *Network) GetURL(id protocol.ValidatorID) string { return n.Genesis.Validators[id].APIURL }
+func (n *Network) GetURL(id protocol.ValidatorID) string {
+	return "http://" + n.servers[id].Listener.Addr().String()
+}
 
 // StopServer closes a validator's API and its connections. The validator still answers its peers.
 func (n *Network) StopServer(id protocol.ValidatorID) {

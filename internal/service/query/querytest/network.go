@@ -47,6 +47,8 @@ type Network struct {
 	Transitions []*protocol.EpochTransition // By epoch.
 	// IsReshuffling lets epochs end. While it is false, the script withholds the seed.
 	IsReshuffling bool
+	// IsHalted keeps the rounds from producing blocks.
+	IsHalted bool
 	// SkipUntil is the elapsed time before which a round produces no block.
 	SkipUntil time.Duration
 
@@ -114,7 +116,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 func (n *Network) runRound() {
 	root := n.Chain.State
 	defer n.World.After(root.Parameters.RootInterval, n.runRound)
-	if n.World.Elapsed() < n.SkipUntil {
+	if n.IsHalted || n.World.Elapsed() < n.SkipUntil {
 		return
 	}
 	var body protocol.RootBody

@@ -1,0 +1,208 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// forkFixture is a network that has lost a payment in a revert. Validator 0 of the lost chain is the lying node.
+type forkFixture struct {
+	*fixture
+	live *apitest.Network
+
+	commonRoot protocol.RootReference // Of both chains.
+	paid       client.Receipt
+	proof      *client.PaymentProof
+	checkpoint client.Checkpoint
+	// Each session has paid or read in the lost chain. Its first entry node is the liar, and its second one is honest.
+	sessions []*client.Client
+}
+
+// newForkFixture reverts a network whose lost chain has closed lostEpochCount more epochs.
+func newForkFixture(t *testing.T, lostEpochCount protocol.Epoch) *forkFixture {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	f := &forkFixture{fixture: &fixture{t: t, ctx: ctx}}
+	var liveHandler atomic.Pointer[http.Handler]
+	var hasStarted atomic.Bool
+	f.Network = apitest.NewNetwork(t, apitest.Options{
+		Age: 20 * time.Second, // Three pages of root blocks.
+		RunPast: func(simulation *querytest.Network) {
+			simulation.RunRounds(3)
+			f.commonRoot = simulation.Chain.Updates[2].Block.Header.GetReference()
+		},
+		WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+			if hasStarted.Load() && id == 1 {
+				liveHandler.Store(&next)
+			}
+			if hasStarted.Load() || id == 0 {
+				return next
+			}
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				handler := next
+				if live := liveHandler.Load(); live != nil {
+					handler = *live
+				}
+				handler.ServeHTTP(writer, request)
+			})
+		},
+	})
+	hasStarted.Store(true)
+	f.payer, f.payee = f.GetAccount(0, 0), f.GetAccount(1, 0)
+	f.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = lostEpochCount > 0 })
+	f.waitUntil(func(simulation *querytest.Network) bool {
+		simulation.IsReshuffling = simulation.Chain.State.Epoch < lostEpochCount
+		return !simulation.IsReshuffling
+	})
+	payerClient := f.newShortAgeClient(0, 1)
+	var err error
+	f.paid, err = payerClient.Pay(ctx, f.payer, f.payee.Public(), 5)
+	require.NoError(t, err)
+	f.proof, err = payerClient.ProvePayment(ctx, f.paid.Transfer)
+	require.NoError(t, err)
+	f.checkpoint, f.sessions = payerClient.GetCheckpoint(), []*client.Client{payerClient}
+	for range 2 {
+		f.sessions = append(f.sessions, f.newShortAgeClient(0, 1))
+		f.requireBalance(f.sessions[len(f.sessions)-1], f.payee, initialBalance+5, f.paid.Tokens...)
+	}
+	f.live = f.Revert(t)
+	time.Sleep(shortMaxAge)
+	return f
+}
+
+// runForkTest covers a lost chain within one epoch, and one whose committees retire those of the live chain.
+func runForkTest(t *testing.T, test func(*testing.T, *forkFixture)) {
+	t.Parallel()
+	for name, lostEpochCount := range map[string]protocol.Epoch{"same epoch": 0, "one epoch": 1, "five epochs": 5} {
+		t.Run(name, func(t *testing.T) { test(t, newForkFixture(t, lostEpochCount)) })
+	}
+}
+
+func TestS25TokenAndProofOfALostChainAreForked(t *testing.T) {
+	runForkTest(t, func(t *testing.T, f *forkFixture) {
+		c := f.newShortAgeClient(0, 1)
+		_, err := c.GetBalance(f.ctx, f.payee.Public(), f.paid.Tokens...)
+		require.ErrorIs(t, err, client.ErrForked)
+		_, err = c.GetHeads(f.ctx, f.paid.Tokens...)
+		require.ErrorIs(t, err, client.ErrForked)
+		_, err = c.CheckPayment(f.ctx, f.proof)
+		require.ErrorIs(t, err, client.ErrForked)
+		transfer, err := c.NewTransfer(f.payee, nil, protocol.Payment{Payee: f.payer.Public(), Amount: 1})
+		require.NoError(t, err)
+		_, err = c.SubmitAndWait(f.ctx, transfer, client.StatusCommitted, f.paid.Tokens...)
+		require.ErrorIs(t, err, client.ErrForked)
+
+		// Another client's token says nothing about this client's chain.
+		require.NoError(t, c.CheckRootBlock(f.ctx, f.commonRoot))
+		f.requireBalance(c, f.payee, initialBalance)
+	})
+}
+
+func TestS25SessionAndCheckpointOfALostChainAreForked(t *testing.T) {
+	runForkTest(t, func(t *testing.T, f *forkFixture) {
+		_, err := f.sessions[0].GetBalance(f.ctx, f.payee.Public())
+		require.ErrorIs(t, err, client.ErrForked)
+		_, err = f.sessions[0].Pay(f.ctx, f.payer, f.payee.Public(), 1)
+		require.ErrorIs(t, err, client.ErrForked, "a forked client stays closed")
+
+		_, err = f.sessions[1].AwaitOutcome(f.ctx, f.paid.Transfer)
+		require.ErrorIs(t, err, client.ErrForked, "the lying node has hidden the fork by repeating the lost outcome")
+
+		_, err = f.sessions[2].SubmitAndWait(f.ctx, f.live.NewTransfer(f.payer, f.payee, 1), client.StatusCommitted)
+		require.ErrorIs(t, err, client.ErrForked)
+
+		resumed := f.newEntryClientWith(client.Options{Checkpoint: &f.checkpoint, MaxAge: shortMaxAge}, []protocol.ValidatorID{0, 1})
+		_, err = resumed.GetHeads(f.ctx)
+		require.ErrorIs(t, err, client.ErrForked)
+	})
+}
+
+// The liar also leads the light client through the lost chain's epochs.
+func TestS25NodeThatReplaysALostChainNeitherForksNorMisleadsANewClient(t *testing.T) {
+	runForkTest(t, func(t *testing.T, f *forkFixture) {
+		c := f.newShortAgeClient(0, 1)
+		for range 2 { // Before and after the client has a root block.
+			result, err := c.AwaitOutcome(f.newTimeout(2*time.Second), f.paid.Transfer)
+			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+			require.NotErrorIs(t, err, client.ErrForked)
+			require.Equal(t, client.StatusUnknown, result.Status)
+			f.requireBalance(c, f.payee, initialBalance)
+		}
+	})
+}
+
+func TestS25FalseAncestorsCauseNoFork(t *testing.T) {
+	const procedure = salvorav1connect.LedgerServiceGetRootAncestorsProcedure
+	f := newFixture(t, querytest.Options{})
+	paid, err := f.newEntryClient(1).Pay(f.ctx, f.payer, f.payee.Public(), 5)
+	require.NoError(t, err)
+	for name, falsify := range map[string]func(*salvorav1.GetRootAncestorsRequest, *protocol.AncestorProof) error{
+		"claim": func(*salvorav1.GetRootAncestorsRequest, *protocol.AncestorProof) error {
+			return connect.NewError(connect.CodeDataLoss, protocol.ErrForked)
+		},
+		"hash": func(_ *salvorav1.GetRootAncestorsRequest, proof *protocol.AncestorProof) error {
+			proof.Hash[0]++
+			return nil
+		},
+		"height": func(request *salvorav1.GetRootAncestorsRequest, proof *protocol.AncestorProof) error {
+			request.Heights[0]--
+			response, err := f.newHonestService().GetRootAncestors(f.ctx, request)
+			return errors.Join(err, codec.Decode(response.GetProofs()[0], proof))
+		},
+	} {
+		var lieCount atomic.Int64
+		overrideUnary(f, procedure, func(ctx context.Context, request *salvorav1.GetRootAncestorsRequest) (*salvorav1.GetRootAncestorsResponse, error) {
+			lieCount.Add(1)
+			var proof protocol.AncestorProof
+			response, err := f.newHonestService().GetRootAncestors(ctx, request)
+			if err == nil {
+				err = errors.Join(codec.Decode(response.GetProofs()[0], &proof), falsify(request, &proof))
+				response.Proofs[0] = codec.Encode(&proof)
+			}
+			return response, err
+		})
+		f.waitUntil(func(simulation *querytest.Network) bool { return simulation.Chain.State.Height > paid.RootHeight+2 })
+		f.requireBalance(f.newEntryClient(0, 1), f.payee, initialBalance+5, paid.Tokens...)
+		require.NotZero(t, lieCount.Load(), name)
+	}
+}
+
+func TestAncestryCostsAtMostOneRequestForEachRootBlock(t *testing.T) {
+	const procedure, transferCount = salvorav1connect.LedgerServiceGetRootAncestorsProcedure, 2000
+	f := newFixture(t, querytest.Options{})
+	var requestCount atomic.Int64
+	overrideUnary(f, procedure, func(ctx context.Context, request *salvorav1.GetRootAncestorsRequest) (*salvorav1.GetRootAncestorsResponse, error) {
+		requestCount.Add(1)
+		return f.newHonestService().GetRootAncestors(ctx, request)
+	})
+	c := f.newEntryClient(0)
+	first := f.requireBalance(c, f.payer, initialBalance)
+	receipts := make(chan client.Receipt, transferCount)
+	for range transferCount {
+		require.NoError(t, c.Submit(f.ctx, f.NewTransfer(f.payer, f.payee, 1), func(latest client.Receipt) {
+			if latest.Done {
+				receipts <- latest
+			}
+		}, first.GetToken()))
+	}
+	for range transferCount {
+		require.Equal(t, client.StatusSettled, (<-receipts).Status)
+	}
+	require.Less(t, requestCount.Load(), int64(transferCount/20))
+}
