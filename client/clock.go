@@ -32,10 +32,12 @@ type networkClock struct {
 	checkTime  time.Time
 }
 
-func (n *networkClock) observeBlock(blockTime protocol.Timestamp) {
+// observeBlock lets only a block within maxAge lower the estimate, which corrects its drift.
+func (n *networkClock) observeBlock(blockTime protocol.Timestamp, maxAge time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if blockTime > n.blockTime {
+	isRecent := receipt.CheckAge(blockTime, protocol.NewTimestamp(time.Now()), maxAge) == nil
+	if blockTime > n.blockTime && (isRecent || n.blockTime == 0 || blockTime.Sub(n.blockTime) > time.Since(n.receiveTime)) {
 		n.blockTime, n.receiveTime = blockTime, time.Now()
 	}
 }
@@ -57,7 +59,7 @@ func (c *Client) getSigningTime() (protocol.Timestamp, error) {
 	v.clock.checkMutex.Lock()
 	defer v.clock.checkMutex.Unlock()
 	lead, isKnown := v.clock.computeLead()
-	if (!isKnown || lead > min(v.maxAge, v.defaultMaxAge)) && time.Since(v.clock.checkTime) > clockCheckInterval {
+	if (!isKnown || lead.Abs() > min(v.maxAge, v.defaultMaxAge)) && time.Since(v.clock.checkTime) > clockCheckInterval {
 		ctx, cancel := context.WithTimeout(c.directory.ctx, clockCheckTimeout*c.directory.answerTimeout)
 		defer cancel()
 		_ = c.directory.runRead(ctx, c.directory.newEntryRead(v.fetchTip)) // lead is the result.
@@ -67,6 +69,8 @@ func (c *Client) getSigningTime() (protocol.Timestamp, error) {
 	now := protocol.NewTimestamp(time.Now())
 	err := receipt.CheckAge(now.Add(-lead), now, v.maxAge)
 	switch {
+	case c.directory.ctx.Err() != nil:
+		return 0, context.Cause(c.directory.ctx)
 	case err == nil:
 		return now.Add(-lead), nil
 	case lead > 0:

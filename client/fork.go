@@ -127,10 +127,9 @@ func removeRootBlocks(tokens []protocol.Token) []protocol.Token {
 }
 
 // probeFork takes the error of a request to node. A node of a shorter chain refuses each request that names the session's
-// heights, so it would never send the proof of the fork by itself.
+// heights, so it would never send the proof of the fork by itself. A recent tip also shows that the local clock is right.
 func (v *verifier) probeFork(ctx context.Context, node *endpoint, err error) {
-	if connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeResourceExhausted &&
-		!v.chain.getTip().getNewest().IsZero() && !v.isTipRecent(v.directory.answerTimeout) {
+	if connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeResourceExhausted && !v.isTipRecent(v.directory.answerTimeout) {
 		_ = v.getPresent().fetchTip(ctx, node) // A fork closes the client.
 	}
 }

@@ -88,7 +88,7 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 			return context.Cause(d.ctx)
 		}
 		isStale := staleAnswers.recordError(err)
-		if isStale {
+		if isStale && !d.verifier.isTipRecent(d.verifier.maxAge) {
 			if err := staleAnswers.getFinalError(d.answerTimeout); err != nil {
 				return err
 			}

@@ -115,7 +115,7 @@ func (v *verifier) verifyFinality(ctx context.Context, node *endpoint, proof *pr
 		err = v.verifyBranch(ctx, node, proof, err)
 	}
 	if err == nil {
-		v.clock.observeBlock(proof.Root.Header.Timestamp)
+		v.clock.observeBlock(proof.Root.Header.Timestamp, min(v.maxAge, v.defaultMaxAge))
 	}
 	return err
 }

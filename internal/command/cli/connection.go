@@ -46,10 +46,7 @@ func (c *connection) newCommand(use, summary string, timeout time.Duration, run 
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := checkPositiveFlags(command, "timeout"); err != nil {
-				return err
-			}
-			if err := checkMaxAgeFlag(command); err != nil {
+			if err := checkPositiveFlags(command, "timeout", maxAgeFlag); err != nil {
 				return err
 			}
 			var warning sync.Once
@@ -72,13 +69,6 @@ func (c *connection) newCommand(use, summary string, timeout time.Duration, run 
 
 func addMaxAgeFlag(command *cobra.Command, maxAge *time.Duration) {
 	command.Flags().DurationVar(maxAge, maxAgeFlag, 0, fmt.Sprintf("fail as stale if the proved root time is further from the local clock (default %v)", client.DefaultMaxAge))
-}
-
-func checkMaxAgeFlag(command *cobra.Command) error {
-	if !command.Flags().Changed(maxAgeFlag) {
-		return nil
-	}
-	return checkPositiveFlags(command, maxAgeFlag)
 }
 
 // addNextStep names what the user can do about a stale or forked read.

@@ -81,16 +81,17 @@ func newValidatorInitCommand() *cobra.Command {
 
 func newOperatorCommand(name, summary string, timeout time.Duration, run func(*operator.Operator, context.Context) (*operator.Status, error)) *cobra.Command {
 	var configPath string
+	var maxAge time.Duration
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   name + " --config FILE",
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := checkPositiveFlags(command, "timeout"); err != nil {
+			if err := checkPositiveFlags(command, "timeout", maxAgeFlag); err != nil {
 				return err
 			}
-			o, err := operator.Open(configPath, command.ErrOrStderr())
+			o, err := operator.Open(configPath, maxAge, command.ErrOrStderr())
 			if err != nil {
 				return err
 			}
@@ -106,6 +107,7 @@ func newOperatorCommand(name, summary string, timeout time.Duration, run func(*o
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the validator's TOML configuration `file`")
 	command.Flags().DurationVar(&timeout, "timeout", timeout, "time after which the command stops waiting; it is safe to repeat")
+	addMaxAgeFlag(command, &maxAge)
 	AddJSONFlag(command, &asJSON)
 	RequireFlags(command, "config")
 	return command

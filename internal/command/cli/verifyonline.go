@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"cmp"
-
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/protocol"
@@ -19,7 +17,7 @@ func (f *verifyFlags) addOnlineFlags(command *cobra.Command) {
 
 // checkLiveChain takes the root header of a verified proof. The genesis has already decided about one of an earlier network.
 func (f *verifyFlags) checkLiveChain(command *cobra.Command, root *protocol.RootHeader) error {
-	if err := cmp.Or(checkPositiveFlags(command, "timeout"), checkMaxAgeFlag(command)); err != nil {
+	if err := checkPositiveFlags(command, "timeout", maxAgeFlag); err != nil {
 		return err
 	}
 	if err := f.openClient(); err != nil {

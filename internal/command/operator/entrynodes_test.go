@@ -34,7 +34,7 @@ func openWithoutFounders(t *testing.T) *Operator {
 	directory := filepath.Join(t.TempDir(), "validator")
 	_, err := CreateDirectory(directory, network.Genesis, node.Config{APIListenAddress: server.Listener.Addr().String()})
 	require.NoError(t, err)
-	o, err := Open(filepath.Join(directory, ConfigFileName), io.Discard)
+	o, err := Open(filepath.Join(directory, ConfigFileName), 0, io.Discard)
 	require.NoError(t, err)
 	t.Cleanup(o.Close)
 	return o

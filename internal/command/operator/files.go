@@ -23,7 +23,7 @@ func CreateDirectory(directory string, network *protocol.Genesis, config node.Co
 	if err := config.ValidateAddresses(); err != nil {
 		return protocol.Address{}, err
 	}
-	ledgerClient, err := config.NewClient(network) // Checks the bootstrap URLs without a request.
+	ledgerClient, err := config.NewClient(network, 0) // Checks the bootstrap URLs without a request.
 	if err != nil {
 		return protocol.Address{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"time"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -31,8 +32,8 @@ type Operator struct {
 	nextDepositEpoch protocol.Epoch
 }
 
-// Open reads the validator's files, without waiting for the network.
-func Open(configPath string, progress io.Writer) (*Operator, error) {
+// Open reads the validator's files, without waiting for the network. maxAge is client.Options.MaxAge.
+func Open(configPath string, maxAge time.Duration, progress io.Writer) (*Operator, error) {
 	config, err := node.ReadConfig(configPath)
 	if err != nil {
 		return nil, err
@@ -43,7 +44,7 @@ func Open(configPath string, progress io.Writer) (*Operator, error) {
 		return nil, err
 	}
 	config.BootstrapURLs = listEntryURLs(config, genesis)
-	ledgerClient, err := config.NewClient(genesis)
+	ledgerClient, err := config.NewClient(genesis, maxAge)
 	if err != nil {
 		return nil, err
 	}
@@ -185,5 +186,7 @@ func (o *Operator) awaitStatus(ctx context.Context, isDone func(*rootchain.State
 	if err != nil {
 		return nil, err
 	}
-	return newStatus(state, o.keys.Identity.Public(), balance.Amount, o.config.DataDirectory), nil
+	status := newStatus(state, o.keys.Identity.Public(), balance.Amount, o.config.DataDirectory)
+	status.AsOf = balance.Timestamp.Time()
+	return status, nil
 }

@@ -19,6 +19,7 @@ import (
 type Status struct {
 	Identity      protocol.Address `json:"identity"`
 	Epoch         protocol.Epoch   `json:"epoch"`
+	AsOf          time.Time        `json:"as_of"`
 	Status        string           `json:"status"` // A rootchain.MembershipStatus, or "unregistered".
 	Balance       protocol.Amount  `json:"balance"`
 	*Registration                  // Nil if unregistered.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -111,9 +112,9 @@ func (c *Config) GetAddresses() validator.Addresses {
 	return validator.Addresses{PeerAddress: c.PeerAddress, APIURL: c.APIURL}
 }
 
-// NewClient returns a client that contacts only the bootstrap nodes of the network.
-func (c *Config) NewClient(genesis *protocol.Genesis) (*client.Client, error) {
-	ledgerClient, err := client.New(client.Options{Genesis: genesis, URLs: c.BootstrapURLs, DisableDirect: true})
+// NewClient returns a client that contacts only the bootstrap nodes of the network. maxAge is client.Options.MaxAge.
+func (c *Config) NewClient(genesis *protocol.Genesis, maxAge time.Duration) (*client.Client, error) {
+	ledgerClient, err := client.New(client.Options{Genesis: genesis, URLs: c.BootstrapURLs, DisableDirect: true, MaxAge: maxAge})
 	if err != nil {
 		return nil, fmt.Errorf("bootstrap_urls: %w", err)
 	}

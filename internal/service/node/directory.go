@@ -116,7 +116,7 @@ func findRegistration(ctx context.Context, config *Config, identity *Identity, d
 
 // awaitRegistration needs no proof of the heads, because a halted root may need this validator's vote to resume.
 func awaitRegistration(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*rootchain.State, error) {
-	ledgerClient, err := config.NewClient(identity.Genesis) // Refuses a malformed or empty list of URLs.
+	ledgerClient, err := config.NewClient(identity.Genesis, 0) // Refuses a malformed or empty list of URLs.
 	if err != nil {
 		return nil, err
 	}

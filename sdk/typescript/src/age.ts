@@ -64,12 +64,12 @@ export class StaleAnswers {
   private polledAsOfMs = 0;
 
   /** Throws finalError if waiting cannot help: a block proves that the clock is behind, or the root advances and is still stale. */
-  recordError(error: unknown): void {
+  recordError(error: unknown, hasRecentBlock = false): void {
     if (!(error instanceof StaleError)) return;
     if (error.ageMs < 0) throw (this.finalError = error);
     if (!this.newest || error.asOfMs >= this.newest.asOfMs) this.newest = error;
     if (++this.count <= MAX_STALE_ANSWERS) this.polledAsOfMs = this.newest.asOfMs;
-    if (error.asOfMs - this.polledAsOfMs > MIN_PROGRESS_MS) throw (this.finalError = new ClockAheadError(error.asOfMs, error.ageMs, error.maxAgeMs));
+    if (!hasRecentBlock && error.asOfMs - this.polledAsOfMs > MIN_PROGRESS_MS) throw (this.finalError = new ClockAheadError(error.asOfMs, error.ageMs, error.maxAgeMs));
   }
 
   /** A large maxAgeMs is meant for a halt, and must not make a read settle for one lagging node while others are current. */

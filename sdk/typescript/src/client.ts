@@ -129,6 +129,7 @@ export class Client {
     { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {},
   ): Promise<Transfer> {
     const { clock } = this.verifier;
+    this.verifier.assertNotFailed();
     if (clock.needsBlock()) await this.retryCall((connection, answers) => this.verifier.fetchTip(connection, signal, answers), signal);
     const validUntilMs = BigInt(clock.getTimeMs() + DEFAULT_VALIDITY_MS);
     const { maxCharge = this.computeFees(options.payments.length) } = options;
@@ -404,7 +405,7 @@ export class Client {
       } catch (error) {
         if (isAncestryError(error)) throw error;
         await this.verifier.probeFork(connection, error, signal);
-        answers.recordError(error);
+        answers.recordError(error, this.verifier.isTipRecent());
         failure = error;
         this.connections.push(...this.connections.splice(this.connections.indexOf(connection), 1));
       }

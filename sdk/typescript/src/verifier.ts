@@ -45,6 +45,10 @@ export class Verifier {
     if (initial.root_block !== undefined) this.newest = parseRootReference(initial.root_block);
   }
 
+  assertNotFailed(): void {
+    if (this.failure) throw this.failure;
+  }
+
   getRootBlock(): string | undefined {
     return this.newest && formatRootReference(this.newest);
   }
@@ -91,7 +95,7 @@ export class Verifier {
 
   /** Checks that proof.header is final, in any chain. */
   async verifyFinality(connection: Connection, proof: HeaderProof, signal?: AbortSignal): Promise<void> {
-    if (this.failure) throw this.failure;
+    this.assertNotFailed();
     try {
       await connection.verifyPastHeader(this.light, proof, signal);
     } catch (error) {
@@ -101,7 +105,7 @@ export class Verifier {
 
   /** Throws ForkedError unless the live chain contains each of references. final is a verified header that may save a request. */
   async checkRootBlocks(connection: Connection, references: RootReference[], signal?: AbortSignal, final?: RootHeader): Promise<void> {
-    if (this.failure) throw this.failure;
+    this.assertNotFailed();
     const isCovered = () => this.isTipRecent() && references.every(({ timestampMs }) => timestampMs <= (this.tip?.timestampMs ?? 0n));
     if (final && isWithinAge(final.timestampMs, this.maxAgeMs) && final.epoch >= this.light.getCheckpoint().epoch) await this.advanceTip(connection, final, signal);
     if (!isCovered()) await this.fetchTip(connection, signal);
@@ -136,8 +140,8 @@ export class Verifier {
    */
   async probeFork(connection: Connection, error: unknown, signal?: AbortSignal): Promise<void> {
     const isRefusal = error instanceof ConnectError ? REFUSAL_CODES.includes(error.code) : error instanceof BehindError && !(error instanceof StaleError);
-    if (isRefusal && this.newest && !this.isTipRecent(RECENT_TIP_MS)) await Promise.allSettled([this.fetchTip(connection, signal)]);
-    if (this.failure) throw this.failure;
+    if (isRefusal && !this.isTipRecent(RECENT_TIP_MS)) await Promise.allSettled([this.fetchTip(connection, signal)]);
+    this.assertNotFailed();
   }
 
   /** final is the newest of proofs, if its certificate is verified. */
@@ -220,7 +224,7 @@ export class Verifier {
     const branch = origin && origin.epoch < this.light.getEpoch() && (await followBranch(origin).catch(() => undefined));
     if (branch) this.light = branch;
     else if (this.newest && this.light.getEpoch() > 0 && !this.failure) await Promise.allSettled([this.fetchGenesisCheckpoint(connection, signal).then(followBranch)]);
-    if (this.failure) throw this.failure;
+    this.assertNotFailed();
     return Boolean(branch);
   }
 
