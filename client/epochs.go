@@ -38,6 +38,12 @@ func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state
 		if err != nil {
 			return err
 		}
+		// Without a limit on the age, a new client also reads a halted network whose nodes prove no heads.
+		if c.verifier.maxAge != receipt.UnlimitedAge || c.verifier.chain.getTip().header != nil {
+			if err := c.verifier.acceptRoot(ctx, node, closing); err != nil {
+				return err
+			}
+		}
 		if state, err = schedule.DecodeState(response.GetState(), closing); err != nil {
 			return err
 		}

@@ -147,6 +147,12 @@ func TestS25NodeThatReplaysALostChainNeitherForksNorMisleadsANewClient(t *testin
 	})
 }
 
+func TestS25EpochStateOfALostChainIsRefused(t *testing.T) {
+	f := newForkFixture(t, 1)
+	_, err := f.newShortAgeClient(0, 1).GetEpochState(f.newTimeout(2*time.Second), 1)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
 func TestS25FalseAncestorsCauseNoFork(t *testing.T) {
 	const procedure = salvorav1connect.LedgerServiceGetRootAncestorsProcedure
 	f := newFixture(t, querytest.Options{})

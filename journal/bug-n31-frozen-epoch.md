@@ -1,5 +1,7 @@
 # N31 and the commands of N22: a frozen node passes for the present
 
+Format 4 has replaced the survey and both exceptions: see [the age of a read](read-age.md).
+
 Found by an independent tester (a model). Commands printed an old epoch or history, and `join` paid a second bond.
 
 **Cause.** A new client trusted one node's newest block. Only `--dir` compared nodes.

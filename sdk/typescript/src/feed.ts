@@ -108,6 +108,8 @@ class Feed {
   }
 
   async resolveStart(): Promise<void> {
+    // A gateway that holds the lost chain refuses the stream, so the check cannot wait for its first response.
+    while (this.uncheckedRootBlock !== undefined) await this.readAccountCursor(0n);
     while (!this.buffer && this.options.cursor?.trim() === "now") {
       const start = await this.readAccountCursor(0n);
       if (start) this.restartAt(start);
