@@ -1,5 +1,7 @@
 # K21: a very slow validator lost its trust and its seat
 
+In format 4, [only a proof lowers trust](trust-from-proofs.md). This entry describes format 3.
+
 Known from the journal of b671b9f. Partly fixed.
 
 **Symptom.** With 0.002 cores and 5 s epochs, a validator that was online fell to trust 0 and was released (`slow-validator-loses-trust`).

@@ -1,4 +1,6 @@
-# K23: a second process with a live key can sign (partly open)
+# K23: a second process with a live key can sign
+
+Format 4 [bounds the loss](correlated-penalties.md) of the cases that remain, and replaces their expected failures.
 
 - **Found:** known from the journal. An independent tester (a model) of the operator's tools also saw a duplicate start while the
   original's `fsync` took 1 s, and once under CPU overload. It then replaced the registered address.

@@ -1,4 +1,6 @@
-# members-12: an honest, distant leader lost trust (partly open)
+# members-12: an honest, distant leader lost trust
+
+Format 4 [deletes the withholding vote](trust-from-proofs.md). This entry describes format 3.
 
 **Found by** an independent tester (a model) of membership and trust. b671b9f showed it with 1,000 payers, and ledger-6's fix extended it to 10.
 

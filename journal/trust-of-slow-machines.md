@@ -1,5 +1,7 @@
 # Trust of slow machines
 
+In format 4, [only a proof lowers trust](trust-from-proofs.md). This entry describes format 3.
+
 ## Problem
 
 Trust was the share of sample blocks with a vote. A `weak` machine cannot execute 1,500 transfers/s, so all honest ones fell to 0
