@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/operator"
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
@@ -123,7 +124,13 @@ func TestS13OutboundOnlyValidatorJoinsEarnsAndExitsUnderLoad(t *testing.T) {
 	t.Logf("registered in epoch %d, seated in %d, trust %d in %d: %+v",
 		status.Epoch, state.Validators[id].Membership.SeatEpoch, state.Validators[id].Trust, state.Epoch, state.Evidence.GetEvidence(id).Counts)
 	require.Positive(t, state.Evidence.GetEvidence(id).Votes)
-	require.GreaterOrEqual(t, int(state.Validators[id].Trust), 9000)
+	trust := reputation.MaxTrust / 2
+	n.awaitEpoch(func(s *rootchain.State) bool { // A vote raises trust when its sample closes, which takes 2 of these epochs.
+		require.GreaterOrEqual(t, s.Validators[id].Trust, trust)
+		trust = s.Validators[id].Trust
+		require.True(t, trust == reputation.MaxTrust || s.Epoch < state.Epoch+protocol.Epoch(s.Parameters.WindowEpochs), "trust %d in epoch %d", trust, s.Epoch)
+		return trust == reputation.MaxTrust
+	})
 
 	require.True(t, clitest.RunJSONCommand[operator.Status](t, "validator", "exit", "--config", created.Config).IsExitRequested)
 	state = n.awaitEpoch(func(s *rootchain.State) bool { return s.Validators[id].Membership.Bond == 0 })
