@@ -22,7 +22,7 @@ const (
 	messageManifest
 	messageRootPoll
 	messageLease
-	messageHeadReport
+	messageHeadVote
 	messageAddressHint
 	messageArchiveConfirmation
 )
@@ -128,11 +128,11 @@ func (n NetworkID) RootPollMessage(epoch Epoch, view View, nonceRoot Hash, isBlo
 	})
 }
 
-// HeadReportMessage returns what a validator signs to tell poller that it knows of no notarized root block after view of epoch.
-func (n NetworkID) HeadReportMessage(poller ValidatorID, nonce uint64, epoch Epoch, view View) []byte {
-	return n.encodeMessage(messageHeadReport, func(c *codec.Codec) {
-		codec.Uint(c, &poller)
-		codec.Uint(c, &nonce)
+// HeadVoteMessage returns what a validator signs to state that it knew of no notarized root block after view of epoch,
+// once the nonces under nonceRoot were drawn.
+func (n NetworkID) HeadVoteMessage(nonceRoot Hash, epoch Epoch, view View) []byte {
+	return n.encodeMessage(messageHeadVote, func(c *codec.Codec) {
+		nonceRoot.Code(c)
 		codec.Uint(c, &epoch)
 		codec.Uint(c, &view)
 	})

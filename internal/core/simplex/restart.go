@@ -69,16 +69,10 @@ func (r *Restart) VerifyResult(result *PollResult) (isUsable bool, err error) {
 	if isCovered := result.Path.Verify(r.nonce, subject.NonceRoot) == nil; !isCovered {
 		return false, nil // The result is for an earlier process.
 	}
-	err = chain.VerifyPollVotes(result)
-	return err == nil, err
-}
-
-// VerifyPollVotes checks that a quorum has signed the subject of result.
-func (c *Chain) VerifyPollVotes(result *PollResult) error {
-	if err := c.verifyQuorum(result.Subject.GetMessage(c.config.Network, result.IsBlocked), &result.Votes); err != nil {
-		return fmt.Errorf("root poll of view %d: %w", result.Subject.View, err)
+	if err := chain.verifyQuorum(subject.GetMessage(chain.config.Network, result.IsBlocked), &result.Votes); err != nil {
+		return false, fmt.Errorf("root poll of view %d: %w", subject.View, err)
 	}
-	return nil
+	return true, nil
 }
 
 // ImportResult sets the horizon from the first result that covers the nonce.

@@ -54,9 +54,9 @@ func (s *Signer) SignLease(lease *protocol.Lease) {
 	lease.Signature = s.identityKey.Sign(s.network.LeaseMessage(lease))
 }
 
-// SignHeadReport signs the answer to a relayed head query.
-func (s *Signer) SignHeadReport(poller protocol.ValidatorID, nonce uint64, epoch protocol.Epoch, view protocol.View) [64]byte {
-	return s.identityKey.Sign(s.network.HeadReportMessage(poller, nonce, epoch, view))
+// SignHeadVote signs the answer to a head poll.
+func (s *Signer) SignHeadVote(nonceRoot protocol.Hash, epoch protocol.Epoch, view protocol.View) crypto.BLSSignature {
+	return s.signVote(s.network.HeadVoteMessage(nonceRoot, epoch, view))
 }
 
 // SignAddressHint signs the announcement of peerAddress.

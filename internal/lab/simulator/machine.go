@@ -103,6 +103,7 @@ func (m *machine) newValidatorConfig() validator.Config {
 	s := m.simulation
 	newLoop := func() host.Host { return &routedHost{Host: m.process.NewLoop(), machine: m} }
 	config := validatortest.NewConfig(s.genesis, m.id, m.disk)
+	config.IsPeerConnected = m.process.IsConnected
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	config.KeyFS, config.BLS = m.keyDisk, observedBLS{config.BLS, m}
 	config.OnUpdate = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }

@@ -8,12 +8,16 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/salvora/salvora/protocol"
 )
 
 // maxRefusedRedials bounds the concurrent dials of peers that have just refused one. While a large network
 // starts, that is most peers: unbounded redials would exhaust the CPU, and their handshakes would then time
 // out together. A peer that starts dials the validators that it needs itself.
 const maxRefusedRedials = 16
+
+var errHandshakeTimeout = errors.New("TCP connection was accepted, but its TLS handshake timed out")
 
 // dialIfNeeded makes at most one attempt to connect to p.
 func (t *Transport) dialIfNeeded(p *peer) (err error) {
@@ -43,8 +47,11 @@ func (t *Transport) dial(p *peer) error {
 	p.refusalExpiresAt = 0
 	err := t.dialHost(p, p.getEndpoint().Address)
 	if hint := p.addressHint.Load(); err != nil && hint != nil && *hint != "" {
-		err = t.dialHost(p, *hint)
+		if hintErr := t.dialHost(p, *hint); hintErr == nil || !errors.Is(err, errHandshakeTimeout) {
+			err = hintErr
+		}
 	}
+	p.isAccepting.Store(err == nil || errors.Is(err, errHandshakeTimeout))
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		p.refusalExpiresAt = t.getElapsed() + t.timing.maxRefusalAge
 	}
@@ -80,7 +87,22 @@ func (t *Transport) dialAddress(p *peer, address string) error {
 	if err != nil {
 		return err
 	}
+	p.isAccepting.Store(true)
 	err = t.runHandshake(t.ctx, conn, p)
-	p.hasSlowHandshake = errors.Is(err, context.DeadlineExceeded)
+	if p.hasSlowHandshake = errors.Is(err, context.DeadlineExceeded); p.hasSlowHandshake {
+		return errHandshakeTimeout
+	}
 	return err
+}
+
+// IsConnected reports whether validator id has a connection, or has accepted the latest dial. The kernel accepts dials for
+// a paused or overloaded process, but not for a stopped one.
+func (t *Transport) IsConnected(id protocol.ValidatorID) bool {
+	p := t.getPeer(id)
+	if p == nil {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.getActiveLocked() != nil || p.isAccepting.Load() && p.getEndpoint().Address != ""
 }

@@ -34,6 +34,8 @@ type peer struct {
 	// penaltyEnd is the time at which the penalties for invalid messages have all expired.
 	penaltyEnd  atomic.Int64
 	addressHint atomic.Pointer[string]
+	// isAccepting is true from any connection until a dial fails, other than by errHandshakeTimeout.
+	isAccepting atomic.Bool
 	// receivingBytes is this peer's part of the receiveBudget, whose mutex guards it.
 	receivingBytes int
 	// The result of the latest dial. Only the current dial uses it.
@@ -140,6 +142,7 @@ func (p *peer) addConnection(s *socket, stream *tls.Conn, identity protocol.Addr
 		_ = s.Close()
 		return
 	}
+	p.isAccepting.Store(true)
 	s.isEstablished = p.id != UnregisteredID
 	isDialed := s.peer.Swap(p) != nil
 	c := &connection{peer: p, identity: identity, socket: s, stream: stream, isDialed: isDialed, establishedAt: t.getElapsed()}

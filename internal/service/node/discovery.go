@@ -22,7 +22,7 @@ const (
 	maxDownloadTimeout = time.Hour
 	// lookupsPerEpoch shortens discoveryInterval for a validator that awaits its registration.
 	lookupsPerEpoch = 16
-	// startLookupTimeout equals the timeout of a head check with the default RootInterval.
+	// startLookupTimeout equals the time after its start in which a validator confirms no head.
 	startLookupTimeout = 2 * time.Second
 	headPollInterval   = 10 * time.Millisecond
 )
@@ -36,9 +36,9 @@ type peerDiscovery struct {
 	onState func(*rootchain.State)
 	// onStatus, if set, receives whether a node claims that its newest root block is older than discoveryInterval.
 	onStatus func(isStalled bool)
-	// onStartLookupEnd, if set, enables runStartLookup and is called after it.
-	onStartLookupEnd func()
-	head             atomic.Pointer[rootchain.State]
+	// hasStartLookup enables runStartLookup.
+	hasStartLookup bool
+	head           atomic.Pointer[rootchain.State]
 }
 
 // startLookups returns a function that ends the lookups and waits for them.
@@ -88,9 +88,8 @@ func (d *peerDiscovery) runStartLookup(ctx context.Context, logger *slog.Logger)
 // a block, so that a slow link gets the time for its download.
 func (d *peerDiscovery) runLookups(ctx context.Context, logger *slog.Logger) {
 	var knownEpoch protocol.Epoch
-	if d.onStartLookupEnd != nil {
+	if d.hasStartLookup {
 		knownEpoch = d.runStartLookup(ctx, logger)
-		d.onStartLookupEnd()
 	}
 	var stalledHead *rootchain.State
 	for timeout := minDownloadTimeout; len(d.urls) > 0; timeout = min(2*timeout, maxDownloadTimeout) {

@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/platform/transport"
@@ -24,7 +26,8 @@ const unassignedID = protocol.ValidatorID(protocol.MaxValidators)
 // discovery that update it.
 func startJoinerReports(ctx context.Context, config *Config, identity *Identity, data storage.FS, discovery *peerDiscovery, logger *slog.Logger) (stop func(), err error) {
 	keyFS := newMarkerDirectory(config)
-	reporter, err := rootnode.NewJoinerReporter(identity.Network, identity.Keys.Identity, data, keyFS)
+	signer := voting.NewSigner(crypto.NewBLS(), identity.Network, unassignedID, identity.Keys.Identity, identity.Keys.Voting)
+	reporter, err := rootnode.NewJoinerReporter(identity.Network, signer, identity.Genesis.Parameters.RootInterval, data, keyFS)
 	if reporter == nil {
 		return func() {}, err
 	}
@@ -54,7 +57,7 @@ func startJoinerReports(ctx context.Context, config *Config, identity *Identity,
 		reportLoop.Post(func() { reporter.ObserveEpoch(state.Epoch) })
 	}
 	discovery.onState(schedule.NewGenesisState(identity.Genesis))
-	// Pollers cannot dial an outbound-only joiner. It dials only in a stall, because members refuse it until it has joined.
+	// Collectors cannot dial an outbound-only joiner. It dials only in a stall, because members refuse it until it has joined.
 	discovery.onStatus = func(isStalled bool) {
 		if isStalled && config.PeerListenAddress == "" {
 			peers.KeepConnected("head poll", members)

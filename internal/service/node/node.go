@@ -291,6 +291,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,
 		OnAddressHint:   n.transport.SetAddressHint,
 		OnProbes:        n.transport.SetProbes,
+		IsPeerConnected: n.transport.IsConnected,
 	}
 	config.HeartbeatLoop = n.addLoop(HeartbeatLoop, transport.DropOnOverflow)
 	config.IsFirstStartPermitted, config.LockID = isFirstStartPermitted(n.config.DataDirectory), directory.GetLockID()
@@ -323,10 +324,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 			cores.Root.ObserveLaterEpoch(state)
 		})
 	}
-	if len(n.config.BootstrapURLs) > 0 { // The default URLs are those of founders, not of joiners.
-		cores.Root.SetLookupPending(true) // RootLoop has not started.
-		n.discovery.onStartLookupEnd = func() { config.RootLoop.Post(func() { cores.Root.SetLookupPending(false) }) }
-	}
+	n.discovery.hasStartLookup = len(n.config.BootstrapURLs) > 0 // The default URLs are those of founders, not of joiners.
 	apiConfig := api.Config{
 		QueryLoop:      config.QueryLoop,
 		Query:          cores.Query,

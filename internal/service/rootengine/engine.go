@@ -49,11 +49,9 @@ type Application interface {
 	IsIdle(block *protocol.RootBlock) bool
 	// HasDuplicate reports whether another process may be running with this validator's keys.
 	HasDuplicate() bool
-	// ConfirmHead asks the validators for blocks after the highest notarized one. onResult receives false if one
-	// exists. A later call replaces onResult.
-	ConfirmHead(onResult func(isConfirmed bool))
-	// AwaitHeadCheckers is ConfirmHead through the validators of Engine.ListHeadCheckers. halt is a verified, blocked result.
-	AwaitHeadCheckers(halt *simplex.PollResult, onResult func(isConfirmed bool))
+	// ConfirmHead polls all validators for a block after limit. onResult receives true once none can have one, or false
+	// once this validator's position has changed. A later call replaces onResult.
+	ConfirmHead(limit simplex.Position, onResult func(isConfirmed bool))
 	// FindLatestPosition asks the validators for later blocks, also while views advance. onResult receives the
 	// highest proved position. A later call replaces an open one.
 	FindLatestPosition(onResult func(simplex.Position))

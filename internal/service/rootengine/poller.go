@@ -29,18 +29,13 @@ type poll struct {
 	nonces     map[protocol.ValidatorID]protocol.Hash
 	tree       *merkle.Tree
 	// votes is indexed by PollVote.IsBlocked.
-	votes map[bool]*voting.Collector
-	// isAwaitingHead is true once a quorum has signed as blocked.
-	isAwaitingHead bool
-	// hasLaterNonce is true once a member has sent a nonce that tree lacks.
-	hasLaterNonce        bool
+	votes                map[bool]*voting.Collector
 	hasSentPartialResult bool
 }
 
 func (p *poller) handleQuery(from protocol.ValidatorID, query *simplex.Query) {
 	p.nonces[from], p.queryTime = query.Nonce, p.loop.Elapsed()
 	if p.open != nil && p.chain.Committee.HasMember(from) {
-		p.open.hasLaterNonce = p.open.hasLaterNonce || p.open.nonces[from] != query.Nonce
 		p.sendPoll(from) // The member may have started after the poll.
 	} else {
 		p.sendHighestCertificates(from) // They name the current collectors.
@@ -61,7 +56,7 @@ func (p *poller) updatePoll() {
 	switch {
 	case now-p.queryTime > p.parameters.RootTimeout: // A validator that still waits repeats its query.
 		clear(p.nonces)
-	case p.needsNewPoll() && now-p.startTime >= interval:
+	case len(p.nonces) > 0 && p.open == nil && now-p.startTime >= interval:
 		p.open, p.startTime, p.sendTime = p.newPoll(), now, now
 		p.sendPoll(p.chain.Committee.Members...)
 	case p.open != nil && now-p.sendTime >= p.getRetryInterval():
@@ -69,12 +64,6 @@ func (p *poller) updatePoll() {
 		p.sendPoll(p.chain.Committee.Members...)
 		p.sendPartialResult()
 	}
-}
-
-// needsNewPoll reports whether a nonce waits for a poll, and no poll is collecting votes. A poll that only awaits
-// ConfirmHead is replaced, so that the head checks of later members overlap with this collector's, which continues.
-func (p *poller) needsNewPoll() bool {
-	return len(p.nonces) > 0 && (p.open == nil || p.open.isAwaitingHead && p.open.hasLaterNonce)
 }
 
 func (p *poller) newPoll() *poll {
@@ -109,27 +98,10 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 		return
 	}
 	votes, isCertified := collector.Certify(quorum)
-	switch {
-	case !isCertified && !vote.IsBlocked:
+	if isCertified {
+		p.sendResult(vote.IsBlocked, votes)
+	} else if !vote.IsBlocked {
 		p.sendPartialResult()
-	case !isCertified:
-	case !vote.IsBlocked:
-		p.sendResult(false, votes)
-	default:
-		open.isAwaitingHead = true
-		p.application.ConfirmHead(func(isConfirmed bool) {
-			if p.open != open || p.isStopped() {
-				return
-			}
-			if isConfirmed {
-				p.sendResult(true, votes)
-			} else {
-				p.open = nil // The next poll carries the later certificates.
-			}
-		})
-		if p.open == open {
-			p.sendToRequesters(true, votes)
-		}
 	}
 }
 
@@ -151,16 +123,10 @@ func (p *poller) sendPartialResult() {
 	}
 }
 
-func (p *poller) sendToRequesters(isBlocked bool, votes *protocol.Certificate) {
+func (p *poller) sendResult(isBlocked bool, votes *protocol.Certificate) {
 	for index, requester := range p.open.requesters {
 		p.loop.Send(&simplex.PollResult{Subject: p.open.subject, IsBlocked: isBlocked, Votes: *votes, Path: p.open.tree.Prove(index)}, requester)
-	}
-}
-
-func (p *poller) sendResult(isBlocked bool, votes *protocol.Certificate) {
-	p.sendToRequesters(isBlocked, votes)
-	for index, nonce := range p.open.tree.CopyLeaves() {
-		if requester := p.open.requesters[index]; p.nonces[requester] == nonce {
+		if p.nonces[requester] == p.open.nonces[requester] {
 			delete(p.nonces, requester)
 		}
 	}

@@ -17,6 +17,8 @@ type recovery struct {
 	nextQueryTime time.Duration
 	// queryView is the current view at the latest attempt.
 	queryView protocol.View
+	// isAwaitingHead is true while Application.ConfirmHead holds a blocked result for the current nonce.
+	isAwaitingHead bool
 	// headCheck is nil until a poll vote under the current nonce needs it.
 	headCheck *headCheckResult
 }
@@ -33,7 +35,7 @@ func (r *recovery) resetRestart() {
 	for index := range nonce {
 		nonce[index] = byte(r.loop.Random().Uint32())
 	}
-	r.restart, r.headCheck = simplex.NewRestart(r.voter, nonce), nil
+	r.restart, r.headCheck, r.isAwaitingHead = simplex.NewRestart(r.voter, nonce), nil, false
 }
 
 func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
@@ -55,16 +57,16 @@ func (r *recovery) sendQuery() {
 	if r.restart == nil || r.checkSuspended() || r.restart.IsFinished() || r.loop.Elapsed() < r.nextQueryTime {
 		return
 	}
-	if r.queryView == r.chain.GetView() {
+	if isStalled := r.queryView == r.chain.GetView(); isStalled && !r.isAwaitingHead {
 		r.loop.Send(r.restart.GetQuery(), r.listCollectors(true)...)
-	} else if !r.hasHorizon() {
+	} else if !isStalled && !r.hasHorizon() {
 		r.loop.Send(r.restart.GetQuery(), r.listLeaders(r.getRun()+1, successorCount)...)
 	}
 	r.queryView, r.nextQueryTime = r.chain.GetView(), r.loop.Elapsed()+r.getRetryInterval()
 }
 
-// importResult holds a blocked result until the head checkers confirm this validator's head, because the
-// collector may be faulty. onImport runs after such a result.
+// importResult holds a blocked result until all validators have been polled for later blocks, because the
+// quorum that signed it may be reverted. onImport runs after such a result.
 func (r *recovery) importResult(result *simplex.PollResult, onImport func()) error {
 	if r.restart == nil || r.checkSuspended() {
 		return nil
@@ -75,15 +77,28 @@ func (r *recovery) importResult(result *simplex.PollResult, onImport func()) err
 	if !result.IsBlocked {
 		return r.restart.ImportResult(result)
 	}
-	isUsable, err := r.restart.VerifyResult(result)
-	if isUsable {
-		r.application.AwaitHeadCheckers(result, func(isConfirmed bool) {
-			if isConfirmed && !r.isStopped() && !r.checkSuspended() && r.restart.ImportResult(result) == nil {
-				onImport()
-			}
-		})
+	if r.isAwaitingHead {
+		return nil
 	}
-	return err
+	if isUsable, err := r.restart.VerifyResult(result); !isUsable {
+		return err
+	}
+	// A member votes from its own head. A follower relies only on the polled view, above which it counts as caught up.
+	limit := simplex.Position{Epoch: r.chain.Epoch, View: result.Subject.View}
+	if r.chain.IsMember {
+		limit = r.getNotarizedPosition()
+	}
+	restart := r.restart
+	r.isAwaitingHead = true
+	r.application.ConfirmHead(limit, func(isConfirmed bool) {
+		if r.restart != restart {
+			return
+		}
+		if r.isAwaitingHead = false; isConfirmed && !r.isStopped() && !r.checkSuspended() && r.restart.ImportResult(result) == nil {
+			onImport()
+		}
+	})
+	return nil
 }
 
 func (r *recovery) lowerHorizon() {

@@ -195,9 +195,7 @@ func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isId
 
 func (*testValidator) HasDuplicate() bool { return false }
 
-func (*testValidator) ConfirmHead(onResult func(bool)) { onResult(true) }
-
-func (*testValidator) AwaitHeadCheckers(_ *simplex.PollResult, onResult func(bool)) { onResult(true) }
+func (*testValidator) ConfirmHead(_ simplex.Position, onResult func(bool)) { onResult(true) }
 
 // FindLatestPosition takes as long as a check with a silent validator.
 func (v *testValidator) FindLatestPosition(onResult func(simplex.Position)) {

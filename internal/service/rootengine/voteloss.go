@@ -1,8 +1,6 @@
 package rootengine
 
 import (
-	"slices"
-
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
 )
@@ -32,11 +30,12 @@ func (e *Engine) HasPassedHorizon() bool {
 }
 
 // GetNotarizedPosition returns the position of a member's highest notarized block, or of a non-member's applied block.
-func (e *Engine) GetNotarizedPosition() simplex.Position {
-	chain := e.instance.chain
-	position := simplex.Position{Epoch: chain.Epoch, View: chain.GetAppliedView()}
-	if chain.IsMember {
-		position.View = max(position.View, chain.NotarizedView)
+func (e *Engine) GetNotarizedPosition() simplex.Position { return e.instance.getNotarizedPosition() }
+
+func (s *epochState) getNotarizedPosition() simplex.Position {
+	position := simplex.Position{Epoch: s.chain.Epoch, View: s.chain.GetAppliedView()}
+	if s.chain.IsMember {
+		position.View = max(position.View, s.chain.NotarizedView)
 	}
 	return position
 }
@@ -46,20 +45,6 @@ func (e *Engine) SendCertificates(peer protocol.ValidatorID) {
 	if e.instance.chain.IsMember {
 		e.instance.sendHighestCertificates(peer)
 	}
-}
-
-// ListHeadCheckers returns the members that ask every validator for later blocks on behalf of this one.
-func (e *Engine) ListHeadCheckers() []protocol.ValidatorID { return e.instance.listConnectedLeaders() }
-
-// VerifyCheckRequest reports whether this validator is a head checker, and halt proves that a quorum was blocked after
-// its highest notarized block.
-func (e *Engine) VerifyCheckRequest(halt *simplex.PollResult) (isValid bool, err error) {
-	chain := e.instance.chain
-	if !halt.IsBlocked || halt.Subject.Epoch != chain.Epoch || halt.Subject.View < chain.NotarizedView || !slices.Contains(e.ListHeadCheckers(), e.self) {
-		return false, nil
-	}
-	err = chain.VerifyPollVotes(halt)
-	return err == nil, err
 }
 
 // CheckSigners calls Application.ReportMissingVote if proof, which committee has verified, shows a rollback of the vote log.

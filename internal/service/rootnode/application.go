@@ -19,7 +19,7 @@ const idleDelay = 10 * time.Second
 // application implements rootengine.Application on the root state machine.
 type application struct {
 	*duplicateDetector
-	*headChecker
+	*headPoller
 	voteLoss *voteLossTracker
 	loop     host.Host
 	store    *store

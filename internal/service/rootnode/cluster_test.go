@@ -64,6 +64,8 @@ type testValidator struct {
 	lockID      uint64
 	directoryID uint64
 	fileIDs     map[string]uint64 // Of the files in keyFS.
+	// omitted holds the validators that a faulty collector treats as absent.
+	omitted []protocol.ValidatorID
 	// lags holds, for each update, the time since any validator first announced that height.
 	lags []time.Duration
 	// interceptResponse, if set, replaces the sending of each SyncResponse and BlockShare.
@@ -152,6 +154,9 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 			LockID:                v.lockID,
 			DirectoryID:           v.directoryID,
 			PeerAddress:           v.peerAddress,
+			IsPeerConnected: func(id protocol.ValidatorID) bool {
+				return !slices.Contains(v.omitted, id) && v.process.IsConnected(id)
+			},
 			OnAddressHint: func(id protocol.ValidatorID, peerAddress string) {
 				v.process.SetDialable(id, peerAddress != "" && peerAddress == c.validators[id].peerAddress)
 			},
@@ -275,7 +280,8 @@ func (d *shardDriver) observeState(state *rootchain.State) {
 	}
 	if next := state.NextAssignment; next != nil && next.Epoch > d.readyEpoch {
 		d.readyEpoch = next.Epoch
-		shard, _ := next.FindShard(v.id)
-		v.node.Submit(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{chain.SignReady(shard, v.id)}})
+		if shard, isSeated := next.FindShard(v.id); isSeated {
+			v.node.Submit(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{chain.SignReady(shard, v.id)}})
+		}
 	}
 }

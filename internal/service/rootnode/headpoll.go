@@ -5,107 +5,98 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// headPollRounds is 2, because a validator that has just resumed may answer before it handles its queued blocks.
-	headPollRounds = 2
-	// maxListedValidators bounds the IDs in a description.
-	maxListedValidators = 16
-	pollConnectionGroup = "head poll"
-)
+// maxListedValidators bounds the IDs in a description.
+const maxListedValidators = 16
 
-// ResumePermit is the operator's statement that no validator has a final block above Height. At that height, it
-// replaces the reports of Excluded.
-type ResumePermit struct {
-	Height   protocol.RootHeight
-	Excluded []protocol.ValidatorID
-}
-
-// Code implements codec.Value.
-func (p *ResumePermit) Code(c *codec.Codec) {
-	codec.Uint(c, &p.Height)
-	codec.UintList(c, &p.Excluded, protocol.MaxValidators)
-}
-
-// headPoller ends a root member's loss of votes while the chain is halted (S6).
+// headPoller decides that no later block exists, before this validator helps a halted root to resume (S6).
 //
-// If a quorum has lost its logs, any single validator may hold the only copy of the last final block. So the member
-// needs a report from every validator, none of which is ahead of it. Reports are not proved: a false low one hides only
-// what its sender alone holds, and a false high one delays like silence.
+// A reverted disk looks like a power loss, so only another validator can show that the chain has gone further:
+//
+//	requester -headRequest-> collectors -headQuery-> every validator -headVote-> collectors -headResult-> requester
+//
+// A validator that knows of a later block does not vote, and its proof travels the same way. The head is confirmed once:
+//
+//  1. The votes on a fresh nonce satisfy hasHeadQuorum. They are signed, so this rule trusts no collector and no clock.
+//  2. The peerWait for the collectors is over. An honest one sends its result only after its own peerWait for the validators,
+//     so a faulty collector cannot omit a holder that an honest one can connect to.
+//  3. No later block is known.
+//
+// journal/head-poll.md has the proofs, and headmodel_test.go the model.
 type headPoller struct {
-	*voteLossTracker
-	self                  protocol.ValidatorID
-	application           *application
+	*headTracker
+	voteLoss              *voteLossTracker
+	hasDuplicate          func() bool
 	isFirstStartPermitted bool
 	permitFS              storage.FS
-	isStalled             func() bool
-	limiter               relayLimiter
-	laterProof            *protocol.RootProof // The highest that has arrived without its block, or nil.
-	isConnected           bool                // pollConnectionGroup is not empty.
+	permit                ResumePermit
 
-	position   simplex.Position // This member's, when the poll began.
-	nonce      uint64           // 0 while no round is open.
-	roundCount int
-	reports    map[protocol.ValidatorID]*headReport
-	relays     []protocol.ValidatorID // The reachable validators that have answered directly since the poll began.
-	permit     ResumePermit
+	poll *headPoll // nil while none is open.
+	// search is the open search of FindLatestPosition, or nil.
+	search *positionSearch
 }
 
-func (p *headPoller) handleQuery(from protocol.ValidatorID, query *headQuery) error {
-	if p.engine.IsStarted() {
-		p.engine.SendCertificates(from)
-		p.loop.Send(&headReport{Nonce: query.Nonce, Position: p.getKnownPosition()}, from)
-		if query.IsPolling {
-			p.connectToMembers(from)
+// headPoll lasts until it confirms the head, or is no longer current.
+type headPoll struct {
+	request headRequest
+	// limit is the highest position that a result may confirm.
+	limit       simplex.Position
+	wait        peerWait
+	requestTime time.Duration
+	// missing holds the validators whose vote no result has proved.
+	missing []protocol.ValidatorID
+	// ahead holds those of them that claim a later block, according to some collector.
+	ahead []protocol.ValidatorID
+	// onResult is nil unless the engine waits.
+	onResult func(isConfirmed bool)
+}
+
+// newHeadPoller registers all roles of the head poll.
+func newHeadPoller(config *Config, tracker *headTracker, voteLoss *voteLossTracker, hasDuplicate func() bool) *headPoller {
+	p := &headPoller{headTracker: tracker, voteLoss: voteLoss, hasDuplicate: hasDuplicate, isFirstStartPermitted: config.IsFirstStartPermitted, permitFS: config.FS}
+	if config.PermitFS != nil {
+		p.permitFS = config.PermitFS
+	}
+	collector := &headCollector{headTracker: tracker, requests: map[protocol.ValidatorID]*collectedRequest{}, ahead: map[protocol.ValidatorID]bool{}}
+	registerHeadVoter(tracker)
+	host.Handle(p.loop, tracker.handleProofRequest)
+	host.Handle(p.loop, tracker.handleProofResponse)
+	host.Handle(p.loop, p.handleResult)
+	host.Handle(p.loop, collector.handleRequest)
+	host.Handle(p.loop, func(from protocol.ValidatorID, vote *headVote) error {
+		p.search.recordAnswer(from, headSubject{NonceRoot: vote.NonceRoot})
+		return collector.handleVote(from, vote)
+	})
+	host.Handle(p.loop, func(from protocol.ValidatorID, report *headReport) error {
+		if p.engine.IsStarted() && p.engine.GetNotarizedPosition().IsBefore(report.Position) {
+			p.follower.observeLagHint(from)
 		}
-	}
-	return nil
+		p.search.recordAnswer(from, report.headSubject)
+		collector.handleReport(from, report)
+		return nil
+	})
+	return p
 }
 
-// connectToMembers lets all polling members of a halted root reach an outbound-only validator, once one of them has.
-func (p *headPoller) connectToMembers(poller protocol.ValidatorID) {
-	state := p.store.head.state
-	if int(p.self) < len(state.Validators) && state.Validators[p.self].PeerAddress == "" && !p.isConnected &&
-		state.Assignment.Root.HasMember(poller) && p.isStalled() {
-		sources := newSourceList(state, p.self)
-		p.isConnected = true
-		p.loop.KeepConnected(pollConnectionGroup, sources.peers[:sources.memberCount])
+// ConfirmHead implements rootengine.Application.
+func (p *headPoller) ConfirmHead(limit simplex.Position, onResult func(isConfirmed bool)) {
+	if p.checkPoll(); p.poll == nil {
+		p.openPoll()
 	}
+	p.poll.limit, p.poll.onResult = limit, onResult
 }
 
-// releaseConnections runs after each final block.
-func (p *headPoller) releaseConnections() {
-	if p.isConnected {
-		p.isConnected = false
-		p.loop.KeepConnected(pollConnectionGroup, nil)
-	}
-}
-
-// getKnownPosition also counts the epochs of which this validator has only the transitions, its marker, a lookup or a proof.
-func (p *headPoller) getKnownPosition() simplex.Position {
-	position := p.engine.GetNotarizedPosition()
-	for _, bound := range []simplex.Position{p.marker.Final, {Epoch: p.store.transitions.getCount()}, {Epoch: p.application.follower.laterSources.epoch}} {
-		if position.IsBefore(bound) {
-			position = bound
-		}
-	}
-	if proof := p.laterProof; proof != nil {
-		if bound := (simplex.Position{Epoch: proof.Header.Epoch, View: proof.Header.View}); position.IsBefore(bound) {
-			position = bound
-		}
-	}
-	return position
-}
-
-func (p *headPoller) needsReports() bool {
-	return !p.IsComplete && p.store.head.state.Assignment.Root.HasMember(p.self)
+// hasLostVotes is false for a follower, whose lost votes belong to no running instance.
+func (p *headPoller) hasLostVotes() bool {
+	return !p.voteLoss.IsComplete && p.store.head.state.Assignment.Root.HasMember(p.signer.ID())
 }
 
 // lacksChain is true at genesis, whose registry omits every validator that has joined.
@@ -120,110 +111,159 @@ func (p *headPoller) needsPermit() bool {
 	return state.Epoch == 0 && p.marker.isRecreated && !p.isFirstStartPermitted && p.permit.Height != state.Height
 }
 
-// canPoll is false once this member's position has changed, which outdates all reports.
-func (p *headPoller) canPoll() bool {
-	return p.needsReports() && !p.application.HasDuplicate() && p.position == p.engine.GetNotarizedPosition()
+func (p *headPoller) runTick() {
+	p.updateConnections()
+	if p.checkPoll(); p.poll == nil && p.hasLostVotes() && p.isHalted() && !p.hasDuplicate() {
+		p.openPoll()
+	}
+	if p.poll != nil {
+		var err error
+		if p.permit, err = ReadResumePermit(p.permitFS); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			p.loop.Logger().Warn(`cannot read the permit; repeat "salvora validator resume" as the validator's user`, "error", err)
+		}
+	}
 }
 
-func (p *headPoller) runTick() {
-	p.limiter.startTick(p.isStalled())
-	if !p.canPoll() {
-		p.position, p.nonce, p.roundCount, p.reports, p.relays = p.engine.GetNotarizedPosition(), 0, 0, nil, nil
+func (p *headPoller) openPoll() {
+	position := p.engine.GetNotarizedPosition()
+	p.poll = &headPoll{
+		request: headRequest{p.drawNonce(), position}, limit: position, missing: listPolledValidators(p.store.head.state),
+		wait: newPeerWait(p.loop.Elapsed(), position, p.getRound(), slices.Clone(p.collectors)),
+	}
+	p.sendRequests(p.poll)
+}
+
+// sendRequests repeats while poll is open.
+func (p *headPoller) sendRequests(poll *headPoll) {
+	if p.poll != poll {
 		return
 	}
-	var err error
-	if p.permit, err = ReadResumePermit(p.permitFS); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		p.loop.Logger().Warn(`cannot read the permit; repeat "salvora validator resume" as the validator's user`, "error", err)
+	if now := p.loop.Elapsed(); now >= poll.requestTime {
+		poll.requestTime = now + p.getRetryInterval()
+		p.loop.Send(&poll.request, p.listAllCollectors()...)
 	}
-	if p.nonce == 0 {
-		p.startRound()
-	} else {
-		pending := p.listPending()
-		p.loop.Send(&headQuery{p.nonce, true}, pending...)
-		p.sendRelayRequests(pending)
-	}
-	p.checkReports()
+	p.loop.After(p.getRound(), func() {
+		p.checkPoll()
+		p.sendRequests(poll)
+	})
 }
 
-func (p *headPoller) startRound() {
-	p.nonce, p.reports = p.loop.Random().Uint64()|1, map[protocol.ValidatorID]*headReport{}
-	p.roundCount++
-	p.loop.Send(&headQuery{p.nonce, true}, p.listPending()...)
-}
-
-func (p *headPoller) handleReport(from protocol.ValidatorID, report *headReport) error {
-	if !p.isCurrent(report) {
+// handleResult verifies only the votes that tell this validator something new.
+func (p *headPoller) handleResult(from protocol.ValidatorID, result *headResult) error {
+	poll, subject, state := p.poll, &result.Subject, p.store.head.state
+	if poll == nil || poll.limit.IsBefore(subject.Position) || result.Path.Verify(poll.request.Nonce, subject.NonceRoot) != nil {
 		return nil
 	}
-	if registry := p.store.head.state.Validators; int(from) < len(registry) && registry[from].PeerAddress != "" && !slices.Contains(p.relays, from) {
-		p.relays = append(p.relays, from)
+	if hasVoted := func(id protocol.ValidatorID) bool { return result.Votes.Signers.Has(int(id)) }; slices.ContainsFunc(poll.missing, hasVoted) {
+		var keys []crypto.BLSPublicKey
+		for id := range state.Validators {
+			if result.Votes.Signers.Has(id) {
+				keys = append(keys, state.Validators[id].VotingKey)
+			}
+		}
+		if len(keys) < result.Votes.Signers.Count() {
+			p.follower.observeLagHint(from) // The collector has applied a join that this validator has only notarized.
+			return nil
+		}
+		message := state.Network.HeadVoteMessage(subject.NonceRoot, subject.Position.Epoch, subject.Position.View)
+		if err := p.signer.BLS().Verify(keys, message, result.Votes.Signature); err != nil {
+			return fmt.Errorf("head poll of view %d of epoch %d: %w", subject.Position.View, subject.Position.Epoch, err)
+		}
+		poll.missing = slices.DeleteFunc(poll.missing, hasVoted)
 	}
-	if p.position.IsBefore(report.Position) {
-		p.application.ReportLag(from)
+	for _, id := range result.Ahead {
+		if !slices.Contains(poll.ahead, id) && slices.Contains(poll.missing, id) {
+			poll.ahead = append(poll.ahead, id)
+		}
 	}
-	p.recordReport(from, report)
+	if poll.wait.recordAnswer(from); len(poll.missing) == 0 {
+		poll.wait.pending = nil // No collector can have omitted anybody.
+	}
+	p.checkPoll()
 	return nil
 }
 
-func (p *headPoller) isCurrent(report *headReport) bool {
-	return p.nonce != 0 && report.Nonce == p.nonce
+// listMissing omits the validators that the operator has excluded. The collectors still wait for those.
+func (p *headPoller) listMissing() []protocol.ValidatorID {
+	return slices.DeleteFunc(slices.Clone(p.poll.missing), func(id protocol.ValidatorID) bool {
+		return p.permit.Height == p.store.head.state.Height && slices.Contains(p.permit.Excluded, id)
+	})
 }
 
-func (p *headPoller) recordReport(reporter protocol.ValidatorID, report *headReport) {
-	isFirst := p.reports[reporter] == nil
-	if p.reports[reporter] = report; isFirst {
-		p.checkReports()
-	}
-}
-
-// listPending returns the validators that have not confirmed position.
-func (p *headPoller) listPending() (pending []protocol.ValidatorID) {
-	state := p.store.head.state
-	for id := range protocol.ValidatorID(len(state.Validators)) {
-		switch report := p.reports[id]; {
-		case report != nil && !p.position.IsBefore(report.Position):
-		case id == p.self, rootchain.IsRevoked(state, id):
-		case p.permit.Height != state.Height || !slices.Contains(p.permit.Excluded, id):
-			pending = append(pending, id)
+func (p *headPoller) hasQuorum() bool {
+	isSeated := map[protocol.ValidatorID]bool{}
+	for _, committee := range p.store.head.state.Assignment.Shards {
+		for _, id := range committee.Members {
+			isSeated[id] = true
 		}
 	}
-	return pending
+	return hasHeadQuorum(p.listMissing(), len(isSeated), func(id protocol.ValidatorID) bool { return isSeated[id] }, p.hasLostVotes())
 }
 
-func (p *headPoller) checkReports() {
-	switch {
-	case !p.canPoll() || p.lacksChain() || p.needsPermit() || p.position != p.getKnownPosition() || len(p.listPending()) > 0:
-	case p.roundCount < headPollRounds:
-		p.startRound()
-	default:
-		p.endLoss()
+// isPollCurrent is false once this validator's position has changed, because the collectors' has too. A poll that lacks only
+// time remains valid, so that a validator which started later than the quorum need not abstain.
+func (p *headPoller) isPollCurrent() bool {
+	if p.hasDuplicate() {
+		return false // A nonce bounds the votes of another process only if it is drawn after that process has stopped.
+	}
+	position, polled := p.engine.GetNotarizedPosition(), p.poll.request.Position
+	return position == polled ||
+		position.Epoch == polled.Epoch && !p.hasLostVotes() && !slices.ContainsFunc(p.poll.wait.pending, p.isConnected) && p.hasQuorum()
+}
+
+// checkPoll closes the open poll once it has an outcome.
+func (p *headPoller) checkPoll() {
+	poll := p.poll
+	if poll == nil {
+		return
+	}
+	isCurrent := p.isPollCurrent()
+	if isCurrent && (p.lacksBlocks() || p.hasLostVotes() && (p.lacksChain() || p.needsPermit()) ||
+		!poll.wait.isOver(p.loop.Elapsed(), p.isConnected) || !p.hasQuorum()) {
+		return
+	}
+	if p.poll = nil; isCurrent && p.hasLostVotes() {
+		p.voteLoss.endLoss()
+	}
+	if poll.onResult != nil {
+		poll.onResult(isCurrent)
 	}
 }
 
-// describeWait returns "" unless a loss of votes keeps this validator from resuming.
+// describeWait returns "" unless a later block or the head poll keeps this validator from resuming.
 func (p *headPoller) describeWait() string {
+	height := p.store.head.state.Height
 	switch known := p.getKnownPosition(); {
-	case p.IsComplete || p.application.HasDuplicate():
+	case p.hasDuplicate() || p.voteLoss.IsComplete && p.poll == nil:
 		return ""
-	case p.engine.GetNotarizedPosition() != known:
+	case p.lacksBlocks():
 		return fmt.Sprintf("a peer that has view %d of epoch %d, because data_directory is empty or old; if none exists, move to a new genesis", known.View, known.Epoch)
-	case p.lacksChain():
+	case !p.voteLoss.IsComplete && p.lacksChain():
 		return `a peer of a running network, because data_directory is empty; if the network has never run, each founder must run "salvora validator first-start" as the validator's user`
-	case p.nonce == 0 || !p.canPoll():
+	case p.poll == nil:
 		return ""
-	case p.needsPermit():
+	case p.hasLostVotes() && p.needsPermit():
 		return fmt.Sprintf(`a peer with a later epoch, because root height %d is in epoch 0 and the epoch marker is lost; `+
-			`if the network never went further, run "salvora validator resume"`, p.store.head.state.Height)
+			`if the network never went further, run "salvora validator resume"`, height)
+	case !p.poll.wait.isOver(p.loop.Elapsed(), p.isConnected):
+		return fmt.Sprintf("validators %v to ask every validator for a block above root height %d, for at most %s", p.poll.wait.pending, height, answerTimeout)
 	}
 	var silent, ahead []protocol.ValidatorID
-	for _, id := range p.listPending() {
-		if report := p.reports[id]; report != nil && p.position.IsBefore(report.Position) {
+	for _, id := range p.listMissing() {
+		if slices.Contains(p.poll.ahead, id) {
 			ahead = append(ahead, id)
 		} else {
 			silent = append(silent, id)
 		}
 	}
-	return fmt.Sprintf("every validator to confirm root height %d, because this one has lost its votes: %d have not answered %v, and %d claim a later block %v; "+
-		`start them, or run "salvora validator resume" if their data is lost`, p.store.head.state.Height,
-		len(silent), silent[:min(len(silent), maxListedValidators)], len(ahead), ahead[:min(len(ahead), maxListedValidators)])
+	requirement := fmt.Sprintf("over two thirds of the seated validators to confirm root height %d", height)
+	if p.hasLostVotes() {
+		requirement = fmt.Sprintf("every validator to confirm root height %d, because this one has lost its votes", height)
+	}
+	return fmt.Sprintf(`%s: %d have not answered %v, and %d claim a later block %v; start them, or run "salvora validator resume" if their data is lost`,
+		requirement, len(silent), truncateList(silent), len(ahead), truncateList(ahead))
+}
+
+func truncateList(ids []protocol.ValidatorID) []protocol.ValidatorID {
+	return ids[:min(len(ids), maxListedValidators)]
 }

@@ -3,9 +3,10 @@ package rootnode
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -13,17 +14,17 @@ import (
 
 // JoinerReporter answers head queries for a validator that has no root data and does not know its ID yet (S6).
 //
-// The registry lists a joiner at once, so a restored root waits for its report. But the joiner can verify its ID, and
+// The registry lists a joiner at once, so a restored root waits for its vote. But the joiner can verify its ID, and
 // start a Node, only once the next epoch has opened. Its methods must run on the loop that RegisterHandlers receives.
 type JoinerReporter struct {
-	network  protocol.NetworkID
-	key      *crypto.SigningKey
+	signer   *voting.Signer
+	round    time.Duration
 	position simplex.Position
 }
 
 // NewJoinerReporter returns nil if data holds root data, for which only a Node can report. It counts every epoch marker of
 // network in keyFS, because a marker's name contains the unknown ID.
-func NewJoinerReporter(network protocol.NetworkID, key *crypto.SigningKey, data, keyFS storage.FS) (*JoinerReporter, error) {
+func NewJoinerReporter(network protocol.NetworkID, signer *voting.Signer, round time.Duration, data, keyFS storage.FS) (*JoinerReporter, error) {
 	if names, err := data.List(rootDirectory); err != nil || len(names) > 0 {
 		return nil, err
 	}
@@ -31,7 +32,7 @@ func NewJoinerReporter(network protocol.NetworkID, key *crypto.SigningKey, data,
 	if err != nil {
 		return nil, fmt.Errorf("list the epoch markers: %w", err)
 	}
-	r := &JoinerReporter{network: network, key: key}
+	r := &JoinerReporter{signer: signer, round: round}
 	for _, name := range names {
 		var marker markerFile
 		if strings.HasPrefix(name, getMarkerPrefix(network)) && strings.HasSuffix(name, markerSuffix) && readRecordFile(keyFS, name, &marker) == nil {
@@ -41,16 +42,14 @@ func NewJoinerReporter(network protocol.NetworkID, key *crypto.SigningKey, data,
 	return r, nil
 }
 
-// RegisterHandlers answers the direct and the relayed queries that arrive on loop.
+// RegisterHandlers answers the queries that arrive on loop. It does not follow the chain, so it knows of no collector or halt.
 func (r *JoinerReporter) RegisterHandlers(loop host.Host) {
+	voter := &headVoter{
+		loop: loop, signer: r.signer, round: r.round, getPosition: func() simplex.Position { return r.position },
+		isCollector: func(protocol.ValidatorID) bool { return true }, queued: map[protocol.ValidatorID][]protocol.Hash{},
+	}
 	host.Handle(loop, func(from protocol.ValidatorID, query *headQuery) error {
-		loop.Send(&headReport{query.Nonce, r.position}, from)
-		return nil
-	})
-	host.Handle(loop, func(from protocol.ValidatorID, query *forwardedQuery) error {
-		signed := &signedReport{Poller: query.Poller, Report: headReport{query.Nonce, r.position}}
-		signed.Signature = r.key.Sign(signed.encodeStatement(r.network))
-		loop.Send(signed, from)
+		voter.answerQuery(from, query.headSubject, true)
 		return nil
 	})
 }

@@ -1,7 +1,6 @@
 package rootnode
 
 import (
-	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/broadcast"
@@ -17,11 +16,9 @@ const (
 	kindBlockShare
 	kindHeadQuery
 	kindHeadReport
-	kindRelayRequest
-	kindForwardedQuery
-	kindSignedReport
-	kindForwardedReport
-	kindCheckRequest
+	kindHeadVote
+	kindHeadRequest
+	kindHeadResult
 	kindProofRequest
 	kindProofResponse
 	kindHintQuery
@@ -167,34 +164,4 @@ type Checkpoint struct {
 func (p *Checkpoint) Code(c *codec.Codec) {
 	codec.Required(c, &p.Block)
 	c.Bytes(&p.State, protocol.MaxMessageSize)
-}
-
-// headQuery asks any validator for a headReport.
-type headQuery struct {
-	Nonce     uint64
-	IsPolling bool // The sender is a root member that has lost its votes.
-}
-
-// Kind implements host.Message.
-func (*headQuery) Kind() host.Kind { return kindHeadQuery }
-
-// Code implements codec.Value.
-func (q *headQuery) Code(c *codec.Codec) {
-	codec.Uint(c, &q.Nonce)
-	c.Bool(&q.IsPolling)
-}
-
-// headReport states that the sender knows of no notarized block after Position.
-type headReport struct {
-	Nonce    uint64
-	Position simplex.Position
-}
-
-// Kind implements host.Message.
-func (*headReport) Kind() host.Kind { return kindHeadReport }
-
-// Code implements codec.Value.
-func (r *headReport) Code(c *codec.Codec) {
-	codec.Uint(c, &r.Nonce)
-	r.Position.Code(c)
 }

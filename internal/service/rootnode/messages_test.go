@@ -31,7 +31,17 @@ func FuzzSyncRequest(f *testing.F) {
 	codectest.Fuzz(f, &SyncRequest{Height: 300, Epoch: 2})
 }
 
-func FuzzCheckRequest(f *testing.F) { codectest.Fuzz(f, &checkRequest{Nonce: 1}) }
+func FuzzHeadRequest(f *testing.F) { codectest.Fuzz(f, &headRequest{Nonce: protocol.Hash{1}}) }
+
+func FuzzHeadQuery(f *testing.F) {
+	codectest.Fuzz(f, &headQuery{headSubject{NonceRoot: protocol.Hash{1}}})
+}
+
+func FuzzHeadVote(f *testing.F) { codectest.Fuzz(f, &headVote{NonceRoot: protocol.Hash{1}}) }
+
+func FuzzHeadResult(f *testing.F) {
+	codectest.Fuzz(f, &headResult{Votes: protocol.Certificate{Signers: protocol.Bitmap{5}}, Ahead: []protocol.ValidatorID{1}})
+}
 
 func FuzzBlockShare(f *testing.F) {
 	codectest.Fuzz(f, &BlockShare{Proof: newTestCheckpoint().Block.Proof, Share: broadcast.EncodeShares([]byte("body"), 2, testRootSize)[0]})

@@ -1,7 +1,6 @@
 package rootnode
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -39,6 +38,8 @@ type Config struct {
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnProbes, if set, regularly receives the requests for peers that the registry lacks, by the kind of their responses.
 	OnProbes func(requests map[host.Kind]host.Message)
+	// IsPeerConnected, if set, reports whether the process of a validator has or accepts a connection, even if it does not answer.
+	IsPeerConnected func(protocol.ValidatorID) bool
 	// IsFirstStartPermitted lets the validator help to start the chain from genesis (S6).
 	IsFirstStartPermitted bool
 	// HasUnusedKeys states that no earlier process has signed a vote with the keys of Signer (S6).
@@ -114,27 +115,19 @@ func New(config Config) (*Node, error) {
 	if !n.voteLoss.IsComplete { // leaseFile is as old as the other data.
 		n.application.predecessorTime = loop.Now()
 	}
-	n.headPoller = &headPoller{voteLossTracker: n.voteLoss, self: self, application: n.application, limiter: newRelayLimiter(), isFirstStartPermitted: config.IsFirstStartPermitted}
-	n.headPoller.permitFS = cmp.Or[storage.FS](config.PermitFS, config.FS)
-	host.Handle(loop, n.headPoller.handleRelayRequest)
-	host.Handle(loop, n.headPoller.handleForwardedQuery)
-	host.Handle(loop, n.headPoller.handleSignedReport)
-	host.Handle(loop, n.headPoller.handleForwardedReport)
-	host.Handle(loop, n.headPoller.handleProofRequest)
-	checker := newHeadChecker(n.headPoller)
-	n.application.voteLoss, n.application.headChecker, n.application.onRenewal = n.voteLoss, checker, checker.observeLease
-	host.Handle(loop, checker.handleQuery)
-	host.Handle(loop, checker.handleReport)
-	host.Handle(loop, checker.handleRequest)
-	host.Handle(loop, checker.handleProofResponse)
+	tracker := &headTracker{
+		loop: loop, signer: config.Signer, store: store, engine: n.engine, marker: n.voteLoss.marker, follower: n.follower,
+		peerAddress: config.PeerAddress, isPeerConnected: config.IsPeerConnected, subscribers: map[protocol.ValidatorID]simplex.Position{},
+	}
+	n.headPoller = newHeadPoller(&config, tracker, n.voteLoss, n.application.HasDuplicate)
+	n.application.voteLoss, n.application.headPoller, n.application.onRenewal = n.voteLoss, n.headPoller, tracker.observeLease
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
 	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, headPoller: n.headPoller, onWait: config.OnWait}
-	n.headPoller.isStalled = n.stalls.isStalled
 	n.hints = newHintExchange(&config, store, n.stalls.isStalled)
 	n.follower.onWalk = n.hints.requestHints
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower,
-		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: checker.correctReports,
+		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: tracker.notifySubscribers,
 	}
 	assembler := newAssembler(n.importer)
 	host.Handle(loop, assembler.handleResponse)
@@ -150,7 +143,6 @@ func (n *Node) Start() {
 	n.observeHead()
 	n.follower.observeProgress()
 	n.importer.isStarted = true
-	n.application.awaitJoiners()
 	n.updateProbes()
 	host.Repeat(n.loop, leaseInterval, func() {
 		n.returnGuard.checkPause()
@@ -212,10 +204,6 @@ func (n *Node) ObserveLaterEpoch(state *rootchain.State) {
 	n.follower.laterSources, n.follower.walkIndex = *newSourceList(state, n.self), 0
 }
 
-// SetLookupPending states whether a lookup may still call ObserveLaterEpoch. This validator's checks of all validators
-// wait for it as for a silent validator.
-func (n *Node) SetLookupPending(isPending bool) { n.application.isLookupPending = isPending }
-
 // HasLostVotes reports whether the vote log may lack a vote that can still matter (S6).
 func (n *Node) HasLostVotes() bool { return !n.voteLoss.IsComplete }
 
@@ -270,6 +258,7 @@ func (n *Node) commitCheckpoint(next finalState) {
 func (n *Node) announceState(final finalState) {
 	if n.syncedHeight == 0 && n.engine.IsCaughtUp() {
 		n.syncedHeight, n.application.own.HasCaughtUp = final.state.Height, true
+		n.follower.pollIndex = 0 // The polls of a halted root say nothing about its sources.
 		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
 	}
 	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight}
@@ -288,6 +277,7 @@ func (n *Node) startEpoch() {
 	opening := n.store.opening.state
 	n.loop.KeepConnected("root relays", listConnectedRelays(opening.Assignment, n.self))
 	n.application.renewLease()
+	n.headPoller.collectors = listHeadCollectors(opening)
 	n.engine.StartEpoch(buildEpochConfig(opening, n.self, n.voteLoss.marker))
 }
 
@@ -301,7 +291,7 @@ func (n *Node) observeHead() {
 	if !n.voteLoss.IsComplete && n.engine.HasPassedHorizon() {
 		n.voteLoss.endLoss()
 	}
-	n.headPoller.releaseConnections()
+	n.headPoller.observeHead()
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)
 	n.application.conflicts.submitConflicts(state, protocol.MaxBlockOperations-1-len(n.submitter.pending.Operations))

@@ -10,6 +10,19 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// ResumePermit is the operator's statement that no validator has a final block above Height. At that height, it
+// replaces the head votes of Excluded.
+type ResumePermit struct {
+	Height   protocol.RootHeight
+	Excluded []protocol.ValidatorID
+}
+
+// Code implements codec.Value.
+func (p *ResumePermit) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Height)
+	codec.UintList(c, &p.Excluded, protocol.MaxValidators)
+}
+
 // permitFile names the file into which it was written, so that a copy is invalid.
 type permitFile struct {
 	ResumePermit

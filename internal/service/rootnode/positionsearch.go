@@ -7,35 +7,47 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// positionSearch is a head check that new blocks do not end, so a replayed prefix cannot shorten the wait for a holder.
+// positionSearch asks every validator for later blocks while views advance, when no position can be signed. New blocks do
+// not end it, so a replayed prefix cannot shorten the wait for a holder.
 type positionSearch struct {
-	nonce    uint64
-	pending  []protocol.ValidatorID
+	nonce protocol.Hash
+	wait  peerWait
+	// claims holds the first answer of each validator, because a running chain keeps later ones ahead.
+	claims   map[protocol.ValidatorID]simplex.Position
 	onResult func(simplex.Position)
 }
 
+// recordAnswer accepts a nil receiver.
+func (s *positionSearch) recordAnswer(from protocol.ValidatorID, answer headSubject) {
+	if s != nil && answer.NonceRoot == s.nonce {
+		if _, hasAnswered := s.claims[from]; !hasAnswered {
+			s.claims[from] = answer.Position
+		}
+	}
+}
+
 // FindLatestPosition implements rootengine.Application.
-func (c *headChecker) FindLatestPosition(onResult func(simplex.Position)) {
-	c.search = &positionSearch{c.poller.loop.Random().Uint64() | 1, c.listValidators(), onResult}
-	c.sendSearchQueries(c.search, headCheckRounds)
+func (p *headPoller) FindLatestPosition(onResult func(simplex.Position)) {
+	wait := newPeerWait(p.loop.Elapsed(), p.getKnownPosition(), p.getRound(), listPolledValidators(p.store.head.state))
+	p.search = &positionSearch{p.drawNonce(), wait, map[protocol.ValidatorID]simplex.Position{}, onResult}
+	p.runSearch(p.search)
 }
 
-// sendSearchQueries repeats the query in each of roundCount rounds, while a validator is pending.
-func (c *headChecker) sendSearchQueries(search *positionSearch, roundCount int) {
-	switch p := c.poller; {
-	case search != c.search:
-	case roundCount == 0 || len(search.pending) == 0:
-		c.search = nil
-		search.onResult(p.getKnownPosition())
-	default:
-		p.loop.Send(&headQuery{Nonce: search.nonce}, slices.Clone(search.pending)...)
-		p.loop.After(p.store.head.state.Parameters.RootInterval, func() { c.sendSearchQueries(search, roundCount-1) })
+// runSearch treats the claim of a later block like silence, until its evidence has raised the known position.
+func (p *headPoller) runSearch(search *positionSearch) {
+	if search != p.search {
+		return
 	}
-}
-
-// handleSearchReport treats the claim of a later block like silence, until a proof has raised the known position.
-func (c *headChecker) handleSearchReport(from protocol.ValidatorID, report *headReport) {
-	if search := c.search; search != nil && report.Nonce == search.nonce && !c.poller.getKnownPosition().IsBefore(report.Position) {
-		search.pending = slices.DeleteFunc(search.pending, func(id protocol.ValidatorID) bool { return id == from })
+	position := p.getKnownPosition()
+	search.wait.pending = slices.DeleteFunc(search.wait.pending, func(id protocol.ValidatorID) bool {
+		claim, hasAnswered := search.claims[id]
+		return hasAnswered && !position.IsBefore(claim)
+	})
+	if p.engine.IsCaughtUp() || search.wait.isOver(p.loop.Elapsed(), p.isConnected) {
+		p.search = nil
+		search.onResult(position)
+		return
 	}
+	p.loop.Send(&headQuery{headSubject{search.nonce, position}}, slices.Clone(search.wait.pending)...)
+	p.loop.After(p.getRetryInterval(), func() { p.runSearch(search) })
 }

@@ -67,7 +67,7 @@ func TestS6ReplayedBlocksCannotSkipTheHeadCheck(t *testing.T) {
 	}
 }
 
-// The checkers start first, and a faulty member sends them the proof of an earlier halt. The holder starts before the quorum.
+// The collectors start first, and a faulty member makes them poll. The holder starts before the quorum.
 func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 	t.Parallel()
 	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
@@ -81,12 +81,13 @@ func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 		root := reverted[0].node.store.head.state.Assignment.Root
 		faulty := c.validators[root.Members[0]]
 		position := faulty.node.engine.GetNotarizedPosition()
-		halt := simplex.PollResult{Subject: simplex.PollSubject{Epoch: position.Epoch, View: position.View + simplex.PollViews}, IsBlocked: true}
-		halt.Votes = c.Sign(root, halt.Subject.GetMessage(c.head.Network, true))
-		for _, checker := range faulty.node.engine.ListHeadCheckers() {
-			c.world.SendMessage(faulty.id, checker, &checkRequest{1, position, halt})
+		for range 10 {
+			for _, collector := range faulty.node.headPoller.collectors {
+				c.world.SendMessage(faulty.id, collector, &headRequest{protocol.Hash{1}, position})
+			}
+			c.world.RunFor(500 * time.Millisecond)
 		}
-		c.world.RunFor(5 * time.Second)
+		require.Positive(t, c.world.GetTraffic(faulty.id, kindHeadResult).ReceivedMessages)
 		require.Empty(t, c.world.GetHandlerErrors())
 		c.startValidators(holder)
 		c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
@@ -109,8 +110,7 @@ func TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink(t *testing.
 	t.Parallel()
 	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
 		c, holder := revertAllButOneFollower(t, seed, lag)
-		c.world.SetOutboundOnly([]protocol.ValidatorID{holder.id})
-		c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == holder.id && packet.Kind == kindHeadQuery })
+		c.hideFromCollectors(holder)
 		holder.interceptResponse = func(send func()) { c.world.After(6*time.Second, send) }
 		c.world.RunFor(5 * time.Second)
 		c.startValidators(c.listOthers(holder)...)

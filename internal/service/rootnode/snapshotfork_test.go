@@ -12,7 +12,6 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
@@ -104,19 +103,10 @@ func TestS6RevertedQuorumWaitsForTheDialOfAJoiner(t *testing.T) {
 	requireOneChain(t, prepareRevertWithJoiner(10*time.Second, time.Second))
 }
 
-// The snapshots are younger than minJoinDuration.
+// The snapshots are about 4 s old, so the clocks show an ordinary reboot.
 func TestS6QuickRevertWaitsForTheDialOfAJoiner(t *testing.T) {
 	t.Parallel()
-	c, restartValidators := prepareRevertWithJoiner(time.Second, time.Second)(t, 1, true)
-	lostHeight, forkHeight := c.head.Height, protocol.RootHeight(0)
-	c.interceptUpdate = func(update *rootchain.Update) {
-		if state := update.State; forkHeight == 0 && state.BlockHash != c.updates[state.Height].State.BlockHash {
-			forkHeight = state.Height
-		}
-	}
-	restartValidators()
-	c.world.RunUntil(func() bool { return forkHeight != 0 || c.head.Height > lostHeight }, 30*time.Second)
-	knownbug.Expect(t, "K1", func(t testing.TB) { require.Zero(t, forkHeight, "height with two final blocks") })
+	requireOneChain(t, prepareRevertWithJoiner(time.Second, time.Second))
 }
 
 // startLargeCluster returns early in epoch 1. The network is so large that a member rarely asks the holder for blocks by chance.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -191,26 +190,23 @@ func TestS6OwnVoteInACertificateRevealsASnapshot(t *testing.T) {
 	}
 }
 
-// No validator has a later block, so this run equals one with a power loss at the time of the snapshots.
-func TestS6SnapshotsOfAQuorumKeepFinalBlocks(t *testing.T) {
+// Each validator in turn is the only one without a revert. If it were reverted too, the run would equal one with a
+// power loss at the time of the snapshots (journal/head-poll.md).
+func TestS6SnapshotsOfAllButOneValidatorKeepFinalBlocks(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	var snapshots []*testValidator
-	for _, v := range c.validators {
-		snapshots = append(snapshots, &testValidator{id: v.id, fs: v.fs.Clone(), keyFS: v.keyFS.Clone(), fileIDs: maps.Clone(v.fileIDs)})
+	for id := range testValidatorCount {
+		t.Run(fmt.Sprint("holder ", id), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			holder := c.validators[id]
+			revert := takeSnapshots(c.listOthers(holder))
+			c.world.RunFor(3 * time.Second)
+			c.stopAtHead(holder)
+			revert()
+			c.startValidators(c.validators...)
+			c.waitUntilSynced(10 * time.Second) // checkUpdate compares each block with the first of its height.
+		})
 	}
-	head, updates := c.head, maps.Clone(c.updates)
-	c.world.RunFor(3 * time.Second)
-	expected := c.head
-	c.crashValidators(c.validators...)
-	c.validators, c.head, c.updates = snapshots, head, updates
-	c.startValidators(snapshots...)
-	c.world.RunFor(10 * time.Second)
-	knownbug.Expect(t, "K1", func(t testing.TB) {
-		if update := c.updates[expected.Height]; update != nil {
-			require.Equal(t, expected.BlockHash, update.State.BlockHash)
-		}
-	})
 }
 
 func TestL8RestoredQuorumReachesOutboundOnlyValidators(t *testing.T) {

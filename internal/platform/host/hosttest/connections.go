@@ -16,6 +16,8 @@ type connections struct {
 	// closeTimes is indexed by incarnation, because a restart closes a node's connections.
 	closeTimes map[*Node]time.Duration
 	isDialable map[protocol.ValidatorID]bool
+	// isCutOff holds the recipients whose latest packet had no connection or a BlockedLink.
+	isCutOff map[protocol.ValidatorID]bool
 }
 
 // SetOutboundOnly makes ids refuse connections. Each then receives packets only from the other validators
@@ -24,6 +26,18 @@ func (w *World) SetOutboundOnly(ids []protocol.ValidatorID) { w.outboundOnly = i
 
 // SetDialable exempts this node's dials of id from SetOutboundOnly, as if it had learned a new address.
 func (n *Node) SetDialable(id protocol.ValidatorID, isDialable bool) { n.isDialable[id] = isDialable }
+
+// IsConnected reports whether validator id runs or is paused, and this node's latest packet to it was not cut off.
+func (n *Node) IsConnected(id protocol.ValidatorID) bool {
+	peer := n.world.nodes[id]
+	return peer != nil && peer.IsRunning() && !n.isCutOff[id]
+}
+
+func (w *World) recordCutOff(packet Packet, isCutOff bool) {
+	if sender := w.nodes[packet.From]; sender != nil && sender.isCutOff[packet.To] != isCutOff {
+		sender.isCutOff[packet.To] = isCutOff
+	}
+}
 
 func (w *World) canDial(from, to protocol.ValidatorID) bool {
 	return !slices.Contains(w.outboundOnly, to) || w.nodes[from] != nil && w.nodes[from].isDialable[to]

@@ -103,6 +103,7 @@ func (w *World) SendPacket(packet Packet) {
 		return
 	}
 	if !w.openConnection(packet.From, packet.To) {
+		w.recordCutOff(packet, true)
 		return
 	}
 	sent := &w.getCounters(packet.From)[packet.Kind]
@@ -112,6 +113,7 @@ func (w *World) SendPacket(packet Packet) {
 	if w.getLink != nil {
 		link = w.getLink(packet)
 	}
+	w.recordCutOff(packet, link == BlockedLink())
 	if w.random.IntN(100) < link.LossPercent {
 		return
 	}

@@ -36,7 +36,7 @@ func (w *World) StartNode(id protocol.ValidatorID) *Node {
 		id:          id,
 		startTime:   w.elapsed,
 		logger:      w.logger.With("validator", id),
-		connections: connections{map[string][]protocol.ValidatorID{}, map[*Node]time.Duration{}, map[protocol.ValidatorID]bool{}},
+		connections: connections{map[string][]protocol.ValidatorID{}, map[*Node]time.Duration{}, map[protocol.ValidatorID]bool{}, map[protocol.ValidatorID]bool{}},
 		handlers:    map[host.Kind]host.Handler{},
 	}
 	return w.nodes[id]

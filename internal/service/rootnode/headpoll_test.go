@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -42,14 +41,15 @@ func runForSeedsAndLags(t *testing.T, run func(t *testing.T, seed uint64, lag ti
 	}
 }
 
-// A fifth of the root, which are all regular collectors, confirms its head without a query.
+// A fifth of the root, which are all collectors, sends results without the holder.
 func TestS6FaultyCollectorsCannotSkipTheHeadCheck(t *testing.T) {
 	t.Parallel()
 	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
 		c, holder := revertAllButOneFollower(t, seed, lag)
 		reverted := c.listOthers(holder)
 		c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-			if packet.From == holder.id && packet.Kind == KindLeaseRenewal { // Its relays are faulty too.
+			if packet.From == holder.id && packet.Kind == KindLeaseRenewal || // Its relays are faulty too.
+				packet.To == holder.id && c.validators[packet.From].omitted != nil {
 				return hosttest.BlockedLink()
 			}
 			if packet.From == holder.id || packet.To == holder.id {
@@ -62,22 +62,30 @@ func TestS6FaultyCollectorsCannotSkipTheHeadCheck(t *testing.T) {
 		c.waitUntil("the engines start", testRound, func() bool {
 			return !slices.ContainsFunc(reverted, func(v *testValidator) bool { return !v.node.engine.IsStarted() })
 		})
-		root := reverted[0].node.store.head.state.Assignment.Root
-		for _, id := range c.validators[root.Members[0]].node.engine.GetUpcomingLeaders(5) {
-			faulty := c.validators[id].node
-			faulty.application.validatorCheck.position, faulty.application.validatorCheck.confirmationEnd = faulty.engine.GetNotarizedPosition(), time.Hour
+		for _, id := range reverted[0].node.headPoller.collectors[:5] {
+			c.validators[id].omitted = []protocol.ValidatorID{holder.id}
 		}
 		c.waitUntilSynced(30 * time.Second)
 	})
 }
 
-// No checker can dial the holder, so only its own requests for blocks show its height.
+// hideFromCollectors makes holder outbound-only. No collector can query it or waits for it, until that collector has its blocks.
+func (c *cluster) hideFromCollectors(holder *testValidator) {
+	c.world.SetOutboundOnly([]protocol.ValidatorID{holder.id})
+	for _, v := range c.listOthers(holder) {
+		v.omitted = []protocol.ValidatorID{holder.id}
+	}
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		return packet.To == holder.id && packet.Kind == kindHeadQuery && c.validators[packet.From].node.store.head.state.Height < holder.last.State.Height
+	})
+}
+
+// No collector can dial the holder, so only its own requests for blocks show its height.
 func TestS6RevertedQuorumContinuesTheChainOfAnOutboundOnlyValidator(t *testing.T) {
 	t.Parallel()
 	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
 		c, holder := revertAllButOneFollower(t, seed, lag)
-		c.world.SetOutboundOnly([]protocol.ValidatorID{holder.id})
-		c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == holder.id && packet.Kind == kindHeadQuery })
+		c.hideFromCollectors(holder)
 		c.world.RunFor(5 * time.Second)
 		c.startValidators(c.listOthers(holder)...)
 		c.waitUntilSynced(30 * time.Second)
@@ -101,7 +109,7 @@ func startClusterWithAbsentChecker(t *testing.T, seed uint64) (*cluster, *testVa
 	parameters := protocol.DefaultParameters(validatorCount, 1, time.Minute)
 	parameters.RootSize = validatorCount
 	c := startClusterOf(t, seed, rootchaintest.NewNetwork(seed, validatorCount, parameters))
-	absent := c.validators[c.validators[0].node.engine.ListHeadCheckers()[2]]
+	absent := c.validators[c.validators[0].node.engine.GetUpcomingLeaders(3)[2]]
 	c.crashValidators(absent)
 	c.world.RunFor(2*time.Second + time.Duration(c.world.Random().Int64N(int64(time.Second))))
 	return c, absent
@@ -110,7 +118,7 @@ func startClusterWithAbsentChecker(t *testing.T, seed uint64) (*cluster, *testVa
 // The members start 50 ms apart, so the first poll of each collector lacks the nonces of the later ones.
 func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 	t.Parallel()
-	const checkDuration = (headCheckRounds + checkerReportRounds) * testRound
+	const checkDuration = dialTimeout + 2*testRound
 	for seed := range uint64(10) {
 		for _, restartedCount := range []int{5, 9} {
 			t.Run(fmt.Sprintf("seed %d, %d restarted", seed, restartedCount), func(t *testing.T) {
@@ -126,17 +134,16 @@ func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 				startTime, startTimestamp := c.world.Elapsed(), c.world.Now()
 				c.waitUntil("a new block is final", 30*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
 				haltDuration := c.world.Elapsed() - startTime
-				require.GreaterOrEqual(t, haltDuration, headCheckRounds*testRound, "a holder of a later block gets the whole timeout")
+				require.GreaterOrEqual(t, haltDuration, dialTimeout, "a holder of a later block gets the whole timeout")
 				require.Less(t, haltDuration, checkDuration+5*testRound)
 			})
 		}
 	}
 }
 
-// The limit is the longest halt without head checks, rounded up.
-func TestRestartedQuorumResumesWithoutWaitingForAnAbsentMember(t *testing.T) {
+// Every restart of a quorum waits for the dials of unregistered holders. The wait for an absent member overlaps with that.
+func TestAbsentMemberAddsLittleToTheRestartOfAQuorum(t *testing.T) {
 	t.Parallel()
-	const resumeLimit = 2 * time.Second
 	measureHalt := func(isAbsent bool) time.Duration {
 		c, absent := startClusterWithAbsentChecker(t, 0)
 		c.crashValidators(c.listOthers(absent)...)
@@ -148,9 +155,8 @@ func TestRestartedQuorumResumesWithoutWaitingForAnAbsentMember(t *testing.T) {
 		c.waitUntil("a new block is final", 30*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
 		return c.world.Elapsed() - startTime
 	}
-	require.Less(t, measureHalt(false), resumeLimit)
-	haltDuration := measureHalt(true)
-	knownbug.Expect(t, "operator-9", func(t testing.TB) { require.Less(t, haltDuration, resumeLimit) })
+	require.Less(t, measureHalt(false), dialTimeout+testRound)
+	require.Less(t, measureHalt(true), dialTimeout+3*testRound)
 }
 
 // A restarted member catches up before its abstention ends, so readiness must wait for both.
@@ -172,19 +178,17 @@ func TestRollingRestartWithAnAbsentMemberDoesNotHaltTheRoot(t *testing.T) {
 	}
 }
 
-func TestS6HeadCheckWaitsForAPendingLookupUntilItsTimeout(t *testing.T) {
+// A lookup through bootstrap_urls and the dial of an unregistered holder get this time, whatever the age of the head.
+func TestS6RestartWaitsForTheDialTimeoutAlthoughEveryValidatorAnswers(t *testing.T) {
 	t.Parallel()
-	for _, isPending := range []bool{false, true} {
-		c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, time.Minute)))
+	for _, downtime := range []time.Duration{0, 5 * time.Second, time.Minute} {
+		c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, time.Hour)))
 		c.world.RunFor(2 * time.Second)
 		c.crashValidators(c.validators...)
-		c.world.RunFor(5 * time.Second)
+		c.world.RunFor(downtime)
 		c.startValidators(c.validators...)
-		for _, v := range c.validators {
-			v.node.SetLookupPending(isPending)
-		}
 		startTime, startTimestamp := c.world.Elapsed(), c.world.Now()
 		c.waitUntil("a new block is final", 4*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
-		require.Equal(t, isPending, c.world.Elapsed()-startTime >= headCheckRounds*testRound)
+		require.GreaterOrEqual(t, c.world.Elapsed()-startTime, 2*time.Second)
 	}
 }

@@ -1,0 +1,101 @@
+package rootnode
+
+import (
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/merkle"
+	"github.com/salvora/salvora/protocol"
+)
+
+// headSubject states that the signer knew of no notarized block after Position once the nonces were drawn.
+type headSubject struct {
+	NonceRoot protocol.Hash // Of the list tree of the nonces.
+	Position  simplex.Position
+}
+
+// Code implements codec.Value.
+func (s *headSubject) Code(c *codec.Codec) {
+	s.NonceRoot.Code(c)
+	s.Position.Code(c)
+}
+
+// headRequest asks a collector for a headResult that covers Nonce.
+type headRequest struct {
+	Nonce    protocol.Hash
+	Position simplex.Position // The sender's.
+}
+
+// Kind implements host.Message.
+func (*headRequest) Kind() host.Kind { return kindHeadRequest }
+
+// Code implements codec.Value.
+func (r *headRequest) Code(c *codec.Codec) {
+	r.Nonce.Code(c)
+	r.Position.Code(c)
+}
+
+// headQuery asks any validator for a headVote. It gets a headReport if the validator is ahead, or sees the chain run.
+type headQuery struct{ headSubject }
+
+// Kind implements host.Message.
+func (*headQuery) Kind() host.Kind { return kindHeadQuery }
+
+// headVote is the sender's signature of the subject with NonceRoot.
+type headVote struct {
+	NonceRoot protocol.Hash
+	Signature crypto.BLSSignature
+}
+
+// Kind implements host.Message.
+func (*headVote) Kind() host.Kind { return kindHeadVote }
+
+// Code implements codec.Value.
+func (v *headVote) Code(c *codec.Codec) {
+	v.NonceRoot.Code(c)
+	v.Signature.Code(c)
+}
+
+// headReport has the NonceRoot of a query, and the sender's own, unproved position.
+type headReport struct{ headSubject }
+
+// Kind implements host.Message.
+func (*headReport) Kind() host.Kind { return kindHeadReport }
+
+// headResult ends a collector's wait for the validators.
+type headResult struct {
+	Subject headSubject
+	Path    merkle.Path // From the recipient's nonce to Subject.NonceRoot.
+	// Votes has a bit for each validator ID.
+	Votes protocol.Certificate
+	// Ahead lists some validators that claim a later block. It is unproved, and serves only the operator.
+	Ahead []protocol.ValidatorID
+}
+
+// Kind implements host.Message.
+func (*headResult) Kind() host.Kind { return kindHeadResult }
+
+// Code implements codec.Value.
+func (r *headResult) Code(c *codec.Codec) {
+	r.Subject.Code(c)
+	r.Path.Code(c)
+	c.Bytes((*[]byte)(&r.Votes.Signers), (protocol.MaxValidators+7)/8)
+	r.Votes.Signature.Code(c)
+	codec.UintList(c, &r.Ahead, maxListedValidators)
+}
+
+// proofRequest asks for the newest finality proof of Epoch. A proof is small, whereas a holder with a slow uplink may
+// need long to send its blocks.
+type proofRequest struct{ Epoch protocol.Epoch }
+
+// Kind implements host.Message.
+func (*proofRequest) Kind() host.Kind { return kindProofRequest }
+
+// Code implements codec.Value.
+func (r *proofRequest) Code(c *codec.Codec) { codec.Uint(c, &r.Epoch) }
+
+type proofResponse struct{ protocol.RootProof }
+
+// Kind implements host.Message.
+func (*proofResponse) Kind() host.Kind { return kindProofResponse }

@@ -1,0 +1,105 @@
+package rootnode
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// headCollectorCount makes it improbable that no collector is both honest and online.
+	headCollectorCount = 17
+	// dialTimeout is the time for a connection to open in either direction, and to deliver a proof. The transport repeats a
+	// failed dial within 1 s.
+	dialTimeout = 2 * time.Second
+	// answerTimeout is the time for a connected validator to answer. It bounds the delay that a faulty one causes.
+	answerTimeout = 30 * time.Second
+	// firstStartRounds replaces both timeouts at genesis, where the operators have stated that no block exists.
+	firstStartRounds = 2
+)
+
+// peerWait is the rule by which a requester waits for the collectors, and a collector for the validators. Its times
+// count from the start of this process.
+type peerWait struct {
+	startTime                  time.Duration
+	dialTimeout, answerTimeout time.Duration
+	pending                    []protocol.ValidatorID
+}
+
+func newPeerWait(startTime time.Duration, position simplex.Position, round time.Duration, peers []protocol.ValidatorID) peerWait {
+	if position == (simplex.Position{}) {
+		return peerWait{startTime, firstStartRounds * round, firstStartRounds * round, peers}
+	}
+	return peerWait{startTime, dialTimeout, answerTimeout, peers}
+}
+
+func (w *peerWait) recordAnswer(peer protocol.ValidatorID) {
+	w.pending = slices.DeleteFunc(w.pending, func(id protocol.ValidatorID) bool { return id == peer })
+}
+
+// isOver is false in the first dialTimeout of a process even if every peer has answered. A reverted registry lacks the
+// validators that joined later, so they must dial this one.
+func (w *peerWait) isOver(now time.Duration, isConnected func(protocol.ValidatorID) bool) bool {
+	if len(w.pending) == 0 {
+		return now >= w.dialTimeout
+	}
+	waitTime := now - w.startTime
+	return waitTime >= w.answerTimeout || waitTime >= w.dialTimeout && !slices.ContainsFunc(w.pending, isConnected)
+}
+
+// hasHeadQuorum reports whether enough validators have confirmed a head. missing are those that have not.
+//
+// An intact member needs over two thirds of the seats, which a faulty fifth cannot withhold. If a quorum has lost its
+// votes, any single validator may hold the only copy of the last final block, so such a member needs all.
+func hasHeadQuorum(missing []protocol.ValidatorID, seatCount int, isSeated func(protocol.ValidatorID) bool, hasLostVotes bool) bool {
+	if hasLostVotes {
+		return len(missing) == 0
+	}
+	confirmedCount := seatCount
+	for _, id := range missing {
+		if isSeated(id) {
+			confirmedCount--
+		}
+	}
+	return confirmedCount >= protocol.RootQuorum(seatCount)
+}
+
+// listPolledValidators includes the validators without a seat, because they hold blocks too.
+func listPolledValidators(state *rootchain.State) (validators []protocol.ValidatorID) {
+	for id := range protocol.ValidatorID(len(state.Validators)) {
+		if !rootchain.IsRevoked(state, id) {
+			validators = append(validators, id)
+		}
+	}
+	return validators
+}
+
+// buildRegistryCommittee gives each validator the seat of its ID.
+func buildRegistryCommittee(state *rootchain.State) *protocol.Committee {
+	committee := new(protocol.Committee)
+	for id := range protocol.ValidatorID(len(state.Validators)) {
+		committee.Members, committee.Keys = append(committee.Members, id), append(committee.Keys, state.Validators[id].VotingKey)
+	}
+	return committee
+}
+
+// listHeadCollectors returns the first distinct root members with a peer address, in the order of the leaders. opening
+// is the state that opened the epoch, so validators at different heights agree.
+func listHeadCollectors(opening *rootchain.State) (collectors []protocol.ValidatorID) {
+	for _, id := range slices.Concat(opening.Assignment.RootLeaders, opening.Assignment.Root.Members) {
+		if len(collectors) < headCollectorCount && opening.Validators[id].PeerAddress != "" && !slices.Contains(collectors, id) {
+			collectors = append(collectors, id)
+		}
+	}
+	return collectors
+}
+
+// getSpareCollector rotates with the wall clock, so that a poll ends although every regular collector is faulty or
+// offline. Nobody waits for it, so a wrong clock delays nothing.
+func getSpareCollector(opening *rootchain.State, now protocol.Timestamp) protocol.ValidatorID {
+	members := opening.Assignment.Root.Members
+	return members[uint64(now)/uint64(2*answerTimeout.Milliseconds())%uint64(len(members))]
+}

@@ -1,0 +1,173 @@
+package rootnode
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/merkle"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// restoreWithoutNonMember wipes every validator but one member and absent, a non-member that stays stopped.
+func (c *cluster) restoreWithoutNonMember() (restored []*testValidator, absent *testValidator) {
+	c.runEpochs(1)
+	c.world.RunFor(2 * time.Second) // The markers record the epoch.
+	survivor, absent := c.findValidator(true), c.findValidator(false)
+	c.stopAtHead(survivor)
+	restored = c.listOthers(survivor, absent)
+	for _, v := range restored {
+		v.fs, v.isRestored = storagetest.NewMemoryFS(), true
+	}
+	c.startValidators(c.listOthers(absent)...)
+	c.requireHalt(restored)
+	return restored, absent
+}
+
+func TestS6CollectorCannotForgeOrReplayAVote(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	restored, absent := c.restoreWithoutNonMember()
+	member := restored[slices.IndexFunc(restored, func(v *testValidator) bool { return c.head.Assignment.Root.HasMember(v.id) })]
+	poller, collector := member.node.headPoller, c.listOthers(member, absent)[0]
+	request, later := poller.poll.request, simplex.Position{Epoch: c.head.Epoch + 1}
+	signResult := func(signer protocol.ValidatorID, nonce protocol.Hash, position simplex.Position) *headResult {
+		tree := merkle.NewTree([]protocol.Hash{nonce})
+		result := &headResult{Subject: headSubject{tree.Root(), position}, Path: tree.Prove(0)}
+		result.Votes = protocol.Certificate{Signers: protocol.NewBitmap(64), Signature: c.NewSigner(signer).SignHeadVote(tree.Root(), position.Epoch, position.View)}
+		result.Votes.Signers.Set(int(absent.id))
+		return result
+	}
+	valid := signResult(absent.id, request.Nonce, request.Position)
+	lowered := signResult(absent.id, request.Nonce, later)
+	lowered.Subject.Position = request.Position
+	renewed := signResult(absent.id, protocol.Hash{1}, request.Position)
+	renewed.Subject = valid.Subject
+	extended := signResult(absent.id, request.Nonce, request.Position)
+	extended.Votes.Signers.Set(testValidatorCount)
+	for name, test := range map[string]struct {
+		result   *headResult
+		isForged bool
+	}{
+		"other signer":        {signResult(collector.id, request.Nonce, request.Position), true},
+		"other nonce":         {signResult(absent.id, protocol.Hash{1}, request.Position), false},
+		"later position":      {signResult(absent.id, request.Nonce, later), false},
+		"altered position":    {lowered, true},
+		"altered nonce":       {renewed, true},
+		"unregistered signer": {extended, false},
+	} {
+		require.Equal(t, test.isForged, poller.handleResult(collector.id, test.result) != nil, name)
+		require.True(t, member.node.HasLostVotes(), name)
+	}
+	require.NoError(t, poller.handleResult(collector.id, valid))
+	require.False(t, member.node.HasLostVotes())
+}
+
+// The blocks reach the paused validator's queue after the queries.
+func TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	paused, collector := c.findValidator(false), c.findValidator(true)
+	c.world.RunFor(time.Second)
+	firstVoteCount := c.world.GetTraffic(paused.id, kindHeadVote).SentMessages
+	paused.process.Pause()
+	c.world.SendMessage(collector.id, paused.id, &headQuery{headSubject{Position: paused.node.headPoller.getKnownPosition()}})
+	height := paused.last.State.Height
+	c.world.RunFor(2 * time.Second)
+	c.replayBlock(height+1, collector, []*testValidator{paused})
+	c.crashValidators(c.listOthers(paused)...)
+	c.world.RunFor(time.Second)
+	paused.process.Resume()
+	c.world.RunFor(time.Second)
+	require.Greater(t, paused.node.store.head.state.Height, height)
+	require.Equal(t, firstVoteCount, c.world.GetTraffic(paused.id, kindHeadVote).SentMessages)
+}
+
+// An inbox is fair by sender, so a flood that honest validators pass on would delay their own votes.
+func TestL7FloodOfHeadMessagesCostsBoundedWork(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	members := c.head.Assignment.Root.Members
+	faulty, target, follower := members[0], members[1], c.findValidator(false).id
+	// countReactions returns the number of messages of kind that target sends in the two rounds after a flood.
+	countReactions := func(kind host.Kind, from protocol.ValidatorID, newMessage func(nonce protocol.Hash) host.Message) int {
+		previousCount := c.world.GetTraffic(target, kind).SentMessages
+		for index := range byte(100) {
+			c.world.SendMessage(from, target, newMessage(protocol.Hash{index}))
+		}
+		c.world.RunFor(2*testRound - time.Millisecond)
+		return c.world.GetTraffic(target, kind).SentMessages - previousCount
+	}
+	newQuery := func(nonce protocol.Hash) host.Message {
+		return &headQuery{headSubject{nonce, simplex.Position{Epoch: 9}}}
+	}
+	newRequest := func(nonce protocol.Hash) host.Message { return &headRequest{Nonce: nonce} }
+	c.world.RunFor(time.Second)
+	require.Zero(t, countReactions(kindHeadVote, faulty, newQuery), "the chain runs")
+	require.Zero(t, countReactions(kindHeadQuery, faulty, newRequest), "the chain runs")
+	for _, id := range members[4:] {
+		c.crashValidators(c.validators[id])
+	}
+	c.world.RunFor(4 * time.Second)
+	for _, from := range []protocol.ValidatorID{faulty, follower} {
+		require.Equal(t, maxVotesPerCollector, countReactions(kindHeadVote, from, newQuery))
+	}
+	require.Equal(t, testValidatorCount-1, countReactions(kindHeadQuery, faulty, newRequest), "one batch")
+}
+
+func TestL8RestoredOutboundOnlyMembersReachEachOther(t *testing.T) {
+	t.Parallel()
+	const validatorCount = 48
+	parameters := protocol.DefaultParameters(validatorCount, 2, 10*time.Minute)
+	parameters.RootSize = 34
+	network := rootchaintest.NewNetwork(1, validatorCount, parameters)
+	for id := range validatorCount / 2 {
+		network.Genesis.Validators[id].PeerAddress = ""
+	}
+	c := startClusterOf(t, 1, network)
+	c.world.RunFor(2 * time.Second)
+	restored := c.validators[validatorCount/8 : validatorCount*3/4]
+	for _, v := range restored {
+		v.fs, v.isRestored = storagetest.NewMemoryFS(), true
+	}
+	c.startValidators(restored...)
+	c.waitUntilSynced(20 * time.Second)
+}
+
+// The absent validator's marker stands for that of a joiner which has run before.
+func TestS6JoinerReportsOnlyWithoutRootDataAndCountsItsMarker(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []string{"direct", "outbound-only", "later epoch"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			restored, absent := c.restoreWithoutNonMember()
+			signer := c.NewSigner(absent.id)
+			reporter, err := NewJoinerReporter(c.head.Network, signer, testRound, absent.fs, absent.keyFS)
+			require.NoError(t, err)
+			require.Nil(t, reporter)
+			reporter, err = NewJoinerReporter(c.head.Network, signer, testRound, storagetest.NewMemoryFS(), absent.keyFS)
+			require.NoError(t, err)
+			require.Equal(t, c.head.Epoch, reporter.position.Epoch)
+
+			loop := c.world.StartNode(absent.id).NewLoop()
+			reporter.RegisterHandlers(loop)
+			switch mode {
+			case "outbound-only":
+				c.world.SetOutboundOnly([]protocol.ValidatorID{absent.id})
+				loop.KeepConnected("collector", []protocol.ValidatorID{c.findValidator(true).id})
+			case "later epoch":
+				reporter.ObserveEpoch(c.head.Epoch + 1)
+				c.requireHalt(restored)
+				return
+			}
+			c.waitUntilSynced(30 * time.Second)
+		})
+	}
+}
