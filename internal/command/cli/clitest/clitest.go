@@ -19,6 +19,10 @@ func RunTestsOrMain(m *testing.M, main func()) {
 	if os.Getenv(runMainVariable) != "" {
 		main()
 	}
+	// cluster.Start runs this executable too. Without the variable, each child would run all tests, and so start more children.
+	if err := os.Setenv(runMainVariable, "1"); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
@@ -27,7 +31,7 @@ func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	command := exec.Command(executable, arguments...)
-	command.Env = append(os.Environ(), runMainVariable+"=1")
+	command.Env = os.Environ()
 	return command
 }
 
