@@ -25,6 +25,8 @@ type headCollector struct {
 	// ahead holds the validators whose latest answer claimed a later block.
 	ahead     map[protocol.ValidatorID]bool
 	isTicking bool
+	// dialTime is the time since which some batch has been open.
+	dialTime time.Duration
 }
 
 type collectedRequest struct {
@@ -82,6 +84,9 @@ func (c *headCollector) runTick() {
 			isRequested[request.batch] = true
 		}
 	}
+	if len(c.batches) == 0 {
+		c.dialTime = now
+	}
 	c.batches = slices.DeleteFunc(c.batches, func(batch *headBatch) bool { return !isRequested[batch] })
 	if len(unbatched) > 0 {
 		c.openBatch(unbatched)
@@ -115,13 +120,13 @@ func (c *headCollector) openBatch(requests []*collectedRequest) {
 	batch.subject = headSubject{batch.tree.Root(), position}
 	message := state.Network.HeadVoteMessage(batch.subject.NonceRoot, position.Epoch, position.View)
 	batch.votes = c.invalidVoters.NewCollector(c.signer.BLS(), buildRegistryCommittee(state), message)
-	batch.wait = newPeerWait(startTime, position, c.getRound(), listPolledValidators(state))
+	batch.wait = newPeerWait(c.dialTime, startTime, c.getRound(), position, listPolledValidators(state))
 	c.batches = append(c.batches, batch)
 }
 
 func (c *headCollector) handleVote(from protocol.ValidatorID, vote *headVote) error {
 	for _, batch := range c.batches {
-		if batch.subject.NonceRoot == vote.NonceRoot && batch.votes.Add(from, vote.Signature) {
+		if batch.subject == vote.Subject && batch.votes.Add(from, vote.Signature) {
 			delete(c.ahead, from)
 			if batch.wait.recordAnswer(from); len(batch.wait.pending) == 0 {
 				c.updateResult(batch)

@@ -42,9 +42,9 @@ type headQuery struct{ headSubject }
 // Kind implements host.Message.
 func (*headQuery) Kind() host.Kind { return kindHeadQuery }
 
-// headVote is the sender's signature of the subject with NonceRoot.
+// headVote is the sender's signature of Subject.
 type headVote struct {
-	NonceRoot protocol.Hash
+	Subject   headSubject
 	Signature crypto.BLSSignature
 }
 
@@ -53,7 +53,7 @@ func (*headVote) Kind() host.Kind { return kindHeadVote }
 
 // Code implements codec.Value.
 func (v *headVote) Code(c *codec.Codec) {
-	v.NonceRoot.Code(c)
+	v.Subject.Code(c)
 	v.Signature.Code(c)
 }
 

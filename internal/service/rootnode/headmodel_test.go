@@ -11,7 +11,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// The model runs hasHeadQuorum and peerWait on every assignment of roles. All processes start at time 0, messages take
+// The model runs getVoteTime, peerWait and hasHeadQuorum on every assignment of roles. All processes start at time 0, messages take
 // no time, and a holder is an honest validator with a final block that the reverted ones lack.
 
 type modelRole int
@@ -33,6 +33,8 @@ const (
 	slowAnswerTime   = answerTimeout - time.Millisecond
 	never            = time.Hour
 )
+
+var modelPosition = simplex.Position{View: 1}
 
 // modelTimes are the times at which an input or a timeout changes.
 var modelTimes = []time.Duration{0, promptAnswerTime, joinerDialTime, dialTimeout, slowAnswerTime, answerTimeout, never / 2}
@@ -78,11 +80,11 @@ func (r *modelRun) canVote(id int) bool {
 }
 
 func (r *modelRun) isWaitOver(now time.Duration, pending []protocol.ValidatorID) bool {
-	wait := newPeerWait(0, simplex.Position{View: 1}, testRound, pending)
+	wait := newPeerWait(0, 0, testRound, modelPosition, pending)
 	if r.rules.hasNoAnswerTimeout {
-		wait.answerTimeout = never
+		wait.answerDeadline = never
 	}
-	return r.rules.skipsDialWait && len(pending) == 0 || wait.isOver(now, func(id protocol.ValidatorID) bool {
+	return wait.isOver(now, func(id protocol.ValidatorID) bool {
 		return !r.rules.ignoresConnections && r.roles[id] != roleAbsent && r.roles[id] != roleAbsentHolder
 	})
 }
@@ -111,7 +113,8 @@ func (r *modelRun) getConfirmationTime(hasLostVotes bool) time.Duration {
 		if now >= r.getProofTime() {
 			break
 		}
-		unvoted := r.listIDs(len(r.roles), func(id int) bool { return !r.canVote(id) })
+		hasHonestVotes := r.rules.skipsDialWait || now >= getVoteTime(0, 0, testRound, modelPosition)
+		unvoted := r.listIDs(len(r.roles), func(id int) bool { return !r.canVote(id) || r.roles[id] != roleCheater && !hasHonestVotes })
 		pending := r.listIDs(r.collectorCount, func(id int) bool {
 			return !r.canVote(id) || r.roles[id] != roleCheater && !r.isWaitOver(now, unvoted)
 		})

@@ -72,7 +72,7 @@ func newHeadPoller(config *Config, tracker *headTracker, voteLoss *voteLossTrack
 	host.Handle(p.loop, p.handleResult)
 	host.Handle(p.loop, collector.handleRequest)
 	host.Handle(p.loop, func(from protocol.ValidatorID, vote *headVote) error {
-		p.search.recordAnswer(from, headSubject{NonceRoot: vote.NonceRoot})
+		p.search.recordAnswer(from, vote.Subject)
 		return collector.handleVote(from, vote)
 	})
 	host.Handle(p.loop, func(from protocol.ValidatorID, report *headReport) error {
@@ -125,10 +125,10 @@ func (p *headPoller) runTick() {
 }
 
 func (p *headPoller) openPoll() {
-	position := p.engine.GetNotarizedPosition()
+	now, position := p.loop.Elapsed(), p.engine.GetNotarizedPosition()
 	p.poll = &headPoll{
 		request: headRequest{p.drawNonce(), position}, limit: position, missing: listPolledValidators(p.store.head.state),
-		wait: newPeerWait(p.loop.Elapsed(), position, p.getRound(), slices.Clone(p.collectors)),
+		wait: newPeerWait(now, now, p.getRound(), position, slices.Clone(p.collectors)),
 	}
 	p.sendRequests(p.poll)
 }

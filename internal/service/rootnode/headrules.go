@@ -21,33 +21,40 @@ const (
 	firstStartRounds = 2
 )
 
-// peerWait is the rule by which a requester waits for the collectors, and a collector for the validators. Its times
-// count from the start of this process.
-type peerWait struct {
-	startTime                  time.Duration
-	dialTimeout, answerTimeout time.Duration
-	pending                    []protocol.ValidatorID
+// isGenesis reports whether position precedes every block.
+func isGenesis(position simplex.Position) bool { return position == simplex.Position{} }
+
+// getVoteTime returns when a validator that started at startTime answers a query for position that arrives now.
+//
+// A reverted registry lacks the validators that joined later, so they get dialTimeout to dial this process. And a process
+// that resumes from a pause may read the query before its queued blocks, so it always waits for a round.
+func getVoteTime(startTime, now, round time.Duration, position simplex.Position) time.Duration {
+	if isGenesis(position) {
+		return now + round
+	}
+	return max(now+round, startTime+dialTimeout)
 }
 
-func newPeerWait(startTime time.Duration, position simplex.Position, round time.Duration, peers []protocol.ValidatorID) peerWait {
-	if position == (simplex.Position{}) {
-		return peerWait{startTime, firstStartRounds * round, firstStartRounds * round, peers}
+// peerWait is the rule by which a requester waits for the collectors, and a collector for the validators.
+type peerWait struct {
+	dialDeadline, answerDeadline time.Duration
+	pending                      []protocol.ValidatorID
+}
+
+// newPeerWait takes the time since which peers have been dialed, and the time since which they have been asked.
+func newPeerWait(dialTime, askTime, round time.Duration, position simplex.Position, peers []protocol.ValidatorID) peerWait {
+	if isGenesis(position) {
+		return peerWait{askTime + firstStartRounds*round, askTime + firstStartRounds*round, peers}
 	}
-	return peerWait{startTime, dialTimeout, answerTimeout, peers}
+	return peerWait{dialTime + dialTimeout, askTime + answerTimeout, peers}
 }
 
 func (w *peerWait) recordAnswer(peer protocol.ValidatorID) {
 	w.pending = slices.DeleteFunc(w.pending, func(id protocol.ValidatorID) bool { return id == peer })
 }
 
-// isOver is false in the first dialTimeout of a process even if every peer has answered. A reverted registry lacks the
-// validators that joined later, so they must dial this one.
 func (w *peerWait) isOver(now time.Duration, isConnected func(protocol.ValidatorID) bool) bool {
-	if len(w.pending) == 0 {
-		return now >= w.dialTimeout
-	}
-	waitTime := now - w.startTime
-	return waitTime >= w.answerTimeout || waitTime >= w.dialTimeout && !slices.ContainsFunc(w.pending, isConnected)
+	return len(w.pending) == 0 || now >= w.answerDeadline || now >= w.dialDeadline && !slices.ContainsFunc(w.pending, isConnected)
 }
 
 // hasHeadQuorum reports whether enough validators have confirmed a head. missing are those that have not.

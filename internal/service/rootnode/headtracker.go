@@ -29,6 +29,7 @@ type headTracker struct {
 	isPeerConnected func(protocol.ValidatorID) bool
 
 	collectors []protocol.ValidatorID // Of the head's epoch.
+	startTime  time.Duration          // Of Node.Start.
 	headTime   time.Duration          // When the head last changed.
 	laterProof *protocol.RootProof    // The highest that has arrived without its block, or nil.
 	// subscribers holds the positions of the peers that have asked during this halt, and may rely on the answer.

@@ -74,7 +74,7 @@ func TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	paused, collector := c.findValidator(false), c.findValidator(true)
-	c.world.RunFor(time.Second)
+	c.world.RunFor(dialTimeout)
 	firstVoteCount := c.world.GetTraffic(paused.id, kindHeadVote).SentMessages
 	paused.process.Pause()
 	c.world.SendMessage(collector.id, paused.id, &headQuery{headSubject{Position: paused.node.headPoller.getKnownPosition()}})
@@ -108,7 +108,7 @@ func TestL7FloodOfHeadMessagesCostsBoundedWork(t *testing.T) {
 		return &headQuery{headSubject{nonce, simplex.Position{Epoch: 9}}}
 	}
 	newRequest := func(nonce protocol.Hash) host.Message { return &headRequest{Nonce: nonce} }
-	c.world.RunFor(time.Second)
+	c.world.RunFor(dialTimeout)
 	require.Zero(t, countReactions(kindHeadVote, faulty, newQuery), "the chain runs")
 	require.Zero(t, countReactions(kindHeadQuery, faulty, newRequest), "the chain runs")
 	for _, id := range members[4:] {

@@ -10,25 +10,23 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Limits on the signatures of one round.
+// Limits on the queued signatures, each of which waits for at least a round.
 const (
-	maxVotesPerCollector = 4
+	maxVotesPerCollector = 8
 	// maxOtherVotes is shared by all other peers. They may be the collectors of an epoch that this validator has not reached.
 	maxOtherVotes = 32
 )
 
-// headVoter signs head queries.
-//
-// It waits a round before it signs, because a process that resumes from a pause may read the query before its queued blocks.
+// headVoter signs head queries at getVoteTime.
 type headVoter struct {
-	loop        host.Host
-	signer      *voting.Signer
-	round       time.Duration
-	getPosition func() simplex.Position
-	isCollector func(protocol.ValidatorID) bool
+	loop             host.Host
+	signer           *voting.Signer
+	round, startTime time.Duration
+	getPosition      func() simplex.Position
+	isCollector      func(protocol.ValidatorID) bool
 
-	// queued holds the nonce roots that wait for a signature, by their sender.
-	queued     map[protocol.ValidatorID][]protocol.Hash
+	// queued holds the subjects that wait for a signature, by their sender.
+	queued     map[protocol.ValidatorID][]headSubject
 	otherCount int
 }
 
@@ -39,18 +37,19 @@ func (v *headVoter) answerQuery(from protocol.ValidatorID, subject headSubject, 
 		return
 	}
 	queued, isOther := v.queued[from], !v.isCollector(from)
-	if len(queued) >= maxVotesPerCollector || slices.Contains(queued, subject.NonceRoot) || isOther && v.otherCount >= maxOtherVotes {
+	if len(queued) >= maxVotesPerCollector || slices.Contains(queued, subject) || isOther && v.otherCount >= maxOtherVotes {
 		return
 	}
-	if v.queued[from] = append(queued, subject.NonceRoot); isOther {
+	if v.queued[from] = append(queued, subject); isOther {
 		v.otherCount++
 	}
-	v.loop.After(v.round, func() {
-		if v.queued[from] = v.queued[from][1:]; isOther {
+	now := v.loop.Elapsed()
+	v.loop.After(getVoteTime(v.startTime, now, v.round, subject.Position)-now, func() {
+		if v.queued[from] = slices.DeleteFunc(v.queued[from], func(other headSubject) bool { return other == subject }); isOther {
 			v.otherCount--
 		}
 		if position := subject.Position; !position.IsBefore(v.getPosition()) {
-			v.loop.Send(&headVote{subject.NonceRoot, v.signer.SignHeadVote(subject.NonceRoot, position.Epoch, position.View)}, from)
+			v.loop.Send(&headVote{subject, v.signer.SignHeadVote(subject.NonceRoot, position.Epoch, position.View)}, from)
 		}
 	})
 }
@@ -58,10 +57,11 @@ func (v *headVoter) answerQuery(from protocol.ValidatorID, subject headSubject, 
 func registerHeadVoter(tracker *headTracker) {
 	voter := &headVoter{
 		loop: tracker.loop, signer: tracker.signer, round: tracker.getRound(), getPosition: tracker.getKnownPosition,
-		isCollector: tracker.isCollector, queued: map[protocol.ValidatorID][]protocol.Hash{},
+		isCollector: tracker.isCollector, queued: map[protocol.ValidatorID][]headSubject{},
 	}
 	host.Handle(tracker.loop, func(from protocol.ValidatorID, query *headQuery) error {
 		if tracker.engine.IsStarted() {
+			voter.startTime = tracker.startTime
 			tracker.subscribePeer(from, query.Position)
 			voter.answerQuery(from, query.headSubject, tracker.isHalted())
 		}

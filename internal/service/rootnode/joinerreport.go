@@ -46,7 +46,7 @@ func NewJoinerReporter(network protocol.NetworkID, signer *voting.Signer, round 
 func (r *JoinerReporter) RegisterHandlers(loop host.Host) {
 	voter := &headVoter{
 		loop: loop, signer: r.signer, round: r.round, getPosition: func() simplex.Position { return r.position },
-		isCollector: func(protocol.ValidatorID) bool { return true }, queued: map[protocol.ValidatorID][]protocol.Hash{},
+		isCollector: func(protocol.ValidatorID) bool { return true }, queued: map[protocol.ValidatorID][]headSubject{},
 	}
 	host.Handle(loop, func(from protocol.ValidatorID, query *headQuery) error {
 		voter.answerQuery(from, query.headSubject, true)

@@ -37,7 +37,9 @@ func FuzzHeadQuery(f *testing.F) {
 	codectest.Fuzz(f, &headQuery{headSubject{NonceRoot: protocol.Hash{1}}})
 }
 
-func FuzzHeadVote(f *testing.F) { codectest.Fuzz(f, &headVote{NonceRoot: protocol.Hash{1}}) }
+func FuzzHeadVote(f *testing.F) {
+	codectest.Fuzz(f, &headVote{Subject: headSubject{NonceRoot: protocol.Hash{1}}})
+}
 
 func FuzzHeadResult(f *testing.F) {
 	codectest.Fuzz(f, &headResult{Votes: protocol.Certificate{Signers: protocol.Bitmap{5}}, Ahead: []protocol.ValidatorID{1}})

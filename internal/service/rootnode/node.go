@@ -138,6 +138,7 @@ func New(config Config) (*Node, error) {
 
 // Start announces the recovered state, and begins to follow the chain.
 func (n *Node) Start() {
+	n.headPoller.startTime = n.loop.Elapsed()
 	n.announceState(n.store.head)
 	n.startEpoch()
 	n.observeHead()

@@ -164,7 +164,7 @@ func TestFastBlocksWithLongRoundsSuspendNoMember(t *testing.T) {
 func TestFastBlocksOfConsecutiveLeadersSuspendNoMember(t *testing.T) {
 	t.Parallel()
 	require.False(t, runFastLeaders(t, testRound, 1500*time.Millisecond, 2))
-	isSuspended := runFastLeaders(t, testRound, 1500*time.Millisecond, 6)
+	isSuspended := runFastLeaders(t, testRound, 1500*time.Millisecond, 7)
 	knownbug.Expect(t, "cheaters-10", func(t testing.TB) { require.False(t, isSuspended) })
 }
 
