@@ -235,6 +235,7 @@ func (n *Node) commitBlock(next finalState) bool {
 		return false
 	}
 	if next.state.Epoch != parent.Epoch {
+		n.engine.ObserveFinal(next.block.Proof) // The closing block may end a catch-up, which spares a poll in the next epoch.
 		n.startEpoch()
 	}
 	n.checkpointer.observeHead()
