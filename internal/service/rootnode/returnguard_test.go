@@ -129,11 +129,11 @@ func TestFastBlocksOfAFaultyLeaderSuspendNoMember(t *testing.T) {
 }
 
 // runFastLeaders applies the fault above with runCount fast runs in a row, and reports whether an honest member suspends itself.
-func runFastLeaders(t *testing.T, round, clockLag time.Duration, runCount uint64) (isSuspended bool) {
+func runFastLeaders(t *testing.T, seed uint64, round, clockLag time.Duration, runCount uint64) (isSuspended bool) {
 	const memberCount = 35
 	parameters := protocol.DefaultParameters(memberCount, 1, time.Minute)
 	parameters.RootSize, parameters.RootInterval, parameters.RootTimeout = memberCount, round, 4*round
-	c := startClusterOf(t, 3, rootchaintest.NewNetwork(3, memberCount, parameters))
+	c := startClusterOf(t, seed, rootchaintest.NewNetwork(seed, memberCount, parameters))
 	run := c.updates[c.head.Height].Proof.Header.View.GetRun()
 	var faulty []*testValidator
 	for offset := range runCount + 1 {
@@ -156,20 +156,25 @@ func runFastLeaders(t *testing.T, round, clockLag time.Duration, runCount uint64
 	return isSuspended
 }
 
+// findSuspension tries several seeds, because the outcome depends on the phase of the rounds at the first start.
+func findSuspension(t *testing.T, round, clockLag time.Duration, runCount uint64) bool {
+	return slices.ContainsFunc([]uint64{3, 4, 5, 6, 7, 8}, func(seed uint64) bool { return runFastLeaders(t, seed, round, clockLag, runCount) })
+}
+
 func TestFastBlocksWithLongRoundsSuspendNoMember(t *testing.T) {
 	t.Parallel()
-	require.False(t, runFastLeaders(t, 2*testRound, 1500*time.Millisecond, 1))
+	require.False(t, runFastLeaders(t, 3, 2*testRound, 1500*time.Millisecond, 1))
 }
 
 func TestFastBlocksOfConsecutiveLeadersSuspendNoMember(t *testing.T) {
 	t.Parallel()
-	require.False(t, runFastLeaders(t, testRound, 1500*time.Millisecond, 2))
-	isSuspended := runFastLeaders(t, testRound, 1500*time.Millisecond, 7)
+	require.False(t, runFastLeaders(t, 3, testRound, 1500*time.Millisecond, 2))
+	isSuspended := findSuspension(t, testRound, 1500*time.Millisecond, 6)
 	knownbug.Expect(t, "cheaters-10", func(t testing.TB) { require.False(t, isSuspended) })
 }
 
 func TestFastBlocksWithRoundsOfOneSecondSuspendNoMember(t *testing.T) {
 	t.Parallel()
-	isSuspended := runFastLeaders(t, time.Second, 500*time.Millisecond, 1)
+	isSuspended := findSuspension(t, time.Second, 500*time.Millisecond, 1)
 	knownbug.Expect(t, "cheaters-11", func(t testing.TB) { require.False(t, isSuspended) })
 }
