@@ -15,11 +15,11 @@ func newResumeCommand() *cobra.Command {
 	var excluded []uint
 	command := &cobra.Command{
 		Use:   "resume --config FILE --root-height HEIGHT [--without INDEX,...]",
-		Short: "Let a restored validator resume a halted network without the reports of lost validators",
-		Long: `A root member that has lost its votes resumes a halted network once every validator has confirmed its head.
-This command replaces the reports of the validators in --without, at --root-height only. The log names both.
+		Short: "Let a root member resume a halted network without the votes of lost validators",
+		Long: `A root member resumes a halted network once over two thirds of the seats have confirmed its head, or every validator
+if it has lost its votes. This command replaces the votes of the validators in --without, at --root-height only. The log names both.
 In epoch 0, a validator that has lost its .epoch file too needs this command even if all have confirmed.
-If one of those validators holds a later block, the payments in that block are reversed.`,
+If one of those validators holds a later block and is unreachable, the payments in that block are reversed.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := node.ReadConfig(configPath)

@@ -50,7 +50,7 @@ type Application interface {
 	// HasDuplicate reports whether another process may be running with this validator's keys.
 	HasDuplicate() bool
 	// ConfirmHead polls all validators for a block after limit. onResult receives true once none can have one, or false
-	// once this validator's position has changed. A later call replaces onResult.
+	// once the poll is outdated. A later call replaces onResult.
 	ConfirmHead(limit simplex.Position, onResult func(isConfirmed bool))
 	// FindLatestPosition asks the validators for later blocks, also while views advance. onResult receives the
 	// highest proved position. A later call replaces an open one.

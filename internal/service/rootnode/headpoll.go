@@ -47,7 +47,8 @@ type headPoller struct {
 // headPoll lasts until it confirms the head, or is no longer current.
 type headPoll struct {
 	request headRequest
-	// limit is the highest position that a result may confirm.
+	height  protocol.RootHeight // Of the head, when the poll opened.
+	// limit is the highest position that a result may confirm, unless this validator has notarized a later one.
 	limit       simplex.Position
 	wait        peerWait
 	requestTime time.Duration
@@ -127,7 +128,7 @@ func (p *headPoller) runTick() {
 func (p *headPoller) openPoll() {
 	now, position := p.loop.Elapsed(), p.engine.GetNotarizedPosition()
 	p.poll = &headPoll{
-		request: headRequest{p.drawNonce(), position}, limit: position, missing: listPolledValidators(p.store.head.state),
+		request: headRequest{p.drawNonce(), position}, height: p.store.head.state.Height, limit: position, missing: listPolledValidators(p.store.head.state),
 		wait: newPeerWait(now, now, p.getRound(), position, slices.Clone(p.collectors)),
 	}
 	p.sendRequests(p.poll)
@@ -151,7 +152,8 @@ func (p *headPoller) sendRequests(poll *headPoll) {
 // handleResult verifies only the votes that tell this validator something new.
 func (p *headPoller) handleResult(from protocol.ValidatorID, result *headResult) error {
 	poll, subject, state := p.poll, &result.Subject, p.store.head.state
-	if poll == nil || poll.limit.IsBefore(subject.Position) || result.Path.Verify(poll.request.Nonce, subject.NonceRoot) != nil {
+	if poll == nil || poll.limit.IsBefore(subject.Position) && p.engine.GetNotarizedPosition().IsBefore(subject.Position) ||
+		result.Path.Verify(poll.request.Nonce, subject.NonceRoot) != nil {
 		return nil
 	}
 	if hasVoted := func(id protocol.ValidatorID) bool { return result.Votes.Signers.Has(int(id)) }; slices.ContainsFunc(poll.missing, hasVoted) {
@@ -200,15 +202,18 @@ func (p *headPoller) hasQuorum() bool {
 	return hasHeadQuorum(p.listMissing(), len(isSeated), func(id protocol.ValidatorID) bool { return isSeated[id] }, p.hasLostVotes())
 }
 
-// isPollCurrent is false once this validator's position has changed, because the collectors' has too. A poll that lacks only
-// time remains valid, so that a validator which started later than the quorum need not abstain.
+// isPollCurrent is false after a new final block, because the collectors then drop the request. A poll that lacks only time
+// remains valid, so that a validator which started later than the quorum need not abstain. A notarization ends only the
+// poll of a member without its votes, so faulty members cannot restart the timeouts with one.
 func (p *headPoller) isPollCurrent() bool {
 	if p.hasDuplicate() {
 		return false // A nonce bounds the votes of another process only if it is drawn after that process has stopped.
 	}
-	position, polled := p.engine.GetNotarizedPosition(), p.poll.request.Position
-	return position == polled ||
-		position.Epoch == polled.Epoch && !p.hasLostVotes() && !slices.ContainsFunc(p.poll.wait.pending, p.isConnected) && p.hasQuorum()
+	poll, position := p.poll, p.engine.GetNotarizedPosition()
+	if p.hasLostVotes() || position.Epoch != poll.request.Position.Epoch {
+		return position == poll.request.Position
+	}
+	return p.store.head.state.Height == poll.height || !slices.ContainsFunc(poll.wait.pending, p.isConnected) && p.hasQuorum()
 }
 
 // checkPoll closes the open poll once it has an outcome.

@@ -103,8 +103,8 @@ func TestS6RevertedQuorumWaitsForAHolderWithASlowUplink(t *testing.T) {
 	})
 }
 
-// startClusterWithAbsentChecker stops one of 10 root members, so every head check lasts until its timeout.
-func startClusterWithAbsentChecker(t *testing.T, seed uint64) (*cluster, *testValidator) {
+// startClusterWithAbsentCollector stops one of 10 root members, so every head poll lasts for dialTimeout.
+func startClusterWithAbsentCollector(t *testing.T, seed uint64) (*cluster, *testValidator) {
 	const validatorCount = 10
 	parameters := protocol.DefaultParameters(validatorCount, 1, time.Minute)
 	parameters.RootSize = validatorCount
@@ -123,7 +123,7 @@ func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 		for _, restartedCount := range []int{5, 9} {
 			t.Run(fmt.Sprintf("seed %d, %d restarted", seed, restartedCount), func(t *testing.T) {
 				t.Parallel()
-				c, absent := startClusterWithAbsentChecker(t, seed)
+				c, absent := startClusterWithAbsentCollector(t, seed)
 				restarted := c.listOthers(absent)[:restartedCount]
 				c.crashValidators(restarted...)
 				c.world.RunFor(4 * time.Second)
@@ -145,7 +145,7 @@ func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 func TestAbsentMemberAddsLittleToTheRestartOfAQuorum(t *testing.T) {
 	t.Parallel()
 	measureHalt := func(isAbsent bool) time.Duration {
-		c, absent := startClusterWithAbsentChecker(t, 0)
+		c, absent := startClusterWithAbsentCollector(t, 0)
 		c.crashValidators(c.listOthers(absent)...)
 		c.world.RunFor(4 * time.Second)
 		if c.startValidators(c.listOthers(absent)...); !isAbsent {
@@ -163,7 +163,7 @@ func TestAbsentMemberAddsLittleToTheRestartOfAQuorum(t *testing.T) {
 func TestRollingRestartWithAnAbsentMemberDoesNotHaltTheRoot(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		c, absent := startClusterWithAbsentChecker(t, seed)
+		c, absent := startClusterWithAbsentCollector(t, seed)
 		startHeight := c.head.Height
 		for _, v := range c.listOthers(absent) {
 			c.crashValidators(v)

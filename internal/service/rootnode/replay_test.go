@@ -105,7 +105,7 @@ func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 	})
 }
 
-// The holder's blocks or checkpoint take longer than a head check, and no checker can dial it.
+// The holder's blocks or checkpoint take longer than dialTimeout, and no collector can dial it.
 func TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink(t *testing.T) {
 	t.Parallel()
 	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {

@@ -136,6 +136,7 @@ func TestS6ResumePermitDoesNotSkipAConnectedHolder(t *testing.T) {
 }
 
 // A fifth of the validators, with two of the seven collectors, stays connected. It is silent, or claims a later block.
+// During the poll it reveals a notarization that it has withheld.
 func TestFaultyFifthDelaysARestartByAtMostTheAnswerTimeout(t *testing.T) {
 	t.Parallel()
 	for _, claimsLaterBlock := range []bool{false, true} {
@@ -153,8 +154,14 @@ func TestFaultyFifthDelaysARestartByAtMostTheAnswerTimeout(t *testing.T) {
 			}
 		}
 		height := c.head.Height
-		c.world.RunFor(answerTimeout)
-		require.LessOrEqual(t, c.head.Height, height+1)
+		c.world.RunFor(answerTimeout / 2)
+		member := c.validators[collectors[2]].node
+		view := member.engine.GetNotarizedPosition().View
+		require.Equal(t, member.store.getHeadPosition().View, view)
+		block, _ := member.store.head.state.Build(view+1, view, c.head.Timestamp+1, &protocol.RootBody{})
+		c.replayNotarizedBlock(block, faulty[2], c.listOthers(followers...))
+		c.world.RunFor(answerTimeout / 2)
+		require.Equal(t, view+1, member.engine.GetNotarizedPosition().View)
 		c.waitUntil("the root resumes", 5*time.Second, func() bool { return c.head.Height > height+1 })
 	}
 }
