@@ -146,7 +146,8 @@ func (a *AccountCursor) formatFields() string {
 		gap = "gap"
 	}
 	return strings.Join([]string{
-		string(a.Kind), a.Tag, a.Balance.String(), fmt.Sprint(a.DebitCount), coverage, a.RootBlock.String(), a.Bound.formatOffsets(), gap, fmt.Sprint(uint64(a.Timestamp)),
+		string(a.Kind), a.Tag, a.Balance.String(), fmt.Sprint(a.DebitCount), coverage, fmt.Sprint(uint64(a.Timestamp)), a.Bound.formatOffsets(), gap,
+		a.RootBlock.String(), // It ends with a field of fixed size, so a truncated cursor does not parse.
 	}, accountFieldSeparator)
 }
 
@@ -169,11 +170,11 @@ func parseAccountCursor(text string, network NetworkID, shardCount int) (*Accoun
 	var countErr, coverageErr, rootErr, boundErr error
 	account.DebitCount, countErr = strconv.ParseInt(fields[3], 10, 64)
 	account.Coverage, coverageErr = parseCoverage(fields[4], shardCount)
-	account.RootBlock, rootErr = ParseRootReference(fields[5])
+	account.RootBlock, rootErr = ParseRootReference(fields[8])
 	if fields[6] != "" {
 		account.Bound, boundErr = parseOffsets(fields[6], network, shardCount)
 	}
-	timestamp, timeErr := strconv.ParseUint(fields[8], 10, 64)
+	timestamp, timeErr := strconv.ParseUint(fields[5], 10, 64)
 	account.Timestamp = Timestamp(timestamp)
 	return account, cmp.Or(countErr, coverageErr, rootErr, boundErr, timeErr)
 }

@@ -136,7 +136,9 @@ func TestNoOmissionIsAcceptedAcrossSlotMoves(t *testing.T) {
 	if *isFullOmissionTest {
 		time.Sleep(64 * 16 * round) // The slot's cooldown.
 		for firstIndex := uint64(10); f.getOwner(merchant) == 1; firstIndex += 6 {
-			f.moveSlot(append(f.listKeys(1, firstIndex, 2), loadKeys[moved]))
+			// The planner prefers the slot with the highest load that fits.
+			f.moveSlot(append(f.listKeys(1, firstIndex, 3), loadKeys[moved], loadKeys[moved]))
+			t.Logf("the merchant is in shard %d", f.getOwner(merchant))
 		}
 		ids = slices.Concat(ids, f.sendPayments(customers[1], merchant, amount, 1), f.sendPayments(merchant, merchant, amount, 1), f.sendPayments(merchant, merchant, 1000, 1))
 	}

@@ -7,7 +7,7 @@ import { parseAddress } from "./keys.js";
 
 const TAG_SIZE = 8;
 const NO_ROOT_BLOCK = `0-0-${"0".repeat(32)}`;
-const CURSOR_PATTERN = /^c3\.([0-9a-f]{32})\.([\d.-]+)~feed~([0-9a-f]{16})~(-?\d{1,40})~(\d{1,19})~(\d+(?:\.\d+){2,})~(\d+-\d+-[0-9a-f]{32})~([\d.-]*)~(gap)?~(\d{1,20})$/;
+const CURSOR_PATTERN = /^c3\.([0-9a-f]{32})\.([\d.-]+)~feed~([0-9a-f]{16})~(-?\d{1,40})~(\d{1,19})~(\d+(?:\.\d+){2,})~(\d{1,20})~([\d.-]*)~(gap)?~(\d+-\d+-[0-9a-f]{32})$/;
 
 /** The blocks whose events one proof of an account counts. */
 export interface Coverage {
@@ -84,7 +84,7 @@ export function advanceCursor(cursor: AccountCursor, { header, offset, balance, 
 
 export function formatAccountCursor({ networkId, offsets, tag, balance, debitCount, coverage, rootBlock, bound, hasGap, timestampMs }: AccountCursor): string {
   const coverageText = [coverage.rootHeight, coverage.owner, coverage.ownedSince, ...coverage.positions].join(".");
-  return [`c3.${networkId}.${formatOffsets(offsets)}`, "feed", tag, balance, debitCount, coverageText, rootBlock, formatOffsets(bound), hasGap ? "gap" : "", timestampMs].join("~");
+  return [`c3.${networkId}.${formatOffsets(offsets)}`, "feed", tag, balance, debitCount, coverageText, timestampMs, formatOffsets(bound), hasGap ? "gap" : "", rootBlock].join("~");
 }
 
 /** Throws RangeError unless text is a feed's cursor of the network and the account of genesis. */
@@ -93,7 +93,7 @@ export function parseAccountCursor(text: string, genesis: AccountCursor): Accoun
   if (/^c[123]\./.test(text) && text.slice(3, 35) !== genesis.networkId) {
     throw createError('it is from before a migration or from another network. Read the rest of that network with "salvora ledger history", and continue from the genesis');
   }
-  const [, networkId, offsetText = "", tag, balance = "", debitCount = "", coverageText = "", rootBlock = "", boundText = "", gap, timestampMs = ""] = CURSOR_PATTERN.exec(text) ?? [];
+  const [, networkId, offsetText = "", tag, balance = "", debitCount = "", coverageText = "", timestampMs = "", boundText = "", gap, rootBlock = ""] = CURSOR_PATTERN.exec(text) ?? [];
   if (!networkId) throw createError('expected "now", or the c3 cursor of a page of watchPayments or of "salvora watch --json"');
   if (tag !== genesis.tag) throw createError("it belongs to another account");
   const [rootHeight = 0n, owner = 0n, ownedSince = 0n, ...positions] = coverageText.split(".").map(BigInt);
