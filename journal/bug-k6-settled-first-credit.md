@@ -28,3 +28,5 @@ behind by more than its lag can still refuse too early.
 
 `TestS23StagedFirstCreditDefersTheAccountPrice`, `TestLaggingMemberDoesNotRefuseTheSpendOfASettledCredit`,
 `TestUnknownPayerIsRefusedWithoutBeingPending`.
+
+Format 4 decides the account price by [proofs of payees](account-price-of-existing-payees.md) instead.

@@ -27,3 +27,5 @@ that records nothing, or over 64 such transfers in each block, bring back the ol
 **Tests.** `TestS23SmallPaymentToANewPayeeDoesNotWaitForAStalledCommittee` fails if the leader records nothing.
 `TestS23CreditOfAStalledCommitteeDelaysNoFundedPayment`, formerly expected to fail, now offers the transfer to two blocks instead of waiting for 20 empty ones.
 Also `TestS23LeaderOnAnOldRootBlockCannotChargeForASettledPayee`, `TestS23FinalDeferralAllowsNoRejection` and `TestS23DeferralTableIsBoundedAndAuthenticated`.
+
+Format 4 decides the account price by [proofs of payees](account-price-of-existing-payees.md) instead.

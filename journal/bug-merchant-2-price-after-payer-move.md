@@ -7,3 +7,5 @@ Found by an independent tester (a model) of merchants.
 **Cause.** The fix of [N29](bug-n29-account-price-after-move.md) covers a payee that leaves. The table of known payees stays with the shard, so a payer that moves pays by what its new shard knows.
 
 **Fix.** That charge follows the documented rule, which b671b9f has too. The changelog had claimed more, and is corrected, and the payers' guide names the case. The code is unchanged, so there is no new test.
+
+Format 4 decides the account price by [proofs of payees](account-price-of-existing-payees.md) instead.

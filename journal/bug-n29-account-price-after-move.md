@@ -24,3 +24,5 @@ An independent tester (a model) of merchants showed that case, and that a move t
 ## Tests
 
 `TestPayeeStaysKnownToEveryShardThatHasOwnedItsAccount`, which fails without `recordDepartingAccounts`.
+
+Format 4 decides the account price by [proofs of payees](account-price-of-existing-payees.md) instead.

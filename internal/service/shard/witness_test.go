@@ -85,13 +85,18 @@ func TestS23RefusalNamesTheNewPayeeAndTheCharge(t *testing.T) {
 }
 
 // The second payment is sent at the instant at which the first is reported as settled. Its anchor is older than that.
+// Either the leader lags, or the admitting member and the peer that it asks for proofs.
 func TestS23LaggingValidatorsDoNotChargeForAPayeeThatHasJustSettled(t *testing.T) {
 	for _, isLeaderLagging := range []bool{false, true} {
 		n := startNetwork(t, longEpoch, setPrices)
-		var lagging protocol.ValidatorID
+		var lagging, prover protocol.ValidatorID
 		n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-			isPayment := packet.Kind >= host.KindBaseIngress && packet.Kind <= ingress.KindNotification || packet.Kind == new(query.Response).Kind()
-			if packet.To == lagging && !isPayment && packet.Kind != shard.KindVote && packet.Kind != shard.KindCreditPush {
+			if packet.Kind == new(query.Request).Kind() && packet.From == lagging {
+				prover = packet.To
+			}
+			isPayment := packet.Kind >= host.KindBaseIngress && packet.Kind <= ingress.KindNotification ||
+				packet.Kind == new(query.Request).Kind() || packet.Kind == new(query.Response).Kind()
+			if (packet.To == lagging || packet.To == prover && !isLeaderLagging) && !isPayment && packet.Kind != shard.KindVote && packet.Kind != shard.KindCreditPush {
 				return hosttest.Link{Delay: 400 * time.Millisecond}
 			}
 			return hosttest.DefaultLink()
