@@ -24,6 +24,8 @@ func NewValidatorCommand(options *node.Options) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "TOML configuration `file`")
+	command.Flags().BoolVar(&options.IsNewNetwork, "new-network", false, "set by the command that has just created the genesis; never store it")
+	command.Flags().Lookup("new-network").Hidden = true
 	RequireFlags(command, "config")
 	return command
 }

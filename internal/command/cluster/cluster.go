@@ -47,6 +47,8 @@ type Cluster struct {
 	// Progress, if set, receives progress lines.
 	Progress io.Writer
 
+	// isNew is true from Create until the end of the first start of validators.
+	isNew   bool
 	network protocol.NetworkID
 }
 

@@ -67,7 +67,7 @@ func Create(ctx context.Context, directory string, options Options) (*Cluster, e
 	if err != nil {
 		return nil, err
 	}
-	c.GetArguments, c.Progress = options.GetArguments, options.Progress
+	c.GetArguments, c.Progress, c.isNew = options.GetArguments, options.Progress, true
 	return c, nil
 }
 

@@ -70,6 +70,7 @@ func (c *Cluster) startStopped(ctx context.Context, indices []int) (started []in
 		return nil, err
 	}
 	defer lock.Close()
+	defer func() { c.isNew = false }()
 	starts, startCtx := errgroup.WithContext(ctx)
 	starts.SetLimit(maxParallelStarts)
 	reportedAt := time.Now()
@@ -100,6 +101,9 @@ func (c *Cluster) buildCommand(validator *Validator) (*exec.Cmd, error) {
 		return nil, err
 	}
 	arguments := validator.getArguments()
+	if c.isNew {
+		arguments = append(arguments, "--new-network")
+	}
 	if c.GetArguments != nil {
 		arguments = append(arguments, c.GetArguments(validator.Index)...)
 	}

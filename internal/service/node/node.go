@@ -59,6 +59,8 @@ const (
 
 // Options holds optional hooks through which fault injection wraps an honest validator.
 type Options struct {
+	// IsNewNetwork is that of rootnode.Config.
+	IsNewNetwork bool
 	// Configure is called once the identity is known, and may set the other hooks.
 	Configure   func(identity *Identity, hooks *Options) error
 	WrapHost    func(identity *Identity, name LoopName, loop host.Host) host.Host
@@ -291,6 +293,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,
 		OnAddressHint:   n.transport.SetAddressHint,
 		OnProbes:        n.transport.SetProbes,
+		IsNewNetwork:    n.options.IsNewNetwork,
 		IsPeerConnected: n.transport.IsConnected,
 	}
 	config.HeartbeatLoop = n.addLoop(HeartbeatLoop, transport.DropOnOverflow)

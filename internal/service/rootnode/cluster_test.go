@@ -151,6 +151,7 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 			Loop: loop, FS: v.fs, KeyFS: identifyingFS{v.keyFS, v.fileIDs}, Genesis: schedule.NewGenesisState(c.Genesis),
 			Signer:                c.NewSigner(v.id),
 			IsFirstStartPermitted: !v.isRestored,
+			IsNewNetwork:          c.head.Height == 0,
 			LockID:                v.lockID,
 			DirectoryID:           v.directoryID,
 			PeerAddress:           v.peerAddress,

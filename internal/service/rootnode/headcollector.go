@@ -120,7 +120,7 @@ func (c *headCollector) openBatch(requests []*collectedRequest) {
 	batch.subject = headSubject{batch.tree.Root(), position}
 	message := state.Network.HeadVoteMessage(batch.subject.NonceRoot, position.Epoch, position.View)
 	batch.votes = c.invalidVoters.NewCollector(c.signer.BLS(), buildRegistryCommittee(state), message)
-	batch.wait = newPeerWait(c.dialTime, startTime, c.getRound(), position, listPolledValidators(state))
+	batch.wait = newPeerWait(c.dialTime, startTime, c.getRound(), c.isFirstStart(), listPolledValidators(state))
 	c.batches = append(c.batches, batch)
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -33,8 +32,6 @@ const (
 	slowAnswerTime   = answerTimeout - time.Millisecond
 	never            = time.Hour
 )
-
-var modelPosition = simplex.Position{View: 1}
 
 // modelTimes are the times at which an input or a timeout changes.
 var modelTimes = []time.Duration{0, promptAnswerTime, joinerDialTime, dialTimeout, slowAnswerTime, answerTimeout, never / 2}
@@ -80,7 +77,7 @@ func (r *modelRun) canVote(id int) bool {
 }
 
 func (r *modelRun) isWaitOver(now time.Duration, pending []protocol.ValidatorID) bool {
-	wait := newPeerWait(0, 0, testRound, modelPosition, pending)
+	wait := newPeerWait(0, 0, testRound, false, pending)
 	if r.rules.hasNoAnswerTimeout {
 		wait.answerDeadline = never
 	}
@@ -113,7 +110,7 @@ func (r *modelRun) getConfirmationTime(hasLostVotes bool) time.Duration {
 		if now >= r.getProofTime() {
 			break
 		}
-		hasHonestVotes := r.rules.skipsDialWait || now >= getVoteTime(0, 0, testRound, modelPosition)
+		hasHonestVotes := r.rules.skipsDialWait || now >= getVoteTime(0, 0, testRound, false)
 		unvoted := r.listIDs(len(r.roles), func(id int) bool { return !r.canVote(id) || r.roles[id] != roleCheater && !hasHonestVotes })
 		pending := r.listIDs(r.collectorCount, func(id int) bool {
 			return !r.canVote(id) || r.roles[id] != roleCheater && !r.isWaitOver(now, unvoted)

@@ -129,7 +129,7 @@ func (p *headPoller) openPoll() {
 	now, position := p.loop.Elapsed(), p.engine.GetNotarizedPosition()
 	p.poll = &headPoll{
 		request: headRequest{p.drawNonce(), position}, height: p.store.head.state.Height, limit: position, missing: listPolledValidators(p.store.head.state),
-		wait: newPeerWait(now, now, p.getRound(), position, slices.Clone(p.collectors)),
+		wait: newPeerWait(now, now, p.getRound(), p.isFirstStart(), slices.Clone(p.collectors)),
 	}
 	p.sendRequests(p.poll)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -17,19 +16,16 @@ const (
 	dialTimeout = 2 * time.Second
 	// answerTimeout is the time for a connected validator to answer. It bounds the delay that a faulty one causes.
 	answerTimeout = 30 * time.Second
-	// firstStartRounds replaces both timeouts at genesis, where the operators have stated that no block exists.
+	// firstStartRounds replaces both timeouts at the genesis of a Config.IsNewNetwork.
 	firstStartRounds = 2
 )
 
-// isGenesis reports whether position precedes every block.
-func isGenesis(position simplex.Position) bool { return position == simplex.Position{} }
-
-// getVoteTime returns when a validator that started at startTime answers a query for position that arrives now.
+// getVoteTime returns when a validator that started at startTime answers a query that arrives now.
 //
 // A reverted registry lacks the validators that joined later, so they get dialTimeout to dial this process. And a process
 // that resumes from a pause may read the query before its queued blocks, so it always waits for a round.
-func getVoteTime(startTime, now, round time.Duration, position simplex.Position) time.Duration {
-	if isGenesis(position) {
+func getVoteTime(startTime, now, round time.Duration, isFirstStart bool) time.Duration {
+	if isFirstStart {
 		return now + round
 	}
 	return max(now+round, startTime+dialTimeout)
@@ -42,8 +38,8 @@ type peerWait struct {
 }
 
 // newPeerWait takes the time since which peers have been dialed, and the time since which they have been asked.
-func newPeerWait(dialTime, askTime, round time.Duration, position simplex.Position, peers []protocol.ValidatorID) peerWait {
-	if isGenesis(position) {
+func newPeerWait(dialTime, askTime, round time.Duration, isFirstStart bool, peers []protocol.ValidatorID) peerWait {
+	if isFirstStart {
 		return peerWait{askTime + firstStartRounds*round, askTime + firstStartRounds*round, peers}
 	}
 	return peerWait{dialTime + dialTimeout, askTime + answerTimeout, peers}

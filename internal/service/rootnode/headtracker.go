@@ -24,7 +24,8 @@ type headTracker struct {
 	engine   *rootengine.Engine
 	marker   *epochMarker
 	follower *follower
-	// peerAddress and isPeerConnected are from Config.
+	// isNewNetwork, peerAddress and isPeerConnected are from Config.
+	isNewNetwork    bool
 	peerAddress     string
 	isPeerConnected func(protocol.ValidatorID) bool
 
@@ -41,6 +42,11 @@ func (t *headTracker) getRound() time.Duration { return t.store.head.state.Param
 // getRetryInterval returns the interval at which requests and queries are repeated.
 func (t *headTracker) getRetryInterval() time.Duration {
 	return t.store.head.state.Parameters.RootTimeout / 2
+}
+
+// isFirstStart trusts no file, because a snapshot can be from before the first block.
+func (t *headTracker) isFirstStart() bool {
+	return t.isNewNetwork && t.getKnownPosition() == simplex.Position{}
 }
 
 func (t *headTracker) isStalled() bool {

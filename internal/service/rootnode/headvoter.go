@@ -22,6 +22,7 @@ type headVoter struct {
 	loop             host.Host
 	signer           *voting.Signer
 	round, startTime time.Duration
+	isFirstStart     bool
 	getPosition      func() simplex.Position
 	isCollector      func(protocol.ValidatorID) bool
 
@@ -44,7 +45,7 @@ func (v *headVoter) answerQuery(from protocol.ValidatorID, subject headSubject, 
 		v.otherCount++
 	}
 	now := v.loop.Elapsed()
-	v.loop.After(getVoteTime(v.startTime, now, v.round, subject.Position)-now, func() {
+	v.loop.After(getVoteTime(v.startTime, now, v.round, v.isFirstStart)-now, func() {
 		if v.queued[from] = slices.DeleteFunc(v.queued[from], func(other headSubject) bool { return other == subject }); isOther {
 			v.otherCount--
 		}
@@ -61,7 +62,7 @@ func registerHeadVoter(tracker *headTracker) {
 	}
 	host.Handle(tracker.loop, func(from protocol.ValidatorID, query *headQuery) error {
 		if tracker.engine.IsStarted() {
-			voter.startTime = tracker.startTime
+			voter.startTime, voter.isFirstStart = tracker.startTime, tracker.isFirstStart()
 			tracker.subscribePeer(from, query.Position)
 			voter.answerQuery(from, query.headSubject, tracker.isHalted())
 		}

@@ -42,6 +42,9 @@ type Config struct {
 	IsPeerConnected func(protocol.ValidatorID) bool
 	// IsFirstStartPermitted lets the validator help to start the chain from genesis (S6).
 	IsFirstStartPermitted bool
+	// IsNewNetwork states that the caller has just created the genesis, so no holder of a block can exist. It shortens the
+	// first start, and must never be read from a file.
+	IsNewNetwork bool
 	// HasUnusedKeys states that no earlier process has signed a vote with the keys of Signer (S6).
 	HasUnusedKeys bool
 	// LockID is equal only for processes that cannot run at the same time.
@@ -117,7 +120,7 @@ func New(config Config) (*Node, error) {
 	}
 	tracker := &headTracker{
 		loop: loop, signer: config.Signer, store: store, engine: n.engine, marker: n.voteLoss.marker, follower: n.follower,
-		peerAddress: config.PeerAddress, isPeerConnected: config.IsPeerConnected, subscribers: map[protocol.ValidatorID]simplex.Position{},
+		isNewNetwork: config.IsNewNetwork, peerAddress: config.PeerAddress, isPeerConnected: config.IsPeerConnected, subscribers: map[protocol.ValidatorID]simplex.Position{},
 	}
 	n.headPoller = newHeadPoller(&config, tracker, n.voteLoss, n.application.HasDuplicate)
 	n.application.voteLoss, n.application.headPoller, n.application.onRenewal = n.voteLoss, n.headPoller, tracker.observeLease

@@ -28,7 +28,7 @@ func (s *positionSearch) recordAnswer(from protocol.ValidatorID, answer headSubj
 
 // FindLatestPosition implements rootengine.Application.
 func (p *headPoller) FindLatestPosition(onResult func(simplex.Position)) {
-	wait := newPeerWait(p.loop.Elapsed(), p.loop.Elapsed(), p.getRound(), p.getKnownPosition(), listPolledValidators(p.store.head.state))
+	wait := newPeerWait(p.loop.Elapsed(), p.loop.Elapsed(), p.getRound(), p.isFirstStart(), listPolledValidators(p.store.head.state))
 	p.search = &positionSearch{p.drawNonce(), wait, map[protocol.ValidatorID]simplex.Position{}, onResult}
 	p.runSearch(p.search)
 }

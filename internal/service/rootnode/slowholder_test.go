@@ -183,16 +183,21 @@ func TestHaltedRootResumesWithoutTheRegularCollectors(t *testing.T) {
 	c.waitUntil("the root resumes", 10*time.Minute, func() bool { return c.head.Height > height+1 })
 }
 
-// With the first start permitted again, empty disks look like a new network.
-func TestS6RepeatedFirstStartContinuesTheChainOfARunningHolder(t *testing.T) {
+// With the first start permitted again, empty disks equal snapshots from before the first block.
+func TestS6RepeatedFirstStartContinuesTheChainOfAReachableHolder(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	c.runEpochs(1)
-	holder := c.findValidator(false)
-	wiped := c.revertAllButHolders(holder)
-	for _, v := range wiped {
-		v.fs, v.keyFS = storagetest.NewMemoryFS(), storagetest.NewMemoryFS()
+	for _, pause := range []time.Duration{0, 10 * time.Second} {
+		c := startCluster(t, 1)
+		c.runEpochs(1)
+		holder := c.findValidator(false)
+		wiped := c.revertAllButHolders(holder)
+		for _, v := range wiped {
+			v.fs, v.keyFS = storagetest.NewMemoryFS(), storagetest.NewMemoryFS()
+		}
+		holder.process.Pause()
+		c.startValidators(wiped...)
+		c.world.RunFor(pause)
+		holder.process.Resume()
+		c.waitUntilSynced(30 * time.Second)
 	}
-	c.startValidators(wiped...)
-	c.waitUntilSynced(30 * time.Second)
 }

@@ -56,6 +56,8 @@ type Config struct {
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnProbes is that of rootnode.Config.
 	OnProbes func(requests map[host.Kind]host.Message)
+	// IsNewNetwork is that of rootnode.Config.
+	IsNewNetwork bool
 	// IsPeerConnected is that of rootnode.Config.
 	IsPeerConnected func(protocol.ValidatorID) bool
 	// OnFinal, if set, receives each final shard state on ShardLoop.
@@ -115,6 +117,7 @@ func New(config Config) (*Validator, error) {
 		OnCommit:              config.OnCommit,
 		OnAddressHint:         config.OnAddressHint,
 		OnProbes:              config.OnProbes,
+		IsNewNetwork:          config.IsNewNetwork,
 		IsPeerConnected:       config.IsPeerConnected,
 		OnWait:                func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
 		OnUpdate: func(update *rootchain.Update) {

@@ -13,7 +13,7 @@ import (
 // NewConfig returns the Config, without loops, of validator id of a development network. It uses cryptotest.NewFastBLS.
 func NewConfig(network *genesis.Network, id protocol.ValidatorID, filesystem storage.FS) validator.Config {
 	return validator.Config{
-		FS: filesystem, KeyFS: filesystem, IsFirstStartPermitted: true,
+		FS: filesystem, KeyFS: filesystem, IsFirstStartPermitted: true, IsNewNetwork: true,
 		Genesis: network.Genesis, ID: id, Keys: network.Keys[id], BLS: cryptotest.NewFastBLS(),
 		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return network.States[shard], nil },
 	}
