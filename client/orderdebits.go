@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ const (
 	// catchUpTimeout bounds a download for which no order waits.
 	catchUpTimeout = 30 * time.Second
 )
+
+// errDebitFound ends a submission whose key is among the known debits.
+var errDebitFound = errors.New("the debit of the order is known")
 
 // debitQuery is what one order must know about the payer's debits.
 type debitQuery struct {
@@ -64,6 +68,7 @@ type debitTracker struct {
 
 	mutex    sync.Mutex
 	log      orders.Log
+	watchers map[protocol.TransferID][]*context.CancelCauseFunc
 	account  *Balance
 	readTime time.Time // The start of the read of account.
 }
@@ -71,7 +76,7 @@ type debitTracker struct {
 func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) *debitTracker {
 	t := &debitTracker{
 		client: c, payer: key.Public(), gateways: options.Gateways, journal: newJournalWriter(c, key, options.Journal), readEarlierDebits: options.ReadEarlierDebits,
-		readLock: semaphore.NewWeighted(1), downloadLock: semaphore.NewWeighted(1),
+		readLock: semaphore.NewWeighted(1), downloadLock: semaphore.NewWeighted(1), watchers: make(map[protocol.TransferID][]*context.CancelCauseFunc),
 	}
 	t.ctx, t.cancel = context.WithCancel(c.directory.ctx)
 	t.loadJournal = sync.OnceValues(func() (protocol.RootReference, error) {
@@ -222,12 +227,34 @@ func (t *debitTracker) startCatchUp(earliest protocol.Timestamp) {
 	})
 }
 
+// watchDebit returns a context that ends with errDebitFound once a debit with id is known. A node proves only a few hundred
+// conflicts a second, whereas a download finds thousands of debits.
+func (t *debitTracker) watchDebit(ctx context.Context, id protocol.TransferID) (_ context.Context, stopWatching func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.watchers[id] = append(t.watchers[id], &cancel); t.log.FindDebit(id) != nil {
+		cancel(errDebitFound)
+	}
+	return ctx, func() {
+		cancel(nil)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.watchers[id] = slices.DeleteFunc(t.watchers[id], func(other *context.CancelCauseFunc) bool { return other == &cancel }); len(t.watchers[id]) == 0 {
+			delete(t.watchers, id)
+		}
+	}
+}
+
 func (t *debitTracker) addDebits(debits ...*Debit) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, debit := range debits {
 		if t.log.AddDebit(debit) {
 			t.journal.addDebit(debit)
+		}
+		for _, cancel := range t.watchers[debit.Transfer.ID] {
+			(*cancel)(errDebitFound)
 		}
 	}
 }

@@ -66,7 +66,11 @@ func (p *Payer) PayOrder(ctx context.Context, order Order, until Status, after .
 			return call.reportDebit(ctx, debit)
 		}
 		call.sent = append(call.sent, transfer)
-		submitted, err := p.client.SubmitAndWait(ctx, transfer, until, call.listTokens()...)
+		submitCtx, stopWatching := p.debits.watchDebit(ctx, transfer.ID)
+		submitted, err := p.client.SubmitAndWait(submitCtx, transfer, until, call.listTokens()...)
+		if stopWatching(); errors.Is(err, errDebitFound) {
+			continue
+		}
 		switch outcome := &submitted.outcome; submitted.Status {
 		case StatusCommitted, StatusSettled, StatusRejected:
 			p.debits.addDebits(newDebit(transfer, outcome))
