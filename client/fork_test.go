@@ -29,6 +29,7 @@ type forkFixture struct {
 	paid       client.Receipt
 	proof      *client.PaymentProof
 	checkpoint client.Checkpoint
+	journal    memoryJournal // It has the payment.
 	// Each session has paid or read in the lost chain. Its first entry node is the liar, and its second one is honest.
 	sessions []*client.Client
 }
@@ -76,6 +77,9 @@ func newForkFixture(t *testing.T, lostEpochCount protocol.Epoch) *forkFixture {
 	require.NoError(t, err)
 	f.proof, err = payerClient.ProvePayment(ctx, f.paid.Transfer)
 	require.NoError(t, err)
+	payer := payerClient.NewPayer(f.payer, client.PayerOptions{Journal: &f.journal})
+	_, err = payer.ListDebits(ctx, time.Time{})
+	require.NoError(t, errors.Join(err, payer.Close()))
 	f.checkpoint, f.sessions = payerClient.GetCheckpoint(), []*client.Client{payerClient}
 	for range 2 {
 		f.sessions = append(f.sessions, f.newShortAgeClient(0, 1))
@@ -112,6 +116,14 @@ func TestS25TokenAndProofOfALostChainAreForked(t *testing.T) {
 		require.NoError(t, c.CheckRootBlock(f.ctx, f.commonRoot))
 		f.requireBalance(c, f.payee, initialBalance)
 	})
+}
+
+func TestS25OrderJournalOfALostChainIsForked(t *testing.T) {
+	f := newForkFixture(t, 0)
+	payer := f.newShortAgeClient(0, 1).NewPayer(f.payer, client.PayerOptions{Journal: &f.journal})
+	result, err := payer.PayOrder(f.ctx, client.Order{ID: f.paid.Transfer.ID, Payments: f.paid.Transfer.Payments}, client.StatusCommitted)
+	require.ErrorIs(t, err, client.ErrForked)
+	require.Equal(t, client.StatusUnknown, result.Status)
 }
 
 func TestS25SessionAndCheckpointOfALostChainAreForked(t *testing.T) {

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/orders"
+	"github.com/salvora/salvora/protocol"
+)
+
+// fixedJournal implements Journal with one record.
+type fixedJournal []byte
+
+func (j fixedJournal) ReadRecords() ([][]byte, error) { return [][]byte{j}, nil }
+
+func (j fixedJournal) AppendRecord([]byte) error { return nil }
+
+func TestJournalOfAPredecessorCountsUpToItsLastBlock(t *testing.T) {
+	key, predecessor := protocol.DeriveDevelopmentKey(0), protocol.Predecessor{Version: 4, Network: protocol.NetworkID{1}, RootHeight: 10}
+	c := &Client{network: protocol.NetworkID{2}, genesis: &protocol.Genesis{Timestamp: 1000, Predecessors: []protocol.Predecessor{predecessor}}}
+	findDebit := func(network protocol.NetworkID, rootHeight protocol.RootHeight, expected error) *Debit {
+		record := orders.Record{
+			Network: network, RootBlock: protocol.RootReference{Height: rootHeight, Timestamp: 5000, ID: protocol.RootID{1}}.String(),
+			Debits: []*Debit{{Transfer: &protocol.Transfer{ID: ComputeOrderID("paid")}, Index: 1, Timestamp: 5000}},
+		}
+		var log orders.Log
+		root, err := newJournalWriter(c, key, fixedJournal(orders.NewRecordKey(key).SealRecord(&record))).loadRecords(&log)
+		require.ErrorIs(t, err, expected)
+		require.Zero(t, root)
+		return log.FindDebit(ComputeOrderID("paid"))
+	}
+	require.Less(t, findDebit(predecessor.Network, 10, nil).Timestamp, c.genesis.Timestamp)
+	require.Nil(t, findDebit(predecessor.Network, 11, ErrForked))
+	require.Nil(t, findDebit(protocol.NetworkID{3}, 10, nil))
+}
+
+func TestCreationTimeBeforeTheUpgradeToKeysIsRefused(t *testing.T) {
+	for version, expected := range map[int]error{3: ErrInvalidOrder, 4: nil} {
+		c := &Client{genesis: &protocol.Genesis{Timestamp: 1000, Predecessors: []protocol.Predecessor{{Version: version}}}}
+		_, err := c.getEarliestTime(time.UnixMilli(999), 1000)
+		require.ErrorIs(t, err, expected)
+		_, err = c.getEarliestTime(time.UnixMilli(1000), 1000)
+		require.NoError(t, err)
+	}
+}
