@@ -1,5 +1,5 @@
 // Pays orders from Go and TypeScript processes against a real cluster and gateway. With FULL_SIZE=1 each client pays 1,000 orders,
-// its payer's slot moves, and it repeats them after the ledger has pruned their replay records. That takes about 8 minutes.
+// its payer's slot moves, and it repeats them after the ledger has pruned their replay records. That takes about 6 minutes.
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
