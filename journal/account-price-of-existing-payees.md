@@ -24,8 +24,8 @@ lend the price either. So the payer's shard has to learn, before the debit, whet
 ## Design
 
 The member asks the payee's committee through the router that serves balances, which already retries, changes peers and shares its capacity among clients.
-It attaches the proofs as the transfer's *witness*, which is in forwards, escalations and the block. Every member thus judges the same input, and the
-censorship detector needed no change. If the payee is absent and `max_charge` is too low, the member refuses with the needed amount.
+It attaches the proofs as the transfer's *witness*, which is in forwards, escalations and the block. Every member thus judges the same input, and a
+leader that omits or refuses such a transfer is escalated like any other. If the payee is absent and `max_charge` is too low, the member refuses with the needed amount.
 
 | Question | Answer |
 |---|---|
@@ -34,9 +34,10 @@ censorship detector needed no change. If the payee is absent and `max_charge` is
 | A cheating leader uses an old absence | It must be of a root block from the anchor time on, and at most 32 blocks old. |
 | An honest but lagging validator does | A member accepts an absence only from a root block with a time after the request's arrival. |
 | A local payee has a staged credit (K6) | It needs a proof like a remote payee. The proof's root height keeps a leader from using an older root block. This replaces the deferral table. |
-| A faulty member forwards the transfer first, without proofs | The leader drops copies by a hash that covers the witness. By the body hash, the bad copy blocked the good one for 1 s (simulated). |
+| A faulty member forwards the transfer first, without proofs | The leader drops copies by a hash that covers the witness. By the body hash, a held copy would displace the good one. |
 | Proofs inflate blocks | Each 256 bytes weigh as one payment, in blocks, queues and the leader's rate. A proof cannot be padded. |
 | A client makes validators fetch proofs for free | Proofs for a transfer that does not execute count against the client's 250 state proofs a second. |
+| Proofs wait at a member while its leader stalls | A node holds at most 32,768, and one client half of those. Further transfers are `busy`. |
 | Proved payees are permanent state for one fee | The table holds at most 262,144 keys. A partition that overflows is emptied, which costs only new proofs. |
 
 ## What it costs
@@ -67,12 +68,14 @@ across shards is where the runner-up would win.
 - The anchor seemed to make a deferral unnecessary by itself. But a transfer that is valid for 30 s has an anchor 30 s ago, so an honest member with an old root block would
   have repeated K6. Hence the rule on arrival time.
 - The first test of that rule passed without it, because only the member lagged and its peer answered from a newer root block.
+- The censorship detector seemed to need no change. But it excuses a transfer that was inadmissible during the last six blocks, and a fresh witness always was, so a leader
+  could refuse every such transfer. A witness of a later root block is now its own reason, which is no excuse.
 - A leaf of its own for the witnesses would have broken the archive's readers, which rebuild the payload tree from the first leaf and the transfers. The body holds their hash instead.
 
 ## Limits
 
 - The deferral table ordered a charge after the *sending* of a transfer without clocks, for payees in the payer's shard. Now a cheating leader, or a member whose clock is
-  behind, can charge for a payee that was created after the anchor and within the last 32 root blocks. That needs a `max_charge` that allows the price. The clients sign one only for a payee that they have proved absent.
+  behind, can charge for a payee that was created after the anchor and within the last 32 root blocks. That needs a `max_charge` that allows the price. The clients' orders sign one only for a payee that they have proved absent.
 - Payers in two shards that both pay a new payee before its first credit settles both pay the price.
 - A small payment to a payee that the shard does not remember needs an answer from the payee's committee.
 - An escalation is limited to one seat's share of the inclusion lane. With over about 140 seats, a transfer with one proof exceeds it (calculated), as large batches already did.
@@ -80,5 +83,5 @@ across shards is where the runner-up would win.
 ## Tests
 
 `accountprice_test.go` in `internal/core/ledger` has the rules and forged proofs, `witness_test.go` in `internal/service/shard` has lagging and faulty validators,
-and `accountprice_test.go` in `cmd/salvora` runs on processes. Ten removed rules each failed a test. A quarter of the simulator's seeds have an account price: 400 of
+and `accountprice_test.go` in `cmd/salvora` runs on processes. Thirteen removed rules each failed a test. A quarter of the simulator's seeds have an account price: 400 of
 those passed, with 283 slot moves and 150 runs with adversaries.

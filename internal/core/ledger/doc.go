@@ -48,7 +48,7 @@
 //   - anchor_time is over 60 s before block time: ErrExpired.
 //   - anchor_time is after block time: ErrAnchorAhead.
 //   - The fees and account prices exceed max_charge: ErrChargeTooHigh.
-//   - The witness lacks a proof, or has one of a later root block: ErrPayeeUnproved.
+//   - The witness lacks a proof: ErrPayeeUnproved.
 //   - A proof is false or expired, or shows an absence before anchor_time: ErrUnusableWitness.
 //   - The payer has no account in this shard: ErrUnknownPayer.
 //   - The balance is below the fee: ErrFeeNotCovered.
@@ -56,6 +56,7 @@
 //   - A payee's shard is stalled or backlogged, or its outbox is full: ErrDestinationBusy.
 //   - The payer or a payee is in a frozen slot: ErrSlotFrozen; the leader holds the transfer until the move ends.
 //   - The block or the shard's MaxTransferRate has no capacity left, or the block has 4 deposits: ErrBlockFull.
+//   - No other reason applies, but a proof is of a later root block: ErrWitnessAhead.
 //
 // Build and CheckAdmission also answer ErrDestinationBusy while a slow shard's credit window is full. Voters do not check that.
 //

@@ -9,6 +9,7 @@ var (
 	ErrAnchorAhead     = errors.New("anchor_time is after block time")
 	ErrChargeTooHigh   = errors.New("the charge exceeds max_charge")
 	ErrPayeeUnproved   = errors.New("no proof shows whether a payee exists")
+	ErrWitnessAhead    = errors.New("the proof of a payee is of a later root block")
 	ErrUnusableWitness = errors.New("the proof of a payee does not match the root chain")
 	ErrUnknownPayer    = errors.New("payer account does not exist")
 	ErrFeeNotCovered   = errors.New("payer balance does not cover the fee")
@@ -39,5 +40,5 @@ func IsPremature(err error) bool {
 
 // IsAwaitingWitness reports whether err can end with new proofs of the payees.
 func IsAwaitingWitness(err error) bool {
-	return errors.Is(err, ErrPayeeUnproved) || errors.Is(err, ErrUnusableWitness)
+	return errors.Is(err, ErrPayeeUnproved) || errors.Is(err, ErrWitnessAhead) || errors.Is(err, ErrUnusableWitness)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -122,8 +123,9 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	if err := t.checkTransfer(loaded); err != nil {
 		return err
 	}
-	if err := checkWitness(view, transfer); err != nil {
-		return err
+	witnessErr := checkWitness(view, transfer)
+	if witnessErr != nil && !errors.Is(witnessErr, ErrWitnessAhead) {
+		return witnessErr
 	}
 	balance, exists := t.getSpendableBalance(payer)
 	stagedBalance, hasStaged := balance, false // With the staged credits, which only an unfunded transfer looks up.
@@ -144,7 +146,7 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 		return fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
 	}
 	debit, chargeErr := t.newDebit(transfer, newPayees)
-	if err := cmp.Or(t.checkPayees(view, loaded), proofErr, chargeErr); err != nil {
+	if err := cmp.Or(t.checkPayees(view, loaded), proofErr, chargeErr, witnessErr); err != nil {
 		return err
 	}
 	if !isFunded {

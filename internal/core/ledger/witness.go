@@ -55,7 +55,7 @@ func checkWitness(view RootView, transfer *protocol.Transfer) error {
 	}
 	for _, proof := range transfer.Witness.GetProofs() {
 		if proof.RootHeight > view.GetHeight() {
-			return fmt.Errorf("%w: the proof for %s is of root height %d, expected at most %d", ErrPayeeUnproved, proof.Payee, proof.RootHeight, view.GetHeight())
+			return fmt.Errorf("%w: the proof for %s is of root height %d, expected at most %d", ErrWitnessAhead, proof.Payee, proof.RootHeight, view.GetHeight())
 		}
 		shard := view.GetSlotMap().GetOwner(proof.Payee)
 		head, timestamp, found := view.FindHeadState(shard, proof.RootHeight)

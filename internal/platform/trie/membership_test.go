@@ -24,7 +24,7 @@ func TestMembershipProofShowsOneLeafAndCannotBePaddedOrReused(t *testing.T) {
 	}
 	paddedCount := 0
 	for _, key := range keys {
-		absentKey := append(key[:7:7], key[7]|1)
+		absentKey := binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(key)|1)
 		presence, found := table.ProveMembership(key)
 		require.True(t, found)
 		absence, found := table.ProveMembership(absentKey)

@@ -144,10 +144,10 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 	case reason == BusyPayerOverShare:
 		f.payerEndTimes[e.Payer] = endTime
 	}
-	if f.refused == nil {
-		f.refused = e
+	transfer := e.transfer
+	if f.refuseEntry(e, reason); f.refused == nil {
+		f.refused, e.transfer = e, transfer // A closed entry drops the witness, which an escalation needs.
 	}
-	f.refuseEntry(e, reason)
 }
 
 // refuseEntry passes the leader's refusal to the requester of e. If that has left, it forwards e again after one

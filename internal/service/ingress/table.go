@@ -71,7 +71,8 @@ type entry struct {
 	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
 	offerTime      time.Duration
 	// unpaidProofCount is the number of proofs that were fetched for its payees. It becomes 0 if the transfer executes.
-	unpaidProofCount int
+	unpaidProofCount   int
+	reservedProofCount int // In table.witnessQuota.
 }
 
 // listOpenEntries yields the entries that are open when their turn comes.
@@ -88,19 +89,20 @@ func (r *request) listOpenEntries() iter.Seq[*entry] {
 // table holds the open transfers of this node's clients and peers, and sends their events.
 type table struct {
 	*environment
-	entries     map[protocol.TransferKey][]*entry
-	requests    []*request // In arrival order. A finished one stays until the next scan.
-	quota       *bounded.EvictingQuota
-	outbox      outbox
-	guarantees  guaranteeTable
-	proofBudget proofBudget
+	entries      map[protocol.TransferKey][]*entry
+	requests     []*request // In arrival order. A finished one stays until the next scan.
+	quota        *bounded.EvictingQuota
+	outbox       outbox
+	guarantees   guaranteeTable
+	proofBudget  proofBudget
+	witnessQuota *bounded.Quota[query.ClientID]
 }
 
 func newTable(env *environment) *table {
 	return &table{
 		environment: env, entries: make(map[protocol.TransferKey][]*entry), quota: bounded.NewEvictingQuota(maxOpenPayments),
 		outbox: outbox{loop: env.Loop, pending: make(map[outboxKey]*Notification)}, guarantees: newGuaranteeTable(),
-		proofBudget: proofBudget{environment: env},
+		proofBudget: proofBudget{environment: env}, witnessQuota: bounded.NewQuota[query.ClientID]("client", maxWitnessProofs),
 	}
 }
 
@@ -217,6 +219,7 @@ func (t *table) closeEntry(e *entry) {
 	}
 	e.isOpen = false
 	t.chargeUnpaidProofs(e)
+	t.releaseWitness(e)
 	if others := slices.DeleteFunc(t.entries[e.Key], func(other *entry) bool { return other == e }); len(others) > 0 {
 		t.entries[e.Key] = others
 	} else {

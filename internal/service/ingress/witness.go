@@ -9,6 +9,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// maxWitnessProofs bounds the proofs that a node has requested or holds for open transfers. Each takes about 5 kB.
+const maxWitnessProofs = 1 << 15
+
 // pendingWitness collects the proofs for one entry, which may come from several shards.
 type pendingWitness struct {
 	*entry
@@ -33,13 +36,15 @@ func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBat
 	if isComplete {
 		return false
 	}
-	if e.transfer = e.transfer.WithWitness(); len(payees) == 0 {
+	a.releaseWitness(e)
+	if len(payees) == 0 {
 		return false
 	}
-	if a.proofBudget.isExceeded(e.request, false) {
+	if a.proofBudget.isExceeded(e.request, false) || a.witnessQuota.Reserve(a.getCaller(e.request).ID, len(payees)) != nil {
 		a.getForwarder(e.request.Shard).refuseEntry(e, BusyNodeFull)
 		return true
 	}
+	e.reservedProofCount = len(payees)
 	if batch.waiters == nil {
 		*batch = witnessBatch{make([][]protocol.Address, len(root.Shards)), make(map[protocol.Address][]*pendingWitness)}
 	}
@@ -65,9 +70,20 @@ func (a *admitter) fetchWitnesses(r *request, batch *witnessBatch) {
 	}
 }
 
-// getCaller gives each peer one share of this node's reads, because it could invent clients.
-func (a *admitter) getCaller(r *request) query.Caller {
-	if r.peer != a.Self {
+// releaseWitness frees the proofs of e, and their share of maxWitnessProofs.
+func (t *table) releaseWitness(e *entry) {
+	if e.reservedProofCount > 0 {
+		t.witnessQuota.Release(t.getCaller(e.request).ID, e.reservedProofCount)
+		e.reservedProofCount = 0
+	}
+	if e.transfer.Witness != nil {
+		e.transfer = e.transfer.WithWitness()
+	}
+}
+
+// getCaller gives each peer one share of this node's reads and witnesses, because it could invent clients.
+func (t *table) getCaller(r *request) query.Caller {
+	if r.peer != t.Self {
 		return query.Caller{ID: ^query.ClientID(r.peer)}
 	}
 	return query.Caller{ID: r.Client}

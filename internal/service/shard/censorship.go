@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -168,7 +169,8 @@ func (d *censorshipDetector) wasRefusable(transfer *protocol.Transfer, view *roo
 	root := view
 	for _, state := range slices.Backward(d.recentStates) {
 		for {
-			if cmp.Or(state.CheckAdmission(root, transfer), ledger.CheckFrozen(&root.Slots, transfer)) != nil {
+			// The leader holds a transfer until it has the root block of its witness. Each resend has a newer witness.
+			if err := cmp.Or(ledger.CheckFrozen(&root.Slots, transfer), state.CheckAdmission(root, transfer)); err != nil && !errors.Is(err, ledger.ErrWitnessAhead) {
 				return true
 			}
 			previous, found := d.findRoot(root.Height - 1)

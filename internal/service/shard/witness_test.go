@@ -25,6 +25,13 @@ func setPrices(parameters *protocol.Parameters) {
 	parameters.Fee, parameters.AccountPrice = fee, accountPrice
 }
 
+// startPricedNetwork returns once every member admits transfers itself.
+func startPricedNetwork(t *testing.T) *network {
+	n := startNetwork(t, longEpoch, setPrices)
+	n.world.RunFor(3 * time.Second)
+	return n
+}
+
 // signPayments returns a transfer with the oldest anchor that clients use, 30 s ago.
 func (n *network) signPayments(payer *protocol.SigningKey, maxCharge protocol.Amount, payments ...protocol.Payment) *protocol.Transfer {
 	n.transferCount++
@@ -63,8 +70,18 @@ func (n *network) findNewPayee(shard protocol.ShardID, index int) protocol.Addre
 	return ledgertest.FindAccount(n.root.Slots.SlotTable, shard, accountCount+index).Public()
 }
 
+// listNewPayments returns payments of 1 to count addresses of shard 1 that have no account.
+func (n *network) listNewPayments(count int) (payments []protocol.Payment) {
+	for number := 0; len(payments) < count; number++ {
+		if payee := (protocol.Address{byte(number), byte(number >> 8), 1}); n.root.Slots.GetOwner(payee) == 1 {
+			payments = append(payments, protocol.Payment{Payee: payee, Amount: 1})
+		}
+	}
+	return payments
+}
+
 func TestS23SmallPaymentsToExistingAccountsCostOnlyTheFee(t *testing.T) {
-	n := startNetwork(t, longEpoch, setPrices)
+	n := startPricedNetwork(t)
 	for entryNode := range protocol.ValidatorID(validatorCount) {
 		payee := protocol.DeriveDevelopmentKey(uint64(entryNode) + 8).Public()
 		n.requireSettled(entryNode, n.signPayments(n.findAccount(0), fee, protocol.Payment{Payee: payee, Amount: 5}))
@@ -73,7 +90,7 @@ func TestS23SmallPaymentsToExistingAccountsCostOnlyTheFee(t *testing.T) {
 }
 
 func TestS23RefusalNamesTheNewPayeeAndTheCharge(t *testing.T) {
-	n := startNetwork(t, longEpoch, setPrices)
+	n := startPricedNetwork(t)
 	for payeeShard := range protocol.ShardID(2) {
 		before, payment := n.sumCharges(), protocol.Payment{Payee: n.findNewPayee(payeeShard, 0), Amount: 5}
 		result := n.awaitResult(n.submitTransfer(n.getFollower(), n.signPayments(n.findAccount(0), fee, payment)), 2*time.Second)
@@ -88,7 +105,7 @@ func TestS23RefusalNamesTheNewPayeeAndTheCharge(t *testing.T) {
 // Either the leader lags, or the admitting member and the peer that it asks for proofs.
 func TestS23LaggingValidatorsDoNotChargeForAPayeeThatHasJustSettled(t *testing.T) {
 	for _, isLeaderLagging := range []bool{false, true} {
-		n := startNetwork(t, longEpoch, setPrices)
+		n := startPricedNetwork(t)
 		var lagging, prover protocol.ValidatorID
 		n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 			if packet.Kind == new(query.Request).Kind() && packet.From == lagging {
@@ -115,7 +132,7 @@ func TestS23LaggingValidatorsDoNotChargeForAPayeeThatHasJustSettled(t *testing.T
 }
 
 func TestS23MemberAsksAnotherPeerAfterSilenceOrAFalseProof(t *testing.T) {
-	n := startNetwork(t, longEpoch, setPrices)
+	n := startPricedNetwork(t)
 	var faulty []protocol.ValidatorID
 	filterMessages(n, func(packet hosttest.Packet, response *query.Response) bool {
 		if response.Payees == nil || len(faulty) == 3 || slices.Contains(faulty, packet.From) {
@@ -133,7 +150,7 @@ func TestS23MemberAsksAnotherPeerAfterSilenceOrAFalseProof(t *testing.T) {
 
 // The leader gets no copy until the first proof has expired.
 func TestS23MemberRenewsAnExpiredWitness(t *testing.T) {
-	n := startNetwork(t, longEpoch, setPrices)
+	n := startPricedNetwork(t)
 	var firstHeight protocol.RootHeight
 	rootHeights := make(map[protocol.RootHeight]bool)
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
@@ -154,7 +171,7 @@ func TestS23MemberRenewsAnExpiredWitness(t *testing.T) {
 
 // A faulty member forwards the transfer first, without proofs, and the leader holds that copy.
 func TestL3CopyWithoutAWitnessDoesNotDelayTheTransfer(t *testing.T) {
-	n := startNetwork(t, longEpoch, setPrices)
+	n := startPricedNetwork(t)
 	transfer := n.signPayments(n.findAccount(0), fee, protocol.Payment{Payee: n.findAccount(1).Public(), Amount: 5})
 	n.forwardFrom(n.getTerm().Committee.Members[5], transfer)
 	n.world.RunFor(n.root.Parameters.BlockInterval)
@@ -163,7 +180,7 @@ func TestL3CopyWithoutAWitnessDoesNotDelayTheTransfer(t *testing.T) {
 
 // The leader acknowledges transfers with a witness, and drops them.
 func TestL3LeaderThatOmitsTransfersWithAWitnessLosesItsTerm(t *testing.T) {
-	n := startNetwork(t, longEpoch, setPrices)
+	n := startPricedNetwork(t)
 	term, escalationCount := n.getTerm(), 0
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var forward ingress.Forward
@@ -188,18 +205,13 @@ func TestL3LeaderThatOmitsTransfersWithAWitnessLosesItsTerm(t *testing.T) {
 
 // Each transfer has 64 new payees and allows only the fees, so it is refused for free.
 func TestRefusedTransfersCauseABoundedRateOfProofs(t *testing.T) {
-	n := startNetwork(t, longEpoch, setPrices)
+	n := startPricedNetwork(t)
 	proofCount := 0
 	filterMessages(n, func(_ hosttest.Packet, request *query.Request) bool {
 		proofCount += len(request.Payees)
 		return false
 	})
-	var payments []protocol.Payment
-	for number := byte(1); len(payments) < protocol.MaxPayees/4; number++ {
-		if payee := (protocol.Address{number, 1}); n.root.Slots.GetOwner(payee) == 1 {
-			payments = append(payments, protocol.Payment{Payee: payee, Amount: 1})
-		}
-	}
+	payments := n.listNewPayments(64)
 	const duration, proofsPerSecond, burstSeconds = 20, 250, 5
 	for range 10 * duration {
 		n.submitTransfer(n.getFollower(), n.signPayments(n.findAccount(0), protocol.MaxPayees, payments...))
@@ -226,4 +238,48 @@ func TestS23SlotMoveCausesNoAccountPrice(t *testing.T) {
 	for _, result := range results {
 		require.Equal(t, receipt.StatusSettled, n.awaitResult(result, 10*time.Second).Status, result.Reason)
 	}
+}
+
+// No transfer reaches the leader, so the member keeps each witness.
+func TestMemberBoundsTheProofsThatItHoldsForOneClient(t *testing.T) {
+	n := startPricedNetwork(t)
+	member, proofCount := n.getFollower(), 0
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var request query.Request
+		if packet.Kind == request.Kind() && codec.Decode(packet.Payload, &request) == nil {
+			proofCount += len(request.Payees)
+		}
+		if packet.Kind == ingress.KindForward || packet.Kind == ingress.KindRelay || packet.Kind == shard.KindEscalation {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+	payments := n.listNewPayments(protocol.MaxPayees)
+	var result *receipt.Result
+	for range 80 {
+		result = n.submitTransfer(member, n.signPayments(n.findAccount(0), protocol.MaxAmount, payments...))
+		n.world.RunFor(25 * time.Millisecond)
+	}
+	require.InDelta(t, 2<<14, proofCount, 8*protocol.MaxPayees) // An absence is proved twice.
+	require.Equal(t, receipt.StatusBusy, result.Status)
+}
+
+// The leader refuses the transfer, so its entry is closed before the member checks it against blocks.
+func TestL3RefusedTransferIsEscalatedWithItsWitness(t *testing.T) {
+	n := startPricedNetwork(t)
+	leader, isEscalated := n.getTerm().Leader, false
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var forward ingress.Forward
+		if isEscalated = isEscalated || packet.Kind == shard.KindEscalation; packet.Kind != forward.Kind() || codec.Decode(packet.Payload, &forward) != nil {
+			return hosttest.DefaultLink()
+		}
+		refusal := ingress.Refusal{Key: forward.Transfers[0].Key(), Reason: ingress.BusyOverloaded}
+		n.world.After(time.Millisecond, func() {
+			n.world.SendMessage(leader, forward.Origin, &ingress.Acknowledgement{IDs: []uint64{forward.ID}, Refusals: []ingress.Refusal{refusal}})
+		})
+		return hosttest.BlockedLink()
+	})
+	result := n.submitTransfer(n.getFollower(), n.signPayments(n.findAccount(0), fee, protocol.Payment{Payee: n.findAccount(1).Public(), Amount: 5}))
+	n.runUntil(func() bool { return isEscalated }, 3*time.Second)
+	require.Equal(t, receipt.StatusBusy, result.Status)
 }
