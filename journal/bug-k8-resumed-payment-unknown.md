@@ -32,7 +32,7 @@ root block, and the times of the blocks beside each gap put that gap outside the
 
 **What remains.** A payer without those files gets `unknown`, which is no wrong answer. Once every copy of the block is deleted, no fix is possible: the state has
 only balances, and a paid transfer leaves the same ones as an equal transfer with another id.
-`TestPaymentOfFormat1WithoutItsBlockGetsItsOutcome` is expected to fail.
+A move and `pay` [stop with the next step](move-preconditions.md) instead.
 
 ## Cost
 

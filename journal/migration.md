@@ -52,6 +52,27 @@ replay: format 2 adds the compressed header list, staged credits and the account
 commit b671b9f wrote, and the frozen reader must reproduce it byte for byte in accounts and outcomes. A cluster of that commit with four committees was
 also killed 20 times under load, and both exports gave the same new genesis each time.
 
+## Format 3
+
+Up to format 3, the transfer, the archive's segments, the gateway's store and the payment proof were the same as in format 2, so the live packages
+read them. Format 4 changes all four.
+
+| Option | Why not |
+|---|---|
+| Copy `protocol`, `receipt` and `paymentstore` of eb550a5 | Whole packages for a few readers, with a second archive search and a second history |
+| Convert old transfers to the new type | The body hash, and so the signature and every proof, would not survive it |
+| Describe a transfer, an event and a segment apart from any format (`core/export`) | Chosen. One search and one history serve all formats, and `internal/legacy` adds only decoders |
+
+The offline search no longer shares the online one, which follows the live encodings. It has every file name at hand, so it reads forwards once.
+
+Six fixtures hold the export that eb550a5 wrote, and the frozen reader must reproduce it. The first five recordings missed what is new in that format:
+coverage showed that no conflict and no stored deferral table was ever decoded. My first conflicts were 62 s apart, which the old leader answers
+without a block; they need 121 s.
+
+**A wrong guess that lost a block.** I assumed that every file carries the format's number. The vote log's records kept version 2. The reader treated
+the failure as one damaged copy, skipped all vote logs, and passed five comparisons, because their last block was final anyway. The next
+recording ended one root block early. A record with a valid checksum that does not decode now stops the export, in the live reader too.
+
 ## Outcomes
 
 The replay tables at the stop become a sorted file of body hashes and results, 33 bytes each, and the new genesis holds its hash and

@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
 )
@@ -160,7 +161,7 @@ func (f *verifyFlags) verifyOutcome(transfer *export.Transfer) (*protocol.RootHe
 	if predecessor == nil {
 		return nil, fmt.Errorf("%w: the proof needs a genesis that continues network %s", protocol.ErrWrongNetwork, transfer.Network)
 	}
-	outcomes, err := export.ReadOutcomes(filepath.Dir(f.getGenesisPath()), predecessor)
+	outcomes, err := genesisfiles.ReadOutcomes(filepath.Dir(f.getGenesisPath()), predecessor)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -190,7 +191,7 @@ func TestWatermarkOfAnotherSlotLeavesNoOutcomeUnknown(t *testing.T) {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, export.GetOutcomesFileName(protocol.NetworkID{})), exported.Outcomes[0], 0o600))
-	outcomes, err := export.ReadOutcomes(directory, exported.GetSource())
+	outcomes, err := genesisfiles.ReadOutcomes(directory, exported.GetSource())
 	require.NoError(t, err)
 	require.Equal(t, client.StatusExpired, outcomes.GetStatus(stalled.Describe()))
 	require.Equal(t, client.StatusPruned, outcomes.GetStatus(running.Describe()))

@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
@@ -66,7 +67,7 @@ func (n *network) exportLedger(ctx context.Context, dataDirectories []string) (*
 		return nil, err
 	}
 	for _, predecessor := range source.Predecessors[:len(source.Predecessors)-1] {
-		outcomes, err := export.ReadOutcomes(n.directory, &predecessor)
+		outcomes, err := genesisfiles.ReadOutcomes(n.directory, &predecessor)
 		if err != nil {
 			return nil, err
 		}

@@ -120,7 +120,7 @@ func verifyNetwork(directory string, expectedSupply protocol.Amount) (*protocol.
 		return nil, fmt.Errorf("the imported supply is %d, expected %d", written.Supply, expectedSupply)
 	}
 	for index := range written.Predecessors {
-		if _, err := export.ReadOutcomes(directory, &written.Predecessors[index]); err != nil {
+		if _, err := genesisfiles.ReadOutcomes(directory, &written.Predecessors[index]); err != nil {
 			return nil, err
 		}
 	}

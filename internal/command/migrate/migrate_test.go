@@ -95,7 +95,7 @@ func TestKilledClusterKeepsEveryAcknowledgedTransfer(t *testing.T) {
 		require.EqualValues(t, 5, network.Parameters.Fee)
 		require.Equal(t, 200*protocol.DevelopmentBalance+6*network.Parameters.Bond, network.Supply)
 
-		outcomes, err := export.ReadOutcomes(directory, &network.Predecessors[0])
+		outcomes, err := genesisfiles.ReadOutcomes(directory, &network.Predecessors[0])
 		require.NoError(t, err)
 		changes, counts := map[protocol.AccountKey]protocol.Amount{}, map[receipt.Status]int{}
 		for _, sent := range legacytest.ReadTransfers(t, filepath.Dir(directory)) {
@@ -274,7 +274,7 @@ func TestMigrationCarriesTheRegistryAndTheTreasury(t *testing.T) {
 		require.Less(t, balances[banned.AccountKey()], protocol.Amount(bond))
 		require.EqualValues(t, protocol.DevelopmentBalance-joinerFunds-2*fee, balances[getAccountKey(0)], "its deposit is refunded")
 
-		outcomes, err := export.ReadOutcomes(directory, &network.Predecessors[0])
+		outcomes, err := genesisfiles.ReadOutcomes(directory, &network.Predecessors[0])
 		require.NoError(t, err)
 		require.Equal(t, receipt.StatusPruned, outcomes.GetStatus((&legacy.Transfer{ValidUntil: network.Timestamp.Add(-150 * time.Second)}).Describe()))
 		require.Equal(t, receipt.StatusExpired, outcomes.GetStatus((&legacy.Transfer{ValidUntil: network.Timestamp.Add(-59 * time.Second)}).Describe()))

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
 )
@@ -28,7 +29,7 @@ type predecessorFiles struct {
 func newPredecessorFiles(network *protocol.Genesis, predecessor *protocol.Predecessor, directory string) *predecessorFiles {
 	archiveDirectory := offlinearchive.GetDirectory(filepath.Join(directory, offlinearchive.DirectoryName), predecessor.Network)
 	files := &predecessorFiles{
-		loadOutcomes: sync.OnceValues(func() (*export.Outcomes, error) { return export.ReadOutcomes(directory, predecessor) }),
+		loadOutcomes: sync.OnceValues(func() (*export.Outcomes, error) { return genesisfiles.ReadOutcomes(directory, predecessor) }),
 		openArchive: sync.OnceValues(func() (*offlinearchive.Searcher, error) {
 			archive, err := offlinearchive.Open(predecessor, offlinearchive.Source{Directories: []string{archiveDirectory}})
 			return offlinearchive.NewSearcher(archive), err
@@ -109,6 +110,8 @@ func (p *predecessorFiles) provePayment(transfer *export.Transfer, encoding []by
 	switch status, err := p.getRetainedStatus(transfer); {
 	case err != nil:
 		return nil, err
+	case status != client.StatusCommitted && p.archiveDirectory == "":
+		return nil, fmt.Errorf(`%w, so no proof can be written; "salvora ledger history" shows the payment`, p.newArchiveError(transfer, archiveErr))
 	case status != client.StatusCommitted:
 		return nil, p.newArchiveError(transfer, archiveErr)
 	}

@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sort"
 
@@ -85,15 +83,10 @@ type Outcomes struct {
 // GetOutcomesFileName returns the name of a predecessor's outcomes file, which lies beside the genesis file.
 func GetOutcomesFileName(network protocol.NetworkID) string { return network.String() + ".outcomes" }
 
-// ReadOutcomes loads the outcomes of predecessor from directory, and verifies them against it.
-func ReadOutcomes(directory string, predecessor *protocol.Predecessor) (*Outcomes, error) {
-	path := filepath.Join(directory, GetOutcomesFileName(predecessor.Network))
-	data, err := os.ReadFile(path)
-	if hash := HashOutcomes(data); err == nil && hash != predecessor.OutcomesHash {
-		err = fmt.Errorf("%s has hash %s, expected %s", path, hash, predecessor.OutcomesHash)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read the outcomes from before the migration: %w; that file is published with the genesis file", err)
+// NewOutcomes verifies data, the contents of the outcomes file of predecessor.
+func NewOutcomes(data []byte, predecessor *protocol.Predecessor) (*Outcomes, error) {
+	if hash := HashOutcomes(data); hash != predecessor.OutcomesHash {
+		return nil, fmt.Errorf("its hash is %s, expected %s", hash, predecessor.OutcomesHash)
 	}
 	return &Outcomes{Data: data, watermark: predecessor.Watermark}, nil
 }
