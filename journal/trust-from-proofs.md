@@ -33,12 +33,23 @@ Trust no longer shows who is absent, so the deal sorts by capacity band, work sh
 | `remainder` | 2.93% | 2.93% | 0 | 3.6% |
 | `rejoin` | 1.75% | 1.90% | 4.8% | 4.8% |
 
-The model's old trust had no exemptions, so it equals the new work share, and only `rejoin` has different strata. REJOIN
+The model's old trust had no exemptions, so it equals the new work share, and only `rejoin` has different strata.
+Its difference is noise: 150,000 epochs of seed 2 gave 1.93% before and 1.88% after, each with an error of 0.04%.
 
 ## Results
 
 `TestS15DelaysPausesAndALyingFifthCostNoTrustOrBond` pauses validators for 5 epochs and delays random links by up to 3 s, while a fifth votes falsely. Work shares fall, and no trust does.
-Every simulator run now checks in each root block that no honest validator's trust has fallen. SCENARIOS
+Every simulator run now checks in each root block that no honest validator's trust has fallen.
+
+Measured on 4 cores, one run each. Every honest validator kept full trust.
+
+| Scenario | Work share |
+|---|---|
+| `unfair-score` | 10,000 for the honest validators |
+| `capacity-ranking`, `capacity-lying-leaders` | 0 to 4,461 for the six `weak` machines, and 10,000 for the others. The second missed its capacity correlation of 0.8 with 0.76, and format 3 with 0.78. |
+| `cheating-fifth`, reduced to 20 validators and 100 transfers/s | Attackers failed 3 of 4 terms and fell to 9,310; the honest ones failed none of 18. An earlier run that shared its cores with tests also had 3 and none, and missed the p99 of 5 s with 5.9 s. |
+
+**Wrong guess.** We expected a joiner that votes on every sample to have full trust after 8 epochs. A vote counts when its sample closes, so with epochs of 1.5 s it took up to 10.
 
 ## Costs
 

@@ -52,7 +52,7 @@ async function overrideResponse(method, fields) {
 test("shows committees, handover progress and reshuffles", async () => {
   await committeeRows.getByText(/\d of \d ready|no movers/).first().waitFor();
   assert.equal(await committeeRows.count(), 2);
-  await committeeRows.first().getByText(/\d%/).waitFor();
+  await committeeRows.first().getByText(/\d%/).nth(1).waitFor();
   for (const chart of ["#throughput", "#latency"]) await page.locator(`${chart} .reshuffle`).first().waitFor({ state: "attached" });
 });
 
