@@ -27,7 +27,7 @@ of the last span that starts early enough. Three special cases disappeared with 
 
 My first guess was a constant: block time is the root's timestamp, voters allow it to lead their clocks by 2 s, and a shard trails the root by a round or two. That is wrong.
 Nothing bounds how far block time *trails*. After a halt of an hour, a shard executes a fresh transfer against the root block from before the halt, so the debit of an order
-that was created a second ago is an hour old. A later run would take it as the debit "before the creation" and stop there. The model pays twice on this path with any margin.
+that was created a second ago is an hour old. A later run would take it as the debit "before the creation" and stop there. No margin covers every halt, and the model pays twice on this path.
 
 So the signer makes the bound. It signs only if its clock is at most 15 s after `T`. Whatever it signs after that proof executes at `T` or later, whatever the anchor, so no execution is more than
 15 s before the signer's clock. Another 15 s allow for a creation time from a different clock, which gives the margin of 30 s.
