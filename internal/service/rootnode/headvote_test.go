@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -69,24 +70,23 @@ func TestS6CollectorCannotForgeOrReplayAVote(t *testing.T) {
 	require.False(t, member.node.HasLostVotes())
 }
 
-// The blocks reach the paused validator's queue after the queries.
+// The block waits in a socket's buffer, and reaches the loop after the query.
 func TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	paused, collector := c.findValidator(false), c.findValidator(true)
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == paused.id && packet.Kind != kindHeadQuery })
 	c.world.RunFor(dialTimeout)
-	firstVoteCount := c.world.GetTraffic(paused.id, kindHeadVote).SentMessages
 	paused.process.Pause()
+	height, voteCount := paused.last.State.Height, c.world.GetTraffic(paused.id, kindHeadVote).SentMessages
 	c.world.SendMessage(collector.id, paused.id, &headQuery{headSubject{Position: paused.node.headPoller.getKnownPosition()}})
-	height := paused.last.State.Height
-	c.world.RunFor(2 * time.Second)
-	c.replayBlock(height+1, collector, []*testValidator{paused})
-	c.crashValidators(c.listOthers(paused)...)
 	c.world.RunFor(time.Second)
 	paused.process.Resume()
+	c.world.RunFor(testRound / 5)
+	c.replayBlock(height+1, collector, []*testValidator{paused})
 	c.world.RunFor(time.Second)
-	require.Greater(t, paused.node.store.head.state.Height, height)
-	require.Equal(t, firstVoteCount, c.world.GetTraffic(paused.id, kindHeadVote).SentMessages)
+	require.Equal(t, height+1, paused.node.store.head.state.Height)
+	require.Equal(t, voteCount, c.world.GetTraffic(paused.id, kindHeadVote).SentMessages)
 }
 
 // An inbox is fair by sender, so a flood that honest validators pass on would delay their own votes.

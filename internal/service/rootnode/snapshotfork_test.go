@@ -109,6 +109,11 @@ func TestS6QuickRevertWaitsForTheDialOfAJoiner(t *testing.T) {
 	requireOneChain(t, prepareRevertWithJoiner(time.Second, time.Second))
 }
 
+func TestS6QuickRevertWaitsForTheLateDialOfAJoiner(t *testing.T) {
+	t.Parallel()
+	requireOneChain(t, prepareRevertWithJoiner(0, dialTimeout-2*testRound))
+}
+
 // startLargeCluster returns early in epoch 1. The network is so large that a member rarely asks the holder for blocks by chance.
 func startLargeCluster(t *testing.T, seed uint64, epochDuration time.Duration) (c *cluster, holder *testValidator) {
 	const validatorCount = 64
