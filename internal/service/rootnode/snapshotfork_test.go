@@ -87,6 +87,7 @@ func prepareRevertWithJoiner(downtime, dialDelay time.Duration) func(*testing.T,
 		c.world.RunFor(2 * time.Second)
 		c.waitUntil("the holder has the head", time.Second, func() bool { return holder.last.State.Height == c.head.Height })
 		revert()
+		c.blockPackets(func(hosttest.Packet) bool { return true }) // No packet of the joiner is in flight at the restart.
 		c.world.RunFor(downtime)
 		c.probeUnregisteredPeers(dialDelay)
 		return c, func() { c.startValidators(founders...) }
@@ -111,7 +112,7 @@ func TestS6QuickRevertWaitsForTheDialOfAJoiner(t *testing.T) {
 
 func TestS6QuickRevertWaitsForTheLateDialOfAJoiner(t *testing.T) {
 	t.Parallel()
-	requireOneChain(t, prepareRevertWithJoiner(0, dialTimeout-2*testRound))
+	requireOneChain(t, prepareRevertWithJoiner(testRound, dialTimeout-2*testRound))
 }
 
 // startLargeCluster returns early in epoch 1. The network is so large that a member rarely asks the holder for blocks by chance.
