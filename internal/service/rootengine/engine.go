@@ -49,8 +49,8 @@ type Application interface {
 	IsIdle(block *protocol.RootBlock) bool
 	// HasDuplicate reports whether another process may be running with this validator's keys.
 	HasDuplicate() bool
-	// ConfirmHead polls all validators for a block after limit. onResult receives true once none can have one, or false
-	// once the poll is outdated. A later call replaces onResult.
+	// ConfirmHead polls all validators for a block after limit, the polled view, or after a member's highest notarized one.
+	// onResult receives true once none can have one, or false if limit is outdated. A later call replaces onResult.
 	ConfirmHead(limit simplex.Position, onResult func(isConfirmed bool))
 	// FindLatestPosition asks the validators for later blocks, also while views advance. onResult receives the
 	// highest proved position. A later call replaces an open one.

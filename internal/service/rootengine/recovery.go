@@ -83,14 +83,9 @@ func (r *recovery) importResult(result *simplex.PollResult, onImport func()) err
 	if isUsable, err := r.restart.VerifyResult(result); !isUsable {
 		return err
 	}
-	// A member votes from its own head. A follower relies only on the polled view, above which it counts as caught up.
-	limit := simplex.Position{Epoch: r.chain.Epoch, View: result.Subject.View}
-	if r.chain.IsMember {
-		limit = r.getNotarizedPosition()
-	}
 	restart := r.restart
 	r.isAwaitingHead = true
-	r.application.ConfirmHead(limit, func(isConfirmed bool) {
+	r.application.ConfirmHead(simplex.Position{Epoch: r.chain.Epoch, View: result.Subject.View}, func(isConfirmed bool) {
 		if r.restart != restart {
 			return
 		}

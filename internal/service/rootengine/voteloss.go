@@ -30,12 +30,11 @@ func (e *Engine) HasPassedHorizon() bool {
 }
 
 // GetNotarizedPosition returns the position of a member's highest notarized block, or of a non-member's applied block.
-func (e *Engine) GetNotarizedPosition() simplex.Position { return e.instance.getNotarizedPosition() }
-
-func (s *epochState) getNotarizedPosition() simplex.Position {
-	position := simplex.Position{Epoch: s.chain.Epoch, View: s.chain.GetAppliedView()}
-	if s.chain.IsMember {
-		position.View = max(position.View, s.chain.NotarizedView)
+func (e *Engine) GetNotarizedPosition() simplex.Position {
+	chain := e.instance.chain
+	position := simplex.Position{Epoch: chain.Epoch, View: chain.GetAppliedView()}
+	if chain.IsMember {
+		position.View = max(position.View, chain.NotarizedView)
 	}
 	return position
 }

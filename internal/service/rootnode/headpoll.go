@@ -48,10 +48,10 @@ type headPoller struct {
 type headPoll struct {
 	request headRequest
 	height  protocol.RootHeight // Of the head, when the poll opened.
-	// limit is the highest position that a result may confirm, unless this validator has notarized a later one.
-	limit       simplex.Position
-	wait        peerWait
-	requestTime time.Duration
+	// limit is that of ConfirmHead, and votedPosition the highest of an accepted result.
+	limit, votedPosition simplex.Position
+	wait                 peerWait
+	requestTime          time.Duration
 	// missing holds the validators whose vote no result has proved.
 	missing []protocol.ValidatorID
 	// ahead holds those of them that claim a later block, according to some collector.
@@ -128,7 +128,7 @@ func (p *headPoller) runTick() {
 func (p *headPoller) openPoll() {
 	now, position := p.loop.Elapsed(), p.engine.GetNotarizedPosition()
 	p.poll = &headPoll{
-		request: headRequest{p.drawNonce(), position}, height: p.store.head.state.Height, limit: position, missing: listPolledValidators(p.store.head.state),
+		request: headRequest{p.drawNonce(), position}, height: p.store.head.state.Height, missing: listPolledValidators(p.store.head.state),
 		wait: newPeerWait(now, now, p.getRound(), p.isFirstStart(), slices.Clone(p.collectors)),
 	}
 	p.sendRequests(p.poll)
@@ -152,8 +152,11 @@ func (p *headPoller) sendRequests(poll *headPoll) {
 // handleResult verifies only the votes that tell this validator something new.
 func (p *headPoller) handleResult(from protocol.ValidatorID, result *headResult) error {
 	poll, subject, state := p.poll, &result.Subject, p.store.head.state
-	if poll == nil || poll.limit.IsBefore(subject.Position) && p.engine.GetNotarizedPosition().IsBefore(subject.Position) ||
-		result.Path.Verify(poll.request.Nonce, subject.NonceRoot) != nil {
+	if poll == nil || result.Path.Verify(poll.request.Nonce, subject.NonceRoot) != nil {
+		return nil
+	}
+	// A member votes from its own head. A follower relies only on the limit.
+	if p.engine.GetNotarizedPosition().IsBefore(subject.Position) && (state.Assignment.Root.HasMember(p.signer.ID()) || poll.limit.IsBefore(subject.Position)) {
 		return nil
 	}
 	if hasVoted := func(id protocol.ValidatorID) bool { return result.Votes.Signers.Has(int(id)) }; slices.ContainsFunc(poll.missing, hasVoted) {
@@ -171,7 +174,9 @@ func (p *headPoller) handleResult(from protocol.ValidatorID, result *headResult)
 		if err := p.signer.BLS().Verify(keys, message, result.Votes.Signature); err != nil {
 			return fmt.Errorf("head poll of view %d of epoch %d: %w", subject.Position.View, subject.Position.Epoch, err)
 		}
-		poll.missing = slices.DeleteFunc(poll.missing, hasVoted)
+		if poll.missing = slices.DeleteFunc(poll.missing, hasVoted); poll.votedPosition.IsBefore(subject.Position) {
+			poll.votedPosition = subject.Position
+		}
 	}
 	for _, id := range result.Ahead {
 		if !slices.Contains(poll.ahead, id) && slices.Contains(poll.missing, id) {
@@ -221,6 +226,10 @@ func (p *headPoller) checkPoll() {
 	poll := p.poll
 	if poll == nil {
 		return
+	}
+	if onResult := poll.onResult; onResult != nil && poll.limit.IsBefore(poll.votedPosition) {
+		poll.onResult = nil
+		onResult(false) // The engine returns with a later limit, and the poll keeps its timeouts.
 	}
 	isCurrent := p.isPollCurrent()
 	if isCurrent && (p.lacksBlocks() || p.hasLostVotes() && (p.lacksChain() || p.needsPermit()) ||
