@@ -158,6 +158,8 @@ func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payment
 }
 
 // NewTransferWithCharge is NewTransfer for a transfer that may cost maxCharge, such as the result of GetRequiredCharge.
+// If that exceeds the fees, the transfer is anchored at the present and so valid for protocol.ExecutionWindow: a faulty
+// leader could prove a payee absent at any time from the anchor on (S23).
 func (c *Client) NewTransferWithCharge(
 	key *protocol.SigningKey, maxCharge protocol.Amount, reference []byte, payments ...protocol.Payment,
 ) (*protocol.Transfer, error) {
@@ -173,6 +175,9 @@ func (c *Client) NewTransferWithCharge(
 		return nil, err
 	}
 	transfer.AnchorTime, transfer.MaxCharge = protocol.GetAnchorTime(now.Add(DefaultValidity)), maxCharge
+	if maxCharge > c.GetFees(len(payments)) {
+		transfer.AnchorTime = now
+	}
 	rand.Read(transfer.ID[:])
 	transfer.Sign(key)
 	return transfer, nil

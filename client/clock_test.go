@@ -53,3 +53,17 @@ func TestLyingNodeCannotPostdateATransfer(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, transfer.GetValidUntil(), protocol.NewTimestamp(time.Now()).Add(2*client.DefaultValidity))
 }
+
+func TestS23TransferThatMayPayAnAccountPriceIsAnchoredAfterEverySettledCredit(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	c := f.newClient(client.Options{})
+	_, err := c.Pay(f.ctx, f.payer, f.payee.Public(), 1)
+	require.NoError(t, err)
+	balance, err := c.GetBalance(f.ctx, f.payee.Public())
+	require.NoError(t, err)
+	transfer, err := c.NewTransferWithCharge(f.payer, 1000, nil, protocol.Payment{Payee: f.payee.Public(), Amount: 1})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, transfer.AnchorTime.Add(time.Millisecond), balance.Timestamp) // The estimate rounds to milliseconds.
+	_, err = c.SubmitAndWait(f.ctx, transfer, client.StatusSettled)
+	require.NoError(t, err)
+}

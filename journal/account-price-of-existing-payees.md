@@ -76,6 +76,7 @@ across shards is where the runner-up would win.
 
 - The deferral table ordered a charge after the *sending* of a transfer without clocks, for payees in the payer's shard. Now a cheating leader, or a member whose clock is
   behind, can charge for a payee that was created after the anchor and within the last 32 root blocks. That needs a `max_charge` that allows the price. The clients' orders sign one only for a payee that they have proved absent.
+  Their other transfers with such a limit are anchored at the present, so only a payee that is created after the signing can cost its price.
 - Payers in two shards that both pay a new payee before its first credit settles both pay the price.
 - A small payment to a payee that the shard does not remember needs an answer from the payee's committee.
 - An escalation is limited to one seat's share of the inclusion lane. With over about 140 seats, a transfer with one proof exceeds it (calculated), as large batches already did.

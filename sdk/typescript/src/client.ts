@@ -18,7 +18,7 @@ import { buildPaymentProof, verifyInclusion, verifyPayment, type PaymentProof, t
 import { Session } from "./session.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
 import { verifyStatus, type Outcome, type ProvenStatus } from "./status.js";
-import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, parsePayments, SIGNATURE_SIZE, signTransfer, type Payment, type Transfer, type TransferOptions } from "./transfer.js";
+import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, EXECUTION_WINDOW_MS, parsePayments, SIGNATURE_SIZE, signTransfer, type Payment, type Transfer, type TransferOptions } from "./transfer.js";
 import { Verifier } from "./verifier.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
@@ -131,8 +131,10 @@ export class Client {
     const { clock } = this.verifier;
     this.verifier.assertNotFailed();
     if (clock.needsBlock()) await this.retryCall((connection, answers) => this.verifier.fetchTip(connection, signal, answers), signal);
-    const validUntilMs = BigInt(clock.getTimeMs() + DEFAULT_VALIDITY_MS);
-    const { maxCharge = this.computeFees(options.payments.length) } = options;
+    const fees = this.computeFees(options.payments.length);
+    const { maxCharge = fees } = options;
+    // A faulty leader could prove a payee absent at any time from the anchor on, and charge its price (S23).
+    const validUntilMs = BigInt(clock.getTimeMs()) + (maxCharge > fees ? EXECUTION_WINDOW_MS : BigInt(DEFAULT_VALIDITY_MS));
     const transfer = signTransfer(key, { ...options, networkId: this.initialCheckpoint.network_id, validUntilMs, maxCharge });
     this.checkCharge(transfer);
     return transfer;
