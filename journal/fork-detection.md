@@ -1,0 +1,70 @@
+# Detecting a fork at the client
+
+**Problem.** A reverted root quorum without a reachable holder of later blocks finalizes a second chain. Both chains have valid certificates of the same keys, and a token
+named only heights. A client therefore waited until the new chain had passed those heights, and then took its balances as if they included the lost payment.
+
+## What proves a fork
+
+| Option | Result |
+|---|---|
+| Compare the hash at the token's height with a node's finality proof for that height | A lying node sends the lost chain's proof, and hides the fork. Validators also keep few root blocks. |
+| Parent hashes from the new block back to the old one | About 300 bytes for each block in between: 50 MB for a day (computed) |
+| A lineage number that a resumed root raises | A memory snapshot or a reverted clock skips the resume, and consensus would have to enforce it |
+| A gap in the root's timestamps | Fails if the clocks were reverted too |
+| **Each header commits to the list tree of all earlier block hashes** | 32 bytes in each header, and a path of 32 bytes for each doubling of the height: 830 bytes after a year (computed) |
+
+The tree is the existing list tree, so neither client needed a new path verifier. Times rise with heights in one chain, so a newer block that is not higher is a fork without any request.
+That matters because the new chain can need as long as the lost one ran to pass its height. References therefore hold the time as well. The hash is cut to 16 bytes, because it is compared at one height only.
+
+## Who can prove it
+
+Answering for any old height takes one hash for each block: 5.5 MB a day at 500 ms.
+
+| Option | Result |
+|---|---|
+| The peaks in the root state, and each node's own leaves | A node that starts from a snapshot can prove nothing older, and each replaced disk loses history for good |
+| All hashes of the last day in the root state | 5.5 MB in each snapshot and each retained epoch |
+| **Pages of 128 hashes, each hashed into a page of the next tier** | The state holds the open and the newest closed page of each tier: under 8 KB a tier. Older pages are verified by their parent, so any peer can supply one, and damage shows on each read. |
+
+The newest closed page stays in the state for 128 blocks. Without that, a power loss of all validators just after a page closed would have lost it everywhere. Every validator can also prove the last 128 heights
+right after a snapshot. It fetches older pages at 10 a second at most, newest first, so a full horizon takes about 15 hours (computed). Until then it answers `unavailable`, and clients ask another node.
+
+My first plan kept all pages for ever, on the guess that the transition log grows as fast. It grows by 25 MB a year, against 2 GB. The horizon is 2^26 blocks, or 2.1 GB. Beyond it a client refuses the reference, and that includes old events at a gateway with a longer retention.
+
+## One lying node
+
+A real fork gives a liar valid proofs of the lost chain. Each rule below answers one use of them.
+
+| The liar | Rule |
+|---|---|
+| Gives a new client a lost block, so that the live chain later looks forked | The tip moves only to a block within `max_age` |
+| Repeats a lost outcome to an idle client of the lost chain | A proof counts only under a tip within `max_age`. My first version asked only for an ancestor of the tip, and accepted this. |
+| Sends a lost block to a client of the live chain | An older block off the chain is that node's invalid answer. Only a newer one is `forked`. |
+| Leads the light client through the lost chain's epochs | A recent block that does not verify is tried with its sender's transitions from the epoch of the tip |
+| Claims `forked`, or sends a false path | A claim is a failure of that node |
+
+Honest nodes hid the fork too. They answer `behind` to a request that names the session's heights, and so never sent a proof. A refusal now makes the client read that node's heads.
+
+A checkpoint of a lost epoch cannot verify the live chain at all. The client then follows the sender's transitions from the genesis. That trusts retired keys, so it can only close the client, and never makes a proof valid.
+
+A forked gateway keeps its database, which may be the only record of the undone payments. It still forwards the calls that prove the fork, so a client that reaches nothing else gets a verified error.
+
+## What it costs
+
+Measured on four cores of a Xeon at 2.8 GHz, beside other work.
+
+| Where | Cost |
+|---|---|
+| A root block, at height 4,000,000 | 70 us for the append and the root (`BenchmarkAccumulator`) |
+| A root header | 65 bytes, with the protocol version and the parameters' hash |
+| A receipt | 0.5 us to hash the root header for its token, at the client and at the entry node. No request while root blocks are consecutive. |
+| `BenchmarkSubmit`, three alternating runs | 75.2, 73.9 and 74.1 us before; 76.9, 74.9 and 78.4 us after. That includes the simulated validators, and other changes of the same hour. |
+| A read or receipt after skipped root blocks | One more round trip. Sending the path with the answer would save it, and was not built. |
+| A page of events | One request for up to 256 root blocks |
+
+## Limits
+
+- Until the last lost block is older than `max_age`, a lying node can still show it as the present. A client without a limit on the age has this window for ever, if its first answers are all of the lost chain.
+- An offline check of a payment proof cannot see a fork. A proof or token can also be `forked` although its payment survived, because its root block can be later than the payment's.
+- If both chains have the same root committee, a liar can leave a lost transition in a new client that has not yet followed the live ones. That client then refuses some valid old proofs and epoch states, and accepts no false one.
+- The search from the genesis downloads every transition, which is slow on an old network. Until it ends, the error is an invalid proof.
