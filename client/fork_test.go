@@ -52,13 +52,15 @@ func newForkFixture(t *testing.T, lostEpochCount protocol.Epoch) *forkFixture {
 			if hasStarted.Load() && id == 1 {
 				liveHandler.Store(&next)
 			}
-			if hasStarted.Load() || id == 0 {
+			if hasStarted.Load() {
 				return next
 			}
 			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				handler := next
-				if live := liveHandler.Load(); live != nil {
+				if live := liveHandler.Load(); live != nil && id > 0 {
 					handler = *live
+				} else if override, found := f.overrides.Load(request.URL.Path); found && id == 0 {
+					handler = override.(http.Handler)
 				}
 				handler.ServeHTTP(writer, request)
 			})
@@ -80,6 +82,15 @@ func newForkFixture(t *testing.T, lostEpochCount protocol.Epoch) *forkFixture {
 	payer := payerClient.NewPayer(f.payer, client.PayerOptions{Journal: &f.journal})
 	_, err = payer.ListDebits(ctx, time.Time{})
 	require.NoError(t, errors.Join(err, payer.Close()))
+	// The liar repeats an outcome from before the newest root block of each session.
+	outcome, err := f.newHonestService().AwaitStatus(ctx, &salvorav1.AwaitStatusRequest{
+		Form: &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: codec.Encode(f.paid.Transfer)}, WaitFor: salvorav1.Status_STATUS_COMMITTED,
+	})
+	require.NoError(t, err)
+	overrideUnary(f.fixture, salvorav1connect.LedgerServiceAwaitStatusProcedure,
+		func(context.Context, *salvorav1.AwaitStatusRequest) (*salvorav1.AwaitStatusResponse, error) {
+			return outcome, nil
+		})
 	f.checkpoint, f.sessions = payerClient.GetCheckpoint(), []*client.Client{payerClient}
 	for range 2 {
 		f.sessions = append(f.sessions, f.newShortAgeClient(0, 1))

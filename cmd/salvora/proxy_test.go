@@ -99,6 +99,8 @@ func TestPayerWithAWrongClockPaysOrIsToldBeforeSigning(t *testing.T) {
 		require.NoError(t, os.WriteFile(genesisPath, genesis, 0o400))
 		return []string{"pay", "--genesis", genesisPath, "--key", writePayerKey(t), "--to", payee, "--amount", "1"}
 	}
-	clitest.RunCommand(t, listArguments(time.Hour)...)
-	clitest.RequireFailure(t, "so no transfer was signed: correct the clock", listArguments(-time.Hour)...)
+	clitest.RequireFailure(t, "the local clock is ahead of the network", listArguments(-time.Hour)...)
+	arguments := listArguments(time.Hour)
+	clitest.RequireFailure(t, "the local clock is wrong", arguments...)
+	clitest.RunCommand(t, append(arguments, "--max-age", "2h")...)
 }
