@@ -1,5 +1,7 @@
 # K1: a rolled-back root quorum forks
 
+[One signed head poll](head-poll.md) has since replaced the head check.
+
 - **Found:** known from the journal.
 - **Cause.** The marker held only an epoch and was written up to half an epoch late. A damaged one counted as epoch 0, and a failed
   write was only logged.

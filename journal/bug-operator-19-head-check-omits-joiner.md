@@ -1,4 +1,6 @@
-# operator-19: the head check omits a validator that joined after the snapshot (partly open)
+# operator-19: the head check omits a validator that joined after the snapshot
+
+[One signed head poll](head-poll.md) has since replaced the head check.
 
 - **Found by** an independent tester (a model) of restores, on real processes.
 - **Symptom.** Four reverted founders finalized a second chain beside a running joiner that held the lost blocks. The joiner then panicked. With `data/` deleted, as the manual says, there was no fork.

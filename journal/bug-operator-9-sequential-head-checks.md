@@ -1,4 +1,6 @@
-# operator-9: a restarted root ran two head checks in sequence (partly open)
+# operator-9: a restarted root ran two head checks in sequence
+
+[One signed head poll](head-poll.md) has since replaced the head check.
 
 - **Found by** an independent tester (a model) of restores. It is a regression from [the fix for K1](bug-k1-rollback-forks.md).
 - **Symptom.** With 1 of 10 validators down, a restarted root quorum resumed after 2.5-7.0 s, and after 5 s or more in 13 of 21 restarts. b671b9f took 0.5-1.8 s.

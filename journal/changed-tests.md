@@ -134,3 +134,14 @@ It checks all history, and requires no gap and no open attempt afterwards.
 | `TestPendingTransferSurvivesEviction` | The routing node cannot reach the leader directly | With the new draw it asked the leader, which refused before `PENDING`. |
 | `TestUnboundedGrowthOverEpochs` | Bounds the state and the rest of the disk apart: 7 and 41 payloads, against 50 for two states and the rest | Slot and replay records are larger. The rest takes 671,545 bytes, and took 671,249. |
 | `colluders-*.toml` | Validity 55 s instead of 100 | The window is 60 s. No expiry is allowed, so this is stricter. |
+
+# Tests that the head poll replaced
+
+| Old | New | Reason |
+|---|---|---|
+| `TestS6SnapshotsOfAQuorumKeepFinalBlocks` (expected failure) | `TestS6SnapshotsOfAllButOneValidatorKeepFinalBlocks` | It reverted every holder, which [no protocol survives](head-poll.md#what-no-protocol-can-do). Each validator in turn is now the only holder. |
+| `TestRestartedQuorumResumesWithoutWaitingForAnAbsentMember` (expected failure) | `TestAbsentMemberAddsLittleToTheRestartOfAQuorum` | Its limit of 2 s contradicts the wait for joiners. The limits are 2.25 s, and 2.75 s with an absent member. The first is weaker than before. |
+| `TestS6HeadCheckWaitsForAPendingLookupUntilItsTimeout` | `TestS6RestartWaitsForTheDialTimeoutAlthoughEveryValidatorAnswers` | The wait no longer depends on a lookup. |
+| `TestS6RelayCannotForgeOrReplayAReport` | `TestS6CollectorCannotForgeOrReplayAVote` | Collectors replace relays. The nonce tree replaces the poller's ID. |
+| `TestL7RelaysForwardNoFlood` | `TestL7FloodOfHeadMessagesCostsBoundedWork` | Nothing is forwarded any more. |
+| The expected failures of cheaters-10, cheaters-11 and K14 | The same tests | They depended on the phase of the first start. The first two try six seeds. K14's seed now meets its limit, and the expected failure has twice the delay. |
