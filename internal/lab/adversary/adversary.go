@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -25,6 +26,10 @@ type Config struct {
 	StartEpoch protocol.Epoch         // The validator is honest before this epoch.
 	Colluders  []protocol.ValidatorID // ID is a colluder even if it is not listed.
 	FloodRate  int                    // Messages per second of "flood"; 0 selects a rate that suits simulations.
+	// FindHead, if set, returns the state of the head of shard at a root height, or nil.
+	FindHead func(protocol.ShardID, protocol.RootHeight) *ledger.State
+	// OnForgery, if set, takes the kind of each forgery that concerns a slot move.
+	OnForgery func(kind string)
 
 	Genesis *protocol.Genesis
 	ID      protocol.ValidatorID

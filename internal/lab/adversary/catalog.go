@@ -58,7 +58,7 @@ func getCatalog() []behavior {
 
 // listAvailableBehaviors adds the behaviors that the simulator does not draw.
 func listAvailableBehaviors() []behavior {
-	return slices.Concat(listAllRoleBehaviors(), getCatalog(), []behavior{{name: StopAndCopy, install: installStopAndCopy}})
+	return slices.Concat(listAllRoleBehaviors(), getCatalog(), listSlotMoveBehaviors(), []behavior{{name: StopAndCopy, install: installStopAndCopy}})
 }
 
 // ListBehaviors returns the name of every behavior.

@@ -20,6 +20,9 @@ type draftHook func(parent *ledger.State, view ledger.RootView, draft *ledger.Dr
 // viewHook returns the root state on which a leader builds the block after parent, instead of newest.
 type viewHook func(parent *protocol.ShardHeader, newest *rootchain.State) *rootchain.State
 
+// wrapHook returns a false view for the block after parent, and may modify draft.
+type wrapHook func(parent *ledger.State, view ledger.RootView, draft *ledger.Draft) ledger.RootView
+
 // draftingHost is the compute.Engine of a faulty validator's loop.
 type draftingHost struct {
 	host.Host
@@ -35,6 +38,9 @@ func (h draftingHost) BuildBlock(parent *ledger.State, view ledger.RootView, dra
 		}
 		if root, isState := view.(*rootchain.State); isState && i.selectView != nil && i.isActive() {
 			view = i.selectView(parent.Header(), root)
+		}
+		if i.wrapView != nil && i.isActive() {
+			view = i.wrapView(parent, view, &draft)
 		}
 	}
 	return parent.Build(view, draft)

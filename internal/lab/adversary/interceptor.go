@@ -19,6 +19,7 @@ type interceptor struct {
 	onRegister   func(host.Kind) // optional
 	onDraft      draftHook       // optional
 	selectView   viewHook        // optional
+	wrapView     wrapHook        // optional
 	sendHooks    map[host.Kind]func(host.Message, []protocol.ValidatorID)
 	receiveHooks map[host.Kind]func(from protocol.ValidatorID, payload []byte, handler host.Handler) error
 }

@@ -117,6 +117,7 @@ func (m *machine) installAdversary(config *validator.Config) error {
 	s := m.simulation
 	attacker, err := adversary.New(adversary.Config{
 		Behaviors: s.behaviors, StartEpoch: s.attackEpoch, Colluders: s.adversaries, FloodRate: floodRate,
+		FindHead: s.model.FindHead, OnForgery: func(kind string) { s.injector.counts["forged "+kind]++ },
 		Genesis: config.Genesis, ID: config.ID, Keys: config.Keys, BLS: config.BLS,
 	})
 	if err != nil {

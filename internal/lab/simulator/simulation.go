@@ -64,8 +64,10 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 }
 
 // RunSeed simulates one seed. If trace is not nil, it receives the faults, root blocks and validator logs.
-func RunSeed(seed uint64, trace io.Writer) (result Result) {
-	s := newSimulation(seed, trace)
+func RunSeed(seed uint64, trace io.Writer) Result { return newSimulation(seed, trace).runPhases(seed) }
+
+// runPhases runs the faults and the healing, and checks the clients' answers.
+func (s *simulation) runPhases(seed uint64) (result Result) {
 	defer func() {
 		// The cores panic when one of their own invariants breaks.
 		if cause := recover(); cause != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -11,6 +12,14 @@ import (
 // getSlotMap returns the slot map against which the block of header executed.
 func (l *Ledger) getSlotMap(header *protocol.ShardHeader) *protocol.SlotMap {
 	return &l.chain.states[header.RootHeight].Slots
+}
+
+// FindHead returns the state of the head of shard at rootHeight, or nil if the model has not executed it.
+func (l *Ledger) FindHead(shard protocol.ShardID, rootHeight protocol.RootHeight) *ledger.State {
+	if root := l.chain.states[rootHeight]; root != nil && root.GetHead(shard).Height <= l.getHeight(shard) {
+		return l.shards[shard].states[root.GetHead(shard).Height]
+	}
+	return nil
 }
 
 // applySlotChanges moves accounts in the model. It takes their balances from the model of the source when
