@@ -18,6 +18,9 @@
 // keyed by the chunk count; and an empty record whose key is the table's offset. The file is written under a
 // temporary name, fsynced and renamed, and then the directory is fsynced.
 //
+// A damaged file is quarantined as *.damaged. The Salvage functions read its intact records: they skip a damaged one by
+// its length, or else search for the next valid checksum.
+//
 // A log rewrites its last segment when it opens, because a failed fsync may have left records only in the page
 // cache. That needs about 8 MB of free disk.
 package storage

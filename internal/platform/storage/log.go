@@ -46,24 +46,24 @@ type Log struct {
 	fs        FS
 	directory string
 	segments  []*segment
-	// damagedSegments are the ascending numbers of the files that were set aside. Each is obsolete once a
+	// quarantinedSegments are the ascending numbers of the files that were quarantined. Each is obsolete once a
 	// segment that was started after it is pruned.
-	damagedSegments []uint64
-	nextSegment     uint64
-	active          File // the last segment; nil if there is none
-	dirty           bool
+	quarantinedSegments []uint64
+	nextSegment         uint64
+	active              File // the last segment; nil if there is none
+	dirty               bool
 	// err is the first write failure. The file's contents are unknown after it, so every later write fails.
 	err error
 }
 
-// OpenLog opens or creates the log in directory, and sets aside everything from its first damaged record.
+// OpenLog opens or creates the log in directory, and quarantines everything from its first damaged record.
 // Every record that remains is durable, including those that a killed process had not synced.
 func OpenLog(filesystem FS, directory string) (*Log, error) {
 	return openLog(filesystem, directory, false)
 }
 
 // OpenLogWithGaps is OpenLog for records that are useful without their predecessors. It truncates each
-// segment at its own first damaged record, and keeps the later segments.
+// segment at its own first damaged record, and keeps the later segments. SalvageQuarantinedLog reads the rest.
 func OpenLogWithGaps(filesystem FS, directory string) (*Log, error) {
 	return openLog(filesystem, directory, true)
 }
@@ -230,12 +230,12 @@ func (l *Log) runWrite(operation string, write func() error) error {
 	return l.err
 }
 
-// RemoveDamaged deletes the files that were set aside. It is for a log that is not pruned, once their records are durable again.
+// RemoveDamaged deletes the files that were quarantined. It is for a log that is not pruned, once their records are durable again.
 func (l *Log) RemoveDamaged() error { return l.removeDamagedBelow(l.nextSegment) }
 
 func (l *Log) removeDamagedBelow(number uint64) error {
-	for ; len(l.damagedSegments) > 0 && l.damagedSegments[0] < number; l.damagedSegments = l.damagedSegments[1:] {
-		if err := l.fs.Remove(l.getSegmentName(l.damagedSegments[0]) + DamagedSuffix); err != nil {
+	for ; len(l.quarantinedSegments) > 0 && l.quarantinedSegments[0] < number; l.quarantinedSegments = l.quarantinedSegments[1:] {
+		if err := l.fs.Remove(l.getSegmentName(l.quarantinedSegments[0]) + DamagedSuffix); err != nil {
 			return err
 		}
 	}

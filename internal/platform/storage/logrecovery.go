@@ -7,11 +7,11 @@ import (
 )
 
 func (l *Log) recoverSegments(allowsGaps bool) (err error) {
-	if l.damagedSegments, err = ListNumberedFiles(l.fs, l.directory, segmentSuffix+DamagedSuffix); err != nil {
+	if l.quarantinedSegments, err = ListNumberedFiles(l.fs, l.directory, segmentSuffix+DamagedSuffix); err != nil {
 		return err
 	}
 	numbers, err := ListNumberedFiles(l.fs, l.directory, segmentSuffix)
-	for _, number := range slices.Concat(numbers, l.damagedSegments) {
+	for _, number := range slices.Concat(numbers, l.quarantinedSegments) {
 		l.nextSegment = max(l.nextSegment, number+1)
 	}
 	if err != nil || len(numbers) == 0 {
@@ -34,7 +34,7 @@ func (l *Log) recoverSegments(allowsGaps bool) (err error) {
 // rewriteActive replaces the active segment with a new file that holds its intact prefix. Another fsync of the
 // old file would prove nothing, because Linux marks pages as clean after a failed write.
 //
-// It first sets aside laterSegments and a copy of a damaged segment. That becomes durable before the new file
+// It first quarantines laterSegments and a copy of a damaged segment. That becomes durable before the new file
 // hides the damage, so a crash leaves no gap.
 func (l *Log) rewriteActive(laterSegments []uint64) error {
 	last := l.getLastSegment()
@@ -49,13 +49,13 @@ func (l *Log) rewriteActive(laterSegments []uint64) error {
 	}
 	damagedName := l.getSegmentName(l.nextSegment) + DamagedSuffix
 	if err = errors.Join(err, l.closeActive()); err == nil && (size > last.size || isUnreadable) {
-		l.damagedSegments, l.nextSegment = append(l.damagedSegments, l.nextSegment), l.nextSegment+1
+		l.quarantinedSegments, l.nextSegment = append(l.quarantinedSegments, l.nextSegment), l.nextSegment+1
 		if !isUnreadable {
 			err = replaceFile(l.fs, damagedName, data)
 		}
 	}
 	if err == nil {
-		err = l.setSegmentsAside(laterSegments)
+		err = l.quarantineSegments(laterSegments)
 	}
 	if err == nil && isUnreadable { // It cannot be copied. A crash after the rename truncates the log before it.
 		err = l.fs.Rename(l.getSegmentName(last.number), damagedName)
@@ -69,29 +69,29 @@ func (l *Log) rewriteActive(laterSegments []uint64) error {
 	return err
 }
 
-func (l *Log) setSegmentsAside(numbers []uint64) error {
+func (l *Log) quarantineSegments(numbers []uint64) error {
 	if len(numbers) == 0 {
 		return nil
 	}
 	for _, number := range numbers {
-		if err := SetAside(l.fs, l.getSegmentName(number)); err != nil {
+		if err := Quarantine(l.fs, l.getSegmentName(number)); err != nil {
 			return err
 		}
 	}
-	l.damagedSegments = append(l.damagedSegments, numbers...)
-	slices.Sort(l.damagedSegments)
+	l.quarantinedSegments = append(l.quarantinedSegments, numbers...)
+	slices.Sort(l.quarantinedSegments)
 	return l.fs.SyncDirectory(l.directory)
 }
 
-// SetAside is Reset for a log that its owner cannot use. The files stay until Prune removes a later segment.
-func (l *Log) SetAside() error {
-	return l.runWrite("set aside", func() error {
+// Quarantine is Reset for a log that its owner cannot use. The files stay until Prune removes a later segment.
+func (l *Log) Quarantine() error {
+	return l.runWrite("quarantine", func() error {
 		var numbers []uint64
 		for _, unusable := range l.segments {
 			numbers = append(numbers, unusable.number)
 		}
 		l.segments, l.dirty = nil, false
-		return errors.Join(l.closeActive(), l.setSegmentsAside(numbers))
+		return errors.Join(l.closeActive(), l.quarantineSegments(numbers))
 	})
 }
 

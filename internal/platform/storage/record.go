@@ -63,6 +63,10 @@ func computeChecksum(header, data []byte) uint32 {
 	return crc32.Update(crc32.Checksum(header[checksumSize:], table), table, data)
 }
 
+func getDataLength(header []byte) int64 {
+	return int64(binary.LittleEndian.Uint32(header[checksumSize:]))
+}
+
 // readRecord reads the record at offset, which must lie before end. A damaged length therefore
 // cannot cause an allocation larger than the file.
 func readRecord(file File, offset, end int64) (record, error) {
@@ -77,7 +81,7 @@ func readRecordInto(buffer []byte, file File, offset, end int64) (record, error)
 	if err != nil {
 		return record{}, err
 	}
-	length := int64(binary.LittleEndian.Uint32(header[checksumSize:]))
+	length := getDataLength(header)
 	if length > end-offset-recordHeaderSize {
 		return record{}, fmt.Errorf("%w: record of %d bytes at offset %d is truncated", ErrCorrupt, length, offset)
 	}

@@ -184,7 +184,7 @@ func TestHistoryWaitsForAGapThatIsBeingDownloaded(t *testing.T) {
 	require.Equal(t, []protocol.TransferID{newer, older}, []protocol.TransferID{ids[0], ids[3]})
 }
 
-func TestDamagedDatabaseIsSetAsideAndRepaired(t *testing.T) {
+func TestDamagedDatabaseIsQuarantinedAndRepaired(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	f.startGateway()
 	// A large transfer goes to a blob file, which only a read of that transfer checks.

@@ -105,11 +105,11 @@ type gateway struct {
 	handler drainingHandler
 }
 
-// openStore first sets the database aside if cause is not nil, or if it is damaged. The channel reports later damage.
+// openStore first quarantines the database if cause is not nil, or if it is damaged. The channel reports later damage.
 func (g *gateway) openStore(cause error) (*paymentstore.Store, <-chan error, error) {
 	if cause != nil {
-		g.Logger.Error("setting the database aside and repairing it", "error", cause)
-		if err := paymentstore.SetAside(g.DataDirectory); err != nil {
+		g.Logger.Error("quarantining the database and repairing it", "error", cause)
+		if err := paymentstore.Quarantine(g.DataDirectory); err != nil {
 			return nil, nil, err
 		}
 	}

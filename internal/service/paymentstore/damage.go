@@ -52,13 +52,13 @@ func checkManifest(path string) error {
 	return err
 }
 
-// SetAside renames the closed database in directory, so that Open creates an empty one.
-func SetAside(directory string) error {
+// Quarantine renames the closed database in directory, so that Open creates an empty one.
+func Quarantine(directory string) error {
 	name := salvagePrefix + time.Now().UTC().Format("20060102T150405.000000Z")
 	return os.Rename(filepath.Join(directory, databaseName), filepath.Join(directory, name))
 }
 
-// SalvageBlocks copies the intact blocks of the databases that were set aside. Nobody else may have the older ones.
+// SalvageBlocks copies the intact blocks of the databases that were quarantined. Nobody else may have the older ones.
 func (s *Store) SalvageBlocks(ctx context.Context) error {
 	entries, err := os.ReadDir(s.Directory)
 	for _, entry := range entries {

@@ -138,7 +138,7 @@ func TestUnreadableBlobFileIsReportedAsDamage(t *testing.T) {
 }
 
 func countSalvagedBlocks(t *testing.T, directory string, shard protocol.ShardID) (blockCount int) {
-	require.NoError(t, SetAside(directory))
+	require.NoError(t, Quarantine(directory))
 	store, err := openStore(directory, protocol.NetworkID{})
 	require.NoError(t, err)
 	defer store.Close()
@@ -194,7 +194,7 @@ func TestFlippedBitInAnyFileIsHarmlessOrReportedAndSalvaged(t *testing.T) {
 				continue
 			}
 			require.ErrorIs(t, err, ErrDamaged, "%s at %d%%", entry.Name(), percent)
-			require.NoError(t, SetAside(directory))
+			require.NoError(t, Quarantine(directory))
 			repaired := *f
 			repaired.store, err = openStore(directory, protocol.NetworkID{})
 			require.NoError(t, err)

@@ -32,7 +32,7 @@ func TestDatabaseOfANewerFormatIsRefusedAndIsNoDamage(t *testing.T) {
 
 func TestUnfinishedSalvageOfANewerFormatIsNotAbandoned(t *testing.T) {
 	directory := newStoreOfNewerFormat(t)
-	require.NoError(t, SetAside(directory))
+	require.NoError(t, Quarantine(directory))
 	store, err := openStore(directory, protocol.NetworkID{})
 	require.NoError(t, err)
 	defer store.Close()

@@ -58,7 +58,7 @@ type Config struct {
 }
 
 // Open opens or creates the store. It refuses one of another network or format, and leaves it as it is. After
-// ErrDamaged, the caller can continue with SetAside.
+// ErrDamaged, the caller can continue with Quarantine.
 func Open(config Config) (*Store, error) {
 	path := GetDatabasePath(config.Directory)
 	if err := checkFormat(config.Directory); err != nil {

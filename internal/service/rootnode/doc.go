@@ -53,6 +53,6 @@
 // # Recovery
 //
 // disk.go lists the files. Recovery loads the newest saved state and applies the blocks after it. Members make final
-// blocks durable before they prune the vote log. Damaged data is set aside and fetched again. Transitions are never
+// blocks durable before they prune the vote log. Damaged data is quarantined and fetched again. Transitions are never
 // pruned, because a client that starts from genesis needs all of them.
 package rootnode

@@ -34,7 +34,7 @@ type store struct {
 }
 
 // openStore recovers the newest state that the checkpoint and the blocks after it yield. Damaged data
-// is set aside: it is all final, so peers have it too.
+// is quarantined: it is all final, so peers have it too.
 func openStore(filesystem storage.FS, genesis *rootchain.State, logger *slog.Logger) (*store, error) {
 	s := &store{fs: filesystem, head: finalState{state: genesis}, opening: finalState{state: genesis}}
 	var err error
@@ -43,8 +43,8 @@ func openStore(filesystem storage.FS, genesis *rootchain.State, logger *slog.Log
 	}
 	name, err := s.loadCheckpoint()
 	if errors.Is(err, storage.ErrCorrupt) {
-		logger.Warn("setting a damaged root checkpoint aside", "error", err)
-		err = storage.SetAside(filesystem, name)
+		logger.Warn("quarantining a damaged root checkpoint", "error", err)
+		err = storage.Quarantine(filesystem, name)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", name, err)
@@ -138,7 +138,7 @@ func (s *store) replayBlocks() error {
 		return err
 	}
 	s.locations = nil
-	return s.blocks.SetAside() // The log does not end at head.
+	return s.blocks.Quarantine() // The log does not end at head.
 }
 
 func (s *store) replayBlock(data []byte) error {

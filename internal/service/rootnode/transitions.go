@@ -57,7 +57,7 @@ func openTransitionLog(fs storage.FS, genesis *rootchain.State) (*transitionLog,
 		return nil
 	})
 	if err == nil && hasGap { // A segment is missing. Peers supply the log again.
-		t.keys, t.locations, err = newKeyHistory(genesis), nil, log.SetAside()
+		t.keys, t.locations, err = newKeyHistory(genesis), nil, log.Quarantine()
 	}
 	if err != nil || len(t.locations) == 0 {
 		return t, err
@@ -97,7 +97,7 @@ func (t *transitionLog) appendTransition(transition *protocol.EpochTransition) e
 	return nil
 }
 
-// syncLog makes the log durable. If it has every transition before epoch, it replaces the files that were set aside.
+// syncLog makes the log durable. If it has every transition before epoch, it replaces the files that were quarantined.
 func (t *transitionLog) syncLog(epoch protocol.Epoch) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -75,8 +75,12 @@ func (c *Chain) acquireFirstState(record *rootchain.ShardRecord) {
 	awaitsCheckpoint := record.Head.Epoch < c.service.root.Epoch && c.loop.Elapsed() < c.checkpointDeadline
 	switch {
 	case c.hasBackgroundTask:
-	case local == nil && !awaitsCheckpoint:
-		c.continueDownload()
+	case local == nil:
+		if header := c.store.takeUntriedHeader(record); header != nil {
+			c.loadQuarantined(header)
+		} else if !awaitsCheckpoint {
+			c.continueDownload()
+		}
 	case local != nil && local.isDurable() && local.header.Height <= record.Head.Height:
 		// A snapshot above the head waits for the root chain, so no state is reported before its proof exists.
 		c.loadSnapshot(local)
@@ -105,7 +109,23 @@ func (c *Chain) loadSnapshot(local *snapshot) {
 		if c.store.checkRead(err) {
 			c.importState(state)
 		} else {
-			c.store.removeSnapshot(local, c.store.setSnapshotAside)
+			c.store.removeSnapshot(local, c.store.quarantineSnapshot)
+		}
+	})
+}
+
+// loadQuarantined succeeds if every chunk is intact: the damage was elsewhere in the file, or a read error has passed.
+func (c *Chain) loadQuarantined(header *protocol.ShardHeader) {
+	var state *ledger.State
+	c.runTask(func() (err error) {
+		importer := ledger.NewImporter(c.service.config, header)
+		if err = salvageChunks(c.store.fs, c.store.getQuarantinedName(header.Height), header, importer, nil); importer.IsComplete() {
+			state, err = importer.Finish()
+		}
+		return err
+	}, func(err error) {
+		if c.store.checkRead(err) && state != nil {
+			c.importState(state)
 		}
 	})
 }

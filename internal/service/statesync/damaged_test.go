@@ -16,6 +16,7 @@ func TestUnreadableSnapshotIsKeptUntilItIsReplaced(t *testing.T) {
 		n.runRounds(5)
 		name := subject.listFiles(snapshotSuffix)[0]
 		subject.fs.FlipBit(name, damagedBit)
+		subject.fs.FlipBit(name, 8*1001) // Without a damaged chunk, the file would load.
 		subject.lacksGenesis = true
 		subject.restartChain()
 		n.world.RunFor(time.Minute)

@@ -10,6 +10,7 @@
 //   - shards/N/<segment>.log: Blocks of shard N in arrival order, final or not.
 //   - shards/N/<height>.snapshot: The final state after the block at height.
 //   - shards/N/download.partial: The chunks of an unfinished download.
+//   - shards/N/*.damaged: A quarantined snapshot or log segment.
 //   - shards/N/*.tmp: A snapshot being written; deleted at start.
 //
 // A block record holds a version, the header and the encoded body. A block is written and fsynced once, before the
@@ -38,12 +39,12 @@
 // that lead to the root chain's head. A snapshot above that head waits until the root chain has caught up. Loading
 // and execution run off the event loop, one block at a time, so the validator keeps voting in its other shard.
 //
-//   - Torn or damaged block record at start: Its segment is truncated there; later segments stay. Missing blocks are
-//     fetched.
+//   - Torn or damaged block record at start: Its segment is quarantined and truncated there; later segments stay.
+//     Each intact block of the quarantined file is stored again once it proves final. Missing blocks are fetched.
 //   - Torn or damaged record in a log opened with OpenLog: The log is truncated there, later segments included.
-//   - Damaged snapshot: It is kept as *.damaged until it is replaced. An older snapshot is used if there is one;
-//     otherwise one is downloaded.
-//   - Damage found while running: The data is not served. The current state is written as a new snapshot. If the
+//   - Damaged snapshot: It is quarantined until a replacement is durable, and its intact chunks are served. An older
+//     snapshot is used if there is one. Otherwise each start reads it again, and a download fetches only the other chunks.
+//   - Damage found while running: The record is not served. The current state is written as a new snapshot. If the
 //     shard stalls before its next checkpoint, so is its head, which peers try after the checkpoints.
 //   - A read that fails with EIO: It counts as damage.
 //   - Other I/O error, failed fsync, full disk: The validator stops without voting, and recovers at the next start.

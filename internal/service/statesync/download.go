@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// up to maxPeerDepth, so that round trips do not limit the rate of a large one.
 	chunksPerDepth = 256
 	maxPeerDepth   = 6
+	// maxOrderedRefusals is the number of refusals without a new chunk after which a download requests in random order.
+	maxOrderedRefusals = 2 * maxActiveRequests
 )
 
 // download rebuilds the state of one checkpoint from chunks, each verified on arrival.
@@ -35,6 +38,7 @@ type download struct {
 	invalidCount     int
 	firstMissing     int
 	largestChunkSize int
+	refusalCount     int // Since the latest new chunk, until it reaches maxOrderedRefusals.
 	// streamSizes holds the expected sizes of stream chunks, by index. One can reach several MiB, so its
 	// expected size, and with it the timeout, doubles on each attempt.
 	streamSizes map[int]int
@@ -74,15 +78,36 @@ func (d *download) estimateRemainingTime() time.Duration {
 	return downloadWindow * time.Duration((chunkCount-addedCount)/slices.Max(d.recentChunkCounts))
 }
 
-func (d *download) requestChunks() {
+// listMissingChunks yields the missing indices below end. Sources with damaged snapshots each lack other chunks, and
+// in ascending order each could be asked for its own damaged one forever.
+func (d *download) listMissingChunks(end int) iter.Seq[int] {
 	for d.importer.Has(d.firstMissing) {
 		d.firstMissing++
 	}
+	ascending := func(yield func(int) bool) {
+		for index := d.firstMissing; index < end; index++ {
+			if !d.importer.Has(index) && !yield(index) {
+				return
+			}
+		}
+	}
+	if d.refusalCount < maxOrderedRefusals {
+		return ascending
+	}
+	indices := slices.Collect(ascending)
+	d.requester.loop.Random().Shuffle(len(indices), func(i, j int) { indices[i], indices[j] = indices[j], indices[i] })
+	return slices.Values(indices)
+}
+
+func (d *download) requestChunks() {
 	_, chunkCount := d.importer.CountChunks()
 	dueCount := d.pace.countDueChunks(d.requester.loop.Elapsed(), max(chunkCount, 1))
-	for index := d.firstMissing; index < dueCount && len(d.file.queue) < maxQueuedOperations; index++ {
+	for index := range d.listMissingChunks(dueCount) {
+		if len(d.file.queue) >= maxQueuedOperations {
+			return
+		}
 		key := requestKey{d.header.Height, index}
-		if d.importer.Has(index) || d.requester.isRequested(func(pending *request) bool { return pending.key == key }) {
+		if d.requester.isRequested(func(pending *request) bool { return pending.key == key }) {
 			continue
 		}
 		expectedSize := max(cmp.Or(d.largestChunkSize, typicalChunkSize), d.streamSizes[index])
@@ -111,7 +136,9 @@ func (d *download) handleResponse(from protocol.ValidatorID, response *ChunkResp
 		}
 	}
 	if d.requester.recordRefusal(from, key, response.Busy) && !response.Busy {
-		d.windowHasRefusal = true
+		if d.windowHasRefusal = true; d.hasChunks() {
+			d.refusalCount++
+		}
 	}
 	return err
 }
@@ -123,7 +150,9 @@ func (d *download) addChunk(index int, data []byte) error {
 	}
 	d.file.appendChunk(index, data)
 	d.isStalled, d.largestChunkSize = false, max(d.largestChunkSize, len(data))
-	d.windowChunkCount++
+	if d.windowChunkCount++; d.refusalCount < maxOrderedRefusals {
+		d.refusalCount = 0
+	}
 	return nil
 }
 

@@ -10,7 +10,7 @@ import (
 func VisitAncestors(head *protocol.ShardHeader, directories []storage.FS, visit func(*protocol.ShardBlock)) {
 	s := &offlineShard{blocks: map[protocol.Hash]*protocol.ShardBlock{}}
 	for _, filesystem := range directories {
-		_ = storage.ScanLog(filesystem, getShardDirectory(head.Shard), s.addBlock) // The caller sees which blocks are missing.
+		_ = storage.SalvageLog(filesystem, getShardDirectory(head.Shard), s.addBlock) // The caller sees which blocks are missing.
 	}
 	for block := s.blocks[head.Hash()]; block != nil; block = s.blocks[block.Header.Parent] {
 		visit(block)

@@ -15,35 +15,72 @@ import (
 
 // offlineShard is the union of what some stopped validators hold of one shard, by block hash.
 type offlineShard struct {
-	config  *ledger.Config
-	blocks  map[protocol.Hash]*protocol.ShardBlock
-	loaders map[protocol.Hash][]func() (*ledger.State, error) // One for each copy of a snapshot.
-	readErr error                                             // It matters only if no other copy replaces the file.
+	config    *ledger.Config
+	blocks    map[protocol.Hash]*protocol.ShardBlock
+	snapshots map[protocol.Height][]snapshotFile
+	readErr   error // It matters only if no other copy replaces the file.
+}
+
+type snapshotFile struct {
+	fs   storage.FS
+	name string
 }
 
 // ReadState rebuilds the state after head from the data directories of stopped validators. It writes nothing.
 func ReadState(config *ledger.Config, head *protocol.ShardHeader, directories []storage.FS, loadGenesis func() (*ledger.State, error)) (*ledger.State, error) {
-	s := &offlineShard{config: config, blocks: map[protocol.Hash]*protocol.ShardBlock{}, loaders: map[protocol.Hash][]func() (*ledger.State, error){}}
+	s := &offlineShard{config: config, blocks: map[protocol.Hash]*protocol.ShardBlock{}, snapshots: map[protocol.Height][]snapshotFile{}}
 	for _, filesystem := range directories {
 		s.addDirectory(filesystem, getShardDirectory(head.Shard))
 	}
 	var descendants []*protocol.ShardBlock
 	for hash, height := head.Hash(), head.Height; ; hash, height = s.blocks[hash].Header.Parent, height-1 {
-		if height == 0 {
-			s.loaders[hash] = append(s.loaders[hash], loadGenesis)
+		state, err := s.loadSnapshot(height, hash)
+		if state == nil && height == 0 {
+			state, err = loadGenesis()
 		}
-		for _, load := range s.loaders[hash] {
-			state, err := load()
-			if err == nil {
-				return executeDescendants(state, descendants)
-			}
-			s.readErr = cmp.Or(s.readErr, err)
+		if state != nil {
+			return executeDescendants(state, descendants)
 		}
-		if s.blocks[hash] == nil {
+		if s.readErr = cmp.Or(s.readErr, err); s.blocks[hash] == nil {
 			return nil, errors.Join(fmt.Errorf("no data directory holds an intact block or snapshot at height %d", height), s.readErr)
 		}
 		descendants = append(descendants, s.blocks[hash])
 	}
+}
+
+// findHeader returns the header with hash from a block or from the manifest of a snapshot, or nil.
+func (s *offlineShard) findHeader(height protocol.Height, hash protocol.Hash) *protocol.ShardHeader {
+	if block := s.blocks[hash]; block != nil {
+		return &block.Header
+	}
+	for _, candidate := range s.snapshots[height] {
+		file, err := storage.SalvageChunkFile(candidate.fs, candidate.name)
+		if err == nil {
+			var header *protocol.ShardHeader
+			header, err = readManifest(file)
+			if err = errors.Join(err, file.Close()); err == nil && header.Hash() == hash {
+				return header
+			}
+		}
+		s.readErr = cmp.Or(s.readErr, err)
+	}
+	return nil
+}
+
+// loadSnapshot returns the state after the block with hash from the union of its intact chunks, or nil.
+func (s *offlineShard) loadSnapshot(height protocol.Height, hash protocol.Hash) (*ledger.State, error) {
+	header := s.findHeader(height, hash)
+	if header == nil || len(s.snapshots[height]) == 0 {
+		return nil, nil
+	}
+	importer := ledger.NewImporter(s.config, header)
+	var firstErr error
+	for _, file := range s.snapshots[height] {
+		if firstErr = cmp.Or(firstErr, salvageChunks(file.fs, file.name, header, importer, nil)); importer.IsComplete() {
+			return importer.Finish()
+		}
+	}
+	return nil, firstErr
 }
 
 // executeDescendants takes the blocks newest first.
@@ -59,30 +96,25 @@ func executeDescendants(state *ledger.State, descendants []*protocol.ShardBlock)
 }
 
 func (s *offlineShard) addDirectory(filesystem storage.FS, directory string) {
-	heights, err := storage.ListNumberedFiles(filesystem, directory, snapshotSuffix)
-	s.readErr = cmp.Or(s.readErr, err, storage.ScanLog(filesystem, directory, s.addBlock))
-	for _, height := range heights {
-		name := path.Join(directory, storage.FormatNumberedName(height, snapshotSuffix))
-		stored, err := openSnapshot(filesystem, name)
-		if err == nil {
-			hash := stored.header.Hash()
-			s.loaders[hash] = append(s.loaders[hash], func() (*ledger.State, error) { return ReadSnapshot(filesystem, name, s.config) })
-			err = stored.file.Close()
-		}
+	err := storage.SalvageLog(filesystem, directory, s.addBlock)
+	s.readErr = cmp.Or(s.readErr, err)
+	for _, suffix := range []string{snapshotSuffix, snapshotSuffix + storage.DamagedSuffix} {
+		numbers, err := storage.ListNumberedFiles(filesystem, directory, suffix)
 		s.readErr = cmp.Or(s.readErr, err)
+		for _, number := range numbers {
+			height := protocol.Height(number)
+			s.snapshots[height] = append(s.snapshots[height], snapshotFile{filesystem, path.Join(directory, storage.FormatNumberedName(number, suffix))})
+		}
 	}
 }
 
-func (s *offlineShard) addBlock(_ uint64, data []byte) error {
+func (s *offlineShard) addBlock(data []byte) {
 	var record blockRecord
 	if err := codec.DecodeShared(data, &record); err != nil {
-		return err
+		s.readErr = cmp.Or(s.readErr, err)
+	} else if hash := record.header.Hash(); s.blocks[hash] == nil {
+		s.blocks[hash] = decodeIntactBlock(&record)
 	}
-	block, hash := &protocol.ShardBlock{Header: record.header}, record.header.Hash()
-	if s.blocks[hash] == nil && codec.DecodeShared(record.body, &block.Body) == nil && block.CheckPayload() == nil {
-		s.blocks[hash] = block
-	}
-	return nil
 }
 
 // ReadReferencedRootHeight returns the highest root height against which a block of shard in the data directory of a stopped

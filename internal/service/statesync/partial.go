@@ -34,25 +34,35 @@ type fileOperation struct {
 
 func (p *partialFile) getName() string { return path.Join(p.store.directory, partialFileName) }
 
-// openCheckpoint passes finish an importer with the chunks of checkpoint that an earlier download has
-// left. It discards any other contents.
+// openCheckpoint passes finish an importer with the chunks of checkpoint that an earlier download has left, or that
+// a quarantined snapshot holds. It discards any other contents.
 func (p *partialFile) openCheckpoint(config *ledger.Config, checkpoint *protocol.ShardHeader, finish func(*ledger.Importer)) {
 	var importer *ledger.Importer
 	p.exists = true
 	p.queueOperation(func() (err error) {
-		if err := p.closeFile(); err != nil {
+		if importer, err = p.openFile(config, checkpoint); err != nil {
 			return err
 		}
-		if importer, err = p.resumeImport(config, checkpoint); !isDamage(err) {
-			return err
+		err = salvageChunks(p.store.fs, p.store.getQuarantinedName(checkpoint.Height), checkpoint, importer, p.writeChunk)
+		if isDamage(err) {
+			return nil
 		}
-		if err := p.closeFile(); err != nil {
-			return err
-		}
-		importer = ledger.NewImporter(config, checkpoint)
-		p.file, err = createSnapshotFile(p.store.fs, p.getName(), checkpoint)
 		return err
 	}, func() { finish(importer) })
+}
+
+func (p *partialFile) openFile(config *ledger.Config, checkpoint *protocol.ShardHeader) (importer *ledger.Importer, err error) {
+	if err := p.closeFile(); err != nil {
+		return nil, err
+	}
+	if importer, err = p.resumeImport(config, checkpoint); !isDamage(err) {
+		return importer, err
+	}
+	if err := p.closeFile(); err != nil {
+		return nil, err
+	}
+	p.file, err = createSnapshotFile(p.store.fs, p.getName(), checkpoint)
+	return ledger.NewImporter(config, checkpoint), err
 }
 
 func (p *partialFile) resumeImport(config *ledger.Config, checkpoint *protocol.ShardHeader) (_ *ledger.Importer, err error) {
@@ -70,7 +80,11 @@ func (p *partialFile) resumeImport(config *ledger.Config, checkpoint *protocol.S
 }
 
 func (p *partialFile) appendChunk(index int, data []byte) {
-	p.queueOperation(func() error { return p.file.Append(firstStateChunk+index, data) }, nil)
+	p.queueOperation(func() error { return p.writeChunk(index, data) }, nil)
+}
+
+func (p *partialFile) writeChunk(index int, data []byte) error {
+	return p.file.Append(firstStateChunk+index, data)
 }
 
 // commitSnapshot adds the complete file to the store as the snapshot of checkpoint.

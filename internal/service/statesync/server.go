@@ -96,12 +96,12 @@ func fillBlockResponse(source *store, request *BlockRequest, response *BlockResp
 func (s *server) readRequestedChunk(source *store, request *ChunkRequest) []byte {
 	requested := source.findSnapshot(request.Height)
 	if requested == nil {
-		return nil
+		return source.readQuarantinedChunk(request, s.chunkBuffer)
 	}
 	source.renewLease(requested)
 	data, err := requested.readChunk(request.Index, s.chunkBuffer)
 	if !source.checkRead(err) {
-		source.removeSnapshot(requested, source.setSnapshotAside)
+		source.removeSnapshot(requested, source.quarantineSnapshot)
 	}
 	return data
 }

@@ -112,6 +112,7 @@ func (s *Service) ObserveRoot(root *rootchain.State) {
 		}
 		current.recordCertifier(&record.Term, record.Head)
 		current.store.blocks.markFinal(record.Head.Height, record.HeadHash)
+		current.store.restoreBlocks(record)
 		if !current.store.isEmpty() {
 			current.store.pruneData(root)
 		}

@@ -31,17 +31,17 @@ const (
 // store holds one shard's snapshots and blocks. Invariant: each state that was reported as final can be
 // rebuilt from the newest durable snapshot and the synced blocks after it.
 type store struct {
-	loop      host.Host
-	fs        storage.FS
-	network   protocol.NetworkID
-	shard     protocol.ShardID
-	directory string
-	blocks    *blockStore
-	snapshots []*snapshot // by ascending height; at most two are not durable
-	// damagedHeights are those of the snapshots that were set aside.
-	damagedHeights []uint64
-	writer         snapshotWriter
-	partial        partialFile
+	loop        host.Host
+	fs          storage.FS
+	network     protocol.NetworkID
+	shard       protocol.ShardID
+	directory   string
+	blocks      *blockStore
+	snapshots   []*snapshot // by ascending height; at most two are not durable
+	quarantined []*quarantinedSnapshot
+	salvaged    []salvagedBlock // by descending height
+	writer      snapshotWriter
+	partial     partialFile
 	// onDurable runs after each snapshot write.
 	onDurable func()
 
@@ -67,8 +67,14 @@ func openStore(loop host.Host, filesystem storage.FS, network protocol.NetworkID
 	if err != nil {
 		return nil, err
 	}
-	if s.damagedHeights, err = storage.ListNumberedFiles(filesystem, s.directory, snapshotSuffix+storage.DamagedSuffix); err != nil {
+	quarantinedHeights, err := storage.ListNumberedFiles(filesystem, s.directory, snapshotSuffix+storage.DamagedSuffix)
+	if err != nil {
 		return nil, err
+	}
+	for _, height := range quarantinedHeights {
+		if err := s.openQuarantined(protocol.Height(height)); err != nil {
+			return nil, err
+		}
 	}
 	for _, height := range heights {
 		if err := s.recoverSnapshot(protocol.Height(height)); err != nil {
@@ -80,8 +86,10 @@ func openStore(loop host.Host, filesystem storage.FS, network protocol.NetworkID
 			return nil, err
 		}
 	}
-	s.blocks, err = openBlockStore(filesystem, s.directory, s.acceptHeader)
-	return s, err
+	if s.blocks, err = openBlockStore(filesystem, s.directory, s.acceptHeader); err != nil {
+		return nil, err
+	}
+	return s, s.salvageBlocks()
 }
 
 func (s *store) recoverSnapshot(height protocol.Height) error {
@@ -89,7 +97,7 @@ func (s *store) recoverSnapshot(height protocol.Height) error {
 	switch {
 	case isDamage(err):
 		s.checkRead(err)
-		return s.setSnapshotAside(height)
+		return s.quarantineSnapshot(height)
 	case err != nil:
 		return err
 	}
@@ -204,17 +212,9 @@ func (s *store) deleteSnapshot(height protocol.Height) error {
 	return s.fs.Remove(s.getSnapshotName(height))
 }
 
-func (s *store) setSnapshotAside(height protocol.Height) error {
-	s.damagedHeights = append(s.damagedHeights, uint64(height))
-	return storage.SetAside(s.fs, s.getSnapshotName(height))
-}
-
 // observeDurable follows the write of a verified snapshot, which replaces the damaged ones up to its height.
 func (s *store) observeDurable(written *snapshot) {
-	s.damagedHeights = slices.DeleteFunc(s.damagedHeights, func(number uint64) bool {
-		height := protocol.Height(number)
-		return height <= written.header.Height && s.checkWrite(s.fs.Remove(s.getSnapshotName(height)+storage.DamagedSuffix))
-	})
+	s.removeQuarantined(written.header.Height)
 	if !s.hasFailed {
 		s.onDurable()
 	}
@@ -267,8 +267,8 @@ func (s *store) removeSnapshots() {
 // files, so a crash here is harmless.
 func (s *store) removeAll() {
 	s.removeSnapshots()
-	s.partial.exists = false
-	if s.checkWrite(s.blocks.removeAll()) && len(s.damagedHeights) == 0 { // The epoch of a damaged snapshot is unknown.
+	s.partial.exists, s.salvaged = false, nil
+	if s.checkWrite(s.blocks.removeAll()) && len(s.quarantined) == 0 { // The epoch of a damaged snapshot is unknown.
 		s.checkWrite(s.fs.Remove(s.directory))
 	}
 }

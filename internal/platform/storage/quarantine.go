@@ -9,8 +9,8 @@ import (
 // keeps it until a verified replacement is durable.
 const DamagedSuffix = ".damaged"
 
-// SetAside appends DamagedSuffix to name. A missing file is not an error.
-func SetAside(filesystem FS, name string) error {
+// Quarantine appends DamagedSuffix to name. A missing file is not an error.
+func Quarantine(filesystem FS, name string) error {
 	if err := filesystem.Rename(name, name+DamagedSuffix); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
