@@ -16,4 +16,4 @@ A single payment was not affected in a run with the released programs: its recor
 | Also, the payer has no such entry at all | The testers' scripts passed, but by the code a lost index still pays twice. |
 | The group has version 1 | Not built: b671b9f rewrites a group in its original version. |
 
-**Test.** `TestExpiryThatAnEarlierNetworkProvedNeedsNoFilesOfTheMove` is expected to fail.
+**Test.** `TestPayoutExpiryOfAnUnknownSourceIsUnknown`. Since format 4, an export and `pay` [stop with the next step](move-preconditions.md).

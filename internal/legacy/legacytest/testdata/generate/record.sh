@@ -21,8 +21,7 @@ rules)
 	mkdir "$directory" && cd "$directory"
 	$salvora cluster up --dir cluster --validators 6 --committees 2 --accounts 200 --epoch 60s --root-size 4 --fee 1 --account-price 50
 	"$1/rules" >outcomes.json
-	until $salvora status --dir cluster | grep -q '^Epoch 1'; do sleep 1; done
-	sleep 3 # The snapshot of that epoch holds the deferrals.
+	until compgen -G 'cluster/validators/*/data/shards/0/*[1-9]*.snapshot' >/dev/null; do sleep 1; done # It holds the deferrals.
 	kill_validators
 	;;
 carried) # Its genesis has a ban and an exit request.
