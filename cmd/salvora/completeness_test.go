@@ -30,6 +30,9 @@ import (
 var isFullOmissionTest = flag.Bool("full-omissions", false,
 	"move the slot back too, omit subsets of 7 events instead of 4, and also read through TypeScript; needs npm ci and about 10 minutes")
 
+// slotCooldown exceeds the 64 load windows for which a slot stays after a move.
+const slotCooldown = 270 * time.Second
+
 // findKey returns an unfunded key in the slot of address.
 func findKey(address protocol.Address) *protocol.SigningKey {
 	for index := uint64(1 << 32); ; index++ {
@@ -134,12 +137,12 @@ func TestNoOmissionIsAcceptedAcrossSlotMoves(t *testing.T) {
 	merchant, start := merchants[moved], cursors[moved]
 	ids := slices.Concat(eventIDs[moved], f.sendPayments(customers[0], merchant, amount, 1), f.sendPayments(merchant, customers[0], amount-fee, 1))
 	if *isFullOmissionTest {
-		time.Sleep(64 * 16 * round) // The slot's cooldown.
-		for firstIndex := uint64(10); f.getOwner(merchant) == 1; firstIndex += 6 {
-			// The planner prefers the slot with the highest load that fits.
-			f.moveSlot(append(f.listKeys(1, firstIndex, 3), loadKeys[moved], loadKeys[moved]))
-			t.Logf("the merchant is in shard %d", f.getOwner(merchant))
+		time.Sleep(slotCooldown)
+		// The planner prefers the slot with the highest load, unless that is over half of the shard's.
+		for firstIndex := uint64(10); firstIndex < 70 && f.getOwner(merchant) == 1; firstIndex += 12 {
+			f.moveSlot(append(f.listKeys(1, firstIndex, 4), loadKeys[moved], loadKeys[moved]))
 		}
+		require.Zero(t, f.getOwner(merchant))
 		ids = slices.Concat(ids, f.sendPayments(customers[1], merchant, amount, 1), f.sendPayments(merchant, merchant, amount, 1), f.sendPayments(merchant, merchant, 1000, 1))
 	}
 
