@@ -168,7 +168,8 @@ func requireReconnectAfter404(t *testing.T, failedCallNumber int64) {
 	gateway, err := f.newEntryClient(0).NewGateway(f.GetURL(0), time.Minute)
 	require.NoError(t, err)
 	errReconnected := errors.New("reconnected")
-	err = gateway.WatchPayments(f.ctx, f.payee.Public(), protocol.NewGenesisCursor(2), func(*client.PaymentPage) error {
+	unfunded := protocol.DeriveDevelopmentKey(1 << 40).Public() // Its empty feed is complete.
+	err = gateway.WatchPayments(f.ctx, unfunded, protocol.NewGenesisCursor(2), func(*client.PaymentPage) error {
 		if callCount.Load() > 2 {
 			return errReconnected
 		}
