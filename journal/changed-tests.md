@@ -145,3 +145,5 @@ It checks all history, and requires no gap and no open attempt afterwards.
 | `TestS6RelayCannotForgeOrReplayAReport` | `TestS6CollectorCannotForgeOrReplayAVote` | Collectors replace relays. The nonce tree replaces the poller's ID. |
 | `TestL7RelaysForwardNoFlood` | `TestL7FloodOfHeadMessagesCostsBoundedWork` | Nothing is forwarded any more. |
 | The expected failures of cheaters-10, cheaters-11 and K14 | The same tests | They depended on the phase of the first start. The first two try six seeds. K14's seed now meets its limit, and the expected failure has twice the delay. |
+| `TestCommittedTransfersSurviveTheCrashOfAllValidators` | Validity 55 s instead of 100 | The same |
+| `TestExitedCopierSuppliesTheLastCopy` | Takes the first copier, instead of assuming one | Other draws. Every other disk is still erased. |

@@ -42,7 +42,7 @@ type RootHeader struct {
 	NextCommittee Hash // Closing blocks only: Committee.Hash of the next epoch's root committee.
 	StateHash     Hash // Closing blocks and every 256th height only: the hash of the root state after this block.
 	// ProtocolVersion and ParametersHash name the Rules of Epoch. They do not change the format of any proof.
-	ProtocolVersion ProtocolVersion
+	ProtocolVersion Version
 	ParametersHash  Hash
 	// AncestorsRoot is the list tree of the hashes of all earlier blocks, by height. Height 0 has the hash of the genesis state.
 	AncestorsRoot Hash

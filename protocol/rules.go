@@ -6,16 +6,16 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
-// ProtocolVersion numbers the validity rules. It is independent of GenesisVersion, of the peer protocol, and of the
+// Version numbers the validity rules. It is independent of GenesisVersion, of the peer protocol, and of the
 // versions of files and proofs.
-type ProtocolVersion uint32
+type Version uint32
 
 // LatestProtocolVersion is that of the rules which this release runs.
-const LatestProtocolVersion ProtocolVersion = 4
+const LatestProtocolVersion Version = 4
 
 // Rules decide which blocks of an epoch are valid. The root state holds those of its epoch, and each root header names them.
 type Rules struct {
-	ProtocolVersion ProtocolVersion
+	ProtocolVersion Version
 	Parameters      Parameters
 }
 
@@ -25,7 +25,7 @@ func (g *Genesis) GetRules() Rules {
 }
 
 // CheckSupported returns an error unless this release runs the rules of v.
-func (v ProtocolVersion) CheckSupported() error {
+func (v Version) CheckSupported() error {
 	if v != LatestProtocolVersion {
 		return fmt.Errorf("protocol version is %d, expected %d; install a release of salvora that runs it", v, LatestProtocolVersion)
 	}

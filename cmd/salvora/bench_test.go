@@ -89,7 +89,7 @@ func TestBenchReplaysATrace(t *testing.T) {
 func TestCommittedTransfersSurviveTheCrashOfAllValidators(t *testing.T) {
 	c := startCluster(t)
 	var output bytes.Buffer
-	command := clitest.NewCommand(t, "bench", "--dir", c.Directory, "--rate", "200", "--duration", "8s", "--validity", "100s", "--json")
+	command := clitest.NewCommand(t, "bench", "--dir", c.Directory, "--rate", "200", "--duration", "8s", "--validity", "55s", "--json")
 	command.Stdout = &output
 	progress, err := command.StderrPipe()
 	require.NoError(t, err)

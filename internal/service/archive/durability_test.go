@@ -407,7 +407,7 @@ func TestExitedCopierSuppliesTheLastCopy(t *testing.T) {
 	copiers := slices.DeleteFunc(f.listValidatorsWithFile(query), func(id protocol.ValidatorID) bool {
 		return slices.Contains(holders, id) || slices.Contains(nextHolders, id)
 	})
-	require.Len(t, copiers, 1)
+	require.NotEmpty(t, copiers)
 	membership := &f.chain.State.Validators[copiers[0]].Membership
 	membership.IsExitRequested, membership.Status = true, rootchain.Exited
 	for id, node := range f.nodes {
