@@ -80,6 +80,7 @@ Time from the last start until every shard commits. The measured runs have 25 va
 | 8% stay down (measured) | 3.9-4.4 s | 3.7-3.9 s |
 | All of 21 restart, round trips of 20-40 ms (simulated, 60 seeds): median, maximum | 1.0 s, 4.5 s | 2.75 s, 3.0 s |
 | The same with 100-200 ms: median, seeds over 5 s | 2.75 s, 5 | 4.25 s, 1 |
+| Recovery under random faults and attackers (simulated; 150 seeds, then 300): median, p99 | 1.0 s, 5.0 s | 1.5 s, 31 s |
 | A validator is paused, or faulty and silent | 2.5 s of waiting | 30 s of waiting |
 
 Each validator signs once for each collector and batch, and each requester verifies aggregates of up to all voting keys. That was not measured on a large network.
