@@ -298,8 +298,8 @@ test("an archive search reads the other shards before it waits for an unavailabl
   const call = new AbortController();
   /** @type {number[]} */
   const shards = [];
-  context.mock.method(globalThis, "fetch", (/** @type {string} */ _, /** @type {{ body: Uint8Array }} */ { body }) => {
-    if (shards.push(fromBinary(GetSegmentRequestSchema, body).shard) > 16) call.abort();
+  context.mock.method(globalThis, "fetch", (/** @type {string} */ url, /** @type {{ body: Uint8Array }} */ { body }) => {
+    if (url.endsWith("/GetSegment") && shards.push(fromBinary(GetSegmentRequestSchema, body).shard) > 16) call.abort();
     return Promise.resolve(Response.json({ code: "unavailable" }, { status: 503 }));
   });
   const proof = decodeValue(getVector("header_proof"), readHeaderProof);
