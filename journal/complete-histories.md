@@ -61,6 +61,14 @@ for a new tip, and proves all other root blocks by hashes. With 100 payments/s f
 A new key maps a payer and a debit index to its transfer group. A flag in the existing index would cost no key, but a request would scan all of a merchant's credits. Responses hold
 whole groups, so 8 consecutive debits share one proof.
 
+## On real processes
+
+`TestNoOmissionIsAcceptedAcrossSlotMoves -full-omissions` moves an account's slot away and back, with 7 events: credits sent together, a debit that cancels one, a self-payment and a
+rejection. Through a proxy as their only node, `watch`, `history`, `statement` and the TypeScript feed refused each of the 127 subsets, and accepted the whole (one run, 531 s). The default size passed 20 of 20 runs.
+Three earlier runs never reached the reads, because the slot did not move back: its cooldown does not scale with `--round`, and a slot that is loaded meanwhile probably grows too large to move.
+
+With three pauses of 2 s under 100 transfers/s, the dashboard's samples were 31-167/s on eb550a5, and are 98-101/s now that they count by block time.
+
 ## Cost
 
 Measured on 4 cores that also ran 8 validators, the gateway and the load: 2 committees, 250 ms rounds, from signing to the feed's page. Three alternating runs each, and one at 4,000/s.
