@@ -54,6 +54,18 @@ directories is now one payment. That errs toward paying once, and `pay` says so.
 `--max-charge` bounds a payout's sum. If each of k small rows to a new payee signed for the account price, the bound would be k prices.
 So the largest row of each new payee settles first, and the others sign for the fee alone.
 
+## Checks on real processes
+
+One run at full size paid 1,000 orders and 100,000 rows from three directories, with 1,869 kills, 261 deletions of all state, 252 rollbacks
+and a move of the payer's slot. Each was paid once, by the gateway's debits and by the payees' balances. Repeating all of them after 180 s added
+no debit. With the archive hidden and a gateway that dropped one group of each page, every command exited with code 3.
+
+That repetition took 24 minutes on 4 cores, for 3,000 commands and the killed ones. Every third batch had lost its journal of 102,857 debits.
+A payer with that many debits should state `--created-at`.
+
+Clusters of all three releases were killed with a named and an unnamed payout a third done, and two interrupted payments. After the
+migration, each continued to the exact balances. v0.1.0 has no index, so there a different name paid the rows again.
+
 ## Costs
 
 Measured on 4 cores of a shared machine, which also ran the 8 validators in 2 committees. The first five rows alternated three times.

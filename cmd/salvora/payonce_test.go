@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -29,8 +28,6 @@ import (
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
-
-var isFullSize = flag.Bool("full-size", false, "pay 1,000 orders and 100,000 rows, and repeat them after the replay window")
 
 // exactlyOnceFixture has one payer's key in three directories, which share nothing else.
 type exactlyOnceFixture struct {
@@ -290,8 +287,9 @@ func (f *exactlyOnceFixture) requirePaidOnce() {
 }
 
 func TestS7OrdersAndAPayoutFromThreeDirectoriesPayExactlyOnce(t *testing.T) {
+	isFullSize := os.Getenv("FULL_SIZE") != ""
 	orderCount, rowCount, interruptionCount := 24, 12_000, 1
-	if *isFullSize {
+	if isFullSize {
 		orderCount, rowCount, interruptionCount = 1000, 100_000, 4
 	}
 	f := newExactlyOnceFixture(t, orderCount, rowCount)
@@ -306,14 +304,14 @@ func TestS7OrdersAndAPayoutFromThreeDirectoriesPayExactlyOnce(t *testing.T) {
 	move.Go(f.moveSlot)
 	f.runInEachDirectory("pay the orders while the slot moves", func(directory string, random *rand.Rand) error { return f.payOrders(directory, random) })
 	require.NoError(t, move.Wait())
-	if *isFullSize {
+	if isFullSize {
 		interruptPayouts()
 	}
 	finishPayout := func(directory string, _ *rand.Rand) error {
 		return f.runAndKill(directory, time.Hour, f.getPayoutArguments())
 	}
 	f.runInEachDirectory("finish the payout", finishPayout)
-	if *isFullSize {
+	if isFullSize {
 		time.Sleep(3 * protocol.ExecutionWindow)
 		f.runInEachDirectory("repeat the orders after the replay window", func(directory string, random *rand.Rand) error {
 			return f.payOrders(directory, random, "--gateway", "http://"+f.address)
