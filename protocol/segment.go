@@ -15,6 +15,8 @@ const (
 	// HistoryRetention is the root time for which validators keep final blocks, and light clients the committees
 	// that prove them. It has a margin for a transfer's validity period and for the download.
 	HistoryRetention = HistoryDuration + time.Hour
+	// MaxAgeStep bounds what a halt of the root chain adds to the age of history.
+	MaxAgeStep = time.Hour
 	// MaxSegmentBlocks bounds the blocks of a Segment.
 	MaxSegmentBlocks = 64
 	// MaxSegmentPayload bounds the payload bytes of a Segment with several blocks.

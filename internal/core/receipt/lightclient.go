@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -155,11 +156,21 @@ func (l *LightClient) ApplyTransition(transition *protocol.EpochTransition) erro
 	l.epoch++
 	l.committees[l.epoch] = &transition.Next
 	l.transitions = append(l.transitions, transition)
-	for len(l.transitions) >= retainedEpochs && header.Timestamp.Sub(l.transitions[0].Proof.Header.Timestamp) > protocol.HistoryRetention {
+	for len(l.transitions) >= retainedEpochs && measureAge(l.transitions) > protocol.HistoryRetention {
 		delete(l.committees, l.transitions[0].Proof.Header.Epoch)
 		l.transitions = l.transitions[1:]
 	}
 	return nil
+}
+
+// measureAge returns the time from the first of transitions to the last, without long halts. An epoch counts for at most
+// protocol.MaxAgeStep, or for a second per root block if that is more.
+func measureAge(transitions []*protocol.EpochTransition) (age time.Duration) {
+	for index, transition := range transitions[1:] {
+		opening, closing := &transitions[index].Proof.Header, &transition.Proof.Header
+		age += min(closing.Timestamp.Sub(opening.Timestamp), max(protocol.MaxAgeStep, time.Duration(closing.Height-opening.Height)*time.Second))
+	}
+	return age
 }
 
 // FindTransition returns the verified transition that closes epoch, or nil if it is not retained.

@@ -32,12 +32,27 @@ func TestS10RetiredCommitteeProvesOnlyItsOwnEpochForADay(t *testing.T) {
 	fork.RunRounds(100)
 	require.ErrorContains(t, light.VerifyPastHeader(fork.proveHeader(0, 100)), "after the end of epoch 0")
 
-	f.Chain.Genesis.Timestamp = f.Chain.Genesis.Timestamp.Add(protocol.HistoryDuration) // The script's clock.
-	followEpochs()
+	for range 24 {
+		f.Chain.Genesis.Timestamp = f.Chain.Genesis.Timestamp.Add(time.Hour) // The script's clock.
+		followEpochs()
+	}
 	require.NoError(t, light.VerifyPastHeader(old))
 	f.Chain.Genesis.Timestamp = f.Chain.Genesis.Timestamp.Add(time.Hour)
 	followEpochs()
 	require.ErrorIs(t, light.VerifyPastHeader(old), receipt.ErrRetiredEpoch)
+}
+
+func TestS10CommitteeThatRetiredBeforeALongHaltStillProvesItsEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.IsReshuffling = true
+	light, old := f.newLightClient(), f.proveHeader(0, 1)
+	f.RunRounds(100)
+	f.Chain.Genesis.Timestamp = f.Chain.Genesis.Timestamp.Add(3 * protocol.HistoryDuration)
+	f.RunRounds(100)
+	for _, transition := range f.Transitions {
+		require.NoError(t, light.ApplyTransition(transition))
+	}
+	require.NoError(t, light.VerifyPastHeader(old))
 }
 
 func TestTransitionsOfAProductionDayTakeUnder5MB(t *testing.T) {

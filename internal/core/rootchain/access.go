@@ -17,14 +17,15 @@ func IsRevoked(s *State, id protocol.ValidatorID) bool {
 }
 
 // IsConnectionRefused reports whether peers refuse validator id, which must exist. Unless it is banned, they accept a
-// revoked validator for protocol.HistoryDuration after its SeatEndTime, because its archive may hold the only copy of a block (S16).
+// revoked validator for protocol.HistoryDuration of history time after its SeatEndTime, because its archive may hold
+// the only copy of a block (S16).
 func IsConnectionRefused(s *State, id protocol.ValidatorID) bool {
 	validator := &s.Validators[id]
 	return IsRevoked(s, id) && (validator.Penalty.IsBanned || !mayHoldArchive(s, &validator.Membership))
 }
 
 func mayHoldArchive(s *State, m *Membership) bool {
-	return m.SeatEndTime > 0 && s.Timestamp.Sub(m.SeatEndTime) < protocol.HistoryDuration
+	return m.SeatEndTime > 0 && s.GetHistoryTime().Sub(m.SeatEndTime) < protocol.HistoryDuration
 }
 
 // checkSender returns why validator id may not send operations.

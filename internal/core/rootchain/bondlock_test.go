@@ -2,6 +2,7 @@ package rootchain_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +69,31 @@ func TestS16ExitedValidatorKeepsItsPeerAddressUntilItsArchiveExpires(t *testing.
 	d.State.Validators[exited].Membership.SeatEndTime = d.State.Timestamp.Add(-protocol.HistoryDuration)
 	d.closeEpoch()
 	require.Empty(t, d.State.Validators[exited].PeerAddress)
+}
+
+func TestS16HaltsDoNotShortenTheTimeForWhichPeersAcceptALeaver(t *testing.T) {
+	const exited = 2
+	d := newMembershipDriver(t, 12, 2)
+	d.commitRequest(exited, setExit)
+	d.closeEpochsUntil(func() bool { return rootchain.IsRevoked(d.State, exited) })
+	skipTime := func(duration time.Duration) {
+		block, state := d.State.Build(d.State.GetLastView()+1, d.State.GetLastView(), d.State.Timestamp.Add(duration), &protocol.RootBody{})
+		block.Header.StateHash = state.Hash()
+		decoded, err := rootchain.DecodeState(state.Encode(), &block.Header, nil)
+		require.NoError(t, err)
+		require.Equal(t, state.GetHistoryTime(), decoded.GetHistoryTime())
+		d.State = state
+	}
+	for range 23 {
+		skipTime(3 * protocol.HistoryDuration)
+		require.False(t, rootchain.IsConnectionRefused(d.State, exited))
+	}
+	for range 40 {
+		skipTime(3 * protocol.HistoryDuration)
+		require.True(t, rootchain.IsConnectionRefused(d.State, exited))
+	}
+	for range 25 {
+		skipTime(time.Hour)
+	}
+	require.Equal(t, d.State.Timestamp, d.State.GetHistoryTime())
 }

@@ -77,6 +77,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	s.seedSignature.Code(c)
 	codec.Uint(c, &s.lastView)
 	codec.ListFunc(c, &s.assignmentHashes, retainedAssignmentHashes, codeAssignmentHash)
+	codec.List(c, &s.halts, maxHalts)
 	codec.List(c, &s.exclusions, protocol.MaxValidators)
 	codec.List(c, &s.recentCommittees, maxRecentCommittees)
 }

@@ -67,6 +67,7 @@ type State struct {
 	assignmentHashes  []AssignmentHash
 	exclusions        []exclusion       // Oldest first.
 	recentHeads       []*headSnapshot   // Of the blocks up to Height.
+	halts             []halt            // Oldest first.
 	recentCommittees  []recentCommittee // Oldest first.
 }
 

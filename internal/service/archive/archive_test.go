@@ -333,8 +333,9 @@ func TestDiskUseIsBoundedByBytesAndByRootTime(t *testing.T) {
 	require.Less(t, countSegments(0), 2*400/writeBlocks)
 
 	oldest := protocol.SegmentQuery{Height: 1}
-	f.world.RunFor(protocol.HistoryDuration)
-	f.runRound(protocol.HistoryDuration)
+	for range 24 {
+		f.skipTime(time.Hour)
+	}
 	require.NotNil(t, f.fetchSegment(oldest))
 	f.world.RunFor(time.Hour)
 	f.runRound(time.Hour)

@@ -7,7 +7,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// retentionClock gives the time from which the age of history is measured: the earliest of the root time, the
+// retentionClock gives the time from which the age of history is measured: the earliest of the root's history time, the
 // wall clock, and the wall clock of at least protocol.HistoryRetention ago (or of the start of the process) plus the
 // monotonic time since. So no forward step deletes history, even if the root quorum shares it.
 type retentionClock struct {

@@ -10,6 +10,13 @@ import { readTransition, RootKind, type HeaderProof, type RootProof } from "./he
 const RECENT_EPOCHS = 4;
 /** The root time for which it does so. No root quorum's keys may be taken over within this time of its retirement. */
 const HISTORY_RETENTION_MS = 25n * 3_600_000n;
+const MAX_AGE_STEP_MS = 3_600_000;
+
+/** Returns the length of an epoch without a long halt: at most MAX_AGE_STEP_MS, or a second per root block if that is more. */
+function measureEpoch(opening: RootProof["header"], closing: RootProof["header"]): bigint {
+  const [duration, limit] = [closing.timestampMs - opening.timestampMs, BigInt(Math.max(MAX_AGE_STEP_MS, (closing.height - opening.height) * 1000))];
+  return duration < limit ? duration : limit;
+}
 const ROOT_CACHE_SIZE = 1024n;
 const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** The message type of a root vote, and the vote kind. */
@@ -45,7 +52,7 @@ type VotingKey = typeof bls12_381.G2.Point.BASE;
 export class LightClient {
   private newest: Checkpoint;
   /** The earlier committees, oldest first, with the headers that closed their epochs. */
-  private retired: { checkpoint: Checkpoint; closing: RootProof["header"] }[] = [];
+  private retired: { checkpoint: Checkpoint; closing: RootProof["header"]; ageMs: bigint }[] = [];
   /** Holds only keys of verified committees, so the validator registry bounds it. */
   private readonly parsedKeys = new Map<string, VotingKey>();
   /** The hashes of verified root headers, by height modulo ROOT_CACHE_SIZE. The blocks of all shards share one certificate. */
@@ -80,8 +87,9 @@ export class LightClient {
     assertValid(proof.header.kind === RootKind.closing, `root height ${proof.header.height} does not close an epoch`);
     assertEqualBytes(next.hash, proof.header.nextCommittee, "the next committee");
     this.verifyRoot(proof);
-    this.retired = this.retired.filter(({ closing }) => proof.header.timestampMs - closing.timestampMs <= HISTORY_RETENTION_MS);
-    this.retired.push({ checkpoint: this.newest, closing: proof.header });
+    const epochMs = measureEpoch(this.retired.at(-1)?.closing ?? proof.header, proof.header);
+    this.retired = this.retired.map((entry) => ({ ...entry, ageMs: entry.ageMs + epochMs })).filter(({ ageMs }) => ageMs <= HISTORY_RETENTION_MS);
+    this.retired.push({ checkpoint: this.newest, closing: proof.header, ageMs: 0n });
     this.newest = { ...this.newest, epoch: proof.header.epoch + 1, root_committee: { members: next.members, keys: next.keys } };
   }
 
