@@ -20,9 +20,12 @@ var minForgerySeedCount = flag.Uint64("forgery-seeds", 2, "least number of seeds
 func runForgedMoves(seed uint64, behavior string) Result {
 	s := newSimulation(seed, nil)
 	s.configuration = configuration{
-		shape: shape{15, 3, 15}, epochDuration: 8 * time.Second, faultDuration: 60 * time.Second, loadWindow: 500 * time.Millisecond,
+		shape: shape{10, 2, 7}, epochDuration: 8 * time.Second, faultDuration: 60 * time.Second, loadWindow: 500 * time.Millisecond,
 		fee: s.fee, creditBacklog: s.creditBacklog, linkDelay: s.linkDelay, backgroundDelay: s.backgroundDelay,
 		accountPrice: accountPrice, behaviors: []string{behavior}, adversaries: []protocol.ValidatorID{0, 1},
+	}
+	if seed%8 == 0 { // A third shard doubles the cost.
+		s.shape = shape{15, 3, 15}
 	}
 	return s.runPhases(seed)
 }

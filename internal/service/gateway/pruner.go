@@ -30,7 +30,7 @@ func (c *retentionClock) advanceTime(blockTime, wallTime protocol.Timestamp, ela
 	return min(blockTime, wallTime)
 }
 
-// pruner deletes the blocks of one shard that are older than retention. It is safe for concurrent use.
+// pruner deletes the blocks of one shard that are older than retention, not counting long halts. It is safe for concurrent use.
 type pruner struct {
 	store     *paymentstore.Store
 	shard     protocol.ShardID
@@ -39,7 +39,7 @@ type pruner struct {
 
 	mutex  sync.Mutex
 	clock  retentionClock
-	cutoff protocol.Timestamp // Of the latest deletion.
+	cutoff protocol.Timestamp // Of the latest deletion, before the exclusion of halts.
 }
 
 // observeHead takes the block time of the shard's newest stored block.
@@ -51,6 +51,14 @@ func (p *pruner) observeHead(blockTime protocol.Timestamp) error {
 		return nil
 	}
 	p.cutoff = cutoff
+	return p.deleteBlocks()
+}
+
+func (p *pruner) deleteBlocks() error {
+	cutoff, err := p.store.ExcludeHalts(p.shard, p.cutoff)
+	if err != nil {
+		return err
+	}
 	return p.store.PruneBlocks(p.shard, cutoff)
 }
 
@@ -58,5 +66,5 @@ func (p *pruner) observeHead(blockTime protocol.Timestamp) error {
 func (p *pruner) repeatDeletion() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.store.PruneBlocks(p.shard, p.cutoff)
+	return p.deleteBlocks()
 }

@@ -43,3 +43,26 @@ func TestRetentionClockFollowsNoStep(t *testing.T) {
 		require.Equal(t, start.Add(test.expected), actual, name)
 	}
 }
+
+func TestBlocksBeforeALongHaltAreKeptForTheRetentionAfterIt(t *testing.T) {
+	store, err := paymentstore.Open(paymentstore.Config{Directory: t.TempDir(), ShardCount: 1, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer store.Close()
+	const haltedHeight, retentionHours = 3, 24
+	header := protocol.ShardHeader{Timestamp: protocol.NewTimestamp(time.Now().Add(-1000 * time.Hour))}
+	for header.Height <= haltedHeight+retentionHours {
+		interval := time.Hour
+		if header.Height == haltedHeight {
+			interval = 72 * time.Hour
+		}
+		header = protocol.ShardHeader{Height: header.Height + 1, Parent: header.Hash(), Timestamp: header.Timestamp.Add(interval)}
+		require.NoError(t, store.AddSegment(&protocol.Segment{
+			Blocks: []*protocol.ShardBlock{{Header: header}}, Proof: protocol.BlockProof{Final: protocol.HeaderProof{Header: header}},
+		}))
+		restarted := &pruner{store: store, retention: retentionHours * time.Hour, startTime: time.Now()}
+		require.NoError(t, restarted.observeHead(header.Timestamp))
+		height, err := store.FindStoredHeight(0, haltedHeight)
+		require.NoError(t, err)
+		require.Equal(t, header.Height <= haltedHeight+retentionHours, height > 0, "head height %d", header.Height)
+	}
+}

@@ -12,9 +12,11 @@ const RECENT_EPOCHS = 4;
 const HISTORY_RETENTION_MS = 25n * 3_600_000n;
 const MAX_AGE_STEP_MS = 3_600_000;
 
+type RootPosition = Pick<RootProof["header"], "height" | "timestampMs">;
+
 /** Returns the length of an epoch without a long halt: at most MAX_AGE_STEP_MS, or a second per root block if that is more. */
-function measureEpoch(opening: RootProof["header"], closing: RootProof["header"]): bigint {
-  const [duration, limit] = [closing.timestampMs - opening.timestampMs, BigInt(Math.max(MAX_AGE_STEP_MS, (closing.height - opening.height) * 1000))];
+export function measureEpoch(opening: RootPosition, closing: RootPosition): bigint {
+  const [duration, limit] = [closing.timestampMs - opening.timestampMs, BigInt(Math.max(MAX_AGE_STEP_MS, Number(closing.height - opening.height) * 1000))];
   return duration < limit ? duration : limit;
 }
 const ROOT_CACHE_SIZE = 1024n;

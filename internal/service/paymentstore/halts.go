@@ -1,0 +1,47 @@
+package paymentstore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// ExcludeHalts moves cutoff back, so that each later interval between two consecutive stored blocks of shard counts for
+// at most protocol.MaxAgeStep.
+func (s *Store) ExcludeHalts(shard protocol.ShardID, cutoff protocol.Timestamp) (_ protocol.Timestamp, err error) {
+	defer func() { err = s.reportDamage(err) }()
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	stored, err := readCoverage(snapshot, shard)
+	if err != nil {
+		return 0, err
+	}
+	for _, heights := range slices.Backward(stored.ranges) {
+		if cutoff, err = excludeHalts(snapshot, shard, heights, cutoff); err != nil {
+			return 0, err
+		}
+	}
+	return cutoff, nil
+}
+
+// excludeHalts bisects heights, newest first, and so reads a few blocks for each protocol.MaxAgeStep.
+func excludeHalts(reader valueReader, shard protocol.ShardID, heights heightRange, cutoff protocol.Timestamp) (protocol.Timestamp, error) {
+	first, firstErr := readBlock(reader, shard, heights.first)
+	last, err := readBlock(reader, shard, heights.last)
+	if err = cmp.Or(firstErr, err); err != nil {
+		return 0, err
+	}
+	excess := last.header.Timestamp.Sub(first.header.Timestamp) - protocol.MaxAgeStep
+	switch {
+	case excess <= 0 || last.header.Timestamp <= cutoff:
+		return cutoff, nil
+	case heights.first+1 == heights.last:
+		return cutoff.Add(-excess), nil
+	}
+	middle := heights.first + (heights.last-heights.first)/2
+	if cutoff, err = excludeHalts(reader, shard, heightRange{middle, heights.last}, cutoff); err != nil {
+		return 0, err
+	}
+	return excludeHalts(reader, shard, heightRange{heights.first, middle}, cutoff)
+}
