@@ -15,6 +15,7 @@ Independent testers (models) raised these from reading the code.
 | A confirmed head check never expires, and a replayed proof of a halt starts it early | A fork, reproduced and fixed: `bug-root-5-early-head-check.md` | `TestS6EarlyHeadCheckConfirmsNoLaterStart` |
 | A large checkpoint outlasts the head check | A fork if the holder is outbound-only, reproduced and fixed: `bug-root-6-slow-outbound-only-holder.md`. Any other holder was already asked for a proof. | `TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink` |
 | A moved member's later notarization never reaches the others, so their head poll does not end | Reproduced and fixed: `bug-operator-8-no-dialable-collector.md` | `TestLaterNotarizationOfAMovedMemberReachesTheRestoredOnes` |
+| Forged headers during slot moves | Ruled out in the simulator: [forged-slot-moves.md](forged-slot-moves.md) | `TestS17ForgeriesDuringMovesBreakNoPromise` |
 
 ## Untried
 
@@ -32,5 +33,4 @@ Independent testers (models) raised these from reading the code.
 | Peers send that body in unsolicited sync responses | Each is decoded, and none is kept. With two senders and 122 responses in 30 s, the target peaked at 512 MiB and kept up (one run, the same limits). |
 | A cheater becomes a source through `promoteSource`, and evicts honest sources with its own share commitment | Not tried. By the code, the other sources then count as missing; a follower still polls other peers while blocks are late. |
 | A tester saw memory grow from 47 to 250 MiB in a halt of 4 minutes at 500 transfers/s | Not examined. |
-| Forged headers during slot moves | Not tried. |
 | Forged sync responses are decoded before their verification | Open. With three cheaters, a tester saw a follower 6-9 blocks behind, at 374-414 MiB against 191. |

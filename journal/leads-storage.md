@@ -5,6 +5,7 @@ Independent testers (models) read these in the code, or saw them once.
 | Lead | Result |
 |---|---|
 | A snapshot written after damage is at no checkpoint | Reproduced in a test, and fixed |
+| A shard's last holders discard damaged copies | Reproduced on real processes, and [fixed](damaged-shard-files.md) |
 | One node may end an archive look-up | Reproduced in a test, and fixed |
 | A segment's write failed once at its rename | Overlapping writes were possible, and are fixed |
 | The last blocks before a long outage are never archived | Did not happen |
@@ -14,6 +15,7 @@ Independent testers (models) read these in the code, or saw them once.
 | Overlapping valid segments could inflate a refilling archive | Reproduced in a test, and [fixed](bug-load-4-overlapping-segments.md) |
 | A cheater's `pending` or `busy` prevents `the archive is complete` | Reproduced in a test; no block is lost; open |
 | A look-up omits exited copiers, so keeping them running may not help | Reproduced in a test, and fixed; peers still refuse them after the bond lock |
+| One flipped bit makes a whole archive segment unreadable | By reading: the file stays, and is copied again from another holder. Its intact blocks are not salvaged; open |
 | Malformed peer messages of the archive, on real processes; slow `fsync` on all nodes | Not tried |
 
 ## A snapshot after damage
@@ -27,7 +29,7 @@ A round of failed attempts takes 3 s longer.
 
 `TestLastHolderHandsOverAfterDamage` failed in all four cases without the fix. The first version restarted the download at every new
 head once the shard resumed, and fetched no blocks meanwhile; `TestDownloadOfAStalledHeadEndsWhenTheShardResumes` shows that.
-It was not run on real processes. A last holder that finds the damage only at its start has no state to write, so its copy is lost.
+It was not run on real processes. A last holder that finds the damage only at its start has no state to write, and [serves its intact chunks](damaged-shard-files.md).
 
 ## One node ends a look-up
 

@@ -62,6 +62,12 @@
 //   - flood-requests: Sends the leaders well-formed, expensive requests; Quotas and fair queues for each peer.
 //   - flood-invalid, flood-future, flood-truncated: Sends every honest validator every kind of message, with altered
 //     fields, with later epochs, views, terms and heights, or cut short; Refused or dropped. The simulator does not draw these.
+//   - forge-slot-fields, forge-slot-map, forge-slot-witnesses: Proposes blocks with a false slot report, executes against a
+//     false slot map, or proves payees against a shard that does not own them; Members refuse the block.
+//   - forge-slot-records: Imports false records, or signs a false copy; The digests differ, and a later import repairs
+//     the records or the move is aborted.
+//   - forge-slot-headers: Puts headers with false slot reports into root blocks, under implied or foreign certificates;
+//     Refused. The simulator draws none of the forge-slot behaviors.
 //   - oversized: Sends 7 and 8 MiB messages and lists over their limit; Refused, or held within a byte quota.
 //
 // --flood-rate is the number of messages per second of each flooding behavior (default 100). oversized sends one

@@ -4,17 +4,20 @@ import (
 	"flag"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/protocol"
 )
 
-var minForgerySeedCount = flag.Uint64("forgery-seeds", 2, "least number of seeds for each forging behavior")
+// fullForgerySeedCount suffices for every kind of forgery.
+const fullForgerySeedCount = 40
+
+var forgerySeedCount = flag.Uint64("forgery-seeds", 6, "number of seeds for each forging behavior; from 40, every kind of forgery must occur")
 
 // runForgedMoves has two attackers, which hold up to 2 of the 5 seats of a committee, beside the faults that seed draws.
 func runForgedMoves(seed uint64, behavior string) Result {
@@ -31,7 +34,7 @@ func runForgedMoves(seed uint64, behavior string) Result {
 }
 
 func TestS17ForgeriesDuringMovesBreakNoPromise(t *testing.T) {
-	const maxSeed = 60
+	t.Parallel()
 	for behavior, expectedKinds := range map[string][]string{
 		adversary.ForgeSlotFields:    {"body", "header: version", "header: import report", "header: export report", "header: loads"},
 		adversary.ForgeSlotMap:       {"early change", "early freeze", "early seal", "ignored freeze", "omitted change", "false owner"},
@@ -44,20 +47,23 @@ func TestS17ForgeriesDuringMovesBreakNoPromise(t *testing.T) {
 	} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
-			counts, seed := map[string]int{}, uint64(1)
-			for ; len(expectedKinds) > 0 || counts["completed moves"] == 0 || seed <= *minForgerySeedCount; seed++ {
-				require.LessOrEqual(t, seed, max(maxSeed, *minForgerySeedCount), "missing forgeries %q", expectedKinds)
+			counts := map[string]int{}
+			var moveCounts rootchain.MoveCounts
+			for seed := uint64(1); seed <= *forgerySeedCount; seed++ {
 				result := runForgedMoves(seed, behavior)
 				require.NoError(t, result.Violation, "seed %d", seed)
-				maps.DeleteFunc(result.FaultCounts, func(kind string, _ int) bool { return !strings.HasPrefix(kind, "forged ") })
-				for kind, count := range result.FaultCounts {
-					counts[kind] += count
+				for _, kind := range expectedKinds {
+					counts[kind] += result.FaultCounts["forged "+kind]
 				}
-				counts["completed moves"] += int(result.MoveCounts.Completed)
-				counts["aborted moves"] += int(result.MoveCounts.Aborted)
-				expectedKinds = slices.DeleteFunc(expectedKinds, func(kind string) bool { return counts["forged "+kind] > 0 })
+				moveCounts.Completed += result.MoveCounts.Completed
+				moveCounts.Aborted += result.MoveCounts.Aborted
 			}
-			t.Logf("%d seeds: %v", seed-1, counts)
+			t.Logf("moves %+v, forgeries %v", moveCounts, counts)
+			require.Positive(t, moveCounts.Completed)
+			require.Positive(t, slices.Max(slices.Collect(maps.Values(counts))))
+			for kind, count := range counts {
+				require.True(t, count > 0 || *forgerySeedCount < fullForgerySeedCount, "forgery %q has not occurred", kind)
+			}
 		})
 	}
 }

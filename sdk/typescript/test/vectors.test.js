@@ -21,7 +21,7 @@ import { GetSegmentRequestSchema } from "../dist/generated/salvora/v1/archive_pb
 import { computeHash, computeListRoot, Domain } from "../dist/hashing.js";
 import { readCommittee, readHeaderProof, readShardHeader } from "../dist/headers.js";
 import { parseAddress } from "../dist/keys.js";
-import { LightClient } from "../dist/lightclient.js";
+import { LightClient, measureEpoch } from "../dist/lightclient.js";
 import { Session } from "../dist/session.js";
 import { isSettled } from "../dist/settlement.js";
 import { verifyStatus } from "../dist/status.js";
@@ -84,6 +84,14 @@ test("signTransfer names the cause of an error", () => {
   })) {
     assert.throws(() => signTransfer(firstDevelopmentKey, { networkId, payments: [payment], ...override }), new RegExp(expectedError));
   }
+});
+
+test("S10: a long halt ages a retired committee by an hour", () => {
+  const hourMs = 3_600_000n;
+  const measure = (/** @type {bigint} */ height, /** @type {bigint} */ timestampMs) => measureEpoch({ height: 0n, timestampMs: 0n }, { height, timestampMs });
+  assert.equal(measure(120n, 30_000n), 30_000n);
+  assert.equal(measure(120n, 72n * hourMs), hourMs);
+  assert.equal(measure(86_400n, 6n * hourMs), 6n * hourMs);
 });
 
 test("S10: only the exact header proof and epoch transition verify", () => {
