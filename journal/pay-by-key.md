@@ -36,18 +36,27 @@ A single payment has no attempts: its caller has been told `rejected`, and may h
 |---|---|---|
 | An interrupted payment without a name is repeated | It equals a second payment | A locked marker file. It is in both the key's and the configuration directory: with one, either a container or a copied key lost the protection that they had. |
 | Next month's file is run under this month's name | It equals a repetition | The journal's file name and hash of the rows |
-| A row is edited while its transfer is in flight | It has no debit yet | The journal's heartbeat, and a wait of 61 s |
+| A row is edited while its transfer is in flight | It has no debit yet | The run's lock and heartbeat, and a wait until block time is 61 s later |
 | A payout's record from before format 4 is deleted | Its transfers have no keys | One bit in the keys of the rows that continued it. A payout that had finished before the upgrade has no such row. |
 
 I expected the third case to need the signed transfers in the journal, as before. A time bound is enough, and costs one `utimes` a second.
+My first bound used the heartbeat and the clock alone. A suspended run, and a halt of the root, each outlasted it and paid an edited row twice.
 A waiting period for every run without a journal would close it fully, but would add a minute to each first payout.
 
 ## What `--record` names
 
 A resolved absolute path as the key keeps the old meaning, but pays again from another directory. The base name merges
-`17/payment.json` with `18/payment.json`. The typed path pays again for `./a` and `/home/x/a`. The key is the cleaned path, and
-the journal maps each resolved location to the first name that it had. The cost is an upgrade step: one relative name in two
+`17/payment.json` with `18/payment.json`. The typed path pays again for `./a` and `/home/x/a`. The key is the cleaned path. The cost is an upgrade step: one relative name in two
 directories is now one payment. That errs toward paying once, and `pay` says so.
+
+At first the journal mapped each resolved location to the first name that it had. An independent tester (a model) showed that
+one unchanged command then paid twice once the journal was lost. A disposable file may stop a command, but must never choose its key.
+
+## A refusal is not a failure
+
+The same tester got exit code 1 and `unpaid` for transfers in flight, by repeating a command without its `--max-charge`. I had
+thought of that case and judged it too narrow. A command that may sign now leaves a marker under its name, and a refusal
+beside such a marker is exit code 3. The tester also paid one name both with and without `--file`; each mode now looks for the other's ids.
 
 ## Charges
 

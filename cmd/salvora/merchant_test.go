@@ -102,7 +102,8 @@ func testAmbiguousPayouts(t *testing.T, c *cluster.Cluster) {
 	clitest.RequireFailure(t, "pass --new", arguments...)
 	require.Contains(t, readText(t, path+".outcomes"), ",paid,")
 	require.NoError(t, os.WriteFile("april.csv", []byte(text), 0o600))
-	clitest.RequireFailure(t, "equals a payment of another file", append(arguments, "--file", "april.csv", "--record", filepath.Join(directory, "2027-03"))...)
+	clitest.RequireFailure(t, "equals a payment of another file", append(arguments, "--file", "april.csv", "--record", "2027-03")...)
+	require.EqualError(t, clitest.NewCommand(t, append(arguments, "--record", filepath.Join(directory, "2027-03"))...).Run(), "exit status 3")
 	settleCredits()
 	requireBalance(t, c, payee, "1100")
 

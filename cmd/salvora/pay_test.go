@@ -191,6 +191,9 @@ func TestPayStopsAtItsMaxCharge(t *testing.T) {
 	arguments = slices.Clip(append(arguments, "--idempotency-key", "order-1"))
 	clitest.RequireFailure(t, "pass --max-charge 1001", arguments...)
 	clitest.RequireFailure(t, "pass --max-charge 1001", append(arguments, "--max-charge", "1000")...)
+	unanswered := clitest.NewCommand(t, append(arguments, "--max-charge", "1001", "--url", startReadOnlyNode(t, c), "--timeout", "2s")...)
+	require.EqualError(t, unanswered.Run(), "exit status 3")
+	require.EqualError(t, clitest.NewCommand(t, arguments...).Run(), "exit status 3", "the signed transfer can still execute")
 	require.Contains(t, string(clitest.RunCommand(t, append(arguments, "--max-charge", "5000")...)), "Charge: at most 1001\n")
 	clitest.RunCommand(t, append(arguments, "--max-charge", "0")...)
 	clitest.RequireFailure(t, "pass --max-charge 1\n", append(arguments, "--idempotency-key", "order-2", "--max-charge", "0")...)
@@ -199,8 +202,11 @@ func TestPayStopsAtItsMaxCharge(t *testing.T) {
 	rows := "to,amount\n" + payee + ",5\n" + strings.Repeat(protocol.Address{2}.String()+",5\n", 8)
 	require.NoError(t, os.WriteFile("rows.csv", []byte(rows), 0o600))
 	payout := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", "payer.json", "--file", "rows.csv"}
+	clitest.RequireFailure(t, "belongs to a single payment", append(payout, "--idempotency-key", "order-1")...)
+	payout = append(payout, "--idempotency-key", "payout")
 	clitest.RequireFailure(t, "pass --max-charge 1009", payout...)
 	require.Subset(t, clitest.RunJSONCommand[map[string]any](t, append(payout, "--max-charge", "1009")...), map[string]any{"paid": 9.0, "max_charge": "1009"})
+	clitest.RequireFailure(t, "belongs to a payout", append(arguments, "--idempotency-key", "payout")...)
 	requireBalance(t, c, protocol.Address(protocol.DeriveDevelopmentKey(0).Public()).String(), strconv.Itoa(1_000_000-2*250-1002-9*5-1009))
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/payout"
 	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy/payerrecord"
@@ -83,9 +84,9 @@ and --timeout applies to each wait.`, exitCodeOutcomeUnknown, exitCodeNoProof)
 // getTypedName returns the value of --idempotency-key or --record.
 func (f *payFlags) getTypedName() string { return cmp.Or(f.idempotencyKey, f.recordPath) }
 
-func (f *payFlags) getName(journal *wallet.Journal) string {
+func (f *payFlags) getName() string {
 	if f.recordPath != "" {
-		return journal.GetRecordName(f.recordPath)
+		return filepath.Clean(f.recordPath)
 	}
 	return f.idempotencyKey
 }
@@ -132,6 +133,11 @@ func (f *payFlags) openWallet(ctx context.Context, command *cobra.Command) (_ *w
 		Address: key.Public(), Ledger: wallet.NewLedger(f.client, f.genesis, filepath.Dir(f.getGenesisPath())),
 		Journal: wallet.OpenJournal(f.keyPath, key.Public()), After: f.getTokens(ctx),
 	}
+	if f.recordPath != "" && !f.isNew {
+		if err := w.Journal.CheckRecordPath(f.recordPath); err != nil {
+			return nil, nil, err
+		}
+	}
 	w.Journal.IsWriteOnly = f.getTypedName() == "" && f.filePath == ""
 	w.Payer = f.client.NewPayer(key, client.PayerOptions{
 		Journal: w.Journal, Gateways: gateways,
@@ -163,8 +169,8 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 	}
 	defer closeWallet()
 	fees := f.client.GetFees(1)
-	order.Name, order.MaxCharge = f.getName(w.Journal), *cmp.Or(f.maxCharge, &fees)
-	request := wallet.Request{Order: order, RecordPath: f.getTypedName(), IgnoresInterrupted: f.isNew}
+	order.Name, order.MaxCharge = f.getName(), *cmp.Or(f.maxCharge, &fees)
+	request := wallet.Request{Order: order, RecordPath: f.getTypedName(), IgnoresInterrupted: f.isNew, IsPayoutRow: payout.NewRowMatcher(order.Name)}
 	if err := f.checkProofPath(); err != nil {
 		request.Refusal = fmt.Errorf("nothing was sent: %w", err)
 	} else if order.MaxCharge < fees {

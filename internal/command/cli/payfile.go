@@ -56,7 +56,7 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	report, err := payout.Run(command.Context(), rows, payout.Options{
 		Ledger: w.Ledger, Payer: w.Payer, Records: w.Records, Address: w.Address, Parameters: f.genesis.Parameters,
 		Networks: w.Ledger.Networks, After: w.After, JournalDirectory: w.Journal.Directory,
-		Name: f.getName(w.Journal), RecordPath: f.getTypedName(), IsIdempotencyKey: f.idempotencyKey != "", CreatedAt: f.createdAt, MaxCharge: f.maxCharge,
+		Name: f.getName(), RecordPath: f.getTypedName(), IsIdempotencyKey: f.idempotencyKey != "", CreatedAt: f.createdAt, MaxCharge: f.maxCharge,
 		FileName: fileName, IsResume: f.isResume, IgnoresOtherPayouts: f.isNew, Timeout: f.timeout,
 		OnProgress: func(addedCount int) { _ = bar.Add(addedCount) }, // Payments outlive a closed terminal.
 		OnWait: func(expiryTime time.Time) {

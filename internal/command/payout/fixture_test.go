@@ -37,6 +37,7 @@ type fakeLedger struct {
 	selectFault func(client.Order) fault
 	// hiddenCount is the number of latest debits that ListDebits omits, as if they had executed after it.
 	hiddenCount int
+	blockLag    time.Duration
 	listErr     error
 
 	recorded []payerrecord.Transfer
@@ -44,7 +45,7 @@ type fakeLedger struct {
 }
 
 func (l *fakeLedger) GetBalance(context.Context, protocol.Address, ...protocol.Token) (client.Balance, error) {
-	return client.Balance{Amount: l.balance, Exists: true}, nil
+	return client.Balance{Amount: l.balance, Exists: true, BlockTime: protocol.NewTimestamp(time.Now().Add(-l.blockLag))}, nil
 }
 
 func (l *fakeLedger) GetRequiredCharge(_ context.Context, payments ...protocol.Payment) (protocol.Amount, error) {

@@ -3,6 +3,7 @@ package payout
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/protocol"
@@ -14,7 +15,8 @@ func (r *run) checkFile(versions []*version) error {
 	if err := r.plan.checkEdits(); err != nil || r.IsResume {
 		return err
 	}
-	if r.IsIdempotencyKey && len(r.plan.unmatched) > 0 {
+	isAccepted := slices.ContainsFunc(versions, func(v *version) bool { return v.Name == r.Name && v.RowsHash == r.version.RowsHash })
+	if r.Name != "" && len(r.plan.unmatched) > 0 && !isAccepted {
 		return fmt.Errorf("%w: %s", ErrChangedFile, r.plan.unmatched[0].describeUnmatched())
 	}
 	row := r.plan.findRow((*payment).isPaid)
@@ -72,6 +74,29 @@ func (r *run) checkOtherPayouts(versions []*version, debits []client.Debit) erro
 		return fmt.Errorf("line %d: %w, %s", row.LineNumber, ErrOtherPayout, name)
 	}
 	return fmt.Errorf("line %d: %w, in transfer %s", row.LineNumber, ErrOtherPayout, id.encode())
+}
+
+// checkSinglePayment refuses the name of a payment without a file.
+func (r *run) checkSinglePayment(debits []client.Debit) error {
+	id := client.ComputeOrderID(r.Name)
+	if len(r.plan.openRows) > 0 && slices.ContainsFunc(debits, func(debit client.Debit) bool { return debit.Transfer.ID == id }) {
+		return fmt.Errorf("%w: the name %q belongs to a single payment", client.ErrConflict, r.Name)
+	}
+	return nil
+}
+
+// inspectOtherRuns notes whether the payout has transfers that can execute after blockTime. It returns when those of runs with other
+// rows have expired, or the zero time if they have. Such a transfer has no debit yet, so checkEdits cannot see it.
+func (r *run) inspectOtherRuns(versions []*version, blockTime protocol.Timestamp) (expiryTime time.Time) {
+	for _, v := range versions {
+		if v.Name != r.Name || len(r.plan.openRows) == 0 || v.getExpiryTime().Before(blockTime.Time()) && !v.isRunning {
+			continue
+		}
+		if r.hasOtherTransfers = true; v.RowsHash != r.version.RowsHash && v.getExpiryTime().After(expiryTime) {
+			expiryTime = v.getExpiryTime()
+		}
+	}
+	return expiryTime
 }
 
 func describeName(name string) string {

@@ -82,8 +82,11 @@ type run struct {
 	plan    *plan
 	// isPlanChecked tells that the open rows are unpaid, and meant to be paid.
 	isPlanChecked bool
-	hasSigned     bool
-	charge        protocol.Amount
+	// hasOtherTransfers tells that another run's transfers for the open rows may yet execute.
+	hasOtherTransfers bool
+	stopRun           func()
+	hasSigned         bool
+	charge            protocol.Amount
 }
 
 // Run pays the rows that are not paid yet. It returns nil only if every row is paid, and wraps client.ErrOutcomeUnknown if a
@@ -97,12 +100,17 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 		Options: options, store: versionStore{options.JournalDirectory, options.Networks}, plan: &plan{rows: rows, payments: make([]*payment, len(rows))},
 		version: &version{Network: options.Networks[len(options.Networks)-1], Name: options.Name, FileName: options.FileName, RowsHash: payerrecord.HashRows(orders)},
 	}
+	r.stopRun = func() {}
 	err := r.payRows(ctx)
+	r.stopRun()
 	isFileAmbiguous := errors.Is(err, ErrOtherFile) || errors.Is(err, ErrChangedFile)
-	report := newReport(r.plan, ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: !r.isPlanChecked}, r.hasSigned)
+	report := newReport(r.plan, ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: !r.isPlanChecked || r.hasOtherTransfers}, r.hasSigned)
 	report.MaxCharge = addSaturating(r.plan.earlierCharge, r.charge)
 	if isFileAmbiguous {
 		return report, err
+	}
+	if r.isPlanChecked && r.hasOtherTransfers && report.UnknownCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%w: transfers of an earlier run can still execute", client.ErrOutcomeUnknown))
 	}
 	return report, errors.Join(err, r.plan.checkOutcomes())
 }
@@ -137,10 +145,12 @@ func (r *run) payRows(ctx context.Context) error {
 			return nil
 		}
 		r.isPlanChecked = false
-		if !expiryTime.After(deadline) {
+		delay := max(time.Until(expiryTime), heartbeatInterval) // Block time lags behind the clock.
+		isInTime := delay < time.Until(deadline)
+		if isInTime && delay > heartbeatInterval {
 			r.OnWait(expiryTime)
 		}
-		if expiryTime.After(deadline) || !realtime.Sleep(ctx, time.Until(expiryTime)) {
+		if !isInTime || !realtime.Sleep(ctx, delay) {
 			return fmt.Errorf("%w: transfers of this payout's run with other rows can still execute; repeat the command after %s, or once that run has ended",
 				client.ErrOutcomeUnknown, expiryTime.Format(time.RFC3339))
 		}
@@ -149,7 +159,7 @@ func (r *run) payRows(ctx context.Context) error {
 
 // prepareRun makes the plan. It returns the schedule of the rows to sign, or a time at which to call it again, or neither.
 func (r *run) prepareRun(ctx context.Context, recorded []payerrecord.Transfer) (s *schedule, expiryTime time.Time, err error) {
-	startTime := time.Now()
+	r.hasOtherTransfers = false
 	balance, debits, err := r.readAccount(ctx)
 	if err != nil {
 		return nil, expiryTime, err
@@ -158,13 +168,8 @@ func (r *run) prepareRun(ctx context.Context, recorded []payerrecord.Transfer) (
 		return nil, expiryTime, err
 	}
 	checkIntent := func(versions []*version) error {
-		for _, v := range versions {
-			// A transfer for a row that has changed since has no debit yet, so checkEdits cannot see it.
-			if v.Name == r.Name && v.RowsHash != r.version.RowsHash && len(r.plan.openRows) > 0 && v.getExpiryTime().After(startTime) && v.getExpiryTime().After(expiryTime) {
-				expiryTime = v.getExpiryTime()
-			}
-		}
-		return cmp.Or(r.checkFile(versions), r.checkOtherPayouts(versions, debits))
+		expiryTime = r.inspectOtherRuns(versions, balance.BlockTime)
+		return cmp.Or(r.checkSinglePayment(debits), r.checkFile(versions), r.checkOtherPayouts(versions, debits))
 	}
 	err = r.runLocked(ctx, checkIntent)
 	if err == nil && !r.IgnoresOtherPayouts && len(r.plan.openRows) > 0 {
@@ -183,13 +188,13 @@ func (r *run) prepareRun(ctx context.Context, recorded []payerrecord.Transfer) (
 	if err != nil {
 		return nil, expiryTime, err
 	}
-	err = r.runLocked(ctx, func(versions []*version) error { // Another payout may have started during the lookups.
+	err = r.runLocked(ctx, func(versions []*version) (err error) { // Another payout may have started during the lookups.
 		if err := checkIntent(versions); err != nil || !expiryTime.IsZero() {
 			s = nil
 			return err
 		}
-		r.version.IsSending = true
-		return r.store.writeVersion(r.version)
+		r.stopRun, err = r.store.startRun(r.version)
+		return err
 	})
 	r.isPlanChecked = err == nil
 	return s, expiryTime, err

@@ -5,6 +5,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -181,6 +183,56 @@ func TestChangedFileWaitsForTheTransfersOfTheEarlierOne(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(startTime), protocol.ExecutionWindow)
 		f.requireReceived(alice)
 	})
+}
+
+// ageVersions moves the journal's heartbeats into the past.
+func (f *fixture) ageVersions(age time.Duration) {
+	paths, err := filepath.Glob(filepath.Join(f.options.JournalDirectory, versionDirectory, "*"+versionSuffix))
+	require.NoError(f.t, err)
+	for _, path := range paths {
+		require.NoError(f.t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+	}
+}
+
+func TestChangedFileWaitsForASuspendedRunAndForBlockTime(t *testing.T) {
+	f, edited := newFixture(t), newRow(2, 1, 10, "42")
+	f.options.Timeout = heartbeatInterval / 2
+	f.requirePaid(bob)
+	stopRun, err := versionStore{f.options.JournalDirectory, f.options.Networks}.startRun(&version{Network: f.options.Networks[0]})
+	require.NoError(t, err)
+	f.ageVersions(2 * protocol.ExecutionWindow)
+	f.requireStopped(client.ErrOutcomeUnknown, edited)
+	stopRun()
+	f.ageVersions(2 * protocol.ExecutionWindow)
+	f.blockLag = 2 * protocol.ExecutionWindow
+	f.requireStopped(client.ErrOutcomeUnknown, edited)
+	f.blockLag = 0
+	f.requirePaid(edited)
+}
+
+func TestRowInFlightIsNotReportedAsUnpaid(t *testing.T) {
+	f := newFixture(t)
+	f.setFault(faultLoseRequest)
+	_, err := f.runPayout(alice)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	f.balance = 0
+	report := f.requireStopped(client.ErrOutcomeUnknown, alice)
+	require.Equal(t, 1, report.UnknownCount)
+	require.True(t, report.IsRefused())
+	f.ageVersions(2 * protocol.ExecutionWindow)
+	report, err = f.runPayout(alice)
+	require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Equal(t, 1, report.UnpaidCount)
+}
+
+func TestCorrectedPayeeOfANamedPayoutNeedsResume(t *testing.T) {
+	f := newFixture(t)
+	f.options.Name = "march"
+	f.requirePaid(alice)
+	f.requireStopped(ErrChangedFile, bob)
+	for _, f.options.IsResume = range []bool{true, false} {
+		f.requirePaid(bob)
+	}
 }
 
 func TestMissingDebitsMakeEveryRowUnknown(t *testing.T) {

@@ -34,6 +34,12 @@ func computePayoutTag(name string) (tag payoutTag) {
 	return payoutTag(hash[:len(tag)])
 }
 
+// NewRowMatcher returns a function that recognizes the ids of the payout with name.
+func NewRowMatcher(name string) func(protocol.TransferID) bool {
+	tag := computePayoutTag(name)
+	return func(id protocol.TransferID) bool { return decodeRowID(id).payout == tag }
+}
+
 // computeRowTag takes the row's occurrence among those with its payee and reference, from 0.
 func computeRowTag(order Order, occurrence int) (tag rowTag) {
 	hash := sha256.Sum256(fmt.Appendf(nil, "salvora payout row\x00%s%d\x00%s", order.Payee[:], occurrence, order.Reference))

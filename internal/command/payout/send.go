@@ -20,9 +20,6 @@ func (r *run) sendRows(ctx context.Context, s *schedule) error {
 		return err
 	}
 	r.hasSigned = true
-	heartbeatCtx, stopHeartbeat := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopHeartbeat()
-	go r.store.runHeartbeat(heartbeatCtx, r.version)
 	r.OnProgress(len(r.plan.rows) - len(r.plan.openRows))
 	err := r.sendPhase(ctx, s, s.first, client.StatusSettled)
 	if err == nil && r.plan.checkOutcomes() == nil {
@@ -37,7 +34,7 @@ func (r *run) sendRows(ctx context.Context, s *schedule) error {
 		r.markFinished(context.WithoutCancel(ctx))
 		return nil
 	}
-	r.version.IsSending = r.plan.findRow(func(paid *payment) bool { return paid.status == client.StatusUnknown }) != nil
+	r.version.IsSending = r.hasOtherTransfers || r.plan.findRow(func(paid *payment) bool { return paid.status == client.StatusUnknown }) != nil
 	return errors.Join(err, r.store.writeVersion(r.version))
 }
 

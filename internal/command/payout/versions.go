@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -19,6 +21,8 @@ const (
 	versionDirectory = "payouts"
 	versionSuffix    = ".json"
 	lockFileName     = "LOCK"
+	// runSuffix follows the name of a version. Each process that signs its rows holds a shared lock on that file.
+	runSuffix = ".run"
 	// heartbeatInterval is the time between updates of a running version's modification time.
 	heartbeatInterval = time.Second
 )
@@ -35,14 +39,18 @@ type version struct {
 	IsFinished bool `json:"finished"`
 
 	modificationTime time.Time
+	isRunning        bool
 }
 
-// getExpiryTime returns a time after which no transfer of the version executes, unless it is still running.
+// getExpiryTime returns a block time after which no transfer executes that the version has signed so far.
 func (v *version) getExpiryTime() time.Time {
-	if !v.IsSending {
-		return time.Time{}
+	switch {
+	case v.isRunning: // A suspended process has no heartbeat.
+		return time.Now().Add(protocol.ExecutionWindow)
+	case v.IsSending:
+		return v.modificationTime.Add(heartbeatInterval + protocol.ExecutionWindow)
 	}
-	return v.modificationTime.Add(heartbeatInterval + protocol.ExecutionWindow)
+	return time.Time{}
 }
 
 func (v *version) matchesFile(fileName string) bool {
@@ -86,10 +94,28 @@ func (s versionStore) runLocked(ctx context.Context, action func([]*version) err
 		data, readErr := os.ReadFile(path)
 		info, statErr := os.Stat(path)
 		if errors.Join(readErr, statErr) == nil && filepath.Ext(name) == versionSuffix && json.Unmarshal(data, v) == nil && slices.Contains(s.networks, v.Network) {
-			v.modificationTime, versions = info.ModTime(), append(versions, v)
+			v.modificationTime, v.isRunning, versions = info.ModTime(), isRunning(path), append(versions, v)
 		}
 	}
 	return action(versions)
+}
+
+func isRunning(versionPath string) bool {
+	lock := flock.New(versionPath+runSuffix, flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	isLocked, err := lock.TryLock()
+	return !isLocked && err == nil
+}
+
+// startRun stores v as sending, and marks it as running until stopRun is called. The caller holds the store's lock.
+func (s versionStore) startRun(v *version) (stopRun func(), err error) {
+	if v.IsSending = true; s.journalDirectory == "" {
+		return func() {}, nil
+	}
+	lock := flock.New(s.getPath(v) + runSuffix)
+	ctx, cancel := context.WithCancel(context.Background())
+	go s.runHeartbeat(ctx, s.getPath(v))
+	return func() { cancel(); _ = lock.Close() }, errors.Join(lock.RLock(), s.writeVersion(v))
 }
 
 func (s versionStore) writeVersion(v *version) error {
@@ -103,14 +129,14 @@ func (s versionStore) writeVersion(v *version) error {
 	return storage.WritePlainFile(s.getPath(v), data)
 }
 
-// runHeartbeat keeps the expiry time of v ahead until ctx ends.
-func (s versionStore) runHeartbeat(ctx context.Context, v *version) {
-	for ticks := time.Tick(heartbeatInterval); s.journalDirectory != ""; {
+// runHeartbeat keeps the expiry time of the version at path ahead until ctx ends.
+func (s versionStore) runHeartbeat(ctx context.Context, path string) {
+	for ticks := time.Tick(heartbeatInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case now := <-ticks:
-			_ = os.Chtimes(s.getPath(v), now, now) // The journal may have been deleted.
+			_ = os.Chtimes(path, now, now) // The journal may have been deleted.
 		}
 	}
 }

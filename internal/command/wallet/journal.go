@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -105,19 +106,22 @@ func (j *Journal) AppendRecord(record []byte) error {
 	return appendFile(filepath.Join(j.Directory, debitsFileName), base64.StdEncoding.AppendEncode([]byte("\n"), record))
 }
 
-// GetRecordName returns the idempotency key that --record path names. That is the cleaned path, unless an earlier command has
-// named the same location differently, such as through a link or from another directory.
-func (j *Journal) GetRecordName(path string) string {
+// CheckRecordPath fails if an earlier command has spelled the location of --record path differently, such as through a link. The
+// spellings are different idempotency keys, because a key must not depend on the journal.
+func (j *Journal) CheckRecordPath(path string) error {
 	name := filepath.Clean(path)
 	resolved, err := storage.ResolvePath(path)
 	if err != nil || j.Directory == "" {
-		return name
+		return nil
 	}
 	// A symbolic link is created with its contents, and only if it is absent. Without it, the name is still a valid key.
 	linkPath := filepath.Join(j.Directory, namesDirectory, fmt.Sprintf("%x", sha256.Sum256([]byte(resolved))))
 	if storage.CreateDirectory(filepath.Dir(linkPath)) == nil && os.Symlink(name, linkPath) == nil {
 		_ = storage.SyncParentDirectory(linkPath)
 	}
-	earlierName, _ := os.Readlink(linkPath)
-	return cmp.Or(earlierName, name)
+	if earlierName, err := os.Readlink(linkPath); err == nil && earlierName != name {
+		return fmt.Errorf("%w: this command sent nothing: an earlier one named the path %q as %q, which is another idempotency key\n"+
+			"To repeat that command, pass --record %[3]q. If this name is a different payment, pass --new", client.ErrOutcomeUnknown, name, earlierName)
+	}
+	return nil
 }

@@ -36,17 +36,19 @@ func TestJournalTakesTheFirstWritableLocation(t *testing.T) {
 	}
 	require.Empty(t, j.Directory)
 	require.NoError(t, j.AppendRecord([]byte("record")))
-	require.Equal(t, "order", j.GetRecordName("./order"))
+	require.NoError(t, j.CheckRecordPath("order"))
 }
 
-func TestLinkedPathsNameOnePayment(t *testing.T) {
+func TestAnotherSpellingOfARecordPathStops(t *testing.T) {
 	j := openTestJournal(t)
 	absolutePath, err := filepath.Abs("records/order")
 	require.NoError(t, errors.Join(err, os.MkdirAll("records/inner", 0o700), os.Symlink("records/order", "link"), os.Symlink("records/inner", "inner")))
-	for _, path := range []string{"./records/order", absolutePath, "link", "inner/../order"} {
-		require.Equal(t, "records/order", j.GetRecordName(path), path)
+	for _, path := range []string{"./records/order", "records/order", "records/other"} {
+		require.NoError(t, j.CheckRecordPath(path), path)
 	}
-	require.Equal(t, "records/other", j.GetRecordName("records/other/"))
+	for _, path := range []string{absolutePath, "link", "inner/../order"} {
+		require.ErrorContains(t, j.CheckRecordPath(path), `pass --record "records/order"`, path)
+	}
 }
 
 func TestOnlyAnAbandonedMarkerShowsAnInterruptedPayment(t *testing.T) {

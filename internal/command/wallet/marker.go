@@ -50,6 +50,9 @@ func hashOrder(payment protocol.Payment, reference []byte) string {
 	return fmt.Sprintf("%x", hash[:16])
 }
 
+// hashName replaces hashOrder in the markers of the commands that may have signed under name. Each has a random name of its own.
+func hashName(name string) string { return hashOrder(protocol.Payment{}, []byte(name)) }
+
 // listMarkers returns the markers of all payments with orderHash, for any payer and network.
 func listMarkers(roots []string, orderHash string) (markers []marker, err error) {
 	for _, root := range roots {
@@ -121,10 +124,11 @@ func createLockedFile(ctx context.Context, path string) (*os.File, error) {
 	return lock, nil
 }
 
+// removeMarkers removes all with orderHash if name is empty.
 func (j *Journal) removeMarkers(orderHash, name string) (err error) {
 	markers, _ := listMarkers(j.listAllRoots(), orderHash) // An unreadable root stops the next equal payment in any case.
 	for _, m := range markers {
-		if m.name != name {
+		if name != "" && m.name != name || m.payer != j.payer.String() {
 			continue
 		}
 		if removeErr := os.Remove(m.path); !storage.IsAbsent(removeErr) {

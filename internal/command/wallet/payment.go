@@ -3,13 +3,14 @@
 package wallet
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/legacy/payerrecord"
@@ -38,20 +39,23 @@ type Request struct {
 	IgnoresInterrupted bool
 	// Refusal, if set, forbids a signature. A payment that has executed still gets its result.
 	Refusal error
+	// IsPayoutRow recognizes the transfers of a payout with the order's name.
+	IsPayoutRow func(protocol.TransferID) bool
 }
 
 // Payment is a Request that has a name. The caller must Close it.
 type Payment struct {
 	*Wallet
-	order   client.Order
-	record  *payerrecord.Payment // From before a migration, or nil.
-	refusal error
-	locks   []*os.File
+	order       client.Order
+	record      *payerrecord.Payment // From before a migration, or nil.
+	refusal     error
+	isPayoutRow func(protocol.TransferID) bool
+	locks       []*os.File
 }
 
 // OpenPayment decides the name of request. The error wraps client.ErrOutcomeUnknown if an interrupted command may have made the payment.
 func (w *Wallet) OpenPayment(ctx context.Context, request Request) (*Payment, error) {
-	p := &Payment{Wallet: w, order: request.Order, refusal: request.Refusal}
+	p := &Payment{Wallet: w, order: request.Order, refusal: request.Refusal, isPayoutRow: request.IsPayoutRow}
 	if p.order.CreatedAt.IsZero() {
 		p.order.CreatedAt = parseCreationTime(p.order.Name)
 	}
@@ -88,15 +92,17 @@ func (p *Payment) getContents() payerrecord.Contents {
 
 func (p *Payment) hashOrder() string { return hashOrder(p.order.Payments[0], p.order.Reference) }
 
+func (p *Payment) isOwnMarker(m marker) bool {
+	isListed := func(network protocol.NetworkID) bool { return network.String() == m.network }
+	return m.payer == p.Address.String() && slices.ContainsFunc(p.Ledger.Networks, isListed)
+}
+
 // checkInterrupted fails if the user may have meant to repeat an interrupted payment that has another name.
 func (p *Payment) checkInterrupted(ctx context.Context) error {
 	if !parseCreationTime(p.order.Name).IsZero() {
 		return nil
 	}
-	name, err := p.Journal.findInterrupted(p.hashOrder(), func(m marker) bool {
-		isListed := func(network protocol.NetworkID) bool { return network.String() == m.network }
-		return m.payer == p.Address.String() && slices.ContainsFunc(p.Ledger.Networks, isListed)
-	})
+	name, err := p.Journal.findInterrupted(p.hashOrder(), p.isOwnMarker)
 	if name == "" && err == nil {
 		name, err = p.Records.FindInterruptedPayment(p.getContents())
 	}
@@ -139,18 +145,26 @@ func (p *Payment) Complete(ctx context.Context) (*Result, error) {
 			return result, result.CheckPaid()
 		}
 	}
-	if p.refusal != nil {
-		if found, err := p.Payer.FindOrder(ctx, p.order); found.Status == client.StatusUnknown {
-			return nil, cmp.Or(err, fmt.Errorf("%w: %w", ErrNotPaid, p.refusal))
-		}
+	if err := p.checkUnexecuted(ctx); err != nil {
+		return nil, err
+	}
+	markerName := strings.ToLower(rand.Text())
+	if !p.order.IsNew {
+		locks, _ := p.Journal.createMarkers(ctx, hashName(p.order.Name), p.Ledger.GetNetworkID(), markerName) // The name is safe without them.
+		p.locks = append(p.locks, locks...)
 	}
 	paid, err := p.Payer.PayOrder(ctx, p.order, client.StatusSettled, p.After...)
+	if paid.Status != client.StatusUnknown { // A marker that stays only turns a later exit code 1 into 3.
+		_ = p.Journal.removeMarkers(hashName(p.order.Name), "")
+	} else if paid.Transfer == nil {
+		_ = p.Journal.removeMarkers(hashName(p.order.Name), markerName)
+	}
 	_, isChargeError := errors.AsType[*client.ChargeError](err)
 	switch {
 	case errors.Is(err, client.ErrConflict):
 		return nil, fmt.Errorf("%w: the name %q belongs to a transfer with another payee, amount or reference: %w", ErrNotPaid, p.order.Name, err)
 	case isChargeError || errors.Is(err, client.ErrFeeNotCovered):
-		return nil, fmt.Errorf("%w: %w", ErrNotPaid, err)
+		return nil, p.classifyRefusal(err)
 	case paid.Transfer == nil:
 		return nil, fmt.Errorf("this command sent nothing: %w", err)
 	}
@@ -162,6 +176,36 @@ func (p *Payment) Complete(ctx context.Context) (*Result, error) {
 		return result, err
 	}
 	return result, result.CheckPaid()
+}
+
+// checkUnexecuted returns the error that forbids a signature, unless the payment has executed.
+func (p *Payment) checkUnexecuted(ctx context.Context) error {
+	if p.order.IsNew {
+		return nil
+	}
+	if found, err := p.Payer.FindOrder(ctx, p.order); found.Status != client.StatusUnknown {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("this command sent nothing: %w", err)
+	}
+	if p.refusal != nil {
+		return p.classifyRefusal(p.refusal)
+	}
+	debits, err := p.Payer.ListDebits(ctx, p.order.CreatedAt)
+	if slices.ContainsFunc(debits, func(debit client.Debit) bool { return p.isPayoutRow(debit.Transfer.ID) }) {
+		return fmt.Errorf("%w: %w: the name %q belongs to a payout", ErrNotPaid, client.ErrConflict, p.order.Name)
+	}
+	return err
+}
+
+// classifyRefusal takes the reason for which this command signs nothing. That is a failure unless another command's transfer may yet execute.
+func (p *Payment) classifyRefusal(cause error) error {
+	markers, err := listMarkers(p.Journal.listAllRoots(), hashName(p.order.Name))
+	isResumed := !p.order.IsNew && !parseCreationTime(p.order.Name).IsZero()
+	if isResumed || err != nil || slices.ContainsFunc(markers, p.isOwnMarker) {
+		return fmt.Errorf("%w: another command may have signed the payment, and this one cannot: %w", client.ErrOutcomeUnknown, cause)
+	}
+	return fmt.Errorf("%w: %w", ErrNotPaid, cause)
 }
 
 // resolveRecord returns the result of the transfer from before the migration. It returns nil if that was interrupted and has
