@@ -48,7 +48,7 @@ type feed struct {
 	position   protocol.FeedCursor // Of the stream. The gateway chooses it, so it never enters a page's cursor.
 	buffer     *feedBuffer         // Nil before the first message.
 	hasOpening bool                // The totals of start are proved.
-	gap        *GapError           // The first blocks that the stream has skipped.
+	gap        *GapError           // The first blocks that the stream has skipped since the last proved page.
 	failure    error               // Ends the call without a retry.
 
 	progressTime time.Time           // Of the current target, or of its latest event.
@@ -146,7 +146,7 @@ func (f *feed) deliverPages(ctx context.Context) error {
 				return err
 			}
 		}
-		f.hasOpening, f.progressTime, f.end = true, time.Now(), nil
+		f.hasOpening, f.progressTime, f.end, f.gap = true, time.Now(), nil, nil
 		if pages == nil {
 			f.position = f.buffer.delivered
 			return errRestartStream
@@ -192,7 +192,7 @@ func (f *feed) checkShortfall(ctx context.Context) error {
 	switch url := f.gateway.node.url; {
 	case shortfall.DebitCount < 0 || shortfall.DebitCount == 0 && shortfall.Balance.Sign() < 0:
 		return fmt.Errorf("%w: the events exceed the account's proof; it was edited, or skips a gap that this gateway does not have", protocol.ErrInvalidCursor)
-	case f.gap != nil:
+	case hasPassed && f.gap != nil: // Otherwise the events may only be late.
 		account := *f.buffer.delivered.GetAccount()
 		account.AccountTotals, account.RootBlock, account.HasGap = account.Add(shortfall), target.RootBlock, true
 		return &GapError{Reason: f.gap.Reason + "; " + reason, ResumeCursor: f.buffer.delivered.WithAccount(&account)}

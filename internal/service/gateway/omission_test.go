@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -319,4 +320,24 @@ func TestCursorOfAnotherAccountIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, protocol.ErrInvalidCursor)
 	_, err = f.readHistory(cursor)
 	require.ErrorIs(t, err, protocol.ErrInvalidCursor)
+}
+
+func TestFeedBlamesNoMissingEventOnAGapThatItHasProvedEmpty(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.retention = 3 * time.Second
+	f.startGateway()
+	for isPruned := false; !isPruned; {
+		_, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, f.getCursor(), 1)
+		isPruned = errors.Is(err, client.ErrPruned)
+	}
+	transfer := f.network.NewTransfer(f.network.GetAccount(0, 0), f.network.GetAccount(0, 1), 1)
+	pageCount := 0
+	err := f.newReader(f.startOmittingGateway(transfer.ID)).WatchPayments(f.ctx, f.merchant, protocol.NewGenesisCursor(shardCount), func(*client.PaymentPage) (err error) {
+		if pageCount++; pageCount == 3 {
+			_, err = f.ledger.SubmitAndWait(f.ctx, transfer, client.StatusSettled)
+		}
+		return err
+	})
+	require.ErrorIs(t, err, client.ErrIncomplete)
+	require.NotContains(t, err.Error(), "lacks heights 1 to") // A slow reader may meet a later gap.
 }

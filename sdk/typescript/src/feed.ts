@@ -142,7 +142,7 @@ class Feed {
         const [payments, payouts] = [events.flatMap(({ payment }) => payment ?? []), events.flatMap(({ payout }) => payout ?? [])];
         yield { events: payments, payouts, cursor: formatAccountCursor(cursor), checkpoint: this.client.getCheckpoint() };
       }
-      [this.hasOpening, this.end] = [true, undefined];
+      [this.hasOpening, this.end, this.stream.gap] = [true, undefined, undefined];
       this.recordProgress();
       if (pages.length === 0) {
         this.stream.position = formatAccountCursor(buffer.delivered);
@@ -232,7 +232,8 @@ class Feed {
     const reason =
       `up to root height ${getRootHeight(target)}, the events lack ${debitCount === 0n ? "credits" : `${debitCount} debits and a balance change`} of ${balance}` +
       (this.hasOpening ? "" : ", which may be the opening balance, because the gateway has no genesis state");
-    if (!this.stream.gap) throw new IncompleteError(`${reason}; continue at another gateway`);
+    // Before the stream has passed the target, the events may only be late.
+    if (!hasPassed || !this.stream.gap) throw new IncompleteError(`${reason}; continue at another gateway`);
     const { delivered } = buffer;
     const resumeCursor = { ...delivered, balance: delivered.balance + balance, debitCount: delivered.debitCount + debitCount, rootBlock: target.rootBlock, hasGap: true };
     throw new GapError(formatAccountCursor(resumeCursor), `the gateway says ${this.stream.gap}; ${reason}`);

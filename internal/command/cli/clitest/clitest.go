@@ -4,6 +4,7 @@ package clitest
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"testing"
@@ -20,9 +21,12 @@ func RunTestsOrMain(m *testing.M, main func()) {
 		main()
 	}
 	// cluster.Start runs this executable too. Without the variable, each child would run all tests, and so start more children.
-	if err := os.Setenv(runMainVariable, "1"); err != nil {
+	// The payers' journals of one run must reach neither the user nor another run.
+	directory, err := os.MkdirTemp("", "salvora-config-")
+	if err := errors.Join(err, os.Setenv(runMainVariable, "1"), os.Setenv("XDG_CONFIG_HOME", directory)); err != nil {
 		panic(err)
 	}
+	defer os.RemoveAll(directory)
 	m.Run()
 }
 
