@@ -103,3 +103,6 @@ Open: a `Payer` keeps every debit that it has learned in memory, and reads its w
 `FULL_SIZE=1 node --test sdk/typescript/test/orders.test.js` runs 1,000 orders for each client from three processes. Each is killed four times, and its journal is deleted, rolled back or torn. The payer's slot moves,
 and the orders are repeated after their replay records are pruned. Every order had one debit index in all runs, and the payee got the exact sum. Behind a gateway that dropped a group from each page, with no archive,
 the affected orders were `unchecked`, and none was paid again.
+
+The test's first way to cause the slot move was unreliable. It loaded the payer and one other account equally, and in the second run only the other accounts moved. With five times the load on the other account nothing moved,
+because the planner leaves a shard in which one slot has over 75%. The test now makes the payer the hottest of four accounts, and fails if its load ends without the move.

@@ -89,24 +89,30 @@ async function runWorker([executable, ...flags], options, { killCount = Infinity
 }
 
 /**
- * Loads the payer and one other account of its shard at a time, until the planner moves the payer's slot.
+ * Loads the payer and three other accounts of its shard, until the planner moves the payer's slot. It takes the hottest slot, unless that dominates the shard.
  * @param {ReturnType<typeof takeAccount>} payer
  */
 async function moveSlot(payer) {
   const getShard = async (/** @type {typeof payer} */ { key }) => (await client.getBalance(key.address)).shard;
   const shard = await getShard(payer);
-  while ((await getShard(payer)) === shard) {
+  const accounts = [payer];
+  while (accounts.length < 4) {
     const other = takeAccount();
-    if ((await getShard(other)) !== shard) continue;
-    const stop = new AbortController();
-    const workers = [payer, other].map(({ index, key }) => {
-      const orders = Array.from({ length: 50_000 }, (_, row) => ({ name: `load ${other.index} ${row}`, payee: key.address, amount: "10" }));
-      return runWorker(commands.Go, { payerIndex: index, orders, concurrency: 150, gatewayUrls: [gatewayURL] }, stop);
-    });
-    while ((await getShard(payer)) === shard && (await getShard(other)) === shard) await setTimeout(200);
-    stop.abort();
-    await Promise.all(workers);
+    if ((await getShard(other)) === shard) accounts.push(other);
   }
+  const stop = new AbortController();
+  const workers = accounts.map(({ index, key }) => {
+    const orders = Array.from({ length: 50_000 }, (_, row) => ({ name: `load ${row}`, payee: key.address, amount: "10" }));
+    return runWorker(commands.Go, { payerIndex: index, orders, concurrency: index === payer.index ? 120 : 70 }, stop);
+  });
+  let isLoading = true;
+  void Promise.race(workers).finally(() => (isLoading = false));
+  while ((await getShard(payer)) === shard) {
+    assert(isLoading, "the payer's slot has not moved");
+    await setTimeout(200);
+  }
+  stop.abort();
+  await Promise.all(workers);
 }
 
 void describe("S7: each order is paid exactly once", { concurrency: true }, () => {
