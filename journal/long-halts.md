@@ -6,7 +6,7 @@ Block time jumps when a halted root resumes. With a halt of 72 hours on a simula
 
 | Rule | Before |
 |---|---|
-| The archive keeps 25 hours | The first root block deleted every segment. The replay table keeps an outcome for only 128 to 256 more blocks, so an interrupted payment then stayed `unknown`. |
+| The archive keeps 25 hours | The first root block deleted every finished segment. The replay table keeps an outcome for only 128 to 256 more blocks, so an interrupted payment then stayed `unknown`. |
 | A leaver hands over the blocks of the last 24 hours | It had none left, and its handover ended at once. |
 | Peers accept a leaver for 24 hours | They refused it. |
 | A light client trusts a retired committee for 25 hours | It dropped those that prove the epochs before the halt. |
@@ -34,4 +34,4 @@ per root block if that is more, so that long epochs do not extend its trust.
 - With epochs of 30 minutes and rounds of 250 ms, a client counts two hours for the halted epoch, and a validator 1.5 (computed).
 - After a halt, the archive keeps up to an hour more, within `max_archive_mib`.
 - A gateway that lacks the block just before or after a halt takes it for a gap, and prunes by block time.
-- The tests are of each component. No real process ran through a halt of a day.
+- One simulator test has whole validators; the others are of each component. No real process ran through a halt of a day.

@@ -22,7 +22,9 @@ type shardFork struct {
 	alterBlock func(*protocol.ShardBlock)
 	// isEquivocating sends the original to half of the honest members. Otherwise nobody gets it.
 	isEquivocating bool
-	variants       []*variant
+	// needsQuorum withholds a variant that only colluders have signed.
+	needsQuorum bool
+	variants    []*variant
 }
 
 // variant is the fork's counterpart of one honest proposal.
@@ -108,7 +110,7 @@ func (f *shardFork) collectVote(from protocol.ValidatorID, vote *shard.Vote) boo
 	}
 	colluders, _ := f.splitPeers(v.committee.Members)
 	hasQuorum := v.votes.Count() == protocol.ShardQuorum(v.committee.Size())
-	if !hasQuorum && (f.isEquivocating || v.votes.Count() != len(colluders)+1) {
+	if !hasQuorum && (f.isEquivocating || f.needsQuorum || v.votes.Count() != len(colluders)+1) {
 		return true
 	}
 	if certificate, ok := v.votes.Certify(1); ok {

@@ -69,7 +69,7 @@ func forgeSlotReport(report *protocol.SlotReport, slots *protocol.SlotMap, rando
 
 // forgeSlotFields proposes blocks whose slot report does not follow from their bodies, or whose body has an altered slot field.
 func forgeSlotFields(i *interceptor) {
-	fork := &shardFork{interceptor: i, alterBlock: func(block *protocol.ShardBlock) {
+	fork := &shardFork{interceptor: i, needsQuorum: true, alterBlock: func(block *protocol.ShardBlock) {
 		slots, random := &i.getRoot().Slots, i.Random()
 		switch {
 		case !isMoving(slots) || random.IntN(forgedBlockPeriod) > 0:

@@ -29,6 +29,7 @@ func TestS16PaymentAndLeaverOutlastAHaltOfThreeDays(t *testing.T) {
 	blocks := slices.DeleteFunc(slices.Clone(s.model.ListBlocks()), func(block *protocol.ShardBlock) bool { return len(block.Body.Transfers) == 0 })
 	paid := blocks[len(blocks)-1]
 
+	s.runUntil(func() bool { return false }, 3*c.epochDuration) // The last blocks are archived only after the halt.
 	var restarts []func()
 	for _, m := range s.machines {
 		restarts = append(restarts, m.stopProcess())
