@@ -93,5 +93,6 @@ The gain is from 4,096 rows in flight instead of groups of 128, each of which wa
 New payees are the slow case. I guessed that the wait for settlement was the cause, and dropped it for payees with one row: 34.1 s
 became 30.4 s. Each is still read twice, for the plan and before the signature, and the command uses 0.75 ms of CPU for each.
 
-Reading the journal takes time in proportion to the account's debits, and nothing compacts it. A payment with a generated name
-therefore only appends to it.
+Reading the journal takes time in proportion to the account's debits, and nothing compacts it. I let a payment with a generated name
+only append to it, which saved 0.25 s for each 100,000 debits. That broke the rule that each writer has checked the earlier records
+against the live chain: after a revert, the tester got `settled` for an undone payment. Every payment now reads the journal.

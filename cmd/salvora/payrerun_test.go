@@ -132,3 +132,25 @@ func testEqualPaymentsStaySeparate(t *testing.T, c *cluster.Cluster) {
 	require.Len(t, markers, 1)
 	require.Contains(t, markers[0], runningName)
 }
+
+func TestPaymentWithoutANameCannotHideALostChainFromTheJournal(t *testing.T) {
+	c := startCluster(t)
+	payee, arguments := preparePayment(t, c)
+	validators, named := filepath.Join(c.Directory, "validators"), slices.Concat(arguments, []string{"--idempotency-key", "order-1"})
+	restartCluster := func(whileStopped func() error) {
+		clitest.RunCommand(t, "cluster", "down", "--dir", c.Directory)
+		require.NoError(t, whileStopped())
+		clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory)
+	}
+	restartCluster(exec.Command("cp", "-a", validators, "backup").Run)
+	clitest.RunCommand(t, named...)
+	restartCluster(func() error {
+		return errors.Join(os.RemoveAll(validators), exec.Command("cp", "-a", "backup", validators).Run())
+	})
+	for _, arguments := range [][]string{append(arguments, "--reference", "other"), named} {
+		output, err := clitest.NewCommand(t, arguments...).CombinedOutput()
+		require.Error(t, err, "output: %s", output)
+		require.Contains(t, string(output), "lost chain")
+	}
+	requireBalance(t, c, payee, "0")
+}

@@ -138,7 +138,6 @@ func (f *payFlags) openWallet(ctx context.Context, command *cobra.Command) (_ *w
 			return nil, nil, err
 		}
 	}
-	w.Journal.IsWriteOnly = f.getTypedName() == "" && f.filePath == ""
 	w.Payer = f.client.NewPayer(key, client.PayerOptions{
 		Journal: w.Journal, Gateways: gateways,
 		ReadEarlierDebits: func(ctx context.Context) ([]client.Debit, error) { return w.Ledger.ReadEarlierDebits(ctx, w.Address) },

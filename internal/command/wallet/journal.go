@@ -26,8 +26,6 @@ const (
 type Journal struct {
 	// Directory is empty if no location is writable.
 	Directory string
-	// IsWriteOnly spares a payment with a new random name the time to read the debits, which it does not need.
-	IsWriteOnly bool
 
 	payer protocol.Address
 	roots []string
@@ -86,7 +84,7 @@ func appendFile(path string, data []byte) error {
 
 // ReadRecords implements client.Journal.
 func (j *Journal) ReadRecords() (records [][]byte, err error) {
-	if j.Directory == "" || j.IsWriteOnly {
+	if j.Directory == "" {
 		return nil, nil
 	}
 	text, err := os.ReadFile(filepath.Join(j.Directory, debitsFileName))
