@@ -63,6 +63,27 @@ Larger chunks of accounts broke `TestSyncKeepsTheQueueOfASlowDownlinkShort`: 2.0
 
 The peak came from the first response, which cannot tell a long round trip from a slow link.
 
+## What the format costs the main job
+
+Measured: eb550a5 and 8b0d7d8 alternately, three runs each, on one otherwise idle 32-core AMD EPYC machine without AVX-512 IFMA. Shape `small`
+(100 validators, 4 committees, 1 million accounts), 10 s epochs, `retail`, no throttling, no account price, 33 s at each rate. Every run had 3 or 4
+reshuffles, settled every transfer and passed its audit. The first run of eb550a5 waited 250 s for its host's processors, and the first of 8b0d7d8 33 s.
+
+| | eb550a5 | Format 4 |
+|---|---|---|
+| 10,000/s: p50, ms | 490, 376, 388 | 402, 378, 382 |
+| 10,000/s: worst committee's p99, ms | 1,213, 598, 596 | 655, 592, 591 |
+| 10,000/s: CPU per transfer and member, us | 74.1, 61.0, 58.0 | 63.7, 60.5, 60.9 |
+| 20,000/s: p50, ms | 673, 443, 405 | 487, 435, 432 |
+| 20,000/s: worst committee's p99, ms | 1,402, 931, 679 | 820, 739, 1,037 |
+| 20,000/s: CPU per transfer and member, us | 45.7, 41.6, 41.3 | 44.4, 42.3, 43.0 |
+| 20,000/s: bytes that the median member receives per transfer | 297, 400, 397 | 428, 427, 431 |
+| Median validator's memory at the end, MiB | 190, 188, 189 | 206, 208, 204 |
+
+So CPU rose by about 3%, within the runs' range; traffic by 7% and memory by 9%. A run of 66 s ends before the first replay record is pruned, so it
+shows the larger records and not their shorter life. The changes were not timed one by one here. Those on other paths have their own figures:
+[small payments](account-price-of-existing-payees.md), [feeds](complete-histories.md), [restarts](head-poll.md) and [forks](fork-detection.md).
+
 ## Versions
 
 | Version | Covers | Changes by |
