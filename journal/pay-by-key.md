@@ -61,7 +61,8 @@ beside such a marker is exit code 3. The tester also paid one name both with and
 ## Charges
 
 `--max-charge` bounds a payout's sum. If each of k small rows to a new payee signed for the account price, the bound would be k prices.
-So the largest row of each new payee settles first, and the others sign for the fee alone.
+So the largest row of each new payee settles first, and the others sign for the fee alone. The tester got two prices signed
+by reordering equal amounts; the key now breaks that tie, and a run waits for a paid row of a new payee instead of pricing another.
 
 ## Checks on real processes
 

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -20,7 +21,7 @@ const maxPayeeReads = 64
 type schedule struct {
 	// charges is by the largest row of each payee that is new and has a row below the account price. Any other row costs the fee.
 	charges map[int]protocol.Amount
-	// first holds those of them whose payee has more rows. They settle before the rest is signed.
+	// first holds those of them whose payee has more rows, and the paid rows of new payees. They settle before the rest is signed.
 	first, rest []int
 }
 
@@ -35,7 +36,9 @@ func (r *run) newSchedule(ctx context.Context) (*schedule, error) {
 			rowsByPayee[payee] = append(rowsByPayee[payee], index)
 		}
 	}
-	compareAmounts := func(a, b int) int { return cmp.Compare(r.plan.rows[a].Amount, r.plan.rows[b].Amount) }
+	compareAmounts := func(a, b int) int { // All runs must select the same row, in whichever order they have the lines.
+		return cmp.Or(cmp.Compare(r.plan.rows[a].Amount, r.plan.rows[b].Amount), bytes.Compare(r.plan.ids[a].row[:], r.plan.ids[b].row[:]))
+	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxPayeeReads)
 	isNew, charges := make([]bool, len(payees)), make([]protocol.Amount, len(payees))
@@ -54,8 +57,16 @@ func (r *run) newSchedule(ctx context.Context) (*schedule, error) {
 		return nil, fmt.Errorf("look up the payees: %w", err)
 	}
 	s := &schedule{charges: make(map[int]protocol.Amount)}
+	paidRows := make(map[protocol.Address]int)
+	for row, paid := range r.plan.payments {
+		if paid != nil && paid.recorded == nil {
+			paidRows[paid.Payee] = row
+		}
+	}
 	for index, payee := range payees {
-		if isNew[index] {
+		if row, isPaid := paidRows[payee]; isNew[index] && isPaid { // Its credit creates the account, and has yet to settle.
+			s.first = append(s.first, row)
+		} else if isNew[index] {
 			row := slices.MaxFunc(rowsByPayee[payee], compareAmounts)
 			if s.charges[row] = charges[index]; len(rowsByPayee[payee]) > 1 {
 				s.first = append(s.first, row)

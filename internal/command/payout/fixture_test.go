@@ -67,7 +67,7 @@ func (l *fakeLedger) ListDebits(context.Context, time.Time) ([]client.Debit, err
 	return slices.Clone(l.debits[:max(len(l.debits)-l.hiddenCount, 0)]), l.listErr
 }
 
-func (l *fakeLedger) PayOrder(_ context.Context, order client.Order, _ client.Status, _ ...protocol.Token) (client.OrderResult, error) {
+func (l *fakeLedger) PayOrder(_ context.Context, order client.Order, until client.Status, _ ...protocol.Token) (client.OrderResult, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index := slices.IndexFunc(l.debits, func(debit client.Debit) bool { return debit.Transfer.ID == order.ID })
@@ -91,6 +91,9 @@ func (l *fakeLedger) PayOrder(_ context.Context, order client.Order, _ client.St
 		}
 	}
 	debit := l.debits[index]
+	if payment := debit.Transfer.Payments[0]; until == client.StatusSettled && debit.Result == protocol.ResultCommitted {
+		l.received[payment.Payee] = max(l.received[payment.Payee], payment.Amount)
+	}
 	result := client.OrderResult{Receipt: client.Receipt{Transfer: debit.Transfer, Status: client.StatusCommitted}, IsRepeat: isRepeat}
 	var err error
 	if debit.Transfer.Payments[0] != order.Payments[0] {

@@ -281,6 +281,29 @@ func TestMaxChargeBoundsTheSumOverAllRuns(t *testing.T) {
 	f.requireReceived(rows...)
 }
 
+func TestAllRunsSignAPayeesPriceInTheSameRow(t *testing.T) {
+	f, other := newFixture(t), newRow(3, 1, alice.Amount, "other")
+	f.parameters, f.options.MaxCharge = protocol.Parameters{Fee: 1, AccountPrice: 100}, new(protocol.Amount(102))
+	pricedIDs := make(map[protocol.TransferID]bool)
+	f.selectFault = func(order client.Order) fault {
+		pricedIDs[order.ID] = true
+		return faultLoseRequest
+	}
+	for _, rows := range [][]Row{{alice, other}, {other, alice}} {
+		_, err := f.runPayout(rows...)
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	}
+	require.Len(t, pricedIDs, 1)
+
+	f.setFault(faultLoseAnswer)
+	_, err := f.runPayout(alice, other)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	f.setFault(faultNone)
+	clear(f.received) // The first credit has not settled.
+	require.Equal(t, protocol.Amount(102), f.requirePaid(alice, other).MaxCharge)
+	f.requireReceived(alice, other)
+}
+
 func newRecorded(row Row, status client.Status, cause error) payerrecord.Transfer {
 	return payerrecord.Transfer{Contents: row.Order, ID: protocol.TransferID{row.Payee[1]}, Status: status, Cause: cause, FileName: "/rows.csv"}
 }

@@ -43,7 +43,7 @@ type plan struct {
 	// unmatched holds the earlier payments whose rows were removed or changed.
 	unmatched []*payment
 	openRows  []int
-	ids       []rowID // By row; set for the open ones.
+	ids       []rowID // By row.
 	// earlierCharge bounds what the payout's transfers have cost since format 4, the rejected ones too.
 	earlierCharge protocol.Amount
 }
@@ -97,7 +97,7 @@ func (p *plan) matchRows(earlier []*payment) {
 				continue
 			}
 			if indices := freeRows[paid.Order]; len(indices) > 0 {
-				p.payments[indices[0]], freeRows[paid.Order] = paid, indices[1:]
+				p.payments[indices[0]], p.ids[indices[0]], freeRows[paid.Order] = paid, decodeRowID(paid.id), indices[1:]
 			} else if paid.status != client.StatusExpired {
 				p.unmatched = append(p.unmatched, paid)
 			}
