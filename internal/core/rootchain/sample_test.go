@@ -132,6 +132,18 @@ func TestUnfairScoreTimeoutsCostOnlyTheLeadersWorkShare(t *testing.T) {
 	}
 }
 
+func TestUnfairScoreConsecutiveTimeoutsCostOnlyThoseLeadersWorkShare(t *testing.T) {
+	d := newDriver(t, newNetwork(40, 2))
+	d.runUntil(func() bool { return d.State.Shards[0].Term.OpenHeight > 0 && len(d.State.Shards[0].Samples) > 0 })
+	var leaders []protocol.ValidatorID
+	for range 2 {
+		leaders = append(leaders, d.State.Shards[0].Term.Leader)
+		d.commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()...)))
+	}
+	d.runEpochs(1)
+	require.ElementsMatch(t, leaders, d.listUnderperformers())
+}
+
 func TestUnfairScoreDisconnectedCommitteeLosesOnlyItsLeadersWorkShare(t *testing.T) {
 	d := newDriver(t, newNetwork(40, 2))
 	d.runUntilSample()

@@ -61,6 +61,7 @@ func TestLeaderKeepsItsTrustIfForwardsAreSlowerThanVotes(t *testing.T) {
 }
 
 // measureLeaderTrust returns an honest leader's trust after an epoch in which some packets were delayed for 5 s of load.
+// No timeout lowers trust, so it also requires that the delay costs each validator the work share of one failed term at most.
 func measureLeaderTrust(t *testing.T, payerCount int, delay time.Duration, isDelayed func(hosttest.Packet, protocol.ValidatorID) bool) reputation.Trust {
 	n := startNetwork(t, options{validatorCount: 14, accountCount: 512, epochDuration: 24 * time.Second})
 	n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
@@ -77,5 +78,10 @@ func measureLeaderTrust(t *testing.T, payerCount int, delay time.Duration, isDel
 	}
 	n.world.SetLinkHook(func(hosttest.Packet) hosttest.Link { return hosttest.DefaultLink() })
 	n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
+	for id, validator := range n.getRoot().Validators {
+		failedTerms := n.getRoot().Evidence.GetEvidence(protocol.ValidatorID(id)).FailedTerms
+		require.LessOrEqual(t, int(failedTerms), 1, "validator %d", id)
+		require.Equal(t, failedTerms == 0, validator.WorkShare == reputation.MaxTrust, "validator %d has work share %d", id, validator.WorkShare)
+	}
 	return n.getRoot().Validators[leader].Trust
 }

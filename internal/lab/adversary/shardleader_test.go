@@ -66,6 +66,7 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 			var capacities []reputation.Capacity
 			for _, id := range n.honest {
 				require.Equal(t, reputation.MaxTrust, n.getRoot().Validators[id].Trust, "validator %d", id)
+				require.Equal(t, reputation.MaxTrust, n.getRoot().Validators[id].WorkShare, "validator %d", id)
 				capacities = append(capacities, n.getRoot().Validators[id].Capacity)
 			}
 			require.Greater(t, reputation.ComputeMedian(capacities), reputation.Capacity(500))

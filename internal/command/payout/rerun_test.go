@@ -1,0 +1,99 @@
+package payout
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestEditedFilePaysNobodyTwice(t *testing.T) {
+	for name, test := range map[string]struct{ rows, expectedNew []Row }{
+		"reordered":         {rows: []Row{bob, alice}},
+		"removed":           {rows: []Row{bob}},
+		"removed and added": {rows: []Row{bob, carol}, expectedNew: []Row{carol}},
+		"equal row added":   {rows: []Row{alice, bob, bob}, expectedNew: []Row{bob}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, hasJournal := range []bool{true, false} {
+				f := newFixture(t)
+				f.requirePaid(alice, bob)
+				if !hasJournal {
+					f.deleteJournal()
+				} else if name != "reordered" {
+					f.requireStopped(ErrChangedFile, test.rows...)
+				}
+				for _, f.options.IsResume = range []bool{true, false} {
+					f.requirePaid(test.rows...)
+					f.requireReceived(append(test.expectedNew, alice, bob)...)
+				}
+			}
+		})
+	}
+}
+
+// One of two equal rows has executed, and the corrected file has only one.
+func TestRemovedDuplicateIsNotResent(t *testing.T) {
+	for paidOccurrence := range 2 {
+		f := newFixture(t)
+		id := rowID{payout: computePayoutTag(""), row: computeRowTag(alice.Order, paidOccurrence)}
+		_, err := f.PayOrder(t.Context(), client.Order{ID: id.encode(), Payments: []protocol.Payment{alice.Payment}, Reference: []byte(alice.Reference)}, client.StatusCommitted)
+		require.NoError(t, err)
+		f.options.IsResume = true
+		f.requirePaid(alice)
+		f.requireReceived(alice)
+	}
+}
+
+func TestChangedRowIsNotResent(t *testing.T) {
+	f, corrected := newFixture(t), newRow(2, 1, 1, alice.Reference)
+	f.setFault(faultLoseRequest)
+	_, err := f.runPayout(alice)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	f.setFault(faultNone)
+	f.deleteJournal()
+	f.requirePaid(corrected)
+	f.requireReceived(corrected)
+}
+
+func TestCostAboveTheLargestAmountDoesNotWrapAround(t *testing.T) {
+	f := newFixture(t)
+	f.parameters.Fee = 1
+	_, err := f.runPayout(newRow(2, 1, protocol.MaxAmount, ""))
+	require.ErrorContains(t, err, "cost 18446744073709551616")
+	require.Zero(t, f.signedCount)
+}
+
+func TestRunThatLosesTheWaitForTheLockReportsUnknownRows(t *testing.T) {
+	f := newFixture(t)
+	directory := filepath.Join(f.options.JournalDirectory, versionDirectory)
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	lock, err := storage.LockFile(t.Context(), filepath.Join(directory, lockFileName))
+	require.NoError(t, err)
+	defer lock.Close()
+	f.options.Timeout = 50 * time.Millisecond
+	require.Equal(t, 2, f.requireStopped(client.ErrOutcomeUnknown, alice, bob).UnknownCount, "the holder of the lock may be paying them")
+}
+
+// A payout without a name starts while a named one is about to send, and has one of its rows. Either run may stop.
+func TestOverlappingRunsPayEachRowOnce(t *testing.T) {
+	f := newFixture(t)
+	unnamed, hasOverlapped := f.options, false
+	unnamed.Timeout = time.Second
+	f.options.Name = "march"
+	f.options.BeforeSigning = func() error {
+		_, _ = Run(t.Context(), []Row{bob}, unnamed)
+		hasOverlapped = true
+		return nil
+	}
+	_, _ = f.runPayout(alice, bob)
+	require.True(t, hasOverlapped)
+	knownbug.Expect(t, "reviewer-1", func(t testing.TB) { require.Equal(t, bob.Amount, f.received[bob.Payee]) })
+}
