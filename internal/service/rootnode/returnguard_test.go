@@ -163,12 +163,12 @@ func findSuspension(t *testing.T, round, clockLag time.Duration, runCount uint64
 
 func TestFastBlocksWithLongRoundsSuspendNoMember(t *testing.T) {
 	t.Parallel()
-	require.False(t, runFastLeaders(t, 3, 2*testRound, 1500*time.Millisecond, 1))
+	require.False(t, findSuspension(t, 2*testRound, 1500*time.Millisecond, 1))
 }
 
 func TestFastBlocksOfConsecutiveLeadersSuspendNoMember(t *testing.T) {
 	t.Parallel()
-	require.False(t, runFastLeaders(t, 3, testRound, 1500*time.Millisecond, 2))
+	require.False(t, findSuspension(t, testRound, 1500*time.Millisecond, 2))
 	isSuspended := findSuspension(t, testRound, 1500*time.Millisecond, 6)
 	knownbug.Expect(t, "cheaters-10", func(t testing.TB) { require.False(t, isSuspended) })
 }
