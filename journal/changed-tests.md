@@ -121,29 +121,102 @@ The replacements drop the founder's peer traffic after its bond lock, and keep e
 It replaced an expected failure, with 300 MiB instead of 1 GiB, and now allows a copy in flight during its reads. Two independent testers (models) found it looser in these respects.
 It checks all history, and requires no gap and no open attempt afterwards.
 
+# Tests that format 4 replaced
+
+An independent tester (a model) read every test and scenario of eb550a5 that has since changed or gone, and gave each group one result: **as strict**, **obsolete** with its
+mechanism, or **weaker**. Changes of only a name, a type, an error text or a vector are not listed. The tester ran the restored tests, and no scenario.
+
 ## Format 4's transfer
 
-| Test | Change | Reason |
+| Test | Change | Result |
 |---|---|---|
-| The seven tests of dated ids, in Go and TypeScript | Deleted | The mechanism is gone. Orders with a key have their own model and tests. |
-| `TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays`, `TestIDReusedAfterPruningHasOneOutcome` (K5) | `TestS7BodyThatIsAnchoredBeforeAnExecutionOfItsIDNeverPays` | It tests the rule on which orders rest, at the last block time of the window. No bounded table can remember a raw id for ever. |
-| `TestConflictOfAnUndatedIDNeverBecomesExpired` (K5) | `TestS7BodyInConflictNeverPaysWhileItIsResent` | A status describes one signed body. An order's outcome comes from its payer's debits. |
-| Four tests of the recorded conflict | `TestS7BodyThatOutlivesTheOtherOutcomeIsRefusedAndCostsNothing`, `TestS7DebitCountAndOutcomeReachTheDestinationOfASlotMove` | No block records a conflict. |
-| The tests of a debit's body proof | They alter the debit's account price instead | The price is in the transfer group. |
-| `TestEachExitingHolderIsReplaced` | Counts the validators that got a seat, instead of assuming four | Each network id gives other draws. |
-| `TestPendingTransferSurvivesEviction` | The routing node cannot reach the leader directly | With the new draw it asked the leader, which refused before `PENDING`. |
-| `TestUnboundedGrowthOverEpochs` | Bounds the state and the rest of the disk apart: 7 and 41 payloads, against 50 for two states and the rest | Slot and replay records are larger. The rest takes 671,545 bytes, and took 671,249. |
-| `colluders-*.toml` | Validity 55 s instead of 100 | The window is 60 s. No expiry is allowed, so this is stricter. |
+| Eight tests of dated ids, in Go and TypeScript | Deleted. That of the outcomes file moved to `wallet`. | Obsolete. Orders with a key have their own model and tests. |
+| `TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays`, `TestIDReusedAfterPruningHasOneOutcome` (K5) | `TestS7BodyThatIsAnchoredBeforeAnExecutionOfItsIDNeverPays` tests the rule on which orders rest. | **Weaker** for a raw id. A second body that was refused once never paid; one anchored 30 s after the execution now pays if it is resent. The API states this. |
+| `TestConflictOfAnUndatedIDNeverBecomesExpired` (K5) | `TestS7BodyInConflictNeverPaysWhileItIsResent` | **Weaker**: it requires the expiry that the expected failure forbade. The body still never pays. |
+| Four tests of the recorded conflict | `TestS7BodyThatOutlivesTheOtherOutcomeIsRefusedAndCostsNothing`, `TestS7DebitCountAndOutcomeReachTheDestinationOfASlotMove` | Obsolete: no block records a conflict. |
+| The tests of a debit's body proof | They alter the debit's account price, which is in the transfer group. | As strict |
+| `colluders-*.toml`, `TestCommittedTransfersSurviveTheCrashOfAllValidators` | Validity 55 s instead of 100, because the window is 60 s | Stricter: none allows an expiry. |
+| `TestEachExitingHolderIsReplaced`, `TestExitedCopierSuppliesTheLastCopy` | After other draws, they count the seated validators and take the first copier. Every other disk is still erased. | As strict |
+| `TestPendingTransferSurvivesEviction` | The routing node cannot reach the leader, which with the new draw refused before `PENDING`. | As strict |
+| `TestUnboundedGrowthOverEpochs` | 7 payloads for a state and 41 for the rest, against 50 for two states and the rest. The rest takes 671,545 bytes, and took 671,249. | **Weaker**: the sum may be 55, for larger slot and replay records. |
 
-# Tests that the head poll replaced
+## Account prices (S23)
 
-| Old | New | Reason |
+| Test | Change | Result |
 |---|---|---|
-| `TestS6SnapshotsOfAQuorumKeepFinalBlocks` (expected failure) | `TestS6SnapshotsOfAllButOneValidatorKeepFinalBlocks` | It reverted every holder, which [no protocol survives](head-poll.md#what-no-protocol-can-do). Each validator in turn is now the only holder. |
-| `TestRestartedQuorumResumesWithoutWaitingForAnAbsentMember` (expected failure) | `TestAbsentMemberAddsLittleToTheRestartOfAQuorum` | Its limit of 2 s contradicts the wait for joiners. The limits are 2.25 s, and 2.75 s with an absent member. The first is weaker than before. |
-| `TestS6HeadCheckWaitsForAPendingLookupUntilItsTimeout` | `TestS6RestartWaitsForTheDialTimeoutAlthoughEveryValidatorAnswers` | The wait no longer depends on a lookup. |
-| `TestS6RelayCannotForgeOrReplayAReport` | `TestS6CollectorCannotForgeOrReplayAVote` | Collectors replace relays. The nonce tree replaces the poller's ID. |
-| `TestL7RelaysForwardNoFlood` | `TestL7FloodOfHeadMessagesCostsBoundedWork` | Nothing is forwarded any more. |
-| The expected failures of cheaters-10, cheaters-11 and K14 | The same tests | They depended on the phase of the first start. The first two try six seeds. K14's seed now meets its limit, and the expected failure has twice the delay. |
-| `TestCommittedTransfersSurviveTheCrashOfAllValidators` | Validity 55 s instead of 100 | The same |
-| `TestExitedCopierSuppliesTheLastCopy` | Takes the first copier, instead of assuming one | Other draws. Every other disk is still erased. |
+| `TestS23DeferralTableIsBoundedAndAuthenticated` | Deleted. Witnesses and the payees table have their own tests. | Obsolete |
+| `TestS23FinalDeferralAllowsNoRejection`, and the tests of staged credits | A proof of absence replaces the final deferral. | As strict |
+| `TestS23LeaderOnAnOldRootBlockCannotChargeForASettledPayee` | Both shards, and a payee that had settled at the anchor instead of before sending | **Weaker** for a transfer with an earlier anchor and a `max_charge` above the fees. The Go client anchors such a transfer after every settled credit, and a test requires it. |
+| The tests of a moved payee, and of the benchmark's replay | They allow no account price for an existing payee. | Stricter |
+
+## The head poll
+
+| Test | Change | Result |
+|---|---|---|
+| `TestS6SnapshotsOfAQuorumKeepFinalBlocks` (K1) | `TestS6SnapshotsOfAllButOneValidatorKeepFinalBlocks` keeps each validator in turn. | **Weaker** than the expected failure, which reverted every holder. [No protocol survives that](head-poll.md#what-no-protocol-can-do); the S25 tests require `forked`. |
+| `TestS6QuickRevertWaitsForTheDialOfAJoiner` (K1) | An ordinary test, also with a later dial | Stricter |
+| `TestRestartedQuorumResumesWithoutWaitingForAnAbsentMember` (operator-9) | `TestAbsentMemberAddsLittleToTheRestartOfAQuorum` allows 2.25 s, and 2.75 s with an absent member. Both limits were 2 s. | **Weaker** twice. The halts take 2.06 and 2.34 s (simulated), so the first case no longer meets its old limit, and the second still does not. |
+| `TestS6HeadCheckWaitsForAPendingLookupUntilItsTimeout` | `TestS6RestartWaitsForTheDialTimeoutAlthoughEveryValidatorAnswers` | Stricter for safety. **Weaker** for time: a restart without a lookup had to take under 2 s. |
+| `TestS6RelayCannotForgeOrReplayAReport`, `TestL7RelaysForwardNoFlood`, four fuzz tests | `TestS6CollectorCannotForgeOrReplayAVote`, `TestL7FloodOfHeadMessagesCostsBoundedWork`, and a fuzz test for each new message | Obsolete: nothing is forwarded. |
+| The S6 tests of faulty collectors, an early poll and an outbound-only holder | They inject their faults into the poll. Seeds, lags and limits are the same. | As strict |
+| The expected failures of cheaters-10 and cheaters-11 | Six seeds instead of one. Seed 3 no longer shows cheaters-11. | As strict. The ordinary cases beside them now use the six seeds too. |
+| The expected failure of K14 | Its seed meets the limit, and is an ordinary case. The expected failure has twice the delay. | Stricter. No test shows the 1 seed in 60 that still fails at the old delay. |
+
+## Trust and penalties
+
+| Test | Change | Result |
+|---|---|---|
+| `TestSecondProcessSignsNothingWithAClonedLock`, `TestProcessThatWasCutOffDuringAHaltAsksItsWitnesses` (K23) | Deleted. Both cases are assumptions, and `TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond` bounds the cost. | **Weaker**: the clone still signs. |
+| The tests of bans, and of the window after conflicting votes | An equivocation costs the seat and a share of the bond. | Obsolete; the S13 tests cover the new rule. |
+| K21, members-12 and three more tests of a distant leader, `TestS15ShortEpochWithoutAVoteCostsNoTrust`, `TestS15HeartbeatsKeepTrustButEarnNoReward`, `TestS15HeartbeatMayBeEpochsLate` | They require full trust, which no delay can lower. The last is deleted. | **Weaker** for the score that sets candidacy. In 8 of the 10 cases of a distant leader, its work share falls to 5,555; 7 of those cost nothing before. They now also allow one failed term at most. |
+| `TestUnfairScoreOnlyWithholdingCostsALeaderTrust` | `TestUnfairScoreTimeoutsCostOnlyTheLeadersWorkShare` | **Weaker** likewise: a timeout or resignation costs an honest leader work share. The row "consecutive leaders fail" was dropped, and is restored. |
+| `max_attacker_term_share` in scenarios | Honest validators may have failed terms, at a lower rate than the attackers. They could have none. | **Weaker** |
+| `min_trust = 9000` in three scenarios | `min_trust = 10_000` and `min_work_share = 9000` | Stricter |
+| `TestS13OutboundOnlyValidatorJoinsEarnsAndExitsUnderLoad` | Trust was at least 9,000 at a fixed epoch. It must now never fall, and be full within a further window. | **Weaker** in time: 5,000 passes at that epoch. |
+| The other tests of scores, and K28 | They check the work share. One case of K28 is an ordinary test. | As strict |
+
+## Reads, feeds and histories
+
+| Test | Change | Result |
+|---|---|---|
+| N31, K7, N58 | Ordinary tests. N31 and K7 require the exact error. | Stricter |
+| Four tests of reads that succeed with a wrong clock or in a halt; the TypeScript tests of the survey and the 90 s bound | Such a read is `stale`. | Obsolete |
+| The three tests of a payer with a wrong clock, in Go and TypeScript | A clock that is 45 s or an hour behind paid. It now needs a larger `MaxAge`. | **Weaker** for availability |
+| `TestNewClientLeavesANodeThatReplaysAnOldEpoch`, `TestBlockDownloadLeavesAFrozenNode`, `TestConcurrentReadDoesNotMakeAnOldAnswerRecent` | They set `MaxAge` to 2 s, and the first two wait that long. | **Weaker**: by default, a client accepts a replay for 10 s, and did for 2 s. A restored test covers the default. |
+| The tests of a sampled balance, in Go and TypeScript | Every subset of omitted events is refused, and no cursor passes one. | Stricter |
+| `TestS11BalanceReflectsACreditOfTheFeed` | It became a test of the history. | Restored |
+| The TypeScript test of the bond address | Deleted | **Weaker**. Go refuses that address, and now has a test. TypeScript has no such check. |
+| The TypeScript test of the order of epochs | Ancestor proofs verify old events. | Obsolete |
+
+## Payments, payouts and moves
+
+| Test | Change | Result |
+|---|---|---|
+| K3, and the tests of lost, copied, truncated and damaged records, the index and its locks | `TestS7OrdersAndAPayoutFromThreeDirectoriesPayExactlyOnce`, `TestS7FaultsAndStaleReadsPayEveryRowOnce` and the order tests | Obsolete. One name pays once without any file. |
+| `TestOverlappingRunsPayEachRowOnce` | Deleted | **Weaker**: restored as the expected failure reviewer-1. |
+| `TestUnreadableRecordStopsAPayoutOfAnotherName`, `TestLostRecordOfAnUnfinishedPayoutStopsAPayoutOfAnotherName`, `TestOutdatedGenesisKeepsTheUnfinishedMarker` | Deleted | **Weaker**: if the journal's entry of an unfinished payout is lost or damaged, another name pays its rows again. |
+| The tests of stored expiries and lost payments | They moved to `payerrecord` and `wallet`. | As strict |
+| K8 | `TestPaymentOfFormat1WithoutItsBlockStopsWithTheNextStep` | **Weaker** than the expected failure, which required `committed`. Another test follows the named step. |
+| clients-14 | `TestPayoutExpiryOfAnUnknownSourceIsUnknown` | **Weaker** than the expected failure, which required the payment. The payout stops. |
+| `TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove` | It expects `expired` if only a root block after the validity is missing. | As strict |
+| The exports of format 2, and the tests of moves and old proofs | They cover formats 1 to 3. | Stricter |
+| `TestReadRowsAcceptsNumericReferences` | `120,17` needs quotes. | Obsolete: the row is ambiguous. |
+
+## Restored tests
+
+| Case | Test |
+|---|---|
+| Rows removed, added or corrected | `TestEditedFilePaysNobodyTwice`, `TestRemovedDuplicateIsNotResent`, `TestChangedRowIsNotResent` |
+| A payout's cost overflows, or its lock is held | `TestCostAboveTheLargestAmountDoesNotWrapAround`, `TestRunThatLosesTheWaitForTheLockReportsUnknownRows` |
+| A single payment's statuses | `TestUnknownIsNeverReportedAsFailed` in `wallet` |
+| Two networks, an outdated genesis, a predecessor's tokens | `TestOneJournalPaysOnTwoUnrelatedNetworks`, `TestRepetitionAfterAMoveReportsNoPaidRowAsUnpaidAndNoOldToken` |
+| A replaying node under default settings | `TestClientWithTheDefaultMaxAgeLeavesANodeThatReplaysItsAnswers` |
+| Feeds | `TestS11BalanceReflectsACreditOfTheFeed`, `TestBondAddressHasNoFeedAndNoHistory` |
+| Honest validators' work share | `TestUnfairScoreConsecutiveTimeoutsCostOnlyThoseLeadersWorkShare`, and a check in the L2 test |
+| Two payouts overlap | `TestOverlappingRunsPayEachRowOnce` |
+
+All pass but the last (reviewer-1). A payout sees only another's committed rows, so one without a name pays a row that an unfinished payout has yet to send, and that one then pays it too.
+On real processes, the payee got 1,000 instead of 500, and both commands exited with 0. eb550a5 stopped the second (measured, one run each).
+
+`TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` failed at this check: with format 4's draws, the fifth leads 13 of 28 terms in seed 1, against 45%.
+Seeds 0 to 31 give 29.5%, and no other run over 45% (simulated), so the share is as before. The tester did not change its limits or seeds.
