@@ -82,7 +82,7 @@ func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) 
 	t.loadJournal = sync.OnceValues(func() (protocol.RootReference, error) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		return t.journal.loadRecords(&t.log)
+		return t.journal.loadRecords(&t.log, options.CheckEarlierRootBlock)
 	})
 	return t
 }

@@ -33,7 +33,7 @@ func (d *debitDownload) run(ctx context.Context) error {
 		reader := &debitSegmentReader{segmentReader: segmentReader{ctx: ctx, client: d.tracker.client}}
 		err := d.scanArchive(reader)
 		if err != nil {
-			failures = append(failures, d.readPredecessors(ctx))
+			failures = append(failures, d.readPredecessors(ctx), d.tracker.journal.uncheckedErr)
 		}
 		if err == nil || d.isComplete() {
 			return nil

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -29,6 +30,8 @@ type journalWriter struct {
 	key     orders.RecordKey
 	journal Journal
 
+	uncheckedErr error // Why loadRecords has ignored records of a predecessor.
+
 	ioMutex sync.Mutex
 	err     error // The first.
 
@@ -41,8 +44,8 @@ func newJournalWriter(c *Client, key *protocol.SigningKey, journal Journal) *jou
 }
 
 // loadRecords adds the journal's entries to log, and returns the newest root block of this network that they name. Its writer
-// has checked the earlier ones. The error is ErrForked if a move to a new genesis has used data from before some debits.
-func (w *journalWriter) loadRecords(log *orders.Log) (newest protocol.RootReference, lossErr error) {
+// has checked the earlier ones. The error is ErrForked if a move to a new genesis has not continued the chain of some debits.
+func (w *journalWriter) loadRecords(log *orders.Log, checkEarlierRootBlock func(protocol.NetworkID, protocol.RootReference) error) (newest protocol.RootReference, lossErr error) {
 	for _, data := range w.readRecords() {
 		record := w.key.OpenRecord(data)
 		if record == nil {
@@ -57,13 +60,18 @@ func (w *journalWriter) loadRecords(log *orders.Log) (newest protocol.RootRefere
 			if root.Timestamp > newest.Timestamp {
 				newest = root
 			}
-		case predecessor != nil && root.Height <= predecessor.RootHeight:
-			latestTime = w.client.genesis.Timestamp - 1 // Its clocks may have been ahead of the new genesis.
-		case predecessor != nil && len(record.Debits) > 0:
-			lossErr = fmt.Errorf("%w: it has reached root height %d of network %s, which the genesis continues only up to %d", ErrForked, root.Height, record.Network, predecessor.RootHeight)
+		case predecessor == nil:
 			continue
 		default:
-			continue
+			if err = checkContinuedBlock(predecessor, root, checkEarlierRootBlock); err != nil {
+				if !errors.Is(err, ErrForked) {
+					w.uncheckedErr = fmt.Errorf("the journal's records of network %s are ignored: %w", record.Network, err)
+				} else if len(record.Debits) > 0 {
+					lossErr = err
+				}
+				continue
+			}
+			latestTime = w.client.genesis.Timestamp - 1 // Its clocks may have been ahead of the new genesis.
 		}
 		for _, debit := range record.Debits {
 			debit.Timestamp = min(debit.Timestamp, latestTime)
@@ -75,6 +83,19 @@ func (w *journalWriter) loadRecords(log *orders.Log) (newest protocol.RootRefere
 		}
 	}
 	return newest, lossErr
+}
+
+// checkContinuedBlock is checkEarlierRootBlock, which may be nil, for the blocks that the genesis alone does not decide.
+func checkContinuedBlock(predecessor *protocol.Predecessor, root protocol.RootReference, checkEarlierRootBlock func(protocol.NetworkID, protocol.RootReference) error) error {
+	switch {
+	case root.Height > predecessor.RootHeight:
+		return fmt.Errorf("%w: it has reached root height %d of network %s, which the genesis continues only up to %d", ErrForked, root.Height, predecessor.Network, predecessor.RootHeight)
+	case root.ID == protocol.NewRootID(predecessor.RootHash):
+		return nil
+	case checkEarlierRootBlock == nil:
+		return errors.New("they may be of a lost chain; set PayerOptions.CheckEarlierRootBlock")
+	}
+	return checkEarlierRootBlock(predecessor.Network, root)
 }
 
 func (w *journalWriter) readRecords() [][]byte {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"io/fs"
 	"testing"
 	"time"
 
@@ -18,15 +19,16 @@ func (j fixedJournal) ReadRecords() ([][]byte, error) { return [][]byte{j}, nil 
 func (j fixedJournal) AppendRecord([]byte) error { return nil }
 
 func TestJournalOfAPredecessorCountsUpToItsLastBlock(t *testing.T) {
-	key, predecessor := protocol.DeriveDevelopmentKey(0), protocol.Predecessor{Version: 4, Network: protocol.NetworkID{1}, RootHeight: 10}
+	key, predecessor := protocol.DeriveDevelopmentKey(0), protocol.Predecessor{Version: 4, Network: protocol.NetworkID{1}, RootHeight: 10, RootHash: protocol.Hash{10}}
 	c := &Client{network: protocol.NetworkID{2}, genesis: &protocol.Genesis{Timestamp: 1000, Predecessors: []protocol.Predecessor{predecessor}}}
+	var checkRootBlock func(protocol.NetworkID, protocol.RootReference) error
 	findDebit := func(network protocol.NetworkID, rootHeight protocol.RootHeight, expected error) *Debit {
 		record := orders.Record{
-			Network: network, RootBlock: protocol.RootReference{Height: rootHeight, Timestamp: 5000, ID: protocol.RootID{1}}.String(),
+			Network: network, RootBlock: protocol.RootReference{Height: rootHeight, Timestamp: 5000, ID: protocol.RootID{byte(rootHeight)}}.String(),
 			Debits: []*Debit{{Transfer: &protocol.Transfer{ID: ComputeOrderID("paid")}, Index: 1, Timestamp: 5000}},
 		}
 		var log orders.Log
-		root, err := newJournalWriter(c, key, fixedJournal(orders.NewRecordKey(key).SealRecord(&record))).loadRecords(&log)
+		root, err := newJournalWriter(c, key, fixedJournal(orders.NewRecordKey(key).SealRecord(&record))).loadRecords(&log, checkRootBlock)
 		require.ErrorIs(t, err, expected)
 		require.Zero(t, root)
 		return log.FindDebit(ComputeOrderID("paid"))
@@ -34,6 +36,14 @@ func TestJournalOfAPredecessorCountsUpToItsLastBlock(t *testing.T) {
 	require.Less(t, findDebit(predecessor.Network, 10, nil).Timestamp, c.genesis.Timestamp)
 	require.Nil(t, findDebit(predecessor.Network, 11, ErrForked))
 	require.Nil(t, findDebit(protocol.NetworkID{3}, 10, nil))
+
+	require.Nil(t, findDebit(predecessor.Network, 9, nil), "nothing shows which chain has the block")
+	checkRootBlock = func(_ protocol.NetworkID, root protocol.RootReference) error {
+		return map[protocol.RootHeight]error{8: ErrForked, 7: fs.ErrNotExist}[root.Height]
+	}
+	require.NotNil(t, findDebit(predecessor.Network, 9, nil))
+	require.Nil(t, findDebit(predecessor.Network, 8, ErrForked))
+	require.Nil(t, findDebit(predecessor.Network, 7, nil))
 }
 
 func TestCreationTimeBeforeTheUpgradeToKeysIsRefused(t *testing.T) {

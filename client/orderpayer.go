@@ -23,6 +23,9 @@ type PayerOptions struct {
 	// ReadEarlierDebits, if set, returns verified debits of the payer on the genesis's predecessors, which no node of this network
 	// has. It may omit some, but must return none that the move has lost.
 	ReadEarlierDebits func(context.Context) ([]Debit, error)
+	// CheckEarlierRootBlock, if set, returns nil if the move has continued the chain of root, a block of the predecessor network, and
+	// ErrForked if it has continued another. Without either answer, the Payer ignores the journal's records of that block.
+	CheckEarlierRootBlock func(network protocol.NetworkID, root protocol.RootReference) error
 }
 
 // Payer pays the orders of one account exactly once. It is safe for concurrent use, and concurrent calls share their reads.

@@ -58,6 +58,11 @@ It also fails unless the validators' data ends at the network's last root block.
 			if err != nil {
 				return err
 			}
+			for _, history := range histories {
+				if history.IsUnchecked {
+					command.PrintErrf("If network %s has forked, use only the files of the chain that was moved. They are checked only from format 4 on, with the new genesis.\n", history.Network)
+				}
+			}
 			result := newStoredPageResult(address, histories)
 			return cmp.Or(PrintResult(command, result, asJSON), result.checkComplete())
 		},

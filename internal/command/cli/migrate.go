@@ -14,7 +14,8 @@ import (
 )
 
 func addLostPaymentsFlag(command *cobra.Command, overrides *migrate.Overrides) {
-	command.Flags().BoolVar(&overrides.AcceptsLostPayments, "accept-lost-payments", false, "continue although a file shows later blocks, whose confirmed payments are then undone")
+	command.Flags().BoolVar(&overrides.AcceptsLostPayments, "accept-lost-payments", false, "continue although a file shows later blocks, or a shard's last blocks have no copy; the later confirmed payments are then undone")
+	overrides.OnRollback = func(description string) { command.PrintErrln(description) }
 }
 
 func addUnknownOutcomesFlag(command *cobra.Command, overrides *migrate.Overrides) {

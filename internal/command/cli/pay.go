@@ -139,7 +139,7 @@ func (f *payFlags) openWallet(ctx context.Context, command *cobra.Command) (_ *w
 		}
 	}
 	w.Payer = f.client.NewPayer(key, client.PayerOptions{
-		Journal: w.Journal, Gateways: gateways,
+		Journal: w.Journal, Gateways: gateways, CheckEarlierRootBlock: w.Ledger.CheckEarlierRootBlock,
 		ReadEarlierDebits: func(ctx context.Context) ([]client.Debit, error) { return w.Ledger.ReadEarlierDebits(ctx, w.Address) },
 	})
 	w.Records = &payerrecord.Reader{KeyPath: f.keyPath, Payer: w.Address, Genesis: f.genesis, Ledger: w.Ledger, OnWarning: func(err error) { printWarning(command, err) }}

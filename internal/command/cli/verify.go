@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
@@ -25,6 +26,7 @@ type verifyFlags struct {
 	connection
 	isOnline                 bool
 	asOf                     time.Time // Of the live chain, with isOnline.
+	uncheckedErr             error     // Why the proof of an earlier network may be of a lost chain.
 	payee, amount, reference string
 }
 
@@ -65,6 +67,9 @@ func (f *verifyFlags) runVerify(command *cobra.Command, arguments []string) erro
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", arguments[0], err)
+	}
+	if f.uncheckedErr != nil {
+		command.PrintErrln("The proof may be of a lost chain:", f.uncheckedErr)
 	}
 	result := verifiedPayment{
 		Status: client.StatusCommitted.String(), Payer: transfer.Payer, ID: transfer.ID, RootHeight: root.Height, Time: root.Timestamp.Time(),
@@ -115,14 +120,49 @@ func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*export.Transfer,
 	} else {
 		_, root, err = client.VerifyPayment(proof, *checkpoint)
 	}
-	if err == nil && predecessor != nil && root.Height > predecessor.RootHeight {
-		// The proof's root block may be later than the one that finalized the transfer, so the outcomes file decides.
-		if _, err := f.verifyOutcome(transfer); err != nil {
-			return nil, nil, fmt.Errorf("the proof is of root height %d, but the genesis continues its network only up to root height %d, and does not show the payment: %w",
-				root.Height, predecessor.RootHeight, err)
-		}
+	if err == nil && predecessor != nil {
+		err = f.checkContinuedChain(predecessor, transfer, root)
+	}
+	if errors.Is(err, ancestry.ErrUnknownChain) && !f.isOnline { // As for the current network, only --online promises this check.
+		f.uncheckedErr, err = err, nil
 	}
 	return transfer, root, err
+}
+
+// checkContinuedChain returns nil if the ledger that the genesis continues has transfer, which root has proved. The error
+// is protocol.ErrForked, or ancestry.ErrUnknownChain if the files do not decide.
+func (f *verifyFlags) checkContinuedChain(predecessor *protocol.Predecessor, transfer *export.Transfer, root *protocol.RootHeader) (chainErr error) {
+	directory := filepath.Dir(f.getGenesisPath())
+	switch chain := offlinearchive.OpenChain(predecessor, f.getArchiveSource(predecessor)); {
+	case root.Height > predecessor.RootHeight:
+		chainErr = fmt.Errorf("%w: the proof is of root height %d, but the genesis continues its network only up to root height %d", protocol.ErrForked, root.Height, predecessor.RootHeight)
+	case chain == nil:
+		chainErr = fmt.Errorf(`%w: a root block of format %d does not commit to its ancestors; look for the payment in "salvora ledger history"`, ancestry.ErrUnknownChain, predecessor.Version)
+	default:
+		if chainErr = chain.CheckRootBlock(root.GetReference()); chainErr == nil {
+			return nil
+		}
+	}
+	// The proof's root block may be later than the one that finalized the transfer, so the outcomes file decides.
+	outcomes, err := genesisfiles.ReadOutcomes(directory, predecessor)
+	if err != nil {
+		return fmt.Errorf("%w. %w", chainErr, err)
+	}
+	switch status := outcomes.GetStatus(transfer); status {
+	case client.StatusCommitted:
+		return nil
+	case client.StatusPruned:
+		return chainErr
+	default:
+		if errors.Is(chainErr, ancestry.ErrUnknownChain) {
+			chainErr = protocol.ErrForked
+		}
+		return fmt.Errorf("%w; the payment is undone: in the ledger that the genesis continues, the transfer is %s", chainErr, status)
+	}
+}
+
+func (f *verifyFlags) getArchiveSource(predecessor *protocol.Predecessor) offlinearchive.Source {
+	return offlinearchive.Source{Directories: []string{offlinearchive.GetPublishedDirectory(filepath.Dir(f.getGenesisPath()), predecessor.Network)}}
 }
 
 // advanceCheckpoint follows the transitions in the archive of predecessor up to the first one of proof.
@@ -134,14 +174,14 @@ func (f *verifyFlags) advanceCheckpoint(checkpoint *client.Checkpoint, predecess
 	if err != nil || epoch == checkpoint.Epoch {
 		return err
 	}
-	directory := offlinearchive.GetDirectory(filepath.Join(filepath.Dir(f.getGenesisPath()), offlinearchive.DirectoryName), predecessor.Network)
-	archive, err := offlinearchive.Open(predecessor, offlinearchive.Source{Directories: []string{directory}})
+	source := f.getArchiveSource(predecessor)
+	archive, err := offlinearchive.Open(predecessor, source)
 	if err != nil {
 		return err
 	}
 	committee, err := archive.GetCommittee(epoch)
 	if err != nil {
-		return fmt.Errorf("the proof starts at epoch %d, so it needs %s, which is published with the genesis file: %w", epoch, directory, err)
+		return fmt.Errorf("the proof starts at epoch %d, so it needs %s, which is published with the genesis file: %w", epoch, source.Directories[0], err)
 	}
 	checkpoint.Epoch, checkpoint.Committee = epoch, *committee
 	return nil

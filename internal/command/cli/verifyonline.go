@@ -15,7 +15,7 @@ func (f *verifyFlags) addOnlineFlags(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("online", "checkpoint")
 }
 
-// checkLiveChain takes the root header of a verified proof. The genesis has already decided about one of an earlier network.
+// checkLiveChain takes the root header of a verified proof. checkContinuedChain has checked one of an earlier network.
 func (f *verifyFlags) checkLiveChain(command *cobra.Command, root *protocol.RootHeader) error {
 	if err := checkPositiveFlags(command, "timeout", maxAgeFlag); err != nil {
 		return err

@@ -24,7 +24,7 @@ func AddArchives(exported *export.Ledger, parent string) {
 // addLocalArchives is AddArchives for those beside the genesis file and in dataDirectories.
 func (n *network) addLocalArchives(exported *export.Ledger, dataDirectories []string) {
 	AddArchives(exported, filepath.Join(n.directory, offlinearchive.DirectoryName))
-	exported.AddArchive(n.id, n.ReadTransitions(dataDirectories), offlinearchive.ListValidatorDirectories(dataDirectories)...)
+	exported.AddArchive(n.id, n.ReadTransitions(dataDirectories), dataDirectories...)
 }
 
 // writeArchives stores the verified archives of exported's predecessors in parent, and returns listUnknownRanges of the last.
@@ -32,7 +32,7 @@ func writeArchives(ctx context.Context, exported *export.Ledger, parent string) 
 	var ranges []export.BlockRange
 	for _, predecessor := range exported.Predecessors {
 		source := exported.Archives[predecessor.Network]
-		archive, err := offlinearchive.Open(&predecessor, offlinearchive.Source{Directories: source.Directories, Transitions: source.Transitions})
+		archive, err := offlinearchive.Open(&predecessor, offlinearchive.Source{Directories: source.Directories, Transitions: source.Transitions, AncestryHead: source.AncestryHead})
 		if err == nil {
 			ranges, err = archive.WriteCopy(ctx, parent)
 		}

@@ -58,14 +58,14 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	}
 	switch {
 	case exported != nil:
-		err = old.checkExport(exported.GetSource(), dataDirectories)
+		err = old.checkExport(exported.GetSource(), dataDirectories, changes.Overrides)
 	case localFounderCount < len(old.founders):
 		err = fmt.Errorf("%s holds only %d of the %d validators; run \"salvora ledger export\" on copies of all their data directories, "+
 			"and pass its file as --from on each machine", directory, localFounderCount, len(old.founders))
 	default:
 		changes.AcceptsUnknownOutcomes = true // The cluster keeps every file that could show one.
 		if err = old.checkRootShare(dataDirectories); err == nil {
-			exported, err = old.exportLedger(ctx, dataDirectories)
+			exported, err = old.exportLedger(ctx, dataDirectories, changes.Overrides)
 		}
 	}
 	if err == nil && !changes.AcceptsLostPayments {
@@ -115,7 +115,7 @@ func (n *network) hasAnySeat(identities []protocol.Address, dataDirectories []st
 	if len(identities) == 0 {
 		return false, nil
 	}
-	root, err := currentReader{n.current}.readRootState(dataDirectories)
+	root, err := currentReader{genesis: n.current}.readRootState(dataDirectories)
 	if err != nil {
 		return false, err
 	}
@@ -123,7 +123,7 @@ func (n *network) hasAnySeat(identities []protocol.Address, dataDirectories []st
 }
 
 // checkExport refuses the export of another network, or one after which this network has run.
-func (n *network) checkExport(source *protocol.Predecessor, dataDirectories []string) error {
+func (n *network) checkExport(source *protocol.Predecessor, dataDirectories []string, overrides Overrides) error {
 	if n.current != nil && n.current.FindPredecessor(source.Network) != nil {
 		return fmt.Errorf("the export ends at root height %d, but this cluster already continues another one that ends at root height %d; "+
 			"if network %s has never settled a payment, move %s to a new cluster directory, and migrate and use that one",
@@ -133,8 +133,9 @@ func (n *network) checkExport(source *protocol.Predecessor, dataDirectories []st
 		return fmt.Errorf("%w: the export is of network %s, expected %s", protocol.ErrWrongNetwork, source.Network, n.id)
 	}
 	height, err := n.ReadRootHeight(dataDirectories)
-	if err == nil && height > source.RootHeight {
-		err = fmt.Errorf("the export ends at root height %d, but this machine holds root height %d; export again", source.RootHeight, height)
+	if err == nil && height > source.RootHeight && !(overrides.AcceptsLostPayments && n.current != nil) {
+		err = fmt.Errorf("the export ends at root height %d, but this machine holds root height %d; export again, "+
+			"or pass --accept-lost-payments if that export of format 4 has gone back on purpose", source.RootHeight, height)
 	}
 	return err
 }

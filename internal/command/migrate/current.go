@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/salvora/salvora/internal/core/export"
@@ -9,9 +10,11 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/statesync"
@@ -19,7 +22,11 @@ import (
 )
 
 // currentReader is the ledgerReader of the current format.
-type currentReader struct{ genesis *protocol.Genesis }
+type currentReader struct {
+	genesis *protocol.Genesis
+	// chain, unless nil, is the one that a successor continues. Histories then hold nothing of another.
+	chain *ancestry.Chain
+}
 
 func openReadOnly(paths []string) (directories []storage.FS) {
 	for _, path := range paths {
@@ -28,12 +35,37 @@ func openReadOnly(paths []string) (directories []storage.FS) {
 	return directories
 }
 
-func (r currentReader) readRootState(dataDirectories []string) (*rootchain.State, error) {
-	root, err := rootnode.ReadLastState(schedule.NewGenesisState(r.genesis), openReadOnly(dataDirectories))
+func (r currentReader) readRootChain(dataDirectories []string) (*rootnode.OfflineChain, error) {
+	stored, err := rootnode.ReadChain(schedule.NewGenesisState(r.genesis), openReadOnly(dataDirectories))
 	if err != nil {
 		return nil, fmt.Errorf("read the root chain: %w", err)
 	}
-	return root, nil
+	return stored, nil
+}
+
+// readRootState returns the newest state in dataDirectories, of r.chain if that is set.
+func (r currentReader) readRootState(dataDirectories []string) (*rootchain.State, error) {
+	stored, err := r.readRootChain(dataDirectories)
+	if err != nil {
+		return nil, err
+	}
+	if r.chain == nil || stored.Last.Height == 0 {
+		return stored.Last, nil
+	}
+	err = r.chain.CheckRootBlock(protocol.RootReference{Height: stored.Last.Height, ID: protocol.NewRootID(stored.Last.BlockHash)})
+	if errors.Is(err, protocol.ErrForked) {
+		return stored.FindState(r.chain.GetHash, func(*rootchain.State) bool { return true })
+	}
+	return stored.Last, err
+}
+
+// encodeAncestryHead returns nil for the genesis state.
+func encodeAncestryHead(stored *rootnode.OfflineChain, root *rootchain.State) []byte {
+	header := stored.FindHeader(root)
+	if header == nil {
+		return nil
+	}
+	return codec.Encode(&ancestry.Head{Header: *header, Ancestors: root.Ancestors})
 }
 
 // ReadRootHeight implements ledgerReader.
@@ -74,12 +106,18 @@ func (r currentReader) DrawFirstRoot() protocol.Committee {
 
 // ReadLedger implements ledgerReader.
 func (r currentReader) ReadLedger(ctx context.Context, stateDirectory string, dataDirectories []string) (*export.Source, error) {
-	root, err := r.readRootState(dataDirectories)
+	stored, err := r.readRootChain(dataDirectories)
 	if err != nil {
 		return nil, err
 	}
+	return r.readLedgerAt(ctx, stored, stored.Last, stateDirectory, dataDirectories)
+}
+
+// readLedgerAt takes a root state of stored.
+func (r currentReader) readLedgerAt(ctx context.Context, stored *rootnode.OfflineChain, root *rootchain.State, stateDirectory string, dataDirectories []string) (*export.Source, error) {
 	source := &export.Source{
-		Manifest: r.buildManifest(root), Registry: listRegistry(root), Payouts: root.ListPendingPayouts(), Shards: make([]*export.Shard, len(root.Shards)),
+		AncestryHead: encodeAncestryHead(stored, root),
+		Manifest:     r.buildManifest(root), Registry: listRegistry(root), Payouts: root.ListPendingPayouts(), Shards: make([]*export.Shard, len(root.Shards)),
 	}
 	return source, parallel.Run(ctx, len(root.Shards), func(index int) error {
 		shard := protocol.ShardID(index)

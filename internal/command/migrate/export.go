@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
+	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -50,7 +51,7 @@ func openNetwork(genesisPath string) (*network, error) {
 	directory := filepath.Dir(genesisPath)
 	current, err := protocol.ReadGenesis(genesisPath)
 	if err == nil {
-		return &network{currentReader{current}, current.NetworkID(), current.Version, len(current.Shards), current.Validators, directory, current}, nil
+		return &network{currentReader{genesis: current}, current.NetworkID(), current.Version, len(current.Shards), current.Validators, directory, current}, nil
 	} else if !errors.Is(err, protocol.ErrOldFormat) {
 		return nil, err
 	}
@@ -61,8 +62,12 @@ func openNetwork(genesisPath string) (*network, error) {
 	return &network{old, old.Network, int(old.Version), len(old.Shards), old.Validators, directory, nil}, nil
 }
 
-func (n *network) exportLedger(ctx context.Context, dataDirectories []string) (*export.Ledger, error) {
-	source, err := n.ReadLedger(ctx, filepath.Join(n.directory, genesis.StateDirectoryName), dataDirectories)
+func (n *network) exportLedger(ctx context.Context, dataDirectories []string, overrides Overrides) (*export.Ledger, error) {
+	stateDirectory, undone := filepath.Join(n.directory, genesis.StateDirectoryName), ""
+	source, err := n.ReadLedger(ctx, stateDirectory, dataDirectories)
+	if errors.Is(err, statesync.ErrMissingState) {
+		source, undone, err = currentReader{genesis: n.current}.rollBackLedger(ctx, err, stateDirectory, dataDirectories, overrides)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +78,11 @@ func (n *network) exportLedger(ctx context.Context, dataDirectories []string) (*
 		}
 		source.EarlierOutcomes = append(source.EarlierOutcomes, outcomes.Data)
 	}
-	return export.Build(source)
+	exported, err := export.Build(source)
+	if err == nil && undone != "" && overrides.OnRollback != nil {
+		overrides.OnRollback(undone)
+	}
+	return exported, err
 }
 
 // Export returns the verified ledger of a stopped network from the data directories of its validators. It
@@ -86,6 +95,8 @@ func Export(ctx context.Context, genesisPath string, dataDirectories []string) (
 type Overrides struct {
 	AcceptsLostPayments    bool // After ErrLaterBlocks.
 	AcceptsUnknownOutcomes bool // After ErrUnknownOutcomes.
+	// OnRollback, unless nil, gets the description of the stored root blocks that AcceptsLostPayments undoes.
+	OnRollback func(description string)
 }
 
 // ExportRequest holds the arguments of WriteExport.
@@ -140,7 +151,7 @@ func readExport(ctx context.Context, request ExportRequest) (*export.Ledger, err
 	if err != nil {
 		return nil, err
 	}
-	exported, err := source.exportLedger(ctx, dataDirectories)
+	exported, err := source.exportLedger(ctx, dataDirectories, request.Overrides)
 	if err != nil {
 		return nil, err
 	}
@@ -153,9 +164,9 @@ func readExport(ctx context.Context, request ExportRequest) (*export.Ledger, err
 
 // CheckDataDirectories fails unless each of dataDirectories has a root chain or an archive, and one has a root chain.
 func CheckDataDirectories(dataDirectories []string) error {
-	for index, archiveDirectory := range offlinearchive.ListValidatorDirectories(dataDirectories) {
-		if _, err := os.Stat(archiveDirectory); err != nil && !hasRootChain(dataDirectories[index]) {
-			return fmt.Errorf("%s is not the data directory of a validator: it has no readable root/, and %w", dataDirectories[index], err)
+	for _, directory := range dataDirectories {
+		if _, err := os.Stat(offlinearchive.GetValidatorDirectory(directory)); err != nil && !hasRootChain(directory) {
+			return fmt.Errorf("%s is not the data directory of a validator: it has no readable root/, and %w", directory, err)
 		}
 	}
 	if len(dataDirectories) > 0 && !slices.ContainsFunc(dataDirectories, hasRootChain) {

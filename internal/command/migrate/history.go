@@ -48,6 +48,9 @@ type History struct {
 	LastRootHeight protocol.RootHeight
 	// IsMissing tells that no file of the network was found. Only Network is then set.
 	IsMissing bool
+	// IsUnchecked tells that Events may be of a chain that a fork has replaced, because the network's format is below 4
+	// or its successor is unknown.
+	IsUnchecked bool
 
 	// unreadRanges is MissingRanges, and the heights after the last known block of each shard.
 	unreadRanges []export.BlockRange
@@ -89,6 +92,21 @@ func ReadHistory(ctx context.Context, files HistorySource, address protocol.Addr
 	if err != nil {
 		return nil, err
 	}
+	history := &History{Network: source.id, IsUnchecked: source.current == nil || files.Successor == nil}
+	predecessor, archiveSource := &protocol.Predecessor{Version: source.version, Network: source.id}, offlinearchive.Source{Prices: source.GetPrices()}
+	if files.Successor != nil {
+		if predecessor = files.Successor.FindPredecessor(source.id); predecessor == nil {
+			return nil, fmt.Errorf("%w: the new genesis does not continue network %s", protocol.ErrWrongNetwork, source.id)
+		}
+		history.LastRootHeight = predecessor.RootHeight
+		archiveSource.Directories = append(slices.Clip(files.DataDirectories), offlinearchive.GetPublishedDirectory(files.SuccessorDirectory, source.id))
+		archiveSource.Transitions = source.ReadTransitions(files.DataDirectories)
+	}
+	if !history.IsUnchecked {
+		if archiveSource.AncestryHead, err = source.followChain(predecessor, archiveSource.Directories, files.DataDirectories); err != nil {
+			return nil, err
+		}
+	}
 	var events []export.Event
 	var ranges []export.BlockRange
 	if files.GatewayDirectory != "" {
@@ -103,7 +121,6 @@ func ReadHistory(ctx context.Context, files HistorySource, address protocol.Addr
 			Shard: block.Shard, FirstHeight: block.Height, LastHeight: block.Height, MinTime: block.Timestamp, MaxTime: block.Timestamp,
 		})
 	}
-	history := &History{Network: source.id}
 	if len(files.DataDirectories) > 0 {
 		history.ShardHeights, err = source.VisitFinalBlocks(filepath.Join(source.directory, genesis.StateDirectoryName), files.DataDirectories, addBlock)
 		if err == nil {
@@ -113,10 +130,11 @@ func ReadHistory(ctx context.Context, files HistorySource, address protocol.Addr
 			return nil, err
 		}
 	}
-	if err := history.setLastRootHeight(files.Successor); err != nil {
-		return nil, err
+	if files.Successor != nil && history.RootHeight > history.LastRootHeight {
+		return nil, fmt.Errorf(`the data of network %s ends at root height %d, but the new genesis continues it only up to %d; use the data directories that "ledger export" got`,
+			source.id, history.RootHeight, history.LastRootHeight)
 	}
-	if err := source.visitArchivedBlocks(ctx, files, max(history.RootHeight, history.LastRootHeight), storedRanges, addBlock); err != nil {
+	if err := visitArchivedBlocks(ctx, predecessor, archiveSource, storedRanges, addBlock); err != nil {
 		return nil, err
 	}
 	if files.Successor != nil && history.RootHeight == history.LastRootHeight { // The move has lost a gateway's later blocks.
@@ -144,20 +162,18 @@ func (h *History) hasBlock(shard protocol.ShardID, height protocol.Height) bool 
 	return int(shard) < len(h.ShardHeights) && height <= h.ShardHeights[shard]
 }
 
-// setLastRootHeight does nothing for a nil successor.
-func (h *History) setLastRootHeight(successor *protocol.Genesis) error {
-	if successor == nil {
-		return nil
+// followChain makes n, which has the current format, read only the chain that ends with predecessor's last block. It
+// returns that block's ancestry.Head if dataDirectories end with it, so that a deleted archive needs no replacement.
+func (n *network) followChain(predecessor *protocol.Predecessor, archiveDirectories, dataDirectories []string) (head []byte, _ error) {
+	reader := currentReader{genesis: n.current}
+	stored, err := reader.readRootChain(dataDirectories)
+	if err != nil {
+		return nil, err
 	}
-	predecessor := successor.FindPredecessor(h.Network)
-	if predecessor == nil {
-		return fmt.Errorf("%w: the new genesis does not continue network %s", protocol.ErrWrongNetwork, h.Network)
-	}
-	if h.LastRootHeight = predecessor.RootHeight; h.RootHeight > h.LastRootHeight {
-		return fmt.Errorf(`the data of network %s ends at root height %d, but the new genesis continues it only up to %d; use the data directories that "ledger export" got`,
-			h.Network, h.RootHeight, h.LastRootHeight)
-	}
-	return nil
+	head = encodeAncestryHead(stored, stored.Last)
+	reader.chain = offlinearchive.OpenChain(predecessor, offlinearchive.Source{Directories: archiveDirectories, AncestryHead: head})
+	n.ledgerReader = reader
+	return head, nil
 }
 
 // readStore is ReadHistory after the other readers of gatewayDirectory have ended. Pebble locks even a read-only store.
@@ -171,16 +187,9 @@ func (n *network) readStore(ctx context.Context, gatewayDirectory string, addres
 	return n.ReadHistory(gatewayDirectory, address)
 }
 
-// visitArchivedBlocks skips the segments within storedRanges, and those after rootHeight.
-func (n *network) visitArchivedBlocks(ctx context.Context, files HistorySource, rootHeight protocol.RootHeight, storedRanges []export.BlockRange, visit func(*export.Block)) error {
-	source := offlinearchive.Source{Prices: n.GetPrices()}
-	if len(files.DataDirectories) > 0 {
-		source.Directories, source.Transitions = offlinearchive.ListValidatorDirectories(files.DataDirectories), n.ReadTransitions(files.DataDirectories)
-	}
-	if files.Successor != nil {
-		source.Directories = append(source.Directories, offlinearchive.GetDirectory(filepath.Join(files.SuccessorDirectory, offlinearchive.DirectoryName), n.id))
-	}
-	archive, err := offlinearchive.Open(&protocol.Predecessor{Version: n.version, Network: n.id, RootHeight: rootHeight, FirstRoot: n.DrawFirstRoot()}, source)
+// visitArchivedBlocks skips the segments within storedRanges.
+func visitArchivedBlocks(ctx context.Context, predecessor *protocol.Predecessor, source offlinearchive.Source, storedRanges []export.BlockRange, visit func(*export.Block)) error {
+	archive, err := offlinearchive.Open(predecessor, source)
 	if err != nil {
 		return err
 	}
@@ -220,7 +229,11 @@ func (currentReader) GetPrices() legacy.Prices { return legacy.Prices{} }
 
 // ReadHistory implements historyReader.
 func (r currentReader) ReadHistory(gatewayDirectory string, addresses ...protocol.Address) ([]export.Event, []export.BlockRange, error) {
-	return paymentstore.ReadHistory(gatewayDirectory, r.genesis.NetworkID(), len(r.genesis.Shards), addresses...)
+	var checkRootBlock func(protocol.RootReference) error
+	if r.chain != nil {
+		checkRootBlock = r.chain.CheckRootBlock
+	}
+	return paymentstore.ReadHistory(gatewayDirectory, r.genesis.NetworkID(), len(r.genesis.Shards), checkRootBlock, addresses...)
 }
 
 // VisitFinalBlocks implements historyReader.

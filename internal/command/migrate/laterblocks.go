@@ -41,7 +41,7 @@ func (n *network) checkShardBlocks(dataDirectory string, exported *export.Ledger
 	if height := n.ReadReferencedRootHeight(dataDirectory); height > source.RootHeight {
 		return fmt.Errorf("%w: the ledger ends at root height %d, but a shard block in %s follows root height %d", ErrLaterBlocks, source.RootHeight, dataDirectory, height)
 	}
-	archive, err := offlinearchive.Open(source, offlinearchive.Source{Directories: offlinearchive.ListValidatorDirectories([]string{dataDirectory})})
+	archive, err := offlinearchive.Open(source, offlinearchive.Source{Directories: []string{dataDirectory}})
 	if err != nil {
 		return err
 	}

@@ -100,6 +100,14 @@ func (l *Ledger) ReadEarlierDebits(ctx context.Context, payer protocol.Address) 
 	return debits, err
 }
 
+// CheckEarlierRootBlock is client.PayerOptions.CheckEarlierRootBlock.
+func (l *Ledger) CheckEarlierRootBlock(network protocol.NetworkID, root protocol.RootReference) error {
+	if !l.IsPredecessor(network) || l.predecessors[network].openChain() == nil {
+		return fmt.Errorf("%w: network %s is no predecessor of format 4 or later", protocol.ErrWrongNetwork, network)
+	}
+	return l.predecessors[network].openChain().CheckRootBlock(root)
+}
+
 // ProveLegacyPayment is ProvePayment for a transfer of formats 1 to 3.
 func (l *Ledger) ProveLegacyPayment(_ context.Context, transfer *legacy.Transfer) (*client.PaymentProof, error) {
 	files, err := l.findLegacyFiles(transfer)

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sync"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
@@ -20,6 +20,7 @@ import (
 type predecessorFiles struct {
 	loadOutcomes func() (*export.Outcomes, error)
 	openArchive  func() (*offlinearchive.Searcher, error)
+	openChain    func() *ancestry.Chain // It returns nil before format 4.
 	// archiveDirectory is empty for format 1, which has no archive.
 	archiveDirectory string
 	histories        *storedHistories
@@ -27,12 +28,15 @@ type predecessorFiles struct {
 }
 
 func newPredecessorFiles(network *protocol.Genesis, predecessor *protocol.Predecessor, directory string) *predecessorFiles {
-	archiveDirectory := offlinearchive.GetDirectory(filepath.Join(directory, offlinearchive.DirectoryName), predecessor.Network)
+	archiveDirectory := offlinearchive.GetPublishedDirectory(directory, predecessor.Network)
 	files := &predecessorFiles{
 		loadOutcomes: sync.OnceValues(func() (*export.Outcomes, error) { return genesisfiles.ReadOutcomes(directory, predecessor) }),
 		openArchive: sync.OnceValues(func() (*offlinearchive.Searcher, error) {
 			archive, err := offlinearchive.Open(predecessor, offlinearchive.Source{Directories: []string{archiveDirectory}})
 			return offlinearchive.NewSearcher(archive), err
+		}),
+		openChain: sync.OnceValue(func() *ancestry.Chain {
+			return offlinearchive.OpenChain(predecessor, offlinearchive.Source{Directories: []string{archiveDirectory}})
 		}),
 		histories: newStoredHistories(network, directory), predecessor: predecessor,
 	}
@@ -81,14 +85,13 @@ func (p *predecessorFiles) newArchiveError(transfer *export.Transfer, cause erro
 		transfer.ID, p.archiveDirectory, cause)
 }
 
-// readCountedEvents returns events of payer that the move has included, if their format counts debits. Only the archive is sure to
-// have no others, unless the old cluster's files end where the move does.
+// readCountedEvents returns events of payer that the move has included, if their format counts debits.
 func (p *predecessorFiles) readCountedEvents(ctx context.Context, payer protocol.Address) (events []export.Event, _ error) {
 	if p.predecessor.Version <= legacy.Format3 {
 		return nil, nil
 	}
 	history := p.histories.loadHistory(ctx, p.predecessor.Network, payer)
-	if history.readErr == nil && !history.IsMissing && history.RootHeight == history.LastRootHeight {
+	if history.readErr == nil && !history.IsMissing {
 		return history.Events, nil
 	}
 	archive, err := offlinearchive.Open(p.predecessor, offlinearchive.Source{Directories: []string{p.archiveDirectory}})

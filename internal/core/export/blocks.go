@@ -120,6 +120,7 @@ type Segment struct {
 	Blocks     []*Block
 	Epoch      protocol.Epoch      // Of the root header.
 	RootHeight protocol.RootHeight // Of the root header.
+	RootID     protocol.RootID     // Of the root header, since format 4.
 	// VerifyFinality checks the certificate of the root header.
 	VerifyFinality func(network protocol.NetworkID, committee *protocol.Committee) error
 	// ProveTransfer returns the proof, without transitions, of the transfer at offset.

@@ -57,8 +57,9 @@ type Ledger struct {
 
 // Archive names unverified copies of one predecessor's archive.
 type Archive struct {
-	Directories []string
-	Transitions [][]byte
+	Directories  []string
+	Transitions  [][]byte
+	AncestryHead []byte
 }
 
 // AddArchive adds directories to the archive of network, and keeps the longer list of transitions.
@@ -96,6 +97,7 @@ type Source struct {
 	Payouts         []protocol.Payment // Queued ones, and refunds of the unclaimed deposits.
 	Shards          []*Shard
 	EarlierOutcomes [][]byte
+	AncestryHead    []byte // The encoded ancestry.Head of the last root block, since format 4.
 }
 
 // Build settles source, which it consumes, and checks that the result holds exactly the supply.
@@ -111,6 +113,7 @@ func Build(source *Source) (*Ledger, error) {
 	}
 	var outcomes []OutcomeRecord
 	predecessor := l.GetSource()
+	l.Archives = map[protocol.NetworkID]Archive{predecessor.Network: {AncestryHead: source.AncestryHead}}
 	for slot := range l.Accounts {
 		owned := &source.Shards[authority.Slots[slot].Owner].Slots[slot]
 		l.Accounts[slot], outcomes = owned.Accounts, append(outcomes, owned.Outcomes...)

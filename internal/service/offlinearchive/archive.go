@@ -2,7 +2,8 @@
 // after a move to a new genesis.
 //
 // A genesis does not commit to these files, so the network id does not depend on whose archives an export has read.
-// Each segment is verified from the first root committee, and a missing or invalid one only leaves an answer unknown.
+// Each segment is verified from the first root committee and, since format 4, against the last root block. A missing or
+// invalid one only leaves an answer unknown.
 package offlinearchive
 
 import (
@@ -20,6 +21,7 @@ import (
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -38,8 +40,10 @@ var errMissingTransitions = fmt.Errorf("restore the archive's file %q from anoth
 
 // Source names unverified copies of one network's archive.
 type Source struct {
-	// Directories are results of GetDirectory and ListValidatorDirectories. They need not exist.
+	// Directories are results of GetDirectory, or validators' data directories. They need not exist.
 	Directories []string
+	// AncestryHead is an encoded ancestry.Head, or nil.
+	AncestryHead []byte
 	// Transitions are encoded, from epoch 0. A longer list in one of Directories replaces them.
 	Transitions [][]byte
 	// Prices gives the cost of the events of formats 2 and 3, whose blocks do not state it.
@@ -51,12 +55,14 @@ func GetDirectory(parent string, network protocol.NetworkID) string {
 	return filepath.Join(parent, network.String())
 }
 
-// ListValidatorDirectories returns the archives in dataDirectories.
-func ListValidatorDirectories(dataDirectories []string) (directories []string) {
-	for _, directory := range dataDirectories {
-		directories = append(directories, filepath.Join(directory, validatorDirectoryName))
-	}
-	return directories
+// GetPublishedDirectory returns the archive of network beside the genesis file in genesisDirectory.
+func GetPublishedDirectory(genesisDirectory string, network protocol.NetworkID) string {
+	return GetDirectory(filepath.Join(genesisDirectory, DirectoryName), network)
+}
+
+// GetValidatorDirectory returns the archive in dataDirectory.
+func GetValidatorDirectory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, validatorDirectoryName)
 }
 
 // segmentFile is a file whose name claims a range.
@@ -71,19 +77,22 @@ type Archive struct {
 	format      format
 	files       [][]segmentFile // By shard, ordered by their heights.
 	transitions [][]byte
+	chain       *ancestry.Chain // Nil before format 4.
 
 	committeeMutex sync.Mutex
 	committees     []*protocol.Committee // Verified, by epoch.
 }
 
-// Open lists the files of source. Of predecessor, it uses Version, Network, RootHeight and FirstRoot.
+// Open lists the files of source. It does not use the outcome fields of predecessor.
 func Open(predecessor *protocol.Predecessor, source Source) (*Archive, error) {
 	a := &Archive{predecessor: predecessor, transitions: slices.Clip(source.Transitions), committees: []*protocol.Committee{&predecessor.FirstRoot}}
 	if a.format = (currentFormat{}); predecessor.Version <= legacy.Format3 {
 		a.format = legacy.ArchiveFormat{Prices: source.Prices}
 	}
+	a.chain = OpenChain(predecessor, source)
 	for _, directory := range source.Directories {
-		if err := cmp.Or(a.addSegmentFiles(filepath.Join(directory, segmentDirectoryName)), a.addTransitions(filepath.Join(directory, transitionsFileName))); err != nil {
+		if err := cmp.Or(a.addSegmentFiles(filepath.Join(directory, segmentDirectoryName)), a.addSegmentFiles(filepath.Join(directory, validatorDirectoryName, segmentDirectoryName)),
+			a.addTransitions(filepath.Join(directory, transitionsFileName))); err != nil {
 			return nil, fmt.Errorf("read the archive %s: %w", directory, err)
 		}
 	}
@@ -93,6 +102,15 @@ func Open(predecessor *protocol.Predecessor, source Source) (*Archive, error) {
 		})
 	}
 	return a, nil
+}
+
+// OpenChain returns the root chain that ends with the last block of predecessor. It returns nil before format 4, whose
+// root headers are the first that commit to their ancestors.
+func OpenChain(predecessor *protocol.Predecessor, source Source) *ancestry.Chain {
+	if predecessor.Version <= legacy.Format3 {
+		return nil
+	}
+	return ancestry.OpenChain(predecessor.RootHeight, predecessor.RootHash, source.AncestryHead, source.Directories)
 }
 
 func (a *Archive) addSegmentFiles(directory string) error {
@@ -149,8 +167,8 @@ func (a *Archive) GetCommittee(epoch protocol.Epoch) (*protocol.Committee, error
 	return a.committees[epoch], nil
 }
 
-// readSegment returns the verified segment in file, and its encoding. With errMissingTransitions, it returns the
-// encoding of a segment that is valid but for its certificate.
+// readSegment returns the verified segment in file, and its encoding. With errMissingTransitions or
+// ancestry.ErrUnknownChain, it returns the encoding of a segment that a restored file may verify.
 func (a *Archive) readSegment(file segmentFile) (*export.Segment, []byte, error) {
 	var segment *export.Segment
 	data, err := storage.ReadFile(storage.NewReadOnlyDirectory(""), file.path)
@@ -178,11 +196,14 @@ func (a *Archive) verifySegment(segment *export.Segment, expected protocol.Segme
 	if err != nil {
 		return err
 	}
-	return segment.VerifyFinality(a.predecessor.Network, committee)
+	if err := segment.VerifyFinality(a.predecessor.Network, committee); err != nil || a.chain == nil {
+		return err
+	}
+	return a.chain.CheckRootBlock(protocol.RootReference{Height: segment.RootHeight, ID: segment.RootID})
 }
 
 // visitShard passes to visit one valid copy of each block of shard, and skips the ranges for which isKnown is true.
-// The segment is nil if the transitions end before it.
+// The segment is nil if the transitions or the ancestry that would verify it are missing.
 func (a *Archive) visitShard(ctx context.Context, shard int, isKnown func(protocol.SegmentRange) bool, visit func(segmentFile, *export.Segment, []byte) error) error {
 	var lastHeight protocol.Height
 	for _, file := range a.files[shard] {
@@ -195,7 +216,7 @@ func (a *Archive) visitShard(ctx context.Context, shard int, isKnown func(protoc
 		segment, data, err := a.readSegment(file)
 		if errors.Is(err, fs.ErrPermission) {
 			return err
-		} else if err != nil && !errors.Is(err, errMissingTransitions) { // Another holder's copy follows, or else readers report the gap.
+		} else if err != nil && !errors.Is(err, errMissingTransitions) && !errors.Is(err, ancestry.ErrUnknownChain) { // Another holder's copy follows, or else readers report the gap.
 			continue
 		}
 		if err := visit(file, segment, data); err != nil {
@@ -224,10 +245,14 @@ func (a *Archive) VisitBlocks(ctx context.Context, isKnown func(protocol.Segment
 	return nil
 }
 
-// WriteCopy durably stores the transitions and one verified copy of each block in GetDirectory of parent, and returns
-// the verified ranges. It writes nothing if there is no segment. It keeps the segments after the last transition, which a
-// restored file can verify.
+// WriteCopy durably stores the ancestry, the transitions and one verified copy of each block in GetDirectory of parent, and
+// returns the verified ranges. It writes no transitions if there is no segment. It keeps the segments that a restored file can verify.
 func (a *Archive) WriteCopy(ctx context.Context, parent string) ([]export.BlockRange, error) {
+	if a.chain != nil {
+		if err := a.chain.WriteCopy(GetDirectory(parent, a.predecessor.Network)); err != nil {
+			return nil, err
+		}
+	}
 	if len(a.files) == 0 {
 		return nil, nil
 	}

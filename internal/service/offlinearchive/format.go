@@ -46,6 +46,7 @@ func (currentFormat) DecodeSegment(data []byte) (*export.Segment, error) {
 	}
 	result := &export.Segment{
 		Range: segment.GetRange(), ShardCount: len(final.Header.Sent), Epoch: final.Root.Header.Epoch, RootHeight: final.Root.Header.Height,
+		RootID: final.Root.Header.GetReference().ID,
 		VerifyFinality: func(network protocol.NetworkID, committee *protocol.Committee) error {
 			return final.Root.Verify(crypto.NewBLS(), network, committee)
 		},

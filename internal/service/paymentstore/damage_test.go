@@ -133,7 +133,7 @@ func TestUnreadableBlobFileIsReportedAsDamage(t *testing.T) {
 	require.NoError(t, os.Remove(paths[0]))
 	_, err = Open(config)
 	require.ErrorIs(t, err, ErrDamaged)
-	_, _, err = ReadHistory(config.Directory, config.Network, shardCount, protocol.Address{})
+	_, _, err = ReadHistory(config.Directory, config.Network, shardCount, nil, protocol.Address{})
 	require.ErrorIs(t, err, ErrDamaged)
 }
 

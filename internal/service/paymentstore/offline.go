@@ -1,8 +1,11 @@
 package paymentstore
 
 import (
+	"errors"
 	"log/slog"
 	"math"
+	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,8 +23,10 @@ func OpenStoppedDatabase(path string) (*pebble.DB, error) {
 }
 
 // ReadHistory returns all stored events of addresses, without proofs, and the ranges of stored blocks, from the
-// directory of a stopped gateway of network. It changes no data.
-func ReadHistory(directory string, network protocol.NetworkID, shardCount int, addresses ...protocol.Address) (events []export.Event, ranges []export.BlockRange, _ error) {
+// directory of a stopped gateway of network. It changes no data. Unless checkRootBlock is nil, it omits the blocks
+// whose root block that function refuses with protocol.ErrForked.
+func ReadHistory(directory string, network protocol.NetworkID, shardCount int, checkRootBlock func(protocol.RootReference) error,
+	addresses ...protocol.Address) (events []export.Event, ranges []export.BlockRange, _ error) {
 	if err := checkFormat(directory); err != nil {
 		return nil, nil, err
 	}
@@ -34,13 +39,19 @@ func ReadHistory(directory string, network protocol.NetworkID, shardCount int, a
 	if err := s.checkCoverage(); err != nil {
 		return nil, nil, err
 	}
+	lastHeights := make([]protocol.Height, shardCount)
 	for shard := range protocol.ShardID(shardCount) {
 		stored, err := readCoverage(s.db, shard)
+		if err == nil {
+			lastHeights[shard], err = s.findLastHeight(shard, stored, checkRootBlock)
+		}
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, heights := range stored.ranges {
-			ranges = append(ranges, export.BlockRange{Shard: shard, FirstHeight: heights.first, LastHeight: heights.last})
+			if heights.first <= lastHeights[shard] {
+				ranges = append(ranges, export.BlockRange{Shard: shard, FirstHeight: heights.first, LastHeight: min(heights.last, lastHeights[shard])})
+			}
 		}
 	}
 	for _, address := range addresses {
@@ -48,7 +59,33 @@ func ReadHistory(directory string, network protocol.NetworkID, shardCount int, a
 			return nil, nil, err
 		}
 	}
-	return events, ranges, nil
+	return slices.DeleteFunc(events, func(event export.Event) bool { return event.Offset.GetHeight() > lastHeights[event.Shard] }), ranges, nil
+}
+
+// findLastHeight returns the highest block in stored whose root block checkRootBlock accepts, or 0. A store holds one
+// chain, so the lower blocks are its ancestors.
+func (s *Store) findLastHeight(shard protocol.ShardID, stored *coverage, checkRootBlock func(protocol.RootReference) error) (protocol.Height, error) {
+	checkBlock := func(height protocol.Height) error {
+		proof, err := readBlockProof(s.db, shard, height)
+		if err != nil {
+			return err
+		}
+		return checkRootBlock(proof.Final.Root.Header.GetReference())
+	}
+	for _, heights := range slices.Backward(stored.ranges) {
+		if checkRootBlock == nil {
+			return heights.last, nil
+		}
+		if err := checkBlock(heights.last); !errors.Is(err, protocol.ErrForked) {
+			return heights.last, err
+		}
+		// Any error counts as a refusal here. The caller then sees missing blocks.
+		count := sort.Search(int(heights.last-heights.first), func(offset int) bool { return checkBlock(heights.first+protocol.Height(offset)) != nil })
+		if count > 0 {
+			return heights.first + protocol.Height(count) - 1, nil
+		}
+	}
+	return 0, nil
 }
 
 func (s *Store) appendEvents(events []export.Event, address protocol.Address) ([]export.Event, error) {

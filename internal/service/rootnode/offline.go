@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/export"
@@ -15,8 +16,11 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// offlineChain is the union of what some stopped validators hold of the root chain.
-type offlineChain struct {
+// OfflineChain is the union of what some stopped validators hold of the root chain.
+type OfflineChain struct {
+	// Last is the state after the notarized block of the highest view.
+	Last *rootchain.State
+
 	genesis     *rootchain.State
 	committees  []*protocol.Committee       // Verified, by epoch.
 	transitions []*protocol.EpochTransition // That name committees[1:].
@@ -29,14 +33,13 @@ type offlineChain struct {
 	highestCertificate *simplex.Certificate // Unverified.
 }
 
-// ReadLastState returns the state after the notarized block of the highest view in the data directories of a
-// stopped network, verified from genesis. It writes nothing.
+// ReadChain returns the chain in the data directories of a stopped network, verified from genesis. It writes nothing.
 //
 // A final block is announced before it is stored, so only the vote logs are sure to hold every acknowledged
 // one. A notarized block extends all final blocks of earlier views (S5).
-func ReadLastState(genesis *rootchain.State, directories []storage.FS) (*rootchain.State, error) {
-	c := &offlineChain{
-		genesis: genesis, keys: newKeyHistory(genesis), committees: []*protocol.Committee{genesis.Assignment.Root},
+func ReadChain(genesis *rootchain.State, directories []storage.FS) (_ *OfflineChain, err error) {
+	c := &OfflineChain{
+		Last: genesis, genesis: genesis, keys: newKeyHistory(genesis), committees: []*protocol.Committee{genesis.Assignment.Root},
 		blocks: map[protocol.Hash]*protocol.RootBlock{}, states: map[protocol.Hash]*rootchain.State{genesis.BlockHash: genesis},
 	}
 	var readErr error // Any other failure matters only if no copy replaces its file.
@@ -48,18 +51,53 @@ func ReadLastState(genesis *rootchain.State, directories []storage.FS) (*rootcha
 		}
 	}
 	if c.highestCertificate == nil {
-		return genesis, readErr
+		return c, readErr
 	}
-	state, err := c.replayChain()
-	if err != nil {
+	if c.Last, err = c.replayChain(); err != nil {
 		return nil, errors.Join(err, readErr)
 	}
-	return state, nil
+	return c, nil
+}
+
+// FindHeader returns the header of a state of c, or nil for the genesis state.
+func (c *OfflineChain) FindHeader(state *rootchain.State) *protocol.RootHeader {
+	if block := c.blocks[state.BlockHash]; block != nil {
+		return &block.Header
+	}
+	return nil
+}
+
+// FindState returns the newest state that the files yield and that isMatch accepts, or nil. getHash returns the
+// block at a height of the chain to search; the files may also hold another chain.
+func (c *OfflineChain) FindState(getHash func(protocol.RootHeight) (protocol.Hash, error), isMatch func(*rootchain.State) bool) (found *rootchain.State, err error) {
+	findHash := func(height protocol.RootHeight) protocol.Hash {
+		hash, _ := getHash(height) // No block has the zero hash.
+		return hash
+	}
+	var replayedHeight protocol.RootHeight
+	for _, state := range slices.SortedFunc(maps.Values(c.states), func(a, b *rootchain.State) int { return cmp.Compare(a.Height, b.Height) }) {
+		if state.Height > 0 && (state.Height <= replayedHeight || findHash(state.Height) != state.BlockHash) {
+			continue
+		}
+		for {
+			if replayedHeight = state.Height; isMatch(state) {
+				found = state
+			}
+			block := c.blocks[findHash(state.Height+1)]
+			if block == nil {
+				break
+			}
+			if state, err = state.Apply(block); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return found, nil
 }
 
 // ReadTransitions returns the encoded epoch transitions in the data directories of a stopped network, verified from genesis.
 func ReadTransitions(genesis *rootchain.State, directories []storage.FS) (encodings [][]byte) {
-	c := &offlineChain{genesis: genesis, keys: newKeyHistory(genesis), committees: []*protocol.Committee{genesis.Assignment.Root}}
+	c := &OfflineChain{genesis: genesis, keys: newKeyHistory(genesis), committees: []*protocol.Committee{genesis.Assignment.Root}}
 	for _, directory := range directories {
 		_ = storage.ScanLog(directory, transitionDirectory, c.addTransition) // Each validator has a copy.
 	}
@@ -69,13 +107,13 @@ func ReadTransitions(genesis *rootchain.State, directories []storage.FS) (encodi
 	return encodings
 }
 
-func (c *offlineChain) addCertificate(epoch protocol.Epoch, certificate *simplex.Certificate) {
+func (c *OfflineChain) addCertificate(epoch protocol.Epoch, certificate *simplex.Certificate) {
 	if c.highestCertificate == nil || cmp.Or(cmp.Compare(epoch, c.highestEpoch), cmp.Compare(certificate.View, c.highestCertificate.View)) > 0 {
 		c.highestEpoch, c.highestCertificate = epoch, certificate
 	}
 }
 
-func (c *offlineChain) addProof(proof *protocol.RootProof) {
+func (c *OfflineChain) addProof(proof *protocol.RootProof) {
 	last := proof.Header
 	if count := len(proof.Descendants); count > 0 {
 		last = proof.Descendants[count-1]
@@ -84,13 +122,13 @@ func (c *offlineChain) addProof(proof *protocol.RootProof) {
 	c.addCertificate(last.Epoch, &simplex.Certificate{Statement: statement, Votes: proof.Certificate})
 }
 
-func (c *offlineChain) addBlock(block *protocol.RootBlock) {
+func (c *OfflineChain) addBlock(block *protocol.RootBlock) {
 	if block.Header.Kind == protocol.RootFiller || block.Body.Hash() == block.Header.BodyHash {
 		c.blocks[block.Header.Hash()] = block
 	}
 }
 
-func (c *offlineChain) addFinalBlock(_ uint64, data []byte) error {
+func (c *OfflineChain) addFinalBlock(_ uint64, data []byte) error {
 	encoding, err := expandBlock(data, &c.decoder)
 	if err != nil || encoding == nil {
 		return err
@@ -104,7 +142,7 @@ func (c *offlineChain) addFinalBlock(_ uint64, data []byte) error {
 	return nil
 }
 
-func (c *offlineChain) addTransition(epoch uint64, data []byte) error {
+func (c *OfflineChain) addTransition(epoch uint64, data []byte) error {
 	if epoch != uint64(len(c.committees)-1) {
 		return nil
 	}
@@ -120,19 +158,20 @@ func (c *offlineChain) addTransition(epoch uint64, data []byte) error {
 	return err
 }
 
-func (c *offlineChain) addCheckpoints(directory storage.FS) error {
+func (c *OfflineChain) addCheckpoints(directory storage.FS) error {
 	stored := &store{fs: directory, head: finalState{state: c.genesis}}
 	_, err := stored.loadCheckpoint()
 	for _, opening := range append(stored.previous, stored.opening, stored.head) {
 		if opening.block != nil {
 			c.states[opening.state.BlockHash] = opening.state
+			c.addBlock(opening.block.getBlock())
 			c.addProof(opening.block.Proof)
 		}
 	}
 	return err
 }
 
-func (c *offlineChain) replayChain() (state *rootchain.State, err error) {
+func (c *OfflineChain) replayChain() (state *rootchain.State, err error) {
 	if int(c.highestEpoch) >= len(c.committees) {
 		return nil, fmt.Errorf("no data directory proves the root committee of epoch %d", c.highestEpoch)
 	}

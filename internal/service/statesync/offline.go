@@ -13,6 +13,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// ErrMissingState reports that no copy yields the state after a block.
+var ErrMissingState = errors.New("no data directory holds an intact block or snapshot")
+
 // offlineShard is the union of what some stopped validators hold of one shard, by block hash.
 type offlineShard struct {
 	config    *ledger.Config
@@ -28,24 +31,55 @@ type snapshotFile struct {
 
 // ReadState rebuilds the state after head from the data directories of stopped validators. It writes nothing.
 func ReadState(config *ledger.Config, head *protocol.ShardHeader, directories []storage.FS, loadGenesis func() (*ledger.State, error)) (*ledger.State, error) {
-	s := &offlineShard{config: config, blocks: map[protocol.Hash]*protocol.ShardBlock{}, snapshots: map[protocol.Height][]snapshotFile{}}
-	for _, filesystem := range directories {
-		s.addDirectory(filesystem, getShardDirectory(head.Shard))
-	}
+	s := readOfflineShard(config, head.Shard, directories)
 	var descendants []*protocol.ShardBlock
 	for hash, height := head.Hash(), head.Height; ; hash, height = s.blocks[hash].Header.Parent, height-1 {
-		state, err := s.loadSnapshot(height, hash)
-		if state == nil && height == 0 {
-			state, err = loadGenesis()
-		}
+		state, err := s.loadBase(height, hash, loadGenesis)
 		if state != nil {
 			return executeDescendants(state, descendants)
 		}
 		if s.readErr = cmp.Or(s.readErr, err); s.blocks[hash] == nil {
-			return nil, errors.Join(fmt.Errorf("no data directory holds an intact block or snapshot at height %d", height), s.readErr)
+			return nil, errors.Join(fmt.Errorf("%w at height %d", ErrMissingState, height), s.readErr)
 		}
 		descendants = append(descendants, s.blocks[hash])
 	}
+}
+
+// IndexStates returns a function that reports whether ReadState has the files for a head of shard. It loads each
+// snapshot at most once, and is not safe for concurrent use.
+func IndexStates(config *ledger.Config, shard protocol.ShardID, directories []storage.FS, loadGenesis func() (*ledger.State, error)) (hasState func(head *protocol.ShardHeader) bool) {
+	s, results := readOfflineShard(config, shard, directories), map[protocol.Hash]bool{}
+	var isReadable func(height protocol.Height, hash protocol.Hash) bool
+	isReadable = func(height protocol.Height, hash protocol.Hash) bool {
+		result, isKnown := results[hash]
+		if !isKnown {
+			block := s.blocks[hash]
+			if result = height > 0 && block != nil && isReadable(height-1, block.Header.Parent); !result {
+				state, _ := s.loadBase(height, hash, loadGenesis) // ReadState reports the errors.
+				result = state != nil
+			}
+			results[hash] = result
+		}
+		return result
+	}
+	return func(head *protocol.ShardHeader) bool { return isReadable(head.Height, head.Hash()) }
+}
+
+func readOfflineShard(config *ledger.Config, shard protocol.ShardID, directories []storage.FS) *offlineShard {
+	s := &offlineShard{config: config, blocks: map[protocol.Hash]*protocol.ShardBlock{}, snapshots: map[protocol.Height][]snapshotFile{}}
+	for _, filesystem := range directories {
+		s.addDirectory(filesystem, getShardDirectory(shard))
+	}
+	return s
+}
+
+// loadBase is loadSnapshot, which at height 0 falls back to loadGenesis.
+func (s *offlineShard) loadBase(height protocol.Height, hash protocol.Hash, loadGenesis func() (*ledger.State, error)) (*ledger.State, error) {
+	state, err := s.loadSnapshot(height, hash)
+	if state == nil && height == 0 {
+		return loadGenesis()
+	}
+	return state, err
 }
 
 // findHeader returns the header with hash from a block or from the manifest of a snapshot, or nil.
