@@ -88,9 +88,10 @@ func TestS25MoveAcceptsNothingOfAChainThatAForkHasReplaced(t *testing.T) {
 	// The second chain passes the first one's heights, so that only hashes tell them apart.
 	lostHeight := p.getRootHeight("lost")
 	g.waitUntil("a longer chain", func() bool { return getClusterStatus(t, c.Directory).RootHeight > uint64(lostHeight)+10 })
-	expected := []protocol.Amount{3}
+	// The same account pays with another journal, so that both chains have its first debit.
+	expected, live := []protocol.Amount{3}, provedPayments{t, c.Directory, t.TempDir()}
 	for index := range 8 {
-		p.payOrder(fmt.Sprint("live-", index), 3, 5)
+		live.payOrder(fmt.Sprint("live-", index), 2, 5)
 		expected = slices.Insert(expected, 0, 5)
 	}
 	restartCluster(t, c, func() { clitest.RunCommand(t, "migrate", "--dir", c.Directory, "--fee", "1") })
@@ -111,7 +112,7 @@ func TestS25MoveAcceptsNothingOfAChainThatAForkHasReplaced(t *testing.T) {
 		require.NoError(t, os.Remove(filepath.Join(c.Directory, export.GetOutcomesFileName(c.Genesis.NetworkID()))))
 		clitest.RequireFailure(t, "forked", p.getVerifyArguments("lost")...)
 		clitest.RunCommand(t, p.getVerifyArguments("common", "--online")...)
-		clitest.RunCommand(t, p.getVerifyArguments("live-0", "--online")...)
+		clitest.RunCommand(t, live.getVerifyArguments("live-0", "--online")...)
 
 		require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, "archives")))
 		clitest.RequireFailure(t, "put the archives/ that the move has published", p.getVerifyArguments("lost", "--online")...)

@@ -133,7 +133,7 @@ func (n *network) checkExport(source *protocol.Predecessor, dataDirectories []st
 		return fmt.Errorf("%w: the export is of network %s, expected %s", protocol.ErrWrongNetwork, source.Network, n.id)
 	}
 	height, err := n.ReadRootHeight(dataDirectories)
-	if err == nil && height > source.RootHeight && !(overrides.AcceptsLostPayments && n.current != nil) {
+	if err == nil && height > source.RootHeight && (!overrides.AcceptsLostPayments || n.current == nil) {
 		err = fmt.Errorf("the export ends at root height %d, but this machine holds root height %d; export again, "+
 			"or pass --accept-lost-payments if that export of format 4 has gone back on purpose", source.RootHeight, height)
 	}
