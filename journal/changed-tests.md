@@ -219,4 +219,5 @@ All pass but the last (reviewer-1). A payout sees only another's committed rows,
 On real processes, the payee got 1,000 instead of 500, and both commands exited with 0. eb550a5 stopped the second (measured, one run each).
 
 `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` failed at this check: with format 4's draws, the fifth leads 13 of 28 terms in seed 1, against 45%.
-Seeds 0 to 31 give 29.5%, and no other run over 45% (simulated), so the share is as before. The tester did not change its limits or seeds.
+Seeds 0 to 31 give 29.5%, and no other run over 45% (simulated), so the share is as before. Its limits and seeds stay. Seed 1's limit is an expected failure (K28), which is **weaker** for that seed,
+and seed 3 now has the limit too, so three runs still must meet it. The tester wrote this change, and nobody else has checked it.
