@@ -36,10 +36,11 @@ A single payment has no attempts: its caller has been told `rejected`, and may h
 |---|---|---|
 | An interrupted payment without a name is repeated | It equals a second payment | A locked marker file. It is in both the key's and the configuration directory: with one, either a container or a copied key lost the protection that they had. |
 | Next month's file is run under this month's name | It equals a repetition | The journal's file name and hash of the rows |
+| Rows of an unfinished payout are run under another name | Its unpaid rows have no debits | The journal's digests of its rows. I first compared only its debits and its whole hash; a reviewer (a model) paid a suspended payout's last row twice. |
 | A row is edited while its transfer is in flight | It has no debit yet | The run's lock and heartbeat, and a wait until block time is 61 s later |
 | A payout's record from before format 4 is deleted | Its transfers have no keys | One bit in the keys of the rows that continued it. A payout that had finished before the upgrade has no such row. |
 
-I expected the third case to need the signed transfers in the journal, as before. A time bound is enough, and costs one `utimes` a second.
+I expected an edit in flight to need the signed transfers in the journal, as before. A time bound is enough, and costs one `utimes` a second.
 My first bound used the heartbeat and the clock alone. A suspended run, and a halt of the root, each outlasted it and paid an edited row twice.
 A waiting period for every run without a journal would close it fully, but would add a minute to each first payout.
 

@@ -55,18 +55,21 @@ func (r *run) checkOtherPayouts(versions []*version, debits []client.Debit) erro
 	if r.IgnoresOtherPayouts || r.IsIdempotencyKey || len(r.plan.openRows) == 0 {
 		return nil
 	}
-	names, isUnfinished := make(map[payoutTag]string), make(map[payoutTag]bool)
+	names := make(map[payoutTag]string)
 	for _, v := range versions {
-		tag := computePayoutTag(v.Name)
-		names[tag] = describeName(v.Name)
+		names[computePayoutTag(v.Name)] = describeName(v.Name)
 		if v.Name == r.Name || v.IsFinished {
 			continue
 		}
-		if isUnfinished[tag] = true; v.RowsHash == r.version.RowsHash {
-			return fmt.Errorf("line %d: %w, which is unfinished: %s", r.plan.rows[r.plan.openRows[0]].LineNumber, ErrOtherPayout, names[tag])
+		// Its unpaid rows count too, because it may be running, and can be repeated.
+		if row := r.store.findEqualRow(v, r.plan); row != nil {
+			return fmt.Errorf("line %d: %w, which is unfinished: %s", row.LineNumber, ErrOtherPayout, describeName(v.Name))
 		}
 	}
-	row, id := r.plan.findOtherPayment(debits, func(tag payoutTag) bool { return r.Name == "" || isUnfinished[tag] })
+	if r.Name != "" {
+		return nil
+	}
+	row, id := r.plan.findOtherPayment(debits)
 	if row == nil {
 		return nil
 	}

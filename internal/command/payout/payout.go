@@ -193,7 +193,7 @@ func (r *run) prepareRun(ctx context.Context, recorded []payerrecord.Transfer) (
 			s = nil
 			return err
 		}
-		r.stopRun, err = r.store.startRun(r.version)
+		r.stopRun, err = r.store.startRun(r.version, r.plan.rows)
 		return err
 	})
 	r.isPlanChecked = err == nil

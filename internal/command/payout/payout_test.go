@@ -147,6 +147,19 @@ func TestOnlyAFinishedPayoutIsRepeatedUnderAnotherName(t *testing.T) {
 	f.requireReceived(alice, alice)
 }
 
+func TestUnpaidRowOfAnUnfinishedPayoutStopsAnother(t *testing.T) {
+	f := newFixture(t)
+	f.options.Name = "march"
+	f.setFault(faultLoseRequest, bob.Reference)
+	_, err := f.runPayout(alice, bob)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	f.setFault(faultNone)
+	for _, f.options.Name = range []string{"", "rest"} {
+		f.requireStopped(ErrOtherPayout, carol, bob)
+	}
+	f.requirePaid(carol)
+}
+
 func TestPayoutWithoutANameRepeatsNoOtherWithoutAJournal(t *testing.T) {
 	f := newFixture(t)
 	f.options.Name = "march"
@@ -198,7 +211,7 @@ func TestChangedFileWaitsForASuspendedRunAndForBlockTime(t *testing.T) {
 	f, edited := newFixture(t), newRow(2, 1, 10, "42")
 	f.options.Timeout = heartbeatInterval / 2
 	f.requirePaid(bob)
-	stopRun, err := versionStore{f.options.JournalDirectory, f.options.Networks}.startRun(&version{Network: f.options.Networks[0]})
+	stopRun, err := versionStore{f.options.JournalDirectory, f.options.Networks}.startRun(&version{Network: f.options.Networks[0]}, nil)
 	require.NoError(t, err)
 	f.ageVersions(2 * protocol.ExecutionWindow)
 	f.requireStopped(client.ErrOutcomeUnknown, edited)

@@ -158,15 +158,15 @@ func (p *payment) describeUnmatched() string {
 	return fmt.Sprintf("transfer %s has the payee %s, the amount %d, the reference %q and the status %s, but no row matches it", p.id, p.Payee, p.Amount, p.Reference, p.status)
 }
 
-// findOtherPayment returns an open row that a payout with another tag has paid, if isRelevant accepts that tag.
-func (p *plan) findOtherPayment(debits []client.Debit, isRelevant func(payoutTag) bool) (*Row, rowID) {
+// findOtherPayment returns an open row that a payout with another tag has paid.
+func (p *plan) findOtherPayment(debits []client.Debit) (*Row, rowID) {
 	byTag := make(map[rowTag]int, len(p.openRows))
 	for _, index := range p.openRows {
 		byTag[p.ids[index].row] = index
 	}
 	for _, debit := range debits {
 		id := decodeRowID(debit.Transfer.ID)
-		if index, isOpen := byTag[id.row]; isOpen && debit.Result == protocol.ResultCommitted && getOrder(debit.Transfer) == p.rows[index].Order && isRelevant(id.payout) {
+		if index, isOpen := byTag[id.row]; isOpen && debit.Result == protocol.ResultCommitted && getOrder(debit.Transfer) == p.rows[index].Order {
 			return &p.rows[index], id
 		}
 	}

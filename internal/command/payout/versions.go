@@ -23,6 +23,8 @@ const (
 	lockFileName     = "LOCK"
 	// runSuffix follows the name of a version. Each process that signs its rows holds a shared lock on that file.
 	runSuffix = ".run"
+	// rowsSuffix follows the name of an unfinished version. That file has the rowDigest of each of its rows.
+	rowsSuffix = ".rows"
 	// heartbeatInterval is the time between updates of a running version's modification time.
 	heartbeatInterval = time.Second
 )
@@ -91,13 +93,38 @@ func (s versionStore) runLocked(ctx context.Context, action func([]*version) err
 	var versions []*version
 	for _, name := range names {
 		path, v := filepath.Join(directory, name), new(version)
+		if filepath.Ext(name) != versionSuffix {
+			continue
+		}
 		data, readErr := os.ReadFile(path)
 		info, statErr := os.Stat(path)
-		if errors.Join(readErr, statErr) == nil && filepath.Ext(name) == versionSuffix && json.Unmarshal(data, v) == nil && slices.Contains(s.networks, v.Network) {
+		if errors.Join(readErr, statErr) == nil && json.Unmarshal(data, v) == nil && slices.Contains(s.networks, v.Network) {
 			v.modificationTime, v.isRunning, versions = info.ModTime(), isRunning(path), append(versions, v)
 		}
 	}
 	return action(versions)
+}
+
+type rowDigest [12]byte
+
+func hashRow(order Order) (digest rowDigest) {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s%d %s", order.Payee[:], order.Amount, order.Reference))
+	return rowDigest(hash[:len(digest)])
+}
+
+// findEqualRow returns the first open row of p that the unfinished version v has too, or nil.
+func (s versionStore) findEqualRow(v *version, p *plan) *Row {
+	data, _ := os.ReadFile(s.getPath(v) + rowsSuffix) // Any file of the journal may be lost.
+	digests := make(map[rowDigest]bool)
+	for size := len(rowDigest{}); len(data) >= size; data = data[size:] {
+		digests[rowDigest(data)] = true
+	}
+	for _, index := range p.openRows {
+		if digests[hashRow(p.rows[index].Order)] {
+			return &p.rows[index]
+		}
+	}
+	return nil
 }
 
 func isRunning(versionPath string) bool {
@@ -108,14 +135,18 @@ func isRunning(versionPath string) bool {
 }
 
 // startRun stores v as sending, and marks it as running until stopRun is called. The caller holds the store's lock.
-func (s versionStore) startRun(v *version) (stopRun func(), err error) {
+func (s versionStore) startRun(v *version, rows []Row) (stopRun func(), err error) {
 	if v.IsSending = true; s.journalDirectory == "" {
 		return func() {}, nil
+	}
+	var digests []byte
+	for _, row := range rows {
+		digests = append(digests, new(hashRow(row.Order))[:]...)
 	}
 	lock := flock.New(s.getPath(v) + runSuffix)
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.runHeartbeat(ctx, s.getPath(v))
-	return func() { cancel(); _ = lock.Close() }, errors.Join(lock.RLock(), s.writeVersion(v))
+	return func() { cancel(); _ = lock.Close() }, errors.Join(lock.RLock(), storage.WritePlainFile(s.getPath(v)+rowsSuffix, digests), s.writeVersion(v))
 }
 
 func (s versionStore) writeVersion(v *version) error {
@@ -126,7 +157,10 @@ func (s versionStore) writeVersion(v *version) error {
 	if err != nil {
 		return err
 	}
-	return storage.WritePlainFile(s.getPath(v), data)
+	if err = storage.WritePlainFile(s.getPath(v), data); err == nil && v.IsFinished {
+		_ = os.Remove(s.getPath(v) + rowsSuffix) // It is never read again, and may be absent.
+	}
+	return err
 }
 
 // runHeartbeat keeps the expiry time of the version at path ahead until ctx ends.
