@@ -216,6 +216,7 @@ mechanism, or **weaker**. Changes of only a name, a type, an error text or a vec
 | Two payouts overlap | `TestOverlappingRunsPayEachRowOnce` |
 
 All pass but the last (reviewer-1). A payout sees only another's committed rows, so one without a name pays a row that an unfinished payout has yet to send, and that one then pays it too.
+That is [fixed](pay-by-key.md#what-the-ledger-cannot-know), and the test is an ordinary one.
 On real processes, the payee got 1,000 instead of 500, and both commands exited with 0. eb550a5 stopped the second (measured, one run each).
 
 `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` failed at this check: with format 4's draws, the fifth leads 13 of 28 terms in seed 1, against 45%.

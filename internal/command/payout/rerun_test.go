@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -95,5 +94,5 @@ func TestOverlappingRunsPayEachRowOnce(t *testing.T) {
 	}
 	_, _ = f.runPayout(alice, bob)
 	require.True(t, hasOverlapped)
-	knownbug.Expect(t, "reviewer-1", func(t testing.TB) { require.Equal(t, bob.Amount, f.received[bob.Payee]) })
+	require.Equal(t, bob.Amount, f.received[bob.Payee])
 }
