@@ -100,12 +100,13 @@ func (f *fetcher) storeResponse(response *BlockResponse, finalHeight protocol.He
 		}
 		f.store.blocks.addFinalHeader(header, expectedHash)
 		if index < len(response.Bodies) && f.store.blocks.findFinalBlock(height) == nil {
-			var body protocol.ShardBody
-			if err := codec.Decode(response.Bodies[index], &body); err != nil {
-				return fmt.Errorf("body of shard %d at height %d: %w", response.Shard, height, err)
+			block := &protocol.ShardBlock{Header: *header}
+			err := codec.Decode(response.Bodies[index], &block.Body)
+			if err == nil {
+				err = block.CheckPayload()
 			}
-			if hash := body.Hash(); hash != header.PayloadRoot {
-				return fmt.Errorf("body of shard %d at height %d has hash %s, expected %s", response.Shard, height, hash, header.PayloadRoot)
+			if err != nil {
+				return fmt.Errorf("body of shard %d at height %d: %w", response.Shard, height, err)
 			}
 			if !f.store.addBlock(header, expectedHash, response.Bodies[index]) {
 				break
