@@ -57,6 +57,8 @@ type Application interface {
 	FindLatestPosition(onResult func(simplex.Position))
 	// ReportMissingVote reports that a certificate holds a vote of this validator that its log lacks.
 	ReportMissingVote()
+	// ReportClockGap reports a gap over MaxClockGap, after which no earlier answer of a peer counts.
+	ReportClockGap()
 }
 
 // EpochConfig describes one consensus instance, and this validator's part in it.
@@ -82,6 +84,8 @@ type environment struct {
 	overload    overloadDetector
 	// voteRefillTime is when a whole maxVoteBurst is available again.
 	voteRefillTime time.Duration
+	// stepTime is the wall clock's at the latest checkClockGap.
+	stepTime protocol.Timestamp
 }
 
 // getRetryInterval returns the retransmission interval. It does not back off, which bounds the time to
@@ -155,6 +159,7 @@ func (e *Engine) StartEpoch(config EpochConfig) {
 		if config.Epoch <= e.instance.chain.Epoch {
 			panic(fmt.Sprintf("StartEpoch: epoch %d does not follow epoch %d", config.Epoch, e.instance.chain.Epoch))
 		}
+		e.instance.checkClockGap()
 		e.instance.sendUnadoptedProposals()
 		e.instance.isReplaced, e.previousChain = true, e.instance.chain
 	}
@@ -205,7 +210,7 @@ func (e *Engine) FindRecentLeader(view protocol.View) (leader protocol.Validator
 }
 
 // IsCaughtUp reports whether this validator has applied a block that was not final when it started
-// (S6). Once true, it stays true.
+// (S6). Only a gap over MaxClockGap makes it false again.
 func (e *Engine) IsCaughtUp() bool { return e.instance != nil && e.instance.recovery.isCaughtUp() }
 
 // DescribeWait names what this validator needs before it can apply another block. Call it after StartEpoch.
@@ -257,6 +262,7 @@ func (e *Engine) routeMessage(from protocol.ValidatorID, message epochMessage, h
 	case epoch > current.chain.Epoch:
 		e.scheduleLagReport(from)
 	case current.acceptsMessage(from, kind):
+		current.checkClockGap()
 		return handle(current)
 	}
 	return nil

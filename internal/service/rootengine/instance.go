@@ -70,9 +70,8 @@ func (i *instance) isVoting() bool {
 
 // runTick does the periodic work: retransmissions, and the retry of a proposal whose timestamp was too far ahead.
 func (i *instance) runTick() {
-	if i.chain.IsMember || !i.recovery.isCaughtUp() {
-		i.startTimer(i.parameters.RootInterval, i.runTick)
-	}
+	i.startTimer(i.parameters.RootInterval, i.runTick)
+	i.checkClockGap()
 	i.recovery.lowerHorizon()
 	i.recovery.sendQuery()
 	clear(i.fetcher.responseCounts)
@@ -99,6 +98,7 @@ func (i *instance) advance() {
 	if i.isStopped() || !i.isVoting() {
 		return
 	}
+	i.checkClockGap()
 	i.chain.ReleaseNotarizations()
 	// The finalize vote precedes the next view, where a nullify vote could forbid it.
 	i.voteToFinalize()

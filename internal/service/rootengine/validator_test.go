@@ -204,6 +204,7 @@ func (v *testValidator) FindLatestPosition(onResult func(simplex.Position)) {
 }
 
 func (*testValidator) ReportMissingVote() {}
+func (*testValidator) ReportClockGap()    {}
 
 // ReportLag copies the peer's height after one round trip, if both directions are open.
 func (v *testValidator) ReportLag(peer protocol.ValidatorID) {

@@ -95,6 +95,11 @@ func (p *headPoller) ConfirmHead(limit simplex.Position, onResult func(isConfirm
 	p.poll.limit, p.poll.onResult = limit, onResult
 }
 
+// ReportClockGap implements rootengine.Application. Joiners get the same time to dial as after a start.
+func (p *headPoller) ReportClockGap() {
+	p.startTime, p.poll, p.search = p.loop.Elapsed(), nil, nil
+}
+
 // hasLostVotes is false for a follower, whose lost votes belong to no running instance.
 func (p *headPoller) hasLostVotes() bool {
 	return !p.voteLoss.IsComplete && p.store.head.state.Assignment.Root.HasMember(p.signer.ID())
