@@ -30,7 +30,7 @@ type headTracker struct {
 	isPeerConnected func(protocol.ValidatorID) bool
 
 	collectors []protocol.ValidatorID // Of the head's epoch.
-	startTime  time.Duration          // Of Node.Start.
+	startTime  time.Duration          // Of Node.Start, or of the latest clock gap.
 	headTime   time.Duration          // When the head last changed.
 	laterProof *protocol.RootProof    // The highest that has arrived without its block, or nil.
 	// subscribers holds the positions of the peers that have asked during this halt, and may rely on the answer.
@@ -172,7 +172,13 @@ func (t *headTracker) handleProofRequest(from protocol.ValidatorID, request *pro
 // handleProofResponse verifies nothing while this validator follows a running chain.
 func (t *headTracker) handleProofResponse(from protocol.ValidatorID, response *proofResponse) error {
 	state, header := t.store.head.state, &response.Header
-	if !t.engine.IsStarted() || !t.isHalted() || header.Epoch != state.Epoch || header.Height <= state.Height ||
+	if !t.engine.IsStarted() || !t.isHalted() {
+		return nil
+	}
+	if isOfLaterChain(header, state) {
+		return t.stopOnLaterChain(&response.RootProof)
+	}
+	if header.Epoch != state.Epoch || header.Height <= state.Height || isOfEarlierChain(header, state) ||
 		t.laterProof != nil && header.Height <= t.laterProof.Header.Height {
 		return nil
 	}

@@ -60,6 +60,9 @@ func (i *importer) importTransition(transition *protocol.EpochTransition) (canCo
 	if transition.Proof.Header.Epoch != log.getCount() {
 		return true, nil
 	}
+	if isOfEarlierChain(&transition.Proof.Header, i.store.head.state) {
+		return false, nil
+	}
 	if err := transition.Verify(i.bls, i.store.head.state.Network, log.getNextCommittee()); err != nil {
 		return false, fmt.Errorf("transition of epoch %d: %w", log.getCount(), err)
 	}
@@ -72,7 +75,7 @@ func (i *importer) importTransition(transition *protocol.EpochTransition) (canCo
 // importCheckpoint accepts a snapshot of the current epoch, or the closing block of a verified transition.
 func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
 	header := &checkpoint.Block.Proof.Header
-	if header.Height <= i.store.head.state.Height {
+	if header.Height <= i.store.head.state.Height || isOfEarlierChain(header, i.store.head.state) {
 		return nil
 	}
 	if header.Height == i.store.head.state.Height+1 {

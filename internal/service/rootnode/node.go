@@ -127,7 +127,7 @@ func New(config Config) (*Node, error) {
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
 	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, headPoller: n.headPoller, onWait: config.OnWait}
 	n.hints = newHintExchange(&config, store, n.stalls.isStalled)
-	n.follower.onWalk = n.hints.requestHints
+	n.follower.onWalk, n.server.onRequest = n.hints.requestHints, tracker.sendLiveProof
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: tracker.notifySubscribers,

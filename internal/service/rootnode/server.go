@@ -40,6 +40,7 @@ type server struct {
 	store           *store
 	subscriptions   []subscription
 	responseLimiter bounded.CostLimiter[protocol.ValidatorID]
+	onRequest       func(protocol.ValidatorID, *SyncRequest) // May be nil.
 }
 
 func newServer(loop host.Host, self protocol.ValidatorID, store *store) *server {
@@ -77,6 +78,9 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) 
 	now := s.loop.Elapsed()
 	if s.responseLimiter.IsExceeded(from, now) {
 		return nil
+	}
+	if s.onRequest != nil {
+		s.onRequest(from, request)
 	}
 	response, err := s.buildResponse(request)
 	if err != nil {
