@@ -34,8 +34,29 @@ type forkFixture struct {
 	sessions []*client.Client
 }
 
-// newForkFixture reverts a network whose lost chain has closed lostEpochCount more epochs.
-func newForkFixture(t *testing.T, lostEpochCount protocol.Epoch) *forkFixture {
+// forkShape holds the last epoch of each chain. With a rootSize, the two chains draw different root committees after epoch 0.
+type forkShape struct {
+	lostEpoch, liveEpoch protocol.Epoch
+	rootSize             int
+}
+
+// reshuffleUntil returns the root committees of epochs 1 to epoch.
+func reshuffleUntil(t *testing.T, network *apitest.Network, epoch protocol.Epoch) (roots [][]protocol.ValidatorID) {
+	require.Eventually(t, func() (hasEpoch bool) {
+		network.Do(func(simulation *querytest.Network) {
+			hasEpoch, roots = simulation.Chain.State.Epoch >= epoch, nil
+			simulation.IsReshuffling = !hasEpoch
+			for _, transition := range simulation.Transitions {
+				roots = append(roots, transition.Next.Members)
+			}
+		})
+		return hasEpoch
+	}, time.Minute, 5*time.Millisecond)
+	return roots
+}
+
+// newForkFixture reverts a network to epoch 0.
+func newForkFixture(t *testing.T, shape forkShape) *forkFixture {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
@@ -43,7 +64,8 @@ func newForkFixture(t *testing.T, lostEpochCount protocol.Epoch) *forkFixture {
 	var liveHandler atomic.Pointer[http.Handler]
 	var hasStarted atomic.Bool
 	f.Network = apitest.NewNetwork(t, apitest.Options{
-		Age: 20 * time.Second, // Three pages of root blocks.
+		Options: querytest.Options{RootSize: shape.rootSize},
+		Age:     20 * time.Second, // Three pages of root blocks.
 		RunPast: func(simulation *querytest.Network) {
 			simulation.RunRounds(3)
 			f.commonRoot = simulation.Chain.Updates[2].Block.Header.GetReference()
@@ -68,11 +90,7 @@ func newForkFixture(t *testing.T, lostEpochCount protocol.Epoch) *forkFixture {
 	})
 	hasStarted.Store(true)
 	f.payer, f.payee = f.GetAccount(0, 0), f.GetAccount(1, 0)
-	f.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = lostEpochCount > 0 })
-	f.waitUntil(func(simulation *querytest.Network) bool {
-		simulation.IsReshuffling = simulation.Chain.State.Epoch < lostEpochCount
-		return !simulation.IsReshuffling
-	})
+	lostRoots := reshuffleUntil(t, f.Network, shape.lostEpoch)
 	payerClient := f.newShortAgeClient(0, 1)
 	var err error
 	f.paid, err = payerClient.Pay(ctx, f.payer, f.payee.Public(), 5)
@@ -97,15 +115,28 @@ func newForkFixture(t *testing.T, lostEpochCount protocol.Epoch) *forkFixture {
 		f.requireBalance(f.sessions[len(f.sessions)-1], f.payee, initialBalance+5, f.paid.Tokens...)
 	}
 	f.live = f.Revert(t)
+	f.live.Do(func(simulation *querytest.Network) { simulation.Chain.ReplaceBeaconKey() })
+	liveRoots := reshuffleUntil(t, f.live, shape.liveEpoch)
+	for index := range min(len(lostRoots), len(liveRoots)) {
+		require.NotEqual(t, lostRoots[index], liveRoots[index], "root committee of epoch %d", index+1)
+	}
 	time.Sleep(shortMaxAge)
 	return f
 }
 
-// runForkTest covers a lost chain within one epoch, and one whose committees retire those of the live chain.
+// runForkTest covers a lost chain within one epoch, one whose committees retire those of the live chain, and chains whose
+// committees differ.
 func runForkTest(t *testing.T, test func(*testing.T, *forkFixture)) {
 	t.Parallel()
-	for name, lostEpochCount := range map[string]protocol.Epoch{"same epoch": 0, "one epoch": 1, "five epochs": 5} {
-		t.Run(name, func(t *testing.T) { test(t, newForkFixture(t, lostEpochCount)) })
+	for name, shape := range map[string]forkShape{
+		"same epoch":                     {},
+		"one epoch":                      {lostEpoch: 1},
+		"five epochs":                    {lostEpoch: 5},
+		"other root in the same epoch":   {lostEpoch: 1, liveEpoch: 1, rootSize: 4},
+		"other root in an earlier epoch": {lostEpoch: 5, liveEpoch: 2, rootSize: 4},
+		"other root in a later epoch":    {lostEpoch: 2, liveEpoch: 5, rootSize: 4},
+	} {
+		t.Run(name, func(t *testing.T) { test(t, newForkFixture(t, shape)) })
 	}
 }
 
@@ -130,7 +161,7 @@ func TestS25TokenAndProofOfALostChainAreForked(t *testing.T) {
 }
 
 func TestS25OrderJournalOfALostChainIsForked(t *testing.T) {
-	f := newForkFixture(t, 0)
+	f := newForkFixture(t, forkShape{})
 	payer := f.newShortAgeClient(0, 1).NewPayer(f.payer, client.PayerOptions{Journal: &f.journal})
 	result, err := payer.PayOrder(f.ctx, client.Order{ID: f.paid.Transfer.ID, Payments: f.paid.Transfer.Payments}, client.StatusCommitted)
 	require.ErrorIs(t, err, client.ErrForked)
@@ -171,7 +202,7 @@ func TestS25NodeThatReplaysALostChainNeitherForksNorMisleadsANewClient(t *testin
 }
 
 func TestS25EpochStateOfALostChainIsRefused(t *testing.T) {
-	f := newForkFixture(t, 1)
+	f := newForkFixture(t, forkShape{lostEpoch: 1})
 	_, err := f.newShortAgeClient(0, 1).GetEpochState(f.newTimeout(2*time.Second), 1)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

@@ -71,6 +71,12 @@ func (c *Chain) Advance(duration time.Duration) []*rootchain.Update {
 	return c.Updates[start:]
 }
 
+// ReplaceBeaconKey stands in for a key generation, so the later seeds differ from those of a chain without it.
+func (c *Chain) ReplaceBeaconKey() {
+	c.beaconKeyIndex++
+	c.State.Beacon.GroupKey = c.VotingKeys[c.beaconKeyIndex].Public()
+}
+
 // CloseEpoch finalizes the seed and then empty blocks until the epoch closes, and returns their updates.
 func (c *Chain) CloseEpoch() []*rootchain.Update {
 	start, next := len(c.Updates), c.State.Epoch+1

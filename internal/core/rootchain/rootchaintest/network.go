@@ -22,6 +22,8 @@ type Network struct {
 	BLS          crypto.BLS
 	VotingKeys   []*crypto.BLSSecretKey // Indexed by ValidatorID.
 	IdentityKeys []*crypto.SigningKey   // Likewise.
+
+	beaconKeyIndex int // In VotingKeys.
 }
 
 // NewNetwork returns the development network that seed determines. It uses cryptotest.NewFastBLS and
@@ -81,7 +83,7 @@ func (n *Network) NewGenesisState() *rootchain.State {
 
 // SignSeed returns the signature, by the key of NewGenesisState, that seeds the assignment of epoch.
 func (n *Network) SignSeed(epoch protocol.Epoch) *crypto.BLSSignature {
-	return new(n.VotingKeys[0].Sign(n.Genesis.NetworkID().BeaconMessage(epoch)))
+	return new(n.VotingKeys[n.beaconKeyIndex].Sign(n.Genesis.NetworkID().BeaconMessage(epoch)))
 }
 
 func panicOnError(err error) {

@@ -29,6 +29,7 @@ type Options struct {
 	Fee, AccountPrice protocol.Amount
 	ValidatorCount    int                // Default 8.
 	ShardCount        int                // Default 2.
+	RootSize          int                // Default: all validators.
 	AccountCount      uint64             // Default 64.
 	Round             time.Duration      // Default 250 ms. An epoch has at least 16 rounds.
 	StartTime         protocol.Timestamp // Default hosttest.StartTime.
@@ -75,6 +76,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	parameters.RootInterval, parameters.BlockInterval, parameters.IdleBlockInterval = round, round, round
 	parameters.RootTimeout, parameters.LeaderTimeout = 4*round, 8*round
 	parameters.MaxEpochMoves, parameters.Bond = 0, options.Bond
+	parameters.RootSize = cmp.Or(options.RootSize, parameters.RootSize)
 	parameters.Fee, parameters.AccountPrice = options.Fee, options.AccountPrice
 	if options.MovesSlots {
 		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = 1, 0, 8*round
