@@ -49,6 +49,19 @@ A checkpoint of a lost epoch cannot verify the live chain at all. The client the
 
 A forked gateway keeps its database, which may be the only record of the undone payments. It still forwards the calls that prove the fork, so a client that reaches nothing else gets a verified error.
 
+## A holder that returns after the fork
+
+An independent tester (a model) started the only holder of a lost chain after the fork, and the live chain halted for good in the epoch in which the lost one had ended. A root vote names the epoch's number
+but not its opening block, and both chains draw the same committees. Members therefore logged a finalization of a block that they could never reach.
+
+| Option | Result |
+|---|---|
+| Sign the opening block's hash | It covers later epochs, even against a faulty holder, but not the epoch of the fork. It changes every proof and both clients, and was not built. |
+| Members ignore certificates that are far ahead | The live chain reaches those views in time. |
+| **The holder exits on a newer final block that is not higher** | It needs no new message type. It closes the tester's case. Within one epoch it loses the race against the holder's own certificates, in 3 of 3 simulated runs (K32). |
+
+A live validator also refuses a transition or checkpoint that is higher but not newer than its head. Before, a long lost chain could replace the live one that way.
+
 ## What it costs
 
 Measured on four cores of a Xeon at 2.8 GHz, beside other work.

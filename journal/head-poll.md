@@ -25,6 +25,24 @@ Q has the same disks, file metadata, clocks and messages in both runs, so it act
 former `TestS6SnapshotsOfAQuorumKeepFinalBlocks`, which therefore could never pass. A faulty H in run 1 can also accept connections and stay silent, as a paused holder does in run 2.
 So **"reachable" must include a deadline**, even for a connected holder, or one faulty validator blocks every restart. `docs/guarantees.md` states the remaining case as an assumption.
 
+### Snapshots of memory
+
+Let run 1 be the original run after the snapshots, and run 2 the resumed one, with the clocks of the snapshots. Until a message of H arrives, Q has the same memory, disks and clocks in both.
+A reset connection is no different: H may have restarted in run 1. A root that tolerates one slow validator finalizes a block within a round in run 1, so it does in run 2, and one new transfer makes that block differ.
+Only a wait for every validator in every round would prevent that.
+
+If the wall clock is set before the process continues, the runs differ, and my first version ignored that: 12 of 12 simulated resumes forked beside a holder 5 s away.
+`checkClockGap` now treats a gap of over 10 s between two steps of the engine as a start. It runs before each step that can sign, and on followers too, because a replayed closing block makes them members.
+
+| Option | Why not |
+|---|---|
+| Exit on a gap | A step of the clock or a long pause would stop a validator without a supervisor. |
+| Only if the monotonic clock shows no gap | It misses a restore that moves both clocks. |
+| 3 s, the limit of `returnGuard` | A stall of the disks would then cost two runs of abstention, and a stall of a third of the root a poll. I did not measure how often. |
+
+The limit of 10 s is a choice and not a bound of the proof: a shorter gap is treated as the delay that it usually is. A member that pauses for longer abstains for up to two runs. Shard votes do not use the check,
+so a resumed shard member can still sign a conflict and be penalized. No real VM was resumed.
+
 ## The rule
 
 A requester sends a nonce to 17 collectors: the epoch's first distinct leaders, and then other members. Each collector asks every validator for a BLS vote on
@@ -83,6 +101,9 @@ Time from the last start until every shard commits. The measured runs have 25 va
 | Recovery under random faults and attackers (simulated; 150 seeds, then 300): median, p99 | 1.0 s, 5.0 s | 1.5 s, 31 s |
 | A validator is paused, or faulty and silent | 2.5 s of waiting | 30 s of waiting |
 
+The 30 s cannot be shared between starts. A restarted member knows nothing of earlier waits, and a collector that told it to skip another could be the faulty one.
+Seed 2270 of `simulate` misses its 60 s for that reason (K30): its root of 4 has one silent member, and I/O errors that were armed before the healing restart two of the others 15 s and 31 s after it.
+
 Each validator signs once for each collector and batch, and each requester verifies aggregates of up to all voting keys. That was not measured on a large network.
 The code did not shrink: the files involved have about 1,440 lines, against 1,340. There is one protocol in place of three.
 
@@ -90,6 +111,6 @@ The code did not shrink: the files involved have about 1,440 lines, against 1,34
 
 - A holder that joined later needs one of a validator's 8 connections for unknown keys, which anybody can occupy, or an entry in `bootstrap_urls`. It gets 2 s and not 30, because anybody could cause the longer wait.
 - While views advance, no position can be signed, so `positionSearch` applies `peerWait` without the two thirds. With them, outbound-only validators and a fifth that signs no poll could keep restarted members out for good.
-  It matters only if members kept running without the lost blocks, and a faulty one replays those.
-- A quorum that resumes from snapshots of its memory has no start, and so no poll.
+  It matters only if members kept running without the lost blocks, and a faulty one replays those (K31). A paused holder still prevents that fork. It took a replay of one block in three rounds to reproduce it:
+  at full speed the reverted members pass each queried position before they sign it, so the search ran until the replay had ended.
 - `cluster up` shortens the first poll of a network that it has just created to two rounds, through the hidden flag `--new-network`. An operator who stores that flag in a service loses the timeouts at genesis.

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
 )
 
 // The faults and the limit are those of scenarios/kill-all.toml. The kill falls at any point of an epoch, and the starts spread over a second.
@@ -32,10 +33,18 @@ func TestEveryShardResumesAfterAllValidatorsAreKilledOnAWideAreaNetwork(t *testi
 	knownbug.Expect(t, "K14", func(t testing.TB) { require.Less(t, resumeTime, killAllResumeLimit) })
 }
 
+// The validator accepts connections and answers nothing, as a paused holder of a later block does.
+func TestEveryShardResumesAfterAllValidatorsAreKilledBesideASilentValidator(t *testing.T) {
+	t.Parallel()
+	resumeTime := measureResumeTime(t, 1, 10*time.Millisecond, 0)
+	require.Less(t, resumeTime, 30*time.Second+killAllResumeLimit)
+	knownbug.Expect(t, "K30", func(t testing.TB) { require.Less(t, resumeTime, killAllResumeLimit) })
+}
+
 const killAllResumeLimit = 5 * time.Second
 
 // measureResumeTime kills and restarts all validators, and returns the time from the last start until every shard has a new final block.
-func measureResumeTime(t *testing.T, seed uint64, linkDelay time.Duration) time.Duration {
+func measureResumeTime(t *testing.T, seed uint64, linkDelay time.Duration, pausedIDs ...protocol.ValidatorID) time.Duration {
 	const epochDuration = 6 * time.Second
 	world := hosttest.NewWorld(seed)
 	s := &simulation{
@@ -50,6 +59,9 @@ func measureResumeTime(t *testing.T, seed uint64, linkDelay time.Duration) time.
 	var restarts []func()
 	for _, m := range s.machines {
 		restarts = append(restarts, m.stopProcess())
+	}
+	for _, id := range pausedIDs {
+		s.machines[id].pauseProcess()
 	}
 	runFor(3 * time.Second)
 	for _, restart := range restarts {

@@ -9,19 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
-	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
+
+func (c *cluster) waitUntilHoldersHaveHead(holders []*testValidator) {
+	c.waitUntil("the holders have the head", time.Second, func() bool {
+		return !slices.ContainsFunc(holders, func(v *testValidator) bool { return v.last.State.Height < c.head.Height })
+	})
+}
 
 // revertAllButHolders stops the other validators, and reverts their disks by 3 s.
 func (c *cluster) revertAllButHolders(holders ...*testValidator) (reverted []*testValidator) {
 	reverted = c.listOthers(holders...)
 	revert := takeSnapshots(reverted)
 	c.world.RunFor(3 * time.Second)
-	c.waitUntil("the holders have the head", time.Second, func() bool {
-		return !slices.ContainsFunc(holders, func(v *testValidator) bool { return v.last.State.Height < c.head.Height })
-	})
+	c.waitUntilHoldersHaveHead(holders)
 	revert()
 	c.world.RunFor(time.Second) // The packets in flight expire.
 	return reverted
@@ -48,12 +51,7 @@ func TestS6RevertedQuorumWaitsForAConnectedHolder(t *testing.T) {
 				reverted := c.revertAllButHolders(holder)
 				switch mode {
 				case "12 s away":
-					c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-						if packet.From == holder.id || packet.To == holder.id {
-							return hosttest.Link{Delay: 12 * time.Second}
-						}
-						return hosttest.DefaultLink()
-					})
+					c.setHolderDelay(holder, 12*time.Second)
 				case "paused and outbound-only":
 					c.world.SetOutboundOnly([]protocol.ValidatorID{holder.id})
 					holder.node.headPoller.peerAddress = "unregistered:1"
