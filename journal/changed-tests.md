@@ -222,3 +222,6 @@ On real processes, the payee got 1,000 instead of 500, and both commands exited 
 `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` failed at this check: with format 4's draws, the fifth leads 13 of 28 terms in seed 1, against 45%.
 Seeds 0 to 31 give 29.5%, and no other run over 45% (simulated), so the share is as before. Its limits and seeds stay. Seed 1's limit is an expected failure (K28), which is **weaker** for that seed,
 and seed 3 now has the limit too, so three runs still must meet it. The tester wrote this change, and nobody else has checked it.
+
+The TypeScript feed now refuses the bond address as the Go client does ("the bond address has no feed"). A second model checked the change of
+`TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership`: at the measured share of 29.5%, 13 or more of 28 terms have a probability of about 4% (computed).

@@ -10,7 +10,7 @@ import { IncompleteError, type AccountEvent, type PaymentEvent, type PayoutEvent
 import { FeedBuffer } from "./feedbuffer.js";
 import { FeedStream, SILENCE_TIMEOUT_MS } from "./feedstream.js";
 import type { WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
-import { normalizeAddress } from "./keys.js";
+import { BOND_ADDRESS, normalizeAddress } from "./keys.js";
 import type { Checkpoint } from "./lightclient.js";
 
 const DEFAULT_TIMEOUT_MS = 60_000;
@@ -97,6 +97,7 @@ class Feed {
   constructor(private readonly options: FeedOptions) {
     const { url, balanceUrls = [url], checkpoint, signal, maxAgeMs, acceptFrozen } = options;
     this.address = normalizeAddress(options.address);
+    if (this.address === BOND_ADDRESS) throw new RangeError("the bond address has no account, and so no feed; its payments go to the treasury");
     this.client = new Client({ urls: balanceUrls, checkpoint, maxAgeMs, acceptFrozen });
     this.stream = new FeedStream(url, this.client.verifier, this.address, signal);
     this.genesis = createGenesisCursor(checkpoint.network_id, this.address, checkpoint.genesis_state_roots.length);

@@ -8,6 +8,9 @@ import { checkString, copyBytes } from "./arguments.js";
 const ADDRESS_PREFIX = "sal";
 export const ADDRESS_SIZE = 32;
 
+/** The payee of a bond deposit. */
+export const BOND_ADDRESS = formatAddress(new TextEncoder().encode("Salvora validator bond, format 1"));
+
 export function formatAddress(publicKey: Uint8Array): string {
   return bech32m.encodeFromBytes(ADDRESS_PREFIX, publicKey);
 }

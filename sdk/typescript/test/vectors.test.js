@@ -364,3 +364,9 @@ test("an argument of a wrong type throws before anything is signed", (context) =
   assert.deepEqual(signTransfer(firstDevelopmentKey, { networkId, payments: [payment], reference: Buffer.of(1, 2) }).reference, Uint8Array.of(1, 2));
   for (const seed of [32, "ab".repeat(16), new ArrayBuffer(32)]) assert.throws(() => new SigningKey(/** @type {never} */ (seed)), TypeError);
 });
+
+test("the bond address has no feed", async () => {
+  const address = formatAddress(Buffer.from("Salvora validator bond, format 1"));
+  const feed = watchPayments({ url: "http://127.0.0.1:0", address, checkpoint: createLightClient().getCheckpoint(), signal: AbortSignal.abort() });
+  await assert.rejects(feed.next(), /the bond address has no account/);
+});
