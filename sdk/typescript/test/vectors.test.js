@@ -7,7 +7,7 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { fromBinary } from "@bufbuild/protobuf";
-import { BehindError, Client, ClockAheadError, computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer, StaleError } from "salvora";
+import { BehindError, Client, ClockAheadError, computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer, StaleError, watchPayments } from "salvora";
 
 import { StaleAnswers } from "../dist/age.js";
 import { verifyAncestor } from "../dist/ancestry.js";
