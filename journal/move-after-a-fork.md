@@ -1,6 +1,6 @@
 # A move after a fork or a lost shard
 
-An independent tester (a model) found both cases on real processes.
+An independent tester (a model) found these cases on real processes.
 
 ## Files of a replaced chain
 
@@ -22,6 +22,18 @@ A gateway's store is cut, for each shard, at the last block whose root block is 
 **Cost.** A journal of the old network now counts only with `archives/`, or in the library with `CheckEarlierRootBlock`. Without them an old order is `unknown`, where it used to be
 answered, perhaps wrongly. Formats 1 to 3 have no ancestry, so `verify --online` fails for their payments once the outcome is pruned, and their gateway stores stay unchecked.
 
+## Directories of two chains
+
+The export took the highest certificate of any directory. One stopped validator with the longer, lost chain thereby outvoted four with the live one, and the move dropped a settled payment without a message.
+
+| Option | Result |
+|---|---|
+| Take the chain with most directories, or with the latest time | A guess: copies can be repeated, and clocks can be reverted with the disks |
+| **Stop, and name a directory of each** | The operators know which chain their clients use. No flag overrides it, because a flag could not say which chain to keep. |
+
+In every format, two final blocks conflict if they have one height, or if the higher one is older. The second rule needs no common heights, which the longer chain may have pruned.
+In format 4, each directory's newest final block must also be in the ancestry of the exported one. An old format with reverted clocks and no common heights stays undetected.
+
 ## A shard without a copy
 
 Seven of eight validators were reverted by seconds. The eighth saved the root chain, which then named a head of the other shard that nobody had. No flag let a move continue.
@@ -37,3 +49,6 @@ The search replays forwards from each stored root state. The ancestry picks the 
 It never returns the genesis, which always qualifies and would silently undo the whole ledger.
 
 **Cost.** The healthy shards' later payments are undone too. In the tester's run the move went from root height 167 back to 8, which is 43 s.
+
+The window is short. With 10 s epochs and 150 s of further payments, the validators had deleted every state that qualified, and the export named backups as the next step.
+With the snapshots of the revert added, it went back from root height 1,859 to 344 in 2 s (measured, one run).

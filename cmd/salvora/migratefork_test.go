@@ -194,3 +194,43 @@ func TestMoveGoesBackToTheNewestRootBlockWithACopyOfEveryShard(t *testing.T) {
 	clitest.RunCommand(t, p.getPayArguments("undone", payerIndex, 250)...)
 	require.Contains(t, auditBalances(t, c.Directory), fmt.Sprintf("\n1,%d\n", protocol.DevelopmentBalance+3+250))
 }
+
+func TestMoveStopsAtDirectoriesOfTwoChains(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--validators", "5", "--committees", "1", "--epoch", "10m", "--round", "100ms")
+	p, reverted := provedPayments{t, c.Directory, t.TempDir()}, c.ListLocal()[1:]
+	var reverts []func()
+	restartCluster(t, c, func() {
+		for _, index := range reverted {
+			reverts = append(reverts, takeDiskSnapshot(t, c.Validators[index].Directory))
+		}
+	})
+	p.payOrder("lost", 0, 250)
+	(&gatewayFixture{t: t}).waitUntil("a long first chain", func() bool { return getClusterStatus(t, c.Directory).RootHeight > 60 })
+	require.NoError(t, c.Kill(c.ListLocal()...))
+	exportPath, dataDirectories := filepath.Join(t.TempDir(), "export"), cluster.ListDataDirectories(c.Directory, protocol.MaxValidators)
+	exportArguments := append([]string{"ledger", "export", "--genesis", getGenesisPath(c.Directory), "--out", exportPath}, dataDirectories...)
+	clitest.RunCommand(t, exportArguments...)
+	require.NoError(t, errors.Join(os.Rename(exportPath, exportPath+"-lost"), os.Rename(exportPath+".archives", exportPath+"-lost.archives")))
+	for _, revert := range reverts {
+		revert()
+	}
+	require.NoError(t, c.Start(t.Context(), reverted...))
+	require.NoError(t, c.WaitReady(t.Context(), reverted...))
+	p.payOrder("live", 2, 700)
+	require.NoError(t, c.Kill(reverted...))
+
+	migrate := []string{"migrate", "--dir", c.Directory, "--fee", "1"}
+	clitest.RequireFailure(t, "two root chains", migrate...)
+	clitest.RequireFailure(t, dataDirectories[0], append(exportArguments, "--accept-lost-payments")...)
+	markers, _ := filepath.Glob(filepath.Join(c.Validators[0].Directory, "keys/*/*.epoch"))
+	for _, path := range append(markers, dataDirectories[0]) {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	// The error depends on which chain is the longer one.
+	output, err := clitest.NewCommand(t, append(migrate, "--from", exportPath+"-lost")...).CombinedOutput()
+	require.Error(t, err)
+	require.Regexp(t, "two root chains|export again", string(output))
+	clitest.RunCommand(t, migrate...)
+	require.Equal(t, []protocol.Amount{700}, listReceivedAmounts(t, "--dir", c.Directory))
+}

@@ -17,16 +17,18 @@ import (
 
 // rootStore is the union of what some validators hold of the root chain.
 type rootStore struct {
-	genesis      *Genesis
-	light        *lightClient
-	transitions  [][]byte                                     // Those that light has applied, encoded.
-	keys         map[protocol.ValidatorID]crypto.BLSPublicKey // Of the genesis and of transitions.
-	blocks       map[protocol.Hash]*rootBlock
-	states       map[protocol.Hash][]byte // Encoded states, by their own hash.
-	certificates map[certificate]string   // Unverified, each with a directory that holds it.
-	directory    string                   // The one that is being read.
-	decoder      storage.DeltaCoder       // Of the log that is being read.
-	readErr      error                    // As in shardStore.
+	genesis        *Genesis
+	light          *lightClient
+	transitions    [][]byte                                     // Those that light has applied, encoded.
+	keys           map[protocol.ValidatorID]crypto.BLSPublicKey // Of the genesis and of transitions.
+	blocks         map[protocol.Hash]*rootBlock
+	states         map[protocol.Hash][]byte // Encoded states, by their own hash.
+	certificates   map[certificate]string   // Unverified, each with a directory that holds it.
+	directory      string                   // The one that is being read.
+	directoryIndex int
+	finalRoots     export.FinalRoots
+	decoder        storage.DeltaCoder // Of the log that is being read.
+	readErr        error              // As in shardStore.
 }
 
 func newRootStore(genesis *Genesis) *rootStore {
@@ -45,9 +47,9 @@ func newRootStore(genesis *Genesis) *rootStore {
 // notarized block extends all final blocks of earlier views, and holds only headers that a shard quorum stored.
 func readRootState(genesis *Genesis, dataDirectories []string) (*rootState, error) {
 	s := newRootStore(genesis)
-	for _, directory := range dataDirectories {
+	for index, directory := range dataDirectories {
 		filesystem := storage.NewReadOnlyDirectory(directory)
-		s.directory = directory
+		s.directory, s.directoryIndex = directory, index
 		err := cmp.Or(storage.ScanLog(filesystem, "root/transitions", s.addTransition), s.addCheckpoints(directory, "checkpoint"), s.addCheckpoints(directory, "snapshot"))
 		tailErr := errors.Join(s.scanBlocks(filesystem, "root/blocks", s.addFinalBlock), s.scanBlocks(filesystem, "simplex", s.addVoteRecord))
 		if tailErr != nil { // A scan skips a torn record, so this one was written whole.
@@ -56,6 +58,9 @@ func readRootState(genesis *Genesis, dataDirectories []string) (*rootState, erro
 		if err != nil {
 			s.readErr = cmp.Or(s.readErr, fmt.Errorf("%s: %w", directory, err))
 		}
+	}
+	if err := s.finalRoots.CheckOrder(dataDirectories); err != nil {
+		return nil, err
 	}
 	result, err := s.replayChain()
 	if err != nil || result.last.height == 0 {
@@ -136,7 +141,13 @@ func (s *rootStore) readBlock(r *reader, header rootHeader) *rootBlock {
 func (s *rootStore) readFinalBlock(r *reader) *rootBlock {
 	proof := readRootProof(r)
 	s.certificates[proof.certificate] = s.directory
-	return s.readBlock(r, proof.header)
+	block := s.readBlock(r, proof.header)
+	if r.err == nil {
+		s.finalRoots.AddBlock(s.directoryIndex, protocol.RootReference{
+			Height: protocol.RootHeight(block.height), Timestamp: protocol.Timestamp(block.timestamp), ID: protocol.NewRootID(block.hash),
+		})
+	}
+	return block
 }
 
 func (s *rootStore) addCheckpoints(directory, name string) error {

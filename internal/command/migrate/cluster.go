@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/protocol"
 )
@@ -59,6 +60,9 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	switch {
 	case exported != nil:
 		err = old.checkExport(exported.GetSource(), dataDirectories, changes.Overrides)
+		if err == nil && old.current != nil && !changes.AcceptsLostPayments {
+			err = old.checkExportedChain(exported, dataDirectories)
+		}
 	case localFounderCount < len(old.founders):
 		err = fmt.Errorf("%s holds only %d of the %d validators; run \"salvora ledger export\" on copies of all their data directories, "+
 			"and pass its file as --from on each machine", directory, localFounderCount, len(old.founders))
@@ -120,6 +124,19 @@ func (n *network) hasAnySeat(identities []protocol.Address, dataDirectories []st
 		return false, err
 	}
 	return slices.ContainsFunc(listRegistry(root), func(v export.Validator) bool { return v.IsSeated && slices.Contains(identities, v.Identity) }), nil
+}
+
+// checkExportedChain refuses an export whose archive shows that dataDirectories hold another chain. n must have the current format.
+func (n *network) checkExportedChain(exported *export.Ledger, dataDirectories []string) error {
+	stored, err := currentReader{genesis: n.current}.readRootChain(dataDirectories)
+	if err != nil {
+		return err
+	}
+	chain := offlinearchive.OpenChain(exported.GetSource(), offlinearchive.Source{Directories: slices.Concat(exported.Archives[n.id].Directories, dataDirectories)})
+	if err := stored.FinalRoots.CheckAncestry(dataDirectories, chain.CheckRootBlock); errors.Is(err, export.ErrTwoChains) {
+		return err
+	}
+	return nil
 }
 
 // checkExport refuses the export of another network, or one after which this network has run.

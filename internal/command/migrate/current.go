@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ func openReadOnly(paths []string) (directories []storage.FS) {
 func (r currentReader) readRootChain(dataDirectories []string) (*rootnode.OfflineChain, error) {
 	stored, err := rootnode.ReadChain(schedule.NewGenesisState(r.genesis), openReadOnly(dataDirectories))
 	if err != nil {
+		if stored != nil {
+			err = cmp.Or(stored.FinalRoots.CheckOrder(dataDirectories), err)
+		}
 		return nil, fmt.Errorf("read the root chain: %w", err)
 	}
 	return stored, nil
@@ -57,6 +61,10 @@ func (r currentReader) readRootState(dataDirectories []string) (*rootchain.State
 		return stored.FindState(r.chain.GetHash, func(*rootchain.State) bool { return true })
 	}
 	return stored.Last, err
+}
+
+func openLastChain(stored *rootnode.OfflineChain, dataDirectories []string) *ancestry.Chain {
+	return ancestry.OpenChain(stored.Last.Height, stored.Last.BlockHash, encodeAncestryHead(stored, stored.Last), dataDirectories)
 }
 
 // encodeAncestryHead returns nil for the genesis state.
@@ -107,6 +115,13 @@ func (r currentReader) DrawFirstRoot() protocol.Committee {
 // ReadLedger implements ledgerReader.
 func (r currentReader) ReadLedger(ctx context.Context, stateDirectory string, dataDirectories []string) (*export.Source, error) {
 	stored, err := r.readRootChain(dataDirectories)
+	if err != nil {
+		return nil, err
+	}
+	err = cmp.Or(stored.FinalRoots.CheckOrder(dataDirectories), stored.FinalRoots.CheckAncestry(dataDirectories, openLastChain(stored, dataDirectories).CheckRootBlock))
+	if errors.Is(err, ancestry.ErrUnknownChain) {
+		err = errors.New("some data directories end long before the others, and may be of another chain; add the ancestry/ of validators that have run since then, or omit the outdated directories")
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/parallel"
-	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
@@ -37,8 +36,7 @@ func (r currentReader) rollBackLedger(ctx context.Context, cause error, stateDir
 	if err != nil {
 		return nil, "", err
 	}
-	chain := ancestry.OpenChain(last.Height, last.BlockHash, encodeAncestryHead(stored, last), dataDirectories)
-	root, err := stored.FindState(chain.GetHash, func(state *rootchain.State) bool {
+	root, err := stored.FindState(openLastChain(stored, dataDirectories).GetHash, func(state *rootchain.State) bool {
 		for shard := range protocol.ShardID(len(hasState)) {
 			if !hasState[shard](state.GetHead(shard)) {
 				return false

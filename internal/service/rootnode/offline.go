@@ -20,20 +20,24 @@ import (
 type OfflineChain struct {
 	// Last is the state after the notarized block of the highest view.
 	Last *rootchain.State
+	// FinalRoots shows whether the directories hold more than the chain of Last.
+	FinalRoots export.FinalRoots
 
-	genesis     *rootchain.State
-	committees  []*protocol.Committee       // Verified, by epoch.
-	transitions []*protocol.EpochTransition // That name committees[1:].
-	keys        *keyHistory                 // Of transitions.
-	blocks      map[protocol.Hash]*protocol.RootBlock
-	states      map[protocol.Hash]*rootchain.State // By block hash.
-	decoder     storage.DeltaCoder
+	genesis        *rootchain.State
+	committees     []*protocol.Committee       // Verified, by epoch.
+	transitions    []*protocol.EpochTransition // That name committees[1:].
+	keys           *keyHistory                 // Of transitions.
+	blocks         map[protocol.Hash]*protocol.RootBlock
+	states         map[protocol.Hash]*rootchain.State // By block hash.
+	decoder        storage.DeltaCoder
+	directoryIndex int // Of the one that is being read.
 
 	highestEpoch       protocol.Epoch
 	highestCertificate *simplex.Certificate // Unverified.
 }
 
 // ReadChain returns the chain in the data directories of a stopped network, verified from genesis. It writes nothing.
+// With an error, the result is nil or has only FinalRoots.
 //
 // A final block is announced before it is stored, so only the vote logs are sure to hold every acknowledged
 // one. A notarized block extends all final blocks of earlier views (S5).
@@ -43,7 +47,8 @@ func ReadChain(genesis *rootchain.State, directories []storage.FS) (_ *OfflineCh
 		blocks: map[protocol.Hash]*protocol.RootBlock{}, states: map[protocol.Hash]*rootchain.State{genesis.BlockHash: genesis},
 	}
 	var readErr error // Any other failure matters only if no copy replaces its file.
-	for _, directory := range directories {
+	for index, directory := range directories {
+		c.directoryIndex = index
 		readErr = cmp.Or(readErr, storage.ScanLog(directory, transitionDirectory, c.addTransition), c.addCheckpoints(directory))
 		tailErr := errors.Join(storage.ScanLog(directory, blockDirectory, c.addFinalBlock), simplex.ScanVoteLog(directory, c.addBlock, c.addCertificate))
 		if tailErr != nil { // A scan skips a torn record, so this one was written whole.
@@ -54,7 +59,7 @@ func ReadChain(genesis *rootchain.State, directories []storage.FS) (_ *OfflineCh
 		return c, readErr
 	}
 	if c.Last, err = c.replayChain(); err != nil {
-		return nil, errors.Join(err, readErr)
+		return c, errors.Join(err, readErr)
 	}
 	return c, nil
 }
@@ -137,9 +142,14 @@ func (c *OfflineChain) addFinalBlock(_ uint64, data []byte) error {
 	if err := codec.Decode(encoding, &block); err != nil {
 		return err
 	}
+	c.addProvedBlock(&block)
+	return nil
+}
+
+func (c *OfflineChain) addProvedBlock(block *FinalBlock) {
 	c.addBlock(block.getBlock())
 	c.addProof(block.Proof)
-	return nil
+	c.FinalRoots.AddBlock(c.directoryIndex, block.Proof.Header.GetReference())
 }
 
 func (c *OfflineChain) addTransition(epoch uint64, data []byte) error {
@@ -164,8 +174,7 @@ func (c *OfflineChain) addCheckpoints(directory storage.FS) error {
 	for _, opening := range append(stored.previous, stored.opening, stored.head) {
 		if opening.block != nil {
 			c.states[opening.state.BlockHash] = opening.state
-			c.addBlock(opening.block.getBlock())
-			c.addProof(opening.block.Proof)
+			c.addProvedBlock(opening.block)
 		}
 	}
 	return err
