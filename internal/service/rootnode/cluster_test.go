@@ -121,6 +121,13 @@ func startCluster(t *testing.T, seed uint64) *cluster {
 }
 
 func startClusterOf(t *testing.T, seed uint64, network *rootchaintest.Network) *cluster {
+	c := newCluster(t, seed, network)
+	c.startValidators(c.validators...)
+	c.waitUntilSynced(10 * time.Second)
+	return c
+}
+
+func newCluster(t *testing.T, seed uint64, network *rootchaintest.Network) *cluster {
 	c := &cluster{
 		Network: network, t: t, world: hosttest.NewWorld(seed),
 		updates:     map[protocol.RootHeight]*rootchain.Update{},
@@ -136,8 +143,6 @@ func startClusterOf(t *testing.T, seed uint64, network *rootchaintest.Network) *
 		}
 	}
 	c.world.SetOutboundOnly(outboundOnly)
-	c.startValidators(c.validators...)
-	c.waitUntilSynced(10 * time.Second)
 	return c
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/rootengine"
@@ -131,4 +132,14 @@ func TestMemberVotesAgainAfterAClockGap(t *testing.T) {
 	c.waitUntilSynced(2 * time.Second)
 	c.waitUntil("both take part again", 3*protocol.RootRunLength*testRound, func() bool { return !paused[0].last.IsAbstaining && !paused[1].last.IsAbstaining })
 	require.False(t, paused[0].node.HasLostVotes())
+}
+
+func TestLongRoundIsNoClockGap(t *testing.T) {
+	t.Parallel()
+	const validatorCount, round = 4, rootengine.MaxClockGap + time.Second
+	parameters := protocol.DefaultParameters(validatorCount, 1, time.Hour)
+	parameters.RootInterval, parameters.RootTimeout, parameters.LeaderTimeout = round, 4*round, 8*round
+	c := newCluster(t, 1, rootchaintest.NewNetwork(1, validatorCount, parameters))
+	c.startValidators(c.validators...)
+	c.waitUntilSynced(20 * round)
 }
