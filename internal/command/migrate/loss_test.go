@@ -54,6 +54,12 @@ func TestMoveThatWouldLoseAConfirmedPaymentStops(t *testing.T) {
 	}
 }
 
+func TestExportOfTwoChainsOfAnOldFormatStops(t *testing.T) {
+	t.Parallel()
+	_, err := migrate.WriteExport(t.Context(), newExportRequest(t, extractCluster(t, "format-3-fork"), migrate.Overrides{AcceptsLostPayments: true}))
+	require.ErrorIs(t, err, export.ErrTwoChains)
+}
+
 func TestExportOfFormat1WithPrunedOutcomesStopsOnce(t *testing.T) {
 	t.Parallel()
 	request := newExportRequest(t, extractCluster(t, "first-epoch"), migrate.Overrides{})

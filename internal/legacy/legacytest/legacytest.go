@@ -14,6 +14,8 @@
 // Format 3 has the same four, with the replicas of the payer's index. "format-3-continued" follows "format-2-load", and has
 // the default records of an interrupted payment and payout. "format-3-rules" has reused ids, deferred account prices and a
 // completed slot move, and lists their outcomes in outcomes.json. "format-3-carried" follows "first-epoch".
+// "format-3-fork" holds only the genesis and root/ of validators 0 and 1. Validator 0 stayed down while the other four were
+// reverted by 5 s, and settled a payment on a second chain.
 package legacytest
 
 import (
