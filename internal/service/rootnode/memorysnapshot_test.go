@@ -136,7 +136,7 @@ func TestMemberVotesAgainAfterAClockGap(t *testing.T) {
 
 func TestLongRoundIsNoClockGap(t *testing.T) {
 	t.Parallel()
-	const validatorCount, round = 4, rootengine.MaxClockGap + time.Second
+	const validatorCount, round = 4, 2 * rootengine.MaxClockGap
 	parameters := protocol.DefaultParameters(validatorCount, 1, time.Hour)
 	parameters.RootInterval, parameters.RootTimeout, parameters.LeaderTimeout = round, 4*round, 8*round
 	c := newCluster(t, 1, rootchaintest.NewNetwork(1, validatorCount, parameters))
