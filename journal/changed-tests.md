@@ -225,3 +225,6 @@ and seed 3 now has the limit too, so three runs still must meet it. The tester w
 
 The TypeScript feed now refuses the bond address as the Go client does ("the bond address has no feed"). A second model checked the change of
 `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership`: at the measured share of 29.5%, 13 or more of 28 terms have a probability of about 4% (computed).
+
+Three tests changed with [long halts](long-halts.md) and [damaged files](damaged-shard-files.md). The two tests of a day's retention take 24 steps of an hour,
+because one jump is now a halt. `TestUnreadableSnapshotIsKeptUntilItIsReplaced` also damages a chunk. A second model read the changes, and found their limits unchanged.
