@@ -58,9 +58,11 @@ but not its opening block, and both chains draw the same committees. Members the
 |---|---|
 | Sign the opening block's hash | It covers later epochs, even against a faulty holder, but not the epoch of the fork. It changes every proof and both clients, and was not built. |
 | Members ignore certificates that are far ahead | The live chain reaches those views in time. |
-| **The holder exits on a newer final block that is not higher** | It needs no new message type. It closes the tester's case. Within one epoch it loses the race against the holder's own certificates, in 3 of 3 simulated runs (K32). |
+| **The holder exits on a newer final block that is not higher** | It needs no new message type. It closes the tester's case. Within one epoch it loses the race against the holder's own certificates, in 3 of 3 simulated runs and 3 of 3 on real processes (K32). |
 
-A live validator also refuses a transition or checkpoint that is higher but not newer than its head. Before, a long lost chain could replace the live one that way.
+The halt survives restarts, and `migrate` fails on it, because the vote logs keep the certificate. Without those logs, one move on real processes kept the live chain's payment.
+
+A live validator also refuses a transition or checkpoint that is higher but not newer than its head. Without that rule it imported the lost chain's (simulated).
 
 ## What it costs
 
