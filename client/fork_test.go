@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,6 +59,17 @@ func reshuffleUntil(t *testing.T, network *apitest.Network, epoch protocol.Epoch
 // newForkFixture reverts a network to epoch 0.
 func newForkFixture(t *testing.T, shape forkShape) *forkFixture {
 	t.Parallel()
+	for range 5 {
+		if f := drawForkFixture(t, shape); f != nil {
+			return f
+		}
+	}
+	require.FailNow(t, "both chains have drawn an equal root committee in each attempt")
+	return nil
+}
+
+// drawForkFixture returns nil if the chains have an equal root committee after epoch 0, as 1 draw in 70 has.
+func drawForkFixture(t *testing.T, shape forkShape) *forkFixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	f := &forkFixture{fixture: &fixture{t: t, ctx: ctx}}
@@ -118,7 +130,9 @@ func newForkFixture(t *testing.T, shape forkShape) *forkFixture {
 	f.live.Do(func(simulation *querytest.Network) { simulation.Chain.ReplaceBeaconKey() })
 	liveRoots := reshuffleUntil(t, f.live, shape.liveEpoch)
 	for index := range min(len(lostRoots), len(liveRoots)) {
-		require.NotEqual(t, lostRoots[index], liveRoots[index], "root committee of epoch %d", index+1)
+		if slices.Equal(lostRoots[index], liveRoots[index]) {
+			return nil
+		}
 	}
 	time.Sleep(shortMaxAge)
 	return f
