@@ -103,6 +103,7 @@ Time from the last start until every shard commits. The measured runs have 25 va
 
 The 30 s cannot be shared between starts. A restarted member knows nothing of earlier waits, and a collector that told it to skip another could be the faulty one.
 Seed 2270 of `simulate` misses its 60 s for that reason (K30): its root of 4 has one silent member, and I/O errors that were armed before the healing restart two of the others 15 s and 31 s after it.
+In seed 4642, by its trace, a member began its poll late because it waited for its own earlier lease. The others closed the epoch before that poll ended, the next root needed it, and its new poll took 30 s again.
 
 Each validator signs once for each collector and batch, and each requester verifies aggregates of up to all voting keys. That was not measured on a large network.
 The code did not shrink: the files involved have about 1,440 lines, against 1,340. There is one protocol in place of three.
