@@ -228,3 +228,6 @@ The TypeScript feed now refuses the bond address as the Go client does ("the bon
 
 Three tests changed with [long halts](long-halts.md) and [damaged files](damaged-shard-files.md). The two tests of a day's retention take 24 steps of an hour,
 because one jump is now a halt. `TestUnreadableSnapshotIsKeptUntilItIsReplaced` also damages a chunk. A second model read the changes, and found their limits unchanged.
+
+`TestS6PartitionedMembersCannotConfirmAReplayedPrefix` drops the holder's responses instead of the requests to it, with the same seeds and limits.
+The simulator takes a peer whose requests are dropped for disconnected, which the new poll treats differently.

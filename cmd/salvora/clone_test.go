@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,7 +93,10 @@ func TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond(t *testing.T) {
 			configPath, identity := filepath.Join(n.Validators[id].Directory, "config.toml"), n.Genesis.Validators[id].Identity
 			n.awaitEpoch(func(s *rootchain.State) bool { return s.Epoch > 1 })
 			n.runCloneUntilProof(id)
-			status := clitest.RunJSONCommand[operator.Status](t, "validator", "status", "--config", configPath)
+			var status operator.Status
+			for deadline := time.Now().Add(client.DefaultMaxAge); status.Forfeit == 0 && time.Now().Before(deadline); { // A new client's read can be that old.
+				status = clitest.RunJSONCommand[operator.Status](t, "validator", "status", "--config", configPath)
+			}
 			require.Equal(t, []protocol.Amount{testBond, forfeit}, []protocol.Amount{status.Bond, status.Forfeit})
 			clitest.RequireFailure(t, "two conflicting statements", "validator", "join", "--config", configPath)
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -156,7 +157,9 @@ func TestAbsentMemberAddsLittleToTheRestartOfAQuorum(t *testing.T) {
 		return c.world.Elapsed() - startTime
 	}
 	require.Less(t, measureHalt(false), dialTimeout+testRound)
-	require.Less(t, measureHalt(true), dialTimeout+3*testRound)
+	haltDuration := measureHalt(true)
+	require.Less(t, haltDuration, dialTimeout+3*testRound)
+	knownbug.Expect(t, "operator-9", func(t testing.TB) { require.Less(t, haltDuration, 2*time.Second) })
 }
 
 // A restarted member catches up before its abstention ends, so readiness must wait for both.
