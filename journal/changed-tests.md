@@ -231,3 +231,5 @@ because one jump is now a halt. `TestUnreadableSnapshotIsKeptUntilItIsReplaced` 
 
 `TestS6PartitionedMembersCannotConfirmAReplayedPrefix` drops the holder's responses instead of the requests to it, with the same seeds and limits.
 The simulator takes a peer whose requests are dropped for disconnected, which the new poll treats differently.
+
+The dashboard's chart test has a validity of 55 s instead of 90, because of the window. It allows no expiry, so that is stricter.

@@ -93,7 +93,7 @@ func TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond(t *testing.T) {
 			configPath, identity := filepath.Join(n.Validators[id].Directory, "config.toml"), n.Genesis.Validators[id].Identity
 			n.awaitEpoch(func(s *rootchain.State) bool { return s.Epoch > 1 })
 			n.runCloneUntilProof(id)
-			var status operator.Status
+			status := clitest.RunJSONCommand[operator.Status](t, "validator", "status", "--config", configPath)
 			for deadline := time.Now().Add(client.DefaultMaxAge); status.Forfeit == 0 && time.Now().Before(deadline); { // A new client's read can be that old.
 				status = clitest.RunJSONCommand[operator.Status](t, "validator", "status", "--config", configPath)
 			}

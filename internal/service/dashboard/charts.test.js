@@ -110,7 +110,7 @@ test("the charts agree with bench or have a gap, and the balance never goes back
   });
   const rows = Array.from({ length: RATE * LOAD_SECONDS }, (_, row) => `${(row * 1e6) / RATE},${row % PAYEE_INDEX},${PAYEE_INDEX},1\n`);
   writeFileSync(join(network.directory, "trace.csv"), `time_us,from,to,amount\n${rows.join("")}`);
-  const flags = ["--dir", "net", "--trace", "trace.csv", "--history", "history.jsonl", "--validity", "90s"];
+  const flags = ["--dir", "net", "--trace", "trace.csv", "--history", "history.jsonl", "--validity", "55s"];
   const bench = promisify(execFile)(join(network.directory, "salvora"), ["bench", ...flags], { cwd: network.directory, signal: context.signal });
   const pausedSets = [
     validators.filter(({ committee }) => committee === 1).slice(2),

@@ -78,8 +78,9 @@ export class Verifier {
   async verifyAncestralHeaders(connection: Connection, proofs: HeaderProof[], signal?: AbortSignal): Promise<void> {
     let newTip: HeaderProof | undefined;
     for (const proof of proofs) {
-      const { timestampMs, headersRoot } = proof.root.header;
+      const { epoch, timestampMs, headersRoot } = proof.root.header;
       verifyPath(proof.path, proof.leaf, headersRoot);
+      if (epoch < this.light.getCheckpoint().epoch) continue; // However recent it is, its committee proves no tip.
       if (timestampMs > (newTip?.root.header ?? this.tip ?? { timestampMs: 0n }).timestampMs && isWithinAge(timestampMs, RECENT_TIP_MS)) newTip = proof;
     }
     if (newTip) await this.verifyFinality(connection, newTip, signal);
