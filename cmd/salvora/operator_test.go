@@ -177,6 +177,8 @@ func TestOperatorSeesEarningsAndNoStaleHealth(t *testing.T) {
 	f.startValidator(t)
 	readyURL, metricsURL := f.Validators[0].APIURL+"/ready", "http://"+f.config.AdminListenAddress+"/metrics"
 	waitForResponse(t, readyURL, "^ready")
+	// The validator was stopped in epoch 0, and gets no part of a fee until it has a work share.
+	waitForResponse(t, metricsURL, `\nsalvora_epoch [1-9](?s:.*)\nsalvora_validator_work_share_ratio (1|0\.)`)
 	f.requirePayment(t)
 	ledger := apitest.NewClient(t, client.Options{Genesis: f.Genesis})
 	var balance client.Balance
