@@ -7,6 +7,7 @@ import (
 	"math/bits"
 
 	"github.com/klauspost/reedsolomon"
+	"golang.org/x/sys/cpu"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -56,8 +57,10 @@ func (m *Commitment) Code(c *codec.Codec) {
 func (m Commitment) getFragmentSize() int { return (m.Size + m.RequiredCount - 1) / m.RequiredCount }
 
 func (s Shape) newCoder() reedsolomon.Encoder {
+	// The library's own feature detection ignores GODEBUG, which switches off all other AVX-512 code.
 	coder, err := reedsolomon.New(s.RequiredCount, s.FragmentCount-s.RequiredCount,
-		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
+		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false),
+		reedsolomon.WithAVX512(cpu.X86.HasAVX512F))
 	requireSuccess(err)
 	return coder
 }
