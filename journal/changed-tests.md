@@ -233,3 +233,15 @@ because one jump is now a halt. `TestUnreadableSnapshotIsKeptUntilItIsReplaced` 
 The simulator takes a peer whose requests are dropped for disconnected, which the new poll treats differently.
 
 The dashboard's chart test has a validity of 55 s instead of 90, because of the window. It allows no expiry, so that is stricter.
+
+## Confirm, then sign
+
+| Test | Change |
+|---|---|
+| `TestS6PartialResultMustBeFreshAndHaveAnHonestSigner`, `TestS6MemberBelowTheFoundPositionSignsNoPollAsUnblocked` | Their mechanisms are gone. `TestS6UnconfirmedMemberSignsNoPoll` and `TestS6UnconfirmedMemberDoesNotResumeFromItsLog` replace them. |
+| `TestS6LoggedFillerDoesNotShowThatTheChainRuns` | It expects no poll vote, instead of only the blocked one. |
+| `TestS6NextRootCannotSkipTheHeadCheck` | It signed a blocked result with the reverted members' keys. They now run, and it requires that they sign none. |
+| `TestS6EarlyHeadCheckConfirmsNoLaterStart` | It delayed the quorum by dropping poll votes, which no longer delays the head poll. A third of the root now starts late. |
+| `TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes` | It expects a vote for the queued block, instead of no vote. |
+| `TestL7FloodOfHeadMessagesCostsBoundedWork` | A collector of a running chain gets one vote instead of none. The flood of requests lasts ten times as long. |
+| `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | The new start redrew seed 1, which now meets the limit that it was expected to miss (K28). |

@@ -1,5 +1,7 @@
 # One signed head poll before a halted root resumes
 
+[Confirm, then sign](confirm-then-sign.md) has since changed the order of the polls and the content of a vote.
+
 ## The problem
 
 A root quorum that is reverted to disk snapshots has complete-looking logs. It resumes from them, and finalizes a second chain (K1, operator-19).
@@ -111,7 +113,4 @@ The code did not shrink: the files involved have about 1,440 lines, against 1,34
 ## What remains
 
 - A holder that joined later needs one of a validator's 8 connections for unknown keys, which anybody can occupy, or an entry in `bootstrap_urls`. It gets 2 s and not 30, because anybody could cause the longer wait.
-- While views advance, no position can be signed, so `positionSearch` applies `peerWait` without the two thirds. With them, outbound-only validators and a fifth that signs no poll could keep restarted members out for good.
-  It matters only if members kept running without the lost blocks, and a faulty one replays those (K31). A paused holder still prevents that fork. It took a replay of one block in three rounds to reproduce it:
-  at full speed the reverted members pass each queried position before they sign it, so the search ran until the replay had ended.
 - `cluster up` shortens the first poll of a network that it has just created to two rounds, through the hidden flag `--new-network`. An operator who stores that flag in a service loses the timeouts at genesis.

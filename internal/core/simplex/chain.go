@@ -38,6 +38,8 @@ type Application interface {
 	// SyncFinalBlocks makes the final blocks durable, and reports whether it succeeded. Until then, the
 	// vote log keeps their certificates.
 	SyncFinalBlocks() bool
+	// IsHeadConfirmed reports whether the head poll has shown that this validator holds every block that was final at its start (S6).
+	IsHeadConfirmed() bool
 	// ReportConflict passes two unverified statements that signer must not both have signed.
 	ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *SignedStatement)
 }

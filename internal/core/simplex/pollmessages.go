@@ -83,8 +83,7 @@ func (m *PollVote) Code(c *codec.Codec) {
 // GetEpoch returns the epoch of the consensus instance.
 func (m *PollVote) GetEpoch() protocol.Epoch { return m.Subject.Epoch }
 
-// PollResult answers a Query with a quorum's PollVotes. A partial result is not blocked, and has fewer votes, but
-// at least Chain.GetPartialQuorum.
+// PollResult answers a Query with a quorum's PollVotes.
 type PollResult struct {
 	Subject   PollSubject
 	IsBlocked bool

@@ -21,3 +21,11 @@ func (p *Position) Code(c *codec.Codec) {
 func (p Position) IsBefore(other Position) bool {
 	return p.Epoch < other.Epoch || p.Epoch == other.Epoch && p.View < other.View
 }
+
+// Max returns the later of p and other.
+func (p Position) Max(other Position) Position {
+	if p.IsBefore(other) {
+		return other
+	}
+	return p
+}

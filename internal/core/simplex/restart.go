@@ -30,14 +30,12 @@ type Restart struct {
 	voter      *Voter
 	nonce      protocol.Hash
 	polledView protocol.View
-	// confirmedView is the lowest view of a partial result that covers nonce.
-	confirmedView protocol.View
 }
 
 // NewRestart makes voter abstain until a poll covers nonce, which must be unpredictable.
 func NewRestart(voter *Voter, nonce protocol.Hash) *Restart {
 	voter.horizon, voter.isResumed = unknownView, false
-	return &Restart{voter: voter, nonce: nonce, polledView: unknownView, confirmedView: unknownView}
+	return &Restart{voter: voter, nonce: nonce, polledView: unknownView}
 }
 
 // GetQuery returns the request for a poll.
@@ -60,62 +58,42 @@ func (r *Restart) HasPassedHorizon() bool {
 	return r.IsCaughtUp() && (!r.voter.chain.IsMember || !r.voter.IsAbstaining(r.voter.chain.GetAppliedView()))
 }
 
-// VerifyResult reports whether result is valid, covers the nonce, and can still change the voter.
-func (r *Restart) VerifyResult(result *PollResult) (isUsable bool, err error) {
-	chain, subject := r.voter.chain, &result.Subject
-	if r.IsFinished() || r.HasHorizon() && !result.IsBlocked {
-		return false, nil
+// VerifyPoll reports whether result covers nonce and has a quorum's votes.
+func (c *Chain) VerifyPoll(result *PollResult, nonce protocol.Hash) (isValid bool, err error) {
+	if isCovered := result.Path.Verify(nonce, result.Subject.NonceRoot) == nil; !isCovered {
+		return false, nil // The result is for an earlier nonce.
 	}
-	if isCovered := result.Path.Verify(r.nonce, subject.NonceRoot) == nil; !isCovered {
-		return false, nil // The result is for an earlier process.
-	}
-	if err := chain.verifyQuorum(subject.GetMessage(chain.config.Network, result.IsBlocked), &result.Votes); err != nil {
-		return false, fmt.Errorf("root poll of view %d: %w", subject.View, err)
+	if err := c.verifyQuorum(result.Subject.GetMessage(c.config.Network, result.IsBlocked), &result.Votes); err != nil {
+		return false, fmt.Errorf("root poll of view %d: %w", result.Subject.View, err)
 	}
 	return true, nil
 }
 
 // ImportResult sets the horizon from the first result that covers the nonce.
 //
-// If a quorum is blocked, the other members cannot pass the horizon, so the voter resumes from its log, unless
-// that log may have lost a finalize vote.
+// If a quorum is blocked, the other members cannot pass the horizon, so a confirmed voter resumes from its log.
 func (r *Restart) ImportResult(result *PollResult) error {
-	voter, chain, subject := r.voter, r.voter.chain, &result.Subject
-	if isUsable, err := r.VerifyResult(result); !isUsable {
-		return err
-	}
-	if !r.HasHorizon() {
-		r.polledView, voter.horizon = subject.View, GetRunEnd(subject.View+1)+protocol.RootRunLength
-	}
-	voter.isResumed = result.IsBlocked && !chain.config.HasLostVotes
-	return nil
-}
-
-// GetPartialQuorum returns the number of votes in a partial result. They include an honest member's. While the
-// chain is live, each quorum has that many honest members.
-func (c *Chain) GetPartialQuorum() int { return protocol.CountRootForkSeats(c.Committee.Size()) }
-
-// ImportPartialResult lowers the view from which IsHeadConfirmed holds to that of result. It sets no horizon.
-func (r *Restart) ImportPartialResult(result *PollResult) error {
-	chain, subject := r.voter.chain, &result.Subject
-	if isCovered := result.Path.Verify(r.nonce, subject.NonceRoot) == nil; !isCovered || r.IsHeadConfirmed(subject.View) {
+	canResume := result.IsBlocked && r.IsConfirmed()
+	if r.IsFinished() || r.HasHorizon() && !canResume {
 		return nil
 	}
-	message := subject.GetMessage(chain.config.Network, false)
-	if err := chain.Committee.VerifyCertificate(chain.config.Signer.BLS(), message, &result.Votes, chain.GetPartialQuorum()); err != nil {
-		return fmt.Errorf("partial root poll of view %d: %w", subject.View, err)
+	if isValid, err := r.voter.chain.VerifyPoll(result, r.nonce); !isValid {
+		return err
 	}
-	r.confirmedView = subject.View
+	if view := result.Subject.View; !r.HasHorizon() {
+		r.polledView, r.voter.horizon = view, GetRunEnd(view+1)+protocol.RootRunLength
+	}
+	r.voter.isResumed = canResume
 	return nil
 }
 
-// IsHeadConfirmed reports whether a result, or a partial result for view or a lower one, covers the nonce.
+// IsConfirmed reports whether the log is intact, and the validator holds every block that was final at its start.
 //
-// The log may be a snapshot, and a faulty peer can replay any prefix of the lost chain, so no block shows that the
-// chain runs. A partial result does: its first honest signer had a horizon or an earlier partial result. That signer may
-// hold certificates up to confirmedView, so a lower view stays unconfirmed.
-func (r *Restart) IsHeadConfirmed(view protocol.View) bool {
-	return r.HasHorizon() || r.confirmedView != unknownView && view >= r.confirmedView
+// The log may be a snapshot, and a faulty peer can replay any prefix of the lost chain, so no block shows that by itself. Only
+// a quorum of confirmed members does, or the head poll of all validators.
+func (r *Restart) IsConfirmed() bool {
+	config := r.voter.chain.config
+	return !config.HasLostVotes && (r.IsCaughtUp() || config.Application.IsHeadConfirmed())
 }
 
 // LowerHorizon shortens the abstention by a run once the run of the polled view plus 1 has a finalization above the

@@ -30,7 +30,7 @@ func (m *testMember) restartVoter() *Voter {
 	key := crypto.NewBLSSecretKey([32]byte{})
 	signer := voting.NewSigner(cryptotest.NewFastBLS(), protocol.NetworkID{}, 0, crypto.NewSigningKey([32]byte{}), key)
 	committee := &protocol.Committee{Members: []protocol.ValidatorID{0}, Keys: []crypto.BLSPublicKey{key.Public()}}
-	_, voter := NewInstance(&Config{Signer: signer, Log: log}, &EpochConfig{Committee: committee, Leaders: committee.Members})
+	_, voter := NewInstance(&Config{Signer: signer, Log: log, Application: new(chainFixture)}, &EpochConfig{Committee: committee, Leaders: committee.Members})
 	return voter
 }
 

@@ -58,13 +58,8 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 				}
 				return count
 			}
-			checkRunShare := func(t testing.TB) {
+			if seed < 4 { // About one seed in 30 exceeds the limit, because false delays win extra terms (K28).
 				require.LessOrEqual(t, 100*countTerms(n.colluders), 45*(countTerms(n.colluders)+countTerms(n.honest)))
-			}
-			if seed == 1 { // About one seed in 30 exceeds the limit, because false delays win extra terms.
-				knownbug.Expect(t, "K28", checkRunShare)
-			} else if seed < 4 {
-				checkRunShare(t)
 			}
 			colluderTermCount.Add(countTerms(n.colluders))
 			termCount.Add(countTerms(n.colluders) + countTerms(n.honest))

@@ -93,6 +93,14 @@ func registerHandler[T any, P messagePointer[T]](loop Host, decode func([]byte, 
 	})
 }
 
+// DrawNonce returns an unpredictable value.
+func DrawNonce(loop Host) (nonce protocol.Hash) {
+	for index := range nonce {
+		nonce[index] = byte(loop.Random().Uint32())
+	}
+	return nonce
+}
+
 // Repeat runs callback every interval until stop is called.
 func Repeat(loop Host, interval time.Duration, callback func()) (stop func()) {
 	var cancel, tick func()

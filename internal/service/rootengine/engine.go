@@ -49,12 +49,6 @@ type Application interface {
 	IsIdle(block *protocol.RootBlock) bool
 	// HasDuplicate reports whether another process may be running with this validator's keys.
 	HasDuplicate() bool
-	// ConfirmHead polls all validators for a block after limit, the polled view, or after a member's highest notarized one.
-	// onResult receives true once none can have one, or false if limit is outdated. A later call replaces onResult.
-	ConfirmHead(limit simplex.Position, onResult func(isConfirmed bool))
-	// FindLatestPosition asks the validators for later blocks, also while views advance. onResult receives the
-	// highest proved position. A later call replaces an open one.
-	FindLatestPosition(onResult func(simplex.Position))
 	// ReportMissingVote reports that a certificate holds a vote of this validator that its log lacks.
 	ReportMissingVote()
 	// ReportClockGap reports a gap over MaxClockGap, after which no earlier answer of a peer counts.
@@ -86,6 +80,7 @@ type environment struct {
 	voteRefillTime time.Duration
 	// stepTime is the wall clock's at the latest checkClockGap.
 	stepTime protocol.Timestamp
+	probe    quorumProbe
 }
 
 // getRetryInterval returns the retransmission interval. It does not back off, which bounds the time to

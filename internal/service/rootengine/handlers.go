@@ -1,6 +1,7 @@
 package rootengine
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/simplex"
@@ -141,5 +142,5 @@ func (i *instance) handlePoll(from protocol.ValidatorID, request *simplex.Poll) 
 
 func (i *instance) handlePollResult(_ protocol.ValidatorID, result *simplex.PollResult) error {
 	i.postAdvance()
-	return i.recovery.importResult(result, i.postAdvance)
+	return errors.Join(i.probe.importResult(i.chain, result), i.recovery.importResult(result))
 }

@@ -189,9 +189,3 @@ func (p *pacemaker) isBlocked() bool {
 	view := p.chain.GetView()
 	return p.voter.IsAbstaining(view) || view == p.view && p.isTimedOut && p.loop.Elapsed()-p.dueTime >= p.getStallDuration()
 }
-
-// lacksNotarizations reports whether views have advanced only by nullifications for the duration of a run. Faulty members can
-// cause that while the quorum needs them, because restarted members abstain.
-func (p *pacemaker) lacksNotarizations() bool {
-	return p.notarizedView == p.chain.NotarizedView && p.entryTime-p.notarizationTime >= protocol.RootRunLength*p.parameters.RootInterval
-}

@@ -29,8 +29,7 @@ type poll struct {
 	nonces     map[protocol.ValidatorID]protocol.Hash
 	tree       *merkle.Tree
 	// votes is indexed by PollVote.IsBlocked.
-	votes                map[bool]*voting.Collector
-	hasSentPartialResult bool
+	votes map[bool]*voting.Collector
 }
 
 func (p *poller) handleQuery(from protocol.ValidatorID, query *simplex.Query) {
@@ -60,9 +59,8 @@ func (p *poller) updatePoll() {
 		p.open, p.startTime, p.sendTime = p.newPoll(), now, now
 		p.sendPoll(p.chain.Committee.Members...)
 	case p.open != nil && now-p.sendTime >= p.getRetryInterval():
-		p.sendTime, p.open.hasSentPartialResult = now, false
+		p.sendTime = now
 		p.sendPoll(p.chain.Committee.Members...)
-		p.sendPartialResult()
 	}
 }
 
@@ -87,7 +85,7 @@ func (p *poller) sendPoll(members ...protocol.ValidatorID) {
 }
 
 // handleVote sends the result that vote completes. A blocked collector keeps the poll open until a quorum is
-// blocked too, so that fast faulty members cannot prevent that result. Each requester confirms the head before it uses it.
+// blocked too, so that fast faulty members cannot prevent that result.
 func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	open, quorum := p.open, p.chain.GetQuorum()
 	if open == nil || vote.Subject != open.subject {
@@ -97,29 +95,8 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	if collector.Count() >= quorum || !collector.Add(from, vote.Signature) {
 		return
 	}
-	votes, isCertified := collector.Certify(quorum)
-	if isCertified {
+	if votes, isCertified := collector.Certify(quorum); isCertified {
 		p.sendResult(vote.IsBlocked, votes)
-	} else if !vote.IsBlocked {
-		p.sendPartialResult()
-	}
-}
-
-// sendPartialResult confirms the head to the restarted members, whose votes the quorum may need.
-func (p *poller) sendPartialResult() {
-	open := p.open
-	if open.hasSentPartialResult || open.votes[false].Count() >= p.chain.GetQuorum() {
-		return
-	}
-	votes, isCertified := open.votes[false].Certify(p.chain.GetPartialQuorum())
-	if !isCertified {
-		return
-	}
-	open.hasSentPartialResult = true
-	for index, requester := range open.requesters {
-		if p.chain.Committee.HasMember(requester) && !open.votes[false].Has(requester) {
-			p.loop.Send(&simplex.PollResult{Subject: open.subject, Votes: *votes, Path: open.tree.Prove(index)}, requester)
-		}
 	}
 }
 

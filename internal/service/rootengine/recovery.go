@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -15,27 +16,13 @@ type recovery struct {
 	// restart is nil if this validator had caught up before the epoch began.
 	restart       *simplex.Restart
 	nextQueryTime time.Duration
-	// queryView is the current view at the latest attempt.
-	queryView protocol.View
-	// isAwaitingHead is true while Application.ConfirmHead holds a blocked result for the current nonce.
-	isAwaitingHead bool
-	// headCheck is nil until a poll vote under the current nonce needs it.
-	headCheck *headCheckResult
-}
-
-// headCheckResult is the outcome of Application.FindLatestPosition.
-type headCheckResult struct {
-	isComplete bool
-	position   simplex.Position
+	// firstView is the current view when the nonce was drawn, and queryView that at the latest attempt.
+	firstView, queryView protocol.View
 }
 
 // resetRestart makes the voter abstain until a poll covers a new nonce.
 func (r *recovery) resetRestart() {
-	var nonce protocol.Hash
-	for index := range nonce {
-		nonce[index] = byte(r.loop.Random().Uint32())
-	}
-	r.restart, r.headCheck, r.isAwaitingHead = simplex.NewRestart(r.voter, nonce), nil, false
+	r.restart, r.firstView = simplex.NewRestart(r.voter, host.DrawNonce(r.loop)), r.chain.GetView()
 }
 
 func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
@@ -57,43 +44,19 @@ func (r *recovery) sendQuery() {
 	if r.restart == nil || r.checkSuspended() || r.restart.IsFinished() || r.loop.Elapsed() < r.nextQueryTime {
 		return
 	}
-	if isStalled := r.queryView == r.chain.GetView(); isStalled && !r.isAwaitingHead {
+	if isStalled := r.queryView == r.chain.GetView(); isStalled {
 		r.loop.Send(r.restart.GetQuery(), r.listCollectors(true)...)
-	} else if !isStalled && !r.hasHorizon() {
+	} else if !r.hasHorizon() {
 		r.loop.Send(r.restart.GetQuery(), r.listLeaders(r.getRun()+1, successorCount)...)
 	}
 	r.queryView, r.nextQueryTime = r.chain.GetView(), r.loop.Elapsed()+r.getRetryInterval()
 }
 
-// importResult holds a blocked result until all validators have been polled for later blocks, because the
-// quorum that signed it may be reverted. onImport runs after such a result.
-func (r *recovery) importResult(result *simplex.PollResult, onImport func()) error {
+func (r *recovery) importResult(result *simplex.PollResult) error {
 	if r.restart == nil || r.checkSuspended() {
 		return nil
 	}
-	if !result.IsBlocked && result.Votes.Signers.Count() < r.chain.GetQuorum() {
-		return r.restart.ImportPartialResult(result)
-	}
-	if !result.IsBlocked {
-		return r.restart.ImportResult(result)
-	}
-	if r.isAwaitingHead {
-		return nil
-	}
-	if isUsable, err := r.restart.VerifyResult(result); !isUsable {
-		return err
-	}
-	restart := r.restart
-	r.isAwaitingHead = true
-	r.application.ConfirmHead(simplex.Position{Epoch: r.chain.Epoch, View: result.Subject.View}, func(isConfirmed bool) {
-		if r.restart != restart {
-			return
-		}
-		if r.isAwaitingHead = false; isConfirmed && !r.isStopped() && !r.checkSuspended() && r.restart.ImportResult(result) == nil {
-			onImport()
-		}
-	})
-	return nil
+	return r.restart.ImportResult(result)
 }
 
 func (r *recovery) lowerHorizon() {
@@ -102,9 +65,9 @@ func (r *recovery) lowerHorizon() {
 	}
 }
 
-// answerPoll signs subject. A blocked vote needs no confirmed head, because each validator checks the head before it uses that result.
+// answerPoll signs subject once this member is confirmed, so no result rests on a reverted log.
 func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.PollSubject) {
-	if r.checkSuspended() {
+	if r.checkSuspended() || r.restart != nil && !r.restart.IsConfirmed() {
 		return
 	}
 	sendVote := func(isBlocked bool) {
@@ -112,30 +75,18 @@ func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.Po
 			r.loop.Send(vote, collector)
 		}
 	}
-	if r.pacemaker.isBlocked() || r.pacemaker.lacksNotarizations() {
+	if r.pacemaker.isBlocked() {
 		sendVote(true)
 	}
-	if r.hasHorizon() || r.checkHead() {
+	if r.hasHorizon() || r.chain.GetView() > r.firstView { // A halted root needs only the blocked vote.
 		sendVote(false)
 	}
 }
 
-// checkHead reports whether a member without a horizon has completed its head check, and has reached the position that it found.
-//
-// The check starts once the views have reached a partial result without a full one. So an ordinary restart costs no check,
-// and a replay to reverted members alone cannot start its timeout. The partial result does not replace the check, because
-// its honest signers may have been partitioned from the lost chain.
-func (r *recovery) checkHead() bool {
-	position := simplex.Position{Epoch: r.chain.Epoch, View: r.chain.GetHighestView()}
-	if !r.restart.IsHeadConfirmed(position.View) {
-		return false
-	}
-	if r.headCheck == nil {
-		check := new(headCheckResult)
-		r.headCheck = check
-		r.application.FindLatestPosition(func(latest simplex.Position) { *check = headCheckResult{true, latest} })
-	}
-	return r.headCheck.isComplete && !position.IsBefore(r.headCheck.position)
+// ObserveConfirmedHead repeats the query at once, which makes each collector repeat the poll that this member could not sign.
+func (e *Engine) ObserveConfirmedHead() {
+	e.instance.recovery.nextQueryTime = 0
+	e.instance.recovery.sendQuery()
 }
 
 func (r *recovery) describeWait() string {

@@ -13,7 +13,6 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -28,9 +27,9 @@ func TestS6MembersThatProgressDoNotAttestToBeingBlocked(t *testing.T) {
 		}
 		return false
 	}
+	restarted.headPollDuration = time.Hour
 	restarted.start()
 	require.True(t, c.RunUntil(func() bool { return restarted.engine.IsCaughtUp() }, 5*time.Second))
-	require.Zero(t, restarted.headCheckCount)
 }
 
 // The faulty fifth keeps the views advancing and signs no poll, so each result needs a vote of the restarted fifth.
@@ -50,6 +49,7 @@ func TestS6RestartedFifthCatchesUpWhileAFifthSignsNoPoll(t *testing.T) {
 				}
 				restarted := c.validators[:2]
 				for _, v := range restarted {
+					v.headPollDuration = 2 * time.Second
 					v.start()
 				}
 				require.True(t, c.RunUntil(func() bool {
@@ -98,6 +98,7 @@ func startClusterWithoutFinality(t *testing.T, minInterval time.Duration, option
 	}
 	for _, v := range c.validators[:2] {
 		v.node.Crash()
+		v.headPollDuration = 2 * time.Second
 	}
 	c.RunFor(4 * time.Second)
 	require.Less(t, c.getHeight(), protocol.RootHeight(haltHeight))
@@ -152,6 +153,7 @@ func TestS6LoggedFillerDoesNotShowThatTheChainRuns(t *testing.T) {
 	c.isBlocked = func(hosttest.Packet) bool { return true }
 	c.RunFor(testTimeout)
 	v := c.validators[2]
+	v.headPollDuration = time.Hour
 	v.start()
 	c.RunFor(3 * testTimeout)
 	require.Equal(t, protocol.RootFiller, v.engine.instance.chain.GetNotarizedHeader().Kind)
@@ -161,7 +163,7 @@ func TestS6LoggedFillerDoesNotShowThatTheChainRuns(t *testing.T) {
 	}
 	i := v.engine.instance
 	i.recovery.answerPoll(3, simplex.PollSubject{Epoch: i.chain.Epoch, View: i.chain.GetHighestView()})
-	require.Equal(t, []bool{true}, blockedFlags)
+	require.Empty(t, blockedFlags)
 }
 
 // The restarted fifth abstains, so the faulty fifth sets the rate of the fillers.
@@ -176,43 +178,49 @@ func TestS6RestartedFifthCatchesUpWhileFillersAreSlow(t *testing.T) {
 	require.True(t, runRestart(1500*time.Millisecond))
 }
 
-func TestS6PartialResultMustBeFreshAndHaveAnHonestSigner(t *testing.T) {
-	const view = 5
-	c, nonce := startCluster(t, clusterOptions{memberCount: 10}), protocol.Hash{1}
-	i := c.validators[9].engine.instance
-	signResult := func(nonce protocol.Hash, signerCount int, isBlocked bool) *simplex.PollResult {
-		tree := merkle.NewTree([]protocol.Hash{nonce})
-		subject := simplex.PollSubject{View: view, NonceRoot: tree.Root()}
-		collector := i.core.InvalidVoters.NewCollector(c.bls, i.chain.Committee, subject.GetMessage(c.network, isBlocked))
-		for _, v := range c.validators[:signerCount] {
-			collector.Add(v.id, v.engine.core.Signer.SignRootPoll(0, view, subject.NonceRoot, isBlocked))
-		}
-		votes, _ := collector.Certify(signerCount)
-		return &simplex.PollResult{Subject: subject, Votes: *votes, Path: tree.Prove(0)}
-	}
-	restart := simplex.NewRestart(i.voter, nonce)
-	require.NoError(t, restart.ImportPartialResult(signResult(protocol.Hash{2}, 4, false)))
-	require.Error(t, restart.ImportPartialResult(signResult(nonce, 3, false)))
-	require.Error(t, restart.ImportPartialResult(signResult(nonce, 4, true)))
-	require.False(t, restart.IsHeadConfirmed(view))
-	require.NoError(t, restart.ImportPartialResult(signResult(nonce, 4, false)))
-	require.True(t, restart.IsHeadConfirmed(view))
-	require.False(t, restart.IsHeadConfirmed(view-1))
-	require.False(t, restart.HasHorizon())
-}
-
-// The restarted members need their own poll votes. Without the later position, they resume within the same 15 s.
-func TestS6MemberBelowTheFoundPositionSignsNoPollAsUnblocked(t *testing.T) {
+// The restarted members need their own poll votes. With a confirmed head, they resume within the same 15 s.
+func TestS6UnconfirmedMemberSignsNoPoll(t *testing.T) {
 	c := startClusterWithFillers(t, 0)
 	for _, v := range c.validators[:2] {
-		v.laterPosition = simplex.Position{Epoch: 1}
-		v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
-			vote, isVote := message.(*simplex.PollVote)
-			require.False(t, isVote && !vote.IsBlocked)
-			v.Host.Send(message, peers...)
-		}
+		v.headPollDuration = time.Hour
+		v.dropMessages(func(message host.Message) bool {
+			require.NotEqual(t, simplex.KindPollVote, message.Kind())
+			return false
+		})
 	}
 	c.startStopped()
 	c.RunFor(15 * time.Second)
-	require.Equal(t, 1, c.validators[0].headCheckCount)
+	require.False(t, c.validators[0].engine.instance.recovery.hasHorizon())
+}
+
+// The other members are a quorum that is blocked, because it gets no vote through.
+func TestS6UnconfirmedMemberDoesNotResumeFromItsLog(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	c.requireProgress(4, 6*time.Second)
+	c.isBlocked = func(packet hosttest.Packet) bool {
+		return packet.Kind == simplex.KindVote || packet.Kind == simplex.KindStatus
+	}
+	v := c.validators[0]
+	v.headPollDuration = 10 * time.Second
+	v.start()
+	c.RunFor(9 * time.Second)
+	i := v.engine.instance
+	require.True(t, i.recovery.hasHorizon())
+	require.False(t, i.voter.PermitsVote(protocol.RootNullify, i.chain.GetView()))
+	c.RunFor(3 * time.Second)
+	require.True(t, i.voter.PermitsVote(protocol.RootNullify, i.chain.GetView()))
+}
+
+func TestQuorumProbeFailsOnlyWithoutAQuorumOfPollVotes(t *testing.T) {
+	for silentCount, expected := range map[int]bool{3: false, 4: true} {
+		c, hasFailed := startCluster(t, clusterOptions{memberCount: 10}), false
+		c.requireProgress(4, 6*time.Second)
+		for _, v := range c.validators[:silentCount] {
+			v.dropMessages(func(message host.Message) bool { return message.Kind() == simplex.KindPollVote })
+		}
+		prober := c.validators[9]
+		host.Repeat(prober, testInterval, func() { hasFailed = prober.engine.ProbeQuorum() || hasFailed })
+		c.RunFor(20 * time.Second)
+		require.Equal(t, expected, hasFailed, "%d silent members", silentCount)
+	}
 }

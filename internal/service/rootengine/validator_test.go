@@ -1,7 +1,6 @@
 package rootengine
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -32,12 +31,12 @@ type testValidator struct {
 	// votes holds every statement sent, across restarts.
 	votes map[epochRun][]simplex.Statement
 	// isFaulty exempts the validator's messages from all checks.
-	isFaulty       bool
-	forgedSeed     *crypto.BLSSignature // Goes into each block that the validator builds.
-	isPenalized    bool
-	omitsHeaders   bool
-	headCheckCount int
-	laterPosition  simplex.Position // Unless zero, the result of FindLatestPosition.
+	isFaulty     bool
+	forgedSeed   *crypto.BLSSignature // Goes into each block that the validator builds.
+	isPenalized  bool
+	omitsHeaders bool
+	// headPollDuration is the time from a start until IsHeadConfirmed holds.
+	headPollDuration time.Duration
 	// conflictSigners holds the signers that ReportConflict received.
 	conflictSigners []protocol.ValidatorID
 	// interceptSend replaces Host.Send, and wrapHandler decorates Host.Register.
@@ -195,13 +194,7 @@ func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isId
 
 func (*testValidator) HasDuplicate() bool { return false }
 
-func (*testValidator) ConfirmHead(_ simplex.Position, onResult func(bool)) { onResult(true) }
-
-// FindLatestPosition takes as long as a check with a silent validator.
-func (v *testValidator) FindLatestPosition(onResult func(simplex.Position)) {
-	v.headCheckCount++
-	v.After(8*testInterval, func() { onResult(cmp.Or(v.laterPosition, v.engine.GetNotarizedPosition())) })
-}
+func (v *testValidator) IsHeadConfirmed() bool { return v.Elapsed() >= v.headPollDuration }
 
 func (*testValidator) ReportMissingVote() {}
 func (*testValidator) ReportClockGap()    {}

@@ -136,7 +136,8 @@ func TestHaltedValidatorNamesTheMissingQuorum(t *testing.T) {
 	require.Contains(t, v.wait, "5 of the 7 root members of epoch 0 to vote in view")
 	c.startValidators(v)
 	c.world.RunFor(4 * leaseInterval)
-	require.Contains(t, v.wait, "5 of the 7 root members of epoch 0 to confirm this start")
+	require.Contains(t, v.wait, "over two thirds of the seated validators to confirm root height")
+	require.Contains(t, v.node.engine.DescribeWait(), "5 of the 7 root members of epoch 0 to confirm this start")
 }
 
 func TestLossOfVotesLogsTheRequiredEpoch(t *testing.T) {

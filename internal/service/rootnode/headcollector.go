@@ -1,51 +1,59 @@
 package rootnode
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/protocol"
 )
 
-// requestLifetime is the number of retry intervals after which a request that was not repeated expires.
-const requestLifetime = 8
+const (
+	// requestLifetime is the number of retry intervals after which a request that was not repeated expires.
+	requestLifetime = 8
+	// maxHeadCertificates bounds the positions in a result. The voters of any others are asked again.
+	maxHeadCertificates = 16
+)
 
-// headCollector asks every validator to confirm its position, on behalf of the validators that request it (S6).
+// headCollector asks every validator for its position, on behalf of the validators that request it (S6).
 //
-// The requests of one round share a batch, so a restart of all validators costs a linear number of messages and
+// The requests of one retry interval share a batch, so a restart of all validators costs a linear number of messages and
 // connections. A batch lasts as long as one of its requests, so a peer that changes its nonce delays no other.
 type headCollector struct {
 	*headTracker
 	invalidVoters voting.InvalidVoters
 	requests      map[protocol.ValidatorID]*collectedRequest
 	batches       []*headBatch
-	// ahead holds the validators whose latest answer claimed a later block.
-	ahead     map[protocol.ValidatorID]bool
-	isTicking bool
+	isTicking     bool
 	// dialTime is the time since which some batch has been open.
-	dialTime time.Duration
+	dialTime, nextBatchTime time.Duration
 }
 
 type collectedRequest struct {
-	nonce protocol.Hash
-	// startTime is when the first batch with nonce opened. A later position keeps it.
-	startTime, expiryTime time.Duration
-	batch                 *headBatch // nil until the next tick.
-	leafIndex             int
+	nonce      protocol.Hash
+	expiryTime time.Duration
+	batch      *headBatch // May be nil.
+	leafIndex  int
 }
 
 type headBatch struct {
-	subject   headSubject
 	tree      *merkle.Tree
-	votes     *voting.Collector
 	wait      peerWait
 	queryTime time.Duration
-	// result is nil until wait is over, and lacks the path.
-	result *headResult
+	registry  *protocol.Committee
+	// received holds the votes that no element of collectors has yet. Those for a position that this validator lacks stay there.
+	received   map[protocol.ValidatorID]*headVote
+	collectors map[simplex.Position]*voting.Collector
+	missing    []protocol.ValidatorID // The validators that have no vote in result.
+	result     headResult             // Without the path.
 }
+
+// isPollNeeded is false while a quorum of the root confirms each start, so no peer can make the collectors of a running chain dial everybody.
+func (c *headCollector) isPollNeeded() bool { return c.isHalted() || c.engine.ProbeQuorum() }
 
 func (c *headCollector) handleRequest(from protocol.ValidatorID, message *headRequest) error {
 	if !c.engine.IsStarted() {
@@ -54,11 +62,11 @@ func (c *headCollector) handleRequest(from protocol.ValidatorID, message *headRe
 	if c.subscribePeer(from, message.Position); c.getKnownPosition().IsBefore(message.Position) {
 		c.follower.observeLagHint(from)
 	}
-	if !c.isHalted() || !c.isCollector(c.signer.ID()) {
-		return nil
-	}
 	request := c.requests[from]
 	if request == nil || request.nonce != message.Nonce {
+		if !c.isCollector(c.signer.ID()) || !c.isPollNeeded() { // An open request outlives the collector's epoch.
+			return nil
+		}
 		request = &collectedRequest{nonce: message.Nonce}
 		c.requests[from] = request
 	}
@@ -71,102 +79,125 @@ func (c *headCollector) handleRequest(from protocol.ValidatorID, message *headRe
 }
 
 func (c *headCollector) runTick() {
-	now, position, isHalted := c.loop.Elapsed(), c.getKnownPosition(), c.isHalted()
+	now, isNeeded := c.loop.Elapsed(), c.isPollNeeded()
 	maps.DeleteFunc(c.requests, func(_ protocol.ValidatorID, request *collectedRequest) bool {
-		return !isHalted || now > request.expiryTime
+		return !isNeeded || now > request.expiryTime
 	})
 	var unbatched []*collectedRequest
 	isRequested := map[*headBatch]bool{}
 	for _, id := range slices.Sorted(maps.Keys(c.requests)) {
-		if request := c.requests[id]; request.batch == nil || request.batch.subject.Position != position {
+		if request := c.requests[id]; request.batch == nil {
 			unbatched = append(unbatched, request)
 		} else {
 			isRequested[request.batch] = true
 		}
 	}
-	if len(c.batches) == 0 {
-		c.dialTime = now
+	if c.batches = slices.DeleteFunc(c.batches, func(batch *headBatch) bool { return !isRequested[batch] }); len(c.batches) == 0 {
+		c.dialTime, c.nextBatchTime = now, now
 	}
-	c.batches = slices.DeleteFunc(c.batches, func(batch *headBatch) bool { return !isRequested[batch] })
-	if len(unbatched) > 0 {
+	if len(unbatched) > 0 && now >= c.nextBatchTime {
+		c.nextBatchTime = now + c.getRetryInterval()
 		c.openBatch(unbatched)
 	}
 	for _, batch := range c.batches {
-		if now >= batch.queryTime {
+		if c.updateResult(batch); now >= batch.queryTime {
 			batch.queryTime = now + c.getRetryInterval()
-			c.loop.Send(&headQuery{batch.subject}, slices.Clone(batch.wait.pending)...)
+			c.loop.Send(&headQuery{headSubject{batch.result.NonceRoot, c.engine.GetNotarizedPosition()}}, batch.missing...)
 		}
-		c.updateResult(batch)
 	}
 	if c.isTicking = len(c.requests) > 0; c.isTicking {
 		c.loop.After(c.getRound(), c.runTick)
-	} else {
-		clear(c.ahead)
 	}
 }
 
 func (c *headCollector) openBatch(requests []*collectedRequest) {
-	state, position, batch := c.store.head.state, c.getKnownPosition(), new(headBatch)
+	batch := &headBatch{wait: newPeerWait(c.dialTime, c.loop.Elapsed(), c.getRound(), c.isFirstStart()), received: map[protocol.ValidatorID]*headVote{}}
 	var nonces []protocol.Hash
-	var startTime time.Duration
 	for index, request := range requests {
-		if request.batch == nil {
-			request.startTime = c.loop.Elapsed()
-		}
-		request.batch, request.leafIndex = batch, index
-		nonces, startTime = append(nonces, request.nonce), max(startTime, request.startTime)
+		request.batch, request.leafIndex, nonces = batch, index, append(nonces, request.nonce)
 	}
 	batch.tree = merkle.NewTree(nonces)
-	batch.subject = headSubject{batch.tree.Root(), position}
-	message := state.Network.HeadVoteMessage(batch.subject.NonceRoot, position.Epoch, position.View)
-	batch.votes = c.invalidVoters.NewCollector(c.signer.BLS(), buildRegistryCommittee(state), message)
-	batch.wait = newPeerWait(c.dialTime, startTime, c.getRound(), c.isFirstStart(), listPolledValidators(state))
+	batch.result.NonceRoot = batch.tree.Root()
 	c.batches = append(c.batches, batch)
 }
 
 func (c *headCollector) handleVote(from protocol.ValidatorID, vote *headVote) error {
 	for _, batch := range c.batches {
-		if batch.subject == vote.Subject && batch.votes.Add(from, vote.Signature) {
-			delete(c.ahead, from)
-			if batch.wait.recordAnswer(from); len(batch.wait.pending) == 0 {
-				c.updateResult(batch)
-			}
+		if _, isMissing := slices.BinarySearch(batch.missing, from); !isMissing || batch.result.NonceRoot != vote.Subject.NonceRoot {
+			continue
+		}
+		if c.engine.GetNotarizedPosition().IsBefore(vote.Subject.Position) {
+			c.follower.observeLagHint(from)
+		}
+		isNew := batch.received[from] == nil
+		if batch.received[from] = vote; isNew && len(batch.received) == len(batch.missing) {
+			c.updateResult(batch)
 		}
 	}
 	return nil
 }
 
-// handleReport treats the claim of a later block like silence, until its evidence changes this validator's position.
-func (c *headCollector) handleReport(from protocol.ValidatorID, report *headReport) {
-	if len(c.batches) > 0 && c.getKnownPosition().IsBefore(report.Position) {
-		c.ahead[from] = true
+// aggregateVotes treats the claim of a later block like silence, until this validator holds that block.
+func (c *headCollector) aggregateVotes(batch *headBatch) {
+	state, result := c.store.head.state, &batch.result
+	if batch.registry == nil || batch.registry.Size() != len(state.Validators) {
+		batch.registry, batch.collectors = buildRegistryCommittee(state), map[simplex.Position]*voting.Collector{}
+	} else if len(batch.received) == 0 {
+		return
+	}
+	result.Certificates, result.Ahead = nil, nil
+	for _, id := range slices.Sorted(maps.Keys(batch.received)) {
+		vote, position := batch.received[id], batch.received[id].Subject.Position
+		if c.engine.GetNotarizedPosition().IsBefore(position) {
+			result.Ahead = truncateList(append(result.Ahead, id))
+			continue
+		}
+		if batch.collectors[position] == nil {
+			message := state.Network.HeadVoteMessage(result.NonceRoot, position.Epoch, position.View)
+			batch.collectors[position] = c.invalidVoters.NewCollector(c.signer.BLS(), batch.registry, message)
+		}
+		batch.collectors[position].Add(id, vote.Signature)
+		delete(batch.received, id)
+	}
+	voters := map[protocol.ValidatorID]bool{}
+	for index, position := range slices.SortedFunc(maps.Keys(batch.collectors), func(a, b simplex.Position) int {
+		return cmp.Or(batch.collectors[b].Count()-batch.collectors[a].Count(), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.View, b.View))
+	}) {
+		if index >= maxHeadCertificates {
+			delete(batch.collectors, position)
+		} else if votes, isCertified := batch.collectors[position].Certify(1); isCertified {
+			result.Certificates = append(result.Certificates, headCertificate{position, *votes})
+			addVoters(voters, votes.Signers)
+		}
+	}
+	batch.missing = listMissingVoters(state, voters)
+}
+
+func addVoters(voters map[protocol.ValidatorID]bool, signers protocol.Bitmap) {
+	for id := range 8 * len(signers) {
+		if signers.Has(id) {
+			voters[protocol.ValidatorID(id)] = true
+		}
 	}
 }
 
-// updateResult sends the first result of batch at once. A later one, with more votes, answers repeated requests.
+// updateResult sends the result of batch when the wait ends. All others answer repeated requests.
 func (c *headCollector) updateResult(batch *headBatch) {
-	isFirst := batch.result == nil
-	if isFirst && !batch.wait.isOver(c.loop.Elapsed(), c.isConnected) {
+	if c.aggregateVotes(batch); batch.result.Completion != nil || !batch.wait.isOver(c.loop.Elapsed(), batch.missing, c.isConnected) {
 		return
 	}
-	if votes, isCertified := batch.votes.Certify(1); isCertified {
-		ahead := slices.Sorted(maps.Keys(c.ahead))
-		batch.result = &headResult{Subject: batch.subject, Votes: *votes, Ahead: truncateList(ahead)}
-	}
-	if isFirst {
-		for _, id := range slices.Sorted(maps.Keys(c.requests)) {
-			if c.requests[id].batch == batch {
-				c.sendResult(id)
-			}
+	batch.result.Completion = new(c.getKnownPosition())
+	for _, id := range slices.Sorted(maps.Keys(c.requests)) {
+		if c.requests[id].batch == batch {
+			c.sendResult(id)
 		}
 	}
 }
 
 func (c *headCollector) sendResult(requester protocol.ValidatorID) {
-	request := c.requests[requester]
-	if batch := request.batch; batch != nil && batch.result != nil && batch.subject.Position == c.getKnownPosition() {
-		result := *batch.result
-		result.Path = batch.tree.Prove(request.leafIndex)
+	if request := c.requests[requester]; request.batch != nil && len(request.batch.result.Certificates) > 0 {
+		result := request.batch.result
+		result.Path = request.batch.tree.Prove(request.leafIndex)
 		c.loop.Send(&result, requester)
 	}
 }

@@ -36,7 +36,7 @@ func (r *headRequest) Code(c *codec.Codec) {
 	r.Position.Code(c)
 }
 
-// headQuery asks any validator for a headVote. It gets a headReport if the validator is ahead, or sees the chain run.
+// headQuery asks any validator for a headVote on Position, or on its own if that is later.
 type headQuery struct{ headSubject }
 
 // Kind implements host.Message.
@@ -57,18 +57,35 @@ func (v *headVote) Code(c *codec.Codec) {
 	v.Signature.Code(c)
 }
 
-// headReport has the NonceRoot of a query, and the sender's own, unproved position.
-type headReport struct{ headSubject }
+// headAlert tells a validator without a peer address that a poll is open, so that it dials the collectors.
+type headAlert struct{}
 
 // Kind implements host.Message.
-func (*headReport) Kind() host.Kind { return kindHeadReport }
+func (*headAlert) Kind() host.Kind { return kindHeadAlert }
 
-// headResult ends a collector's wait for the validators.
+// Code implements codec.Value.
+func (*headAlert) Code(*codec.Codec) {}
+
+// headCertificate aggregates the headVotes for one position. Votes has a bit for each validator ID.
+type headCertificate struct {
+	Position simplex.Position
+	Votes    protocol.Certificate
+}
+
+// Code implements codec.Value.
+func (h *headCertificate) Code(c *codec.Codec) {
+	h.Position.Code(c)
+	c.Bytes((*[]byte)(&h.Votes.Signers), (protocol.MaxValidators+7)/8)
+	h.Votes.Signature.Code(c)
+}
+
+// headResult answers a headRequest with the votes so far.
 type headResult struct {
-	Subject headSubject
-	Path    merkle.Path // From the recipient's nonce to Subject.NonceRoot.
-	// Votes has a bit for each validator ID.
-	Votes protocol.Certificate
+	NonceRoot    protocol.Hash
+	Path         merkle.Path // From the recipient's nonce to NonceRoot.
+	Certificates []headCertificate
+	// Completion is nil until the collector's wait for the validators is over, and then its known position at that time.
+	Completion *simplex.Position
 	// Ahead lists some validators that claim a later block. It is unproved, and serves only the operator.
 	Ahead []protocol.ValidatorID
 }
@@ -78,10 +95,10 @@ func (*headResult) Kind() host.Kind { return kindHeadResult }
 
 // Code implements codec.Value.
 func (r *headResult) Code(c *codec.Codec) {
-	r.Subject.Code(c)
+	r.NonceRoot.Code(c)
 	r.Path.Code(c)
-	c.Bytes((*[]byte)(&r.Votes.Signers), (protocol.MaxValidators+7)/8)
-	r.Votes.Signature.Code(c)
+	codec.List(c, &r.Certificates, maxHeadCertificates)
+	codec.Optional(c, &r.Completion)
 	codec.UintList(c, &r.Ahead, maxListedValidators)
 }
 

@@ -77,11 +77,11 @@ func (r *modelRun) canVote(id int) bool {
 }
 
 func (r *modelRun) isWaitOver(now time.Duration, pending []protocol.ValidatorID) bool {
-	wait := newPeerWait(0, 0, testRound, false, pending)
+	wait := newPeerWait(0, 0, testRound, false)
 	if r.rules.hasNoAnswerTimeout {
 		wait.answerDeadline = never
 	}
-	return wait.isOver(now, func(id protocol.ValidatorID) bool {
+	return wait.isOver(now, pending, func(id protocol.ValidatorID) bool {
 		return !r.rules.ignoresConnections && r.roles[id] != roleAbsent && r.roles[id] != roleAbsentHolder
 	})
 }

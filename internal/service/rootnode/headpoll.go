@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -17,16 +16,17 @@ import (
 // maxListedValidators bounds the IDs in a description.
 const maxListedValidators = 16
 
-// headPoller decides that no later block exists, before this validator helps a halted root to resume (S6).
+// headPoller confirms that a restarted member holds every final block, when no quorum of confirmed members can (S6).
 //
 // A reverted disk looks like a power loss, so only another validator can show that the chain has gone further:
 //
 //	requester -headRequest-> collectors -headQuery-> every validator -headVote-> collectors -headResult-> requester
 //
-// A validator that knows of a later block does not vote, and its proof travels the same way. The head is confirmed once:
+// Each validator signs its position, and its vote counts once the requester has reached that position. So the poll ends whether
+// the chain runs, is halted or is replayed. The proof of a later block travels the same way. The head is confirmed once:
 //
 //  1. The votes on a fresh nonce satisfy hasHeadQuorum. They are signed, so this rule trusts no collector and no clock.
-//  2. The peerWait for the collectors is over. An honest one sends its result only after its own peerWait for the validators,
+//  2. The peerWait for the collectors is over. An honest one completes its result only after its own peerWait for the validators,
 //     so a faulty collector cannot omit a holder that an honest one can connect to.
 //  3. No later block is known.
 //
@@ -39,25 +39,23 @@ type headPoller struct {
 	permitFS              storage.FS
 	permit                ResumePermit
 
-	poll *headPoll // nil while none is open.
-	// search is the open search of FindLatestPosition, or nil.
-	search *positionSearch
+	poll        *headPoll // nil while none is open.
+	isConfirmed bool
 }
 
-// headPoll lasts until it confirms the head, or is no longer current.
+// headPoll lasts until it confirms the head, or the validator has caught up.
 type headPoll struct {
-	request headRequest
-	height  protocol.RootHeight // Of the head, when the poll opened.
-	// limit is that of ConfirmHead, and votedPosition the highest of an accepted result.
-	limit, votedPosition simplex.Position
-	wait                 peerWait
-	requestTime          time.Duration
-	// missing holds the validators whose vote no result has proved.
-	missing []protocol.ValidatorID
-	// ahead holds those of them that claim a later block, according to some collector.
-	ahead []protocol.ValidatorID
-	// onResult is nil unless the engine waits.
-	onResult func(isConfirmed bool)
+	nonce       protocol.Hash
+	epoch       protocol.Epoch // Of the keys of voters.
+	requestTime time.Duration
+	// startTime is when the poll opened, and quorumTime when it first had two thirds of the seats. The collectors may have
+	// been absent until then.
+	startTime, quorumTime time.Duration
+	hadQuorum             bool
+	// pending holds the collectors whose result is not complete. A later epoch does not replace them, so no replay restarts the wait.
+	pending []protocol.ValidatorID
+	// voters holds the validators whose vote a result has proved, and ahead those that claim a later block according to some collector.
+	voters, ahead map[protocol.ValidatorID]bool
 }
 
 // newHeadPoller registers all roles of the head poll.
@@ -66,38 +64,24 @@ func newHeadPoller(config *Config, tracker *headTracker, voteLoss *voteLossTrack
 	if config.PermitFS != nil {
 		p.permitFS = config.PermitFS
 	}
-	collector := &headCollector{headTracker: tracker, requests: map[protocol.ValidatorID]*collectedRequest{}, ahead: map[protocol.ValidatorID]bool{}}
+	collector := &headCollector{headTracker: tracker, requests: map[protocol.ValidatorID]*collectedRequest{}}
 	registerHeadVoter(tracker)
 	host.Handle(p.loop, tracker.handleProofRequest)
 	host.Handle(p.loop, tracker.handleProofResponse)
 	host.Handle(p.loop, p.handleResult)
 	host.Handle(p.loop, collector.handleRequest)
-	host.Handle(p.loop, func(from protocol.ValidatorID, vote *headVote) error {
-		p.search.recordAnswer(from, vote.Subject)
-		return collector.handleVote(from, vote)
-	})
-	host.Handle(p.loop, func(from protocol.ValidatorID, report *headReport) error {
-		if p.engine.IsStarted() && p.engine.GetNotarizedPosition().IsBefore(report.Position) {
-			p.follower.observeLagHint(from)
-		}
-		p.search.recordAnswer(from, report.headSubject)
-		collector.handleReport(from, report)
-		return nil
-	})
+	host.Handle(p.loop, collector.handleVote)
+	host.Handle(p.loop, tracker.handleAlert)
 	return p
 }
 
-// ConfirmHead implements rootengine.Application.
-func (p *headPoller) ConfirmHead(limit simplex.Position, onResult func(isConfirmed bool)) {
-	if p.checkPoll(); p.poll == nil {
-		p.openPoll()
-	}
-	p.poll.limit, p.poll.onResult = limit, onResult
-}
+// IsHeadConfirmed implements rootengine.Application.
+func (p *headPoller) IsHeadConfirmed() bool { return p.isConfirmed && !p.lacksBlocks() }
 
 // ReportClockGap implements rootengine.Application. Joiners get the same time to dial as after a start.
 func (p *headPoller) ReportClockGap() {
-	p.startTime, p.poll, p.search = p.loop.Elapsed(), nil, nil
+	p.startTime, p.poll, p.isConfirmed = p.loop.Elapsed(), nil, false
+	p.loop.Post(p.checkPoll)
 }
 
 // hasLostVotes is false for a follower, whose lost votes belong to no running instance.
@@ -119,10 +103,7 @@ func (p *headPoller) needsPermit() bool {
 
 func (p *headPoller) runTick() {
 	p.updateConnections()
-	if p.checkPoll(); p.poll == nil && p.hasLostVotes() && p.isHalted() && !p.hasDuplicate() {
-		p.openPoll()
-	}
-	if p.poll != nil {
+	if p.checkPoll(); p.poll != nil {
 		var err error
 		if p.permit, err = ReadResumePermit(p.permitFS); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			p.loop.Logger().Warn(`cannot read the permit; repeat "salvora validator resume" as the validator's user`, "error", err)
@@ -130,13 +111,11 @@ func (p *headPoller) runTick() {
 	}
 }
 
-func (p *headPoller) openPoll() {
-	now, position := p.loop.Elapsed(), p.engine.GetNotarizedPosition()
-	p.poll = &headPoll{
-		request: headRequest{p.drawNonce(), position}, height: p.store.head.state.Height, missing: listPolledValidators(p.store.head.state),
-		wait: newPeerWait(now, now, p.getRound(), p.isFirstStart(), slices.Clone(p.collectors)),
-	}
-	p.sendRequests(p.poll)
+// needsPoll includes the next root's members, because the first new block may close the epoch.
+func (p *headPoller) needsPoll() bool {
+	state, self := p.store.head.state, p.signer.ID()
+	isMember := state.Assignment.Root.HasMember(self) || state.NextAssignment != nil && state.NextAssignment.Root.HasMember(self)
+	return p.hasLostVotes() && p.isHalted() || isMember && p.voteLoss.IsComplete && !p.isConfirmed && !p.engine.IsCaughtUp()
 }
 
 // sendRequests repeats while poll is open.
@@ -146,7 +125,8 @@ func (p *headPoller) sendRequests(poll *headPoll) {
 	}
 	if now := p.loop.Elapsed(); now >= poll.requestTime {
 		poll.requestTime = now + p.getRetryInterval()
-		p.loop.Send(&poll.request, p.listAllCollectors()...)
+		collectors := slices.Compact(slices.Sorted(slices.Values(slices.Concat(poll.pending, p.listAllCollectors()))))
+		p.loop.Send(&headRequest{poll.nonce, p.engine.GetNotarizedPosition()}, collectors...)
 	}
 	p.loop.After(p.getRound(), func() {
 		p.checkPoll()
@@ -154,98 +134,101 @@ func (p *headPoller) sendRequests(poll *headPoll) {
 	})
 }
 
-// handleResult verifies only the votes that tell this validator something new.
 func (p *headPoller) handleResult(from protocol.ValidatorID, result *headResult) error {
-	poll, subject, state := p.poll, &result.Subject, p.store.head.state
-	if poll == nil || result.Path.Verify(poll.request.Nonce, subject.NonceRoot) != nil {
+	poll := p.poll
+	if poll == nil || result.Path.Verify(poll.nonce, result.NonceRoot) != nil {
 		return nil
 	}
-	// A member votes from its own head. A follower relies only on the limit.
-	if p.engine.GetNotarizedPosition().IsBefore(subject.Position) && (state.Assignment.Root.HasMember(p.signer.ID()) || poll.limit.IsBefore(subject.Position)) {
-		return nil
-	}
-	if hasVoted := func(id protocol.ValidatorID) bool { return result.Votes.Signers.Has(int(id)) }; slices.ContainsFunc(poll.missing, hasVoted) {
-		var keys []crypto.BLSPublicKey
-		for id := range state.Validators {
-			if result.Votes.Signers.Has(id) {
-				keys = append(keys, state.Validators[id].VotingKey)
-			}
-		}
-		if len(keys) < result.Votes.Signers.Count() {
-			p.follower.observeLagHint(from) // The collector has applied a join that this validator has only notarized.
-			return nil
-		}
-		message := state.Network.HeadVoteMessage(subject.NonceRoot, subject.Position.Epoch, subject.Position.View)
-		if err := p.signer.BLS().Verify(keys, message, result.Votes.Signature); err != nil {
-			return fmt.Errorf("head poll of view %d of epoch %d: %w", subject.Position.View, subject.Position.Epoch, err)
-		}
-		if poll.missing = slices.DeleteFunc(poll.missing, hasVoted); poll.votedPosition.IsBefore(subject.Position) {
-			poll.votedPosition = subject.Position
+	for _, certificate := range result.Certificates {
+		if err := p.importVotes(from, result.NonceRoot, &certificate); err != nil {
+			return err
 		}
 	}
 	for _, id := range result.Ahead {
-		if !slices.Contains(poll.ahead, id) && slices.Contains(poll.missing, id) {
-			poll.ahead = append(poll.ahead, id)
+		if int(id) < len(p.store.head.state.Validators) {
+			poll.ahead[id] = true
 		}
 	}
-	if poll.wait.recordAnswer(from); len(poll.missing) == 0 {
-		poll.wait.pending = nil // No collector can have omitted anybody.
+	if result.Completion != nil && !p.engine.GetNotarizedPosition().IsBefore(*result.Completion) {
+		poll.pending = slices.DeleteFunc(poll.pending, func(id protocol.ValidatorID) bool { return id == from })
 	}
 	p.checkPoll()
 	return nil
 }
 
+// importVotes verifies only a certificate that adds a voter.
+func (p *headPoller) importVotes(from protocol.ValidatorID, nonceRoot protocol.Hash, certificate *headCertificate) error {
+	state, position, signers := p.store.head.state, certificate.Position, certificate.Votes.Signers
+	var keys []crypto.BLSPublicKey
+	hasNewVoter := false
+	for id := range state.Validators {
+		if signers.Has(id) {
+			keys, hasNewVoter = append(keys, state.Validators[id].VotingKey), hasNewVoter || !p.poll.voters[protocol.ValidatorID(id)]
+		}
+	}
+	if p.engine.GetNotarizedPosition().IsBefore(position) || len(keys) < signers.Count() {
+		p.follower.observeLagHint(from)
+	} else if hasNewVoter {
+		if err := p.signer.BLS().Verify(keys, state.Network.HeadVoteMessage(nonceRoot, position.Epoch, position.View), certificate.Votes.Signature); err != nil {
+			return fmt.Errorf("head poll of view %d of epoch %d: %w", position.View, position.Epoch, err)
+		}
+		addVoters(p.poll.voters, signers)
+	}
+	return nil
+}
+
 // listMissing omits the validators that the operator has excluded. The collectors still wait for those.
 func (p *headPoller) listMissing() []protocol.ValidatorID {
-	return slices.DeleteFunc(slices.Clone(p.poll.missing), func(id protocol.ValidatorID) bool {
+	return slices.DeleteFunc(listMissingVoters(p.store.head.state, p.poll.voters), func(id protocol.ValidatorID) bool {
 		return p.permit.Height == p.store.head.state.Height && slices.Contains(p.permit.Excluded, id)
 	})
 }
 
-func (p *headPoller) hasQuorum() bool {
+func (p *headPoller) hasQuorum(hasLostVotes bool) bool {
 	isSeated := map[protocol.ValidatorID]bool{}
 	for _, committee := range p.store.head.state.Assignment.Shards {
 		for _, id := range committee.Members {
 			isSeated[id] = true
 		}
 	}
-	return hasHeadQuorum(p.listMissing(), len(isSeated), func(id protocol.ValidatorID) bool { return isSeated[id] }, p.hasLostVotes())
+	return hasHeadQuorum(p.listMissing(), len(isSeated), func(id protocol.ValidatorID) bool { return isSeated[id] }, hasLostVotes)
 }
 
-// isPollCurrent is false after a new final block, because the collectors then drop the request. A poll that lacks only time
-// remains valid, so that a validator which started later than the quorum need not abstain. A notarization ends only the
-// poll of a member without its votes, so faulty members cannot restart the timeouts with one.
-func (p *headPoller) isPollCurrent() bool {
-	if p.hasDuplicate() {
-		return false // A nonce bounds the votes of another process only if it is drawn after that process has stopped.
-	}
-	poll, position := p.poll, p.engine.GetNotarizedPosition()
-	if p.hasLostVotes() || position.Epoch != poll.request.Position.Epoch {
-		return position == poll.request.Position
-	}
-	return p.store.head.state.Height == poll.height || !slices.ContainsFunc(poll.wait.pending, p.isConnected) && p.hasQuorum()
+// isWaitOver needs no collector once every validator has voted, because none can have omitted anybody.
+func (p *headPoller) isWaitOver() bool {
+	wait := newPeerWait(p.poll.startTime, p.poll.quorumTime, p.getRound(), p.isFirstStart())
+	return wait.isOver(p.loop.Elapsed(), p.poll.pending, p.isConnected) || len(listMissingVoters(p.store.head.state, p.poll.voters)) == 0
 }
 
-// checkPoll closes the open poll once it has an outcome.
+// checkPoll opens the poll when it is needed, and closes it once it has an outcome.
 func (p *headPoller) checkPoll() {
-	poll := p.poll
-	if poll == nil {
-		return
-	}
-	if onResult := poll.onResult; onResult != nil && poll.limit.IsBefore(poll.votedPosition) {
-		poll.onResult = nil
-		onResult(false) // The engine returns with a later limit, and the poll keeps its timeouts.
-	}
-	isCurrent := p.isPollCurrent()
-	if isCurrent && (p.lacksBlocks() || p.hasLostVotes() && (p.lacksChain() || p.needsPermit()) ||
-		!poll.wait.isOver(p.loop.Elapsed(), p.isConnected) || !p.hasQuorum()) {
-		return
-	}
-	if p.poll = nil; isCurrent && p.hasLostVotes() {
-		p.voteLoss.endLoss()
-	}
-	if poll.onResult != nil {
-		poll.onResult(isCurrent)
+	now, epoch := p.loop.Elapsed(), p.store.head.state.Epoch
+	switch {
+	case p.hasDuplicate(): // A nonce bounds the votes of another process only if it is drawn after that process has stopped.
+		p.poll, p.isConfirmed = nil, false
+	case !p.needsPoll():
+		p.poll = nil
+	case p.poll == nil:
+		p.poll = &headPoll{
+			nonce: host.DrawNonce(p.loop), epoch: epoch, startTime: now, quorumTime: now, pending: slices.Clone(p.collectors),
+			voters: map[protocol.ValidatorID]bool{}, ahead: map[protocol.ValidatorID]bool{},
+		}
+		p.sendRequests(p.poll)
+	case p.poll.epoch != epoch: // An ID may have passed to a joiner.
+		p.poll.epoch, p.poll.voters = epoch, map[protocol.ValidatorID]bool{}
+	case !p.poll.hadQuorum && !p.hasQuorum(false):
+		if !p.isFirstStart() {
+			p.poll.quorumTime = now
+		}
+	default:
+		p.poll.hadQuorum = true
+		if p.lacksBlocks() || p.hasLostVotes() && (p.lacksChain() || p.needsPermit()) || !p.isWaitOver() || !p.hasQuorum(p.hasLostVotes()) {
+			return
+		}
+		if p.poll, p.isConfirmed = nil, true; p.hasLostVotes() {
+			p.voteLoss.endLoss()
+		}
+		p.engine.ObserveConfirmedHead()
 	}
 }
 
@@ -264,12 +247,12 @@ func (p *headPoller) describeWait() string {
 	case p.hasLostVotes() && p.needsPermit():
 		return fmt.Sprintf(`a peer with a later epoch, because root height %d is in epoch 0 and the epoch marker is lost; `+
 			`if the network never went further, run "salvora validator resume"`, height)
-	case !p.poll.wait.isOver(p.loop.Elapsed(), p.isConnected):
-		return fmt.Sprintf("validators %v to ask every validator for a block above root height %d, for at most %s", p.poll.wait.pending, height, answerTimeout)
+	case !p.isWaitOver() && (p.poll.hadQuorum || p.loop.Elapsed() < p.poll.startTime+dialTimeout):
+		return fmt.Sprintf("validators %v to ask every validator for a block above root height %d, for at most %s", p.poll.pending, height, answerTimeout)
 	}
 	var silent, ahead []protocol.ValidatorID
 	for _, id := range p.listMissing() {
-		if slices.Contains(p.poll.ahead, id) {
+		if p.poll.ahead[id] {
 			ahead = append(ahead, id)
 		} else {
 			silent = append(silent, id)

@@ -32,25 +32,19 @@ func getVoteTime(startTime, now, round time.Duration, isFirstStart bool) time.Du
 }
 
 // peerWait is the rule by which a requester waits for the collectors, and a collector for the validators.
-type peerWait struct {
-	dialDeadline, answerDeadline time.Duration
-	pending                      []protocol.ValidatorID
-}
+type peerWait struct{ dialDeadline, answerDeadline time.Duration }
 
-// newPeerWait takes the time since which peers have been dialed, and the time since which they have been asked.
-func newPeerWait(dialTime, askTime, round time.Duration, isFirstStart bool, peers []protocol.ValidatorID) peerWait {
+// newPeerWait takes the time since which peers have been dialed, and the time from which their answers are due.
+func newPeerWait(dialTime, askTime, round time.Duration, isFirstStart bool) peerWait {
 	if isFirstStart {
-		return peerWait{askTime + firstStartRounds*round, askTime + firstStartRounds*round, peers}
+		return peerWait{askTime + firstStartRounds*round, askTime + firstStartRounds*round}
 	}
-	return peerWait{dialTime + dialTimeout, askTime + answerTimeout, peers}
+	return peerWait{dialTime + dialTimeout, askTime + answerTimeout}
 }
 
-func (w *peerWait) recordAnswer(peer protocol.ValidatorID) {
-	w.pending = slices.DeleteFunc(w.pending, func(id protocol.ValidatorID) bool { return id == peer })
-}
-
-func (w *peerWait) isOver(now time.Duration, isConnected func(protocol.ValidatorID) bool) bool {
-	return len(w.pending) == 0 || now >= w.answerDeadline || now >= w.dialDeadline && !slices.ContainsFunc(w.pending, isConnected)
+// isOver takes the peers that have not answered.
+func (w peerWait) isOver(now time.Duration, pending []protocol.ValidatorID, isConnected func(protocol.ValidatorID) bool) bool {
+	return len(pending) == 0 || now >= w.answerDeadline || now >= w.dialDeadline && !slices.ContainsFunc(pending, isConnected)
 }
 
 // hasHeadQuorum reports whether enough validators have confirmed a head. missing are those that have not.
@@ -70,14 +64,14 @@ func hasHeadQuorum(missing []protocol.ValidatorID, seatCount int, isSeated func(
 	return confirmedCount >= protocol.RootQuorum(seatCount)
 }
 
-// listPolledValidators includes the validators without a seat, because they hold blocks too.
-func listPolledValidators(state *rootchain.State) (validators []protocol.ValidatorID) {
+// listMissingVoters returns the validators that are not in voters. It includes those without a seat, because they hold blocks too.
+func listMissingVoters(state *rootchain.State, voters map[protocol.ValidatorID]bool) (missing []protocol.ValidatorID) {
 	for id := range protocol.ValidatorID(len(state.Validators)) {
-		if !rootchain.IsRevoked(state, id) {
-			validators = append(validators, id)
+		if !voters[id] && !rootchain.IsRevoked(state, id) {
+			missing = append(missing, id)
 		}
 	}
-	return validators
+	return missing
 }
 
 // buildRegistryCommittee gives each validator the seat of its ID.

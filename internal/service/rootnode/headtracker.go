@@ -32,7 +32,9 @@ type headTracker struct {
 	collectors []protocol.ValidatorID // Of the head's epoch.
 	startTime  time.Duration          // Of Node.Start, or of the latest clock gap.
 	headTime   time.Duration          // When the head last changed.
-	laterProof *protocol.RootProof    // The highest that has arrived without its block, or nil.
+	// queryEnd is answerTimeout after a collector's latest query, and alertEnd is dialTimeout after the latest headAlert.
+	queryEnd, alertEnd time.Duration
+	laterProof         *protocol.RootProof // The highest that has arrived without its block, or nil.
 	// subscribers holds the positions of the peers that have asked during this halt, and may rely on the answer.
 	subscribers map[protocol.ValidatorID]simplex.Position
 }
@@ -53,7 +55,7 @@ func (t *headTracker) isStalled() bool {
 	return t.loop.Elapsed()-t.headTime > t.store.head.state.Parameters.RootTimeout
 }
 
-// isHalted is false while this validator follows a running chain, so no peer can make it poll or sign then.
+// isHalted is false while this validator follows a running chain.
 func (t *headTracker) isHalted() bool { return !t.engine.IsCaughtUp() || t.isStalled() }
 
 func (t *headTracker) isConnected(peer protocol.ValidatorID) bool {
@@ -69,13 +71,6 @@ func (t *headTracker) listAllCollectors() []protocol.ValidatorID {
 
 func (t *headTracker) isCollector(id protocol.ValidatorID) bool {
 	return slices.Contains(t.listAllCollectors(), id)
-}
-
-func (t *headTracker) drawNonce() (nonce protocol.Hash) {
-	for index := range nonce {
-		nonce[index] = byte(t.loop.Random().Uint32())
-	}
-	return nonce
 }
 
 // getKnownPosition also counts the epochs of which this validator has only the transitions, its marker, a lookup or a proof.
@@ -110,7 +105,7 @@ func (t *headTracker) updateConnections() {
 	registry, self := t.store.head.state.Validators, t.signer.ID()
 	isDialable := int(self) < len(registry) && registry[self].PeerAddress != "" && (t.peerAddress == "" || t.peerAddress == registry[self].PeerAddress)
 	var collectors []protocol.ValidatorID
-	if t.isStalled() && (!isDialable || t.loop.Elapsed()-t.headTime > answerTimeout) {
+	if t.isStalled() && (!isDialable || t.loop.Elapsed()-t.headTime > answerTimeout) || t.loop.Elapsed() < t.alertEnd {
 		collectors = t.listAllCollectors()
 	}
 	t.loop.KeepConnected(collectorConnectionGroup, collectors)
@@ -192,9 +187,17 @@ func (t *headTracker) handleProofResponse(from protocol.ValidatorID, response *p
 	return nil
 }
 
+func (t *headTracker) handleAlert(protocol.ValidatorID, *headAlert) error {
+	t.alertEnd = t.loop.Elapsed() + dialTimeout
+	return nil
+}
+
 // observeLease asks peer for a later proof, and for blocks unless this validator is already fetching some. An outbound-only
 // holder of a later epoch has other collectors, but it renews its lease at its relays.
 func (t *headTracker) observeLease(peer protocol.ValidatorID) {
+	if registry := t.store.head.state.Validators; t.loop.Elapsed() < t.queryEnd && int(peer) < len(registry) && registry[peer].PeerAddress == "" {
+		t.loop.Send(&headAlert{}, peer)
+	}
 	if !t.engine.IsStarted() || !t.isHalted() {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/merkle"
@@ -37,21 +38,20 @@ func TestS6CollectorCannotForgeOrReplayAVote(t *testing.T) {
 	restored, absent := c.restoreWithoutNonMember()
 	member := restored[slices.IndexFunc(restored, func(v *testValidator) bool { return c.head.Assignment.Root.HasMember(v.id) })]
 	poller, collector := member.node.headPoller, c.listOthers(member, absent)[0]
-	request, later := poller.poll.request, simplex.Position{Epoch: c.head.Epoch + 1}
+	request, later := headRequest{poller.poll.nonce, member.node.engine.GetNotarizedPosition()}, simplex.Position{Epoch: c.head.Epoch + 1}
 	signResult := func(signer protocol.ValidatorID, nonce protocol.Hash, position simplex.Position) *headResult {
 		tree := merkle.NewTree([]protocol.Hash{nonce})
-		result := &headResult{Subject: headSubject{tree.Root(), position}, Path: tree.Prove(0)}
-		result.Votes = protocol.Certificate{Signers: protocol.NewBitmap(64), Signature: c.NewSigner(signer).SignHeadVote(tree.Root(), position.Epoch, position.View)}
-		result.Votes.Signers.Set(int(absent.id))
-		return result
+		votes := protocol.Certificate{Signers: protocol.NewBitmap(64), Signature: c.NewSigner(signer).SignHeadVote(tree.Root(), position.Epoch, position.View)}
+		votes.Signers.Set(int(absent.id))
+		return &headResult{NonceRoot: tree.Root(), Path: tree.Prove(0), Certificates: []headCertificate{{position, votes}}}
 	}
 	valid := signResult(absent.id, request.Nonce, request.Position)
 	lowered := signResult(absent.id, request.Nonce, later)
-	lowered.Subject.Position = request.Position
+	lowered.Certificates[0].Position = request.Position
 	renewed := signResult(absent.id, protocol.Hash{1}, request.Position)
-	renewed.Subject = valid.Subject
+	renewed.NonceRoot = valid.NonceRoot
 	extended := signResult(absent.id, request.Nonce, request.Position)
-	extended.Votes.Signers.Set(testValidatorCount)
+	extended.Certificates[0].Votes.Signers.Set(testValidatorCount)
 	for name, test := range map[string]struct {
 		result   *headResult
 		isForged bool
@@ -75,10 +75,16 @@ func TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	paused, collector := c.findValidator(false), c.findValidator(true)
-	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == paused.id && packet.Kind != kindHeadQuery })
+	var votes []headVote
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		if vote := new(headVote); packet.From == paused.id && packet.Kind == kindHeadVote && codec.Decode(packet.Payload, vote) == nil {
+			votes = append(votes, *vote)
+		}
+		return packet.To == paused.id && packet.Kind != kindHeadQuery
+	})
 	c.world.RunFor(dialTimeout)
 	paused.process.Pause()
-	height, voteCount := paused.last.State.Height, c.world.GetTraffic(paused.id, kindHeadVote).SentMessages
+	height := paused.last.State.Height
 	c.world.SendMessage(collector.id, paused.id, &headQuery{headSubject{Position: paused.node.headPoller.getKnownPosition()}})
 	c.world.RunFor(time.Second)
 	paused.process.Resume()
@@ -86,13 +92,16 @@ func TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes(t *testing.T) {
 	c.replayBlock(height+1, collector, []*testValidator{paused})
 	c.world.RunFor(time.Second)
 	require.Equal(t, height+1, paused.node.store.head.state.Height)
-	require.Equal(t, voteCount, c.world.GetTraffic(paused.id, kindHeadVote).SentMessages)
+	require.Len(t, votes, 1)
+	require.Equal(t, paused.node.store.getHeadPosition(), votes[0].Subject.Position)
 }
 
 // An inbox is fair by sender, so a flood that honest validators pass on would delay their own votes.
 func TestL7FloodOfHeadMessagesCostsBoundedWork(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
+	parameters := protocol.DefaultParameters(testValidatorCount, 2, time.Hour)
+	parameters.RootSize = testRootSize
+	c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, testValidatorCount, parameters))
 	members := c.head.Assignment.Root.Members
 	faulty, target, follower := members[0], members[1], c.findValidator(false).id
 	// countReactions returns the number of messages of kind that target sends in the two rounds after a flood.
@@ -109,8 +118,12 @@ func TestL7FloodOfHeadMessagesCostsBoundedWork(t *testing.T) {
 	}
 	newRequest := func(nonce protocol.Hash) host.Message { return &headRequest{Nonce: nonce} }
 	c.world.RunFor(dialTimeout)
-	require.Zero(t, countReactions(kindHeadVote, faulty, newQuery), "the chain runs")
-	require.Zero(t, countReactions(kindHeadQuery, faulty, newRequest), "the chain runs")
+	voteCount := c.world.GetTraffic(target, kindHeadVote).SentMessages
+	require.Zero(t, countReactions(kindHeadVote, faulty, newQuery)+countReactions(kindHeadVote, follower, newQuery), "the chain runs")
+	for range 10 {
+		require.Zero(t, countReactions(kindHeadQuery, faulty, newRequest), "the chain runs")
+	}
+	require.Equal(t, voteCount+1, c.world.GetTraffic(target, kindHeadVote).SentMessages, "one for the collector")
 	for _, id := range members[4:] {
 		c.crashValidators(c.validators[id])
 	}

@@ -15,6 +15,8 @@ const (
 	maxVotesPerCollector = 8
 	// maxOtherVotes is shared by all other peers. They may be the collectors of an epoch that this validator has not reached.
 	maxOtherVotes = 32
+	// runningVoteRounds is the wait while the chain runs.
+	runningVoteRounds = 4
 )
 
 // headVoter signs head queries at getVoteTime.
@@ -31,27 +33,26 @@ type headVoter struct {
 	otherCount int
 }
 
-// answerQuery reports the position at once if that is ahead of subject, or if canSign is false.
-func (v *headVoter) answerQuery(from protocol.ValidatorID, subject headSubject, canSign bool) {
-	if position := v.getPosition(); !canSign || subject.Position.IsBefore(position) {
-		v.loop.Send(&headReport{headSubject{subject.NonceRoot, position}}, from)
-		return
+// answerQuery signs for only one query of each collector in runningVoteRounds, unless isHalted.
+func (v *headVoter) answerQuery(from protocol.ValidatorID, subject headSubject, isHalted bool) {
+	queued, isOther, delay := v.queued[from], !v.isCollector(from), v.round
+	if !isHalted {
+		delay *= runningVoteRounds
 	}
-	queued, isOther := v.queued[from], !v.isCollector(from)
-	if len(queued) >= maxVotesPerCollector || slices.Contains(queued, subject) || isOther && v.otherCount >= maxOtherVotes {
+	if len(queued) >= maxVotesPerCollector || isOther && v.otherCount >= maxOtherVotes || !isHalted && (isOther || len(queued) > 0) ||
+		slices.ContainsFunc(queued, func(other headSubject) bool { return other.NonceRoot == subject.NonceRoot }) {
 		return
 	}
 	if v.queued[from] = append(queued, subject); isOther {
 		v.otherCount++
 	}
 	now := v.loop.Elapsed()
-	v.loop.After(getVoteTime(v.startTime, now, v.round, v.isFirstStart)-now, func() {
+	v.loop.After(getVoteTime(v.startTime, now, delay, v.isFirstStart)-now, func() {
 		if v.queued[from] = slices.DeleteFunc(v.queued[from], func(other headSubject) bool { return other == subject }); isOther {
 			v.otherCount--
 		}
-		if position := subject.Position; !position.IsBefore(v.getPosition()) {
-			v.loop.Send(&headVote{subject, v.signer.SignHeadVote(subject.NonceRoot, position.Epoch, position.View)}, from)
-		}
+		position := subject.Position.Max(v.getPosition())
+		v.loop.Send(&headVote{headSubject{subject.NonceRoot, position}, v.signer.SignHeadVote(subject.NonceRoot, position.Epoch, position.View)}, from)
 	})
 }
 
@@ -63,7 +64,9 @@ func registerHeadVoter(tracker *headTracker) {
 	host.Handle(tracker.loop, func(from protocol.ValidatorID, query *headQuery) error {
 		if tracker.engine.IsStarted() {
 			voter.startTime, voter.isFirstStart = tracker.startTime, tracker.isFirstStart()
-			tracker.subscribePeer(from, query.Position)
+			if tracker.subscribePeer(from, query.Position); tracker.isCollector(from) {
+				tracker.queryEnd = tracker.loop.Elapsed() + answerTimeout
+			}
 			voter.answerQuery(from, query.headSubject, tracker.isHalted())
 		}
 		return nil

@@ -15,7 +15,7 @@ const (
 	kindSubscribe
 	kindBlockShare
 	kindHeadQuery
-	kindHeadReport
+	kindHeadAlert
 	kindHeadVote
 	kindHeadRequest
 	kindHeadResult

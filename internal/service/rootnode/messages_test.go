@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/service/broadcast"
@@ -42,7 +43,9 @@ func FuzzHeadVote(f *testing.F) {
 }
 
 func FuzzHeadResult(f *testing.F) {
-	codectest.Fuzz(f, &headResult{Votes: protocol.Certificate{Signers: protocol.Bitmap{5}}, Ahead: []protocol.ValidatorID{1}})
+	codectest.Fuzz(f, &headResult{
+		Certificates: []headCertificate{{Votes: protocol.Certificate{Signers: protocol.Bitmap{5}}}}, Completion: new(simplex.Position), Ahead: []protocol.ValidatorID{1},
+	})
 }
 
 func FuzzBlockShare(f *testing.F) {

@@ -148,6 +148,7 @@ func (n *Node) Start() {
 	n.follower.observeProgress()
 	n.importer.isStarted = true
 	n.updateProbes()
+	n.headPoller.checkPoll()
 	host.Repeat(n.loop, leaseInterval, func() {
 		n.returnGuard.checkPause()
 		n.application.renewLease()

@@ -12,7 +12,6 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -74,12 +73,20 @@ func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 		c, holder := revertAllButOneFollower(t, seed, lag)
 		holder.process.Crash()
 		c.world.RunFor(5 * time.Second)
-		c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == simplex.KindPollVote })
-		reverted := c.listOthers(holder)
-		c.startValidators(reverted...)
+		c.startValidators(c.listOthers(holder)...)
+		c.world.RunFor(testRound / 5)
+		sample := c.listOthers(holder)[0].node
+		root, collectors := sample.store.head.state.Assignment.Root, sample.headPoller.collectors
+		others := slices.DeleteFunc(slices.Clone(root.Members), func(id protocol.ValidatorID) bool { return slices.Contains(collectors, id) })
+		var late []*testValidator // The root has no quorum without them.
+		for _, id := range slices.Backward(slices.Concat(collectors, others)) {
+			if id != holder.id && len(late) < protocol.CountRootStallSeats(root.Size()) {
+				late = append(late, c.validators[id])
+				c.validators[id].process.Crash()
+			}
+		}
 		c.world.RunFor(2 * time.Second)
-		root := reverted[0].node.store.head.state.Assignment.Root
-		faulty := c.validators[root.Members[0]]
+		faulty := c.validators[collectors[slices.IndexFunc(collectors, func(id protocol.ValidatorID) bool { return id != holder.id })]]
 		position := faulty.node.engine.GetNotarizedPosition()
 		for range 10 {
 			for _, collector := range faulty.node.headPoller.collectors {
@@ -89,7 +96,7 @@ func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 		}
 		require.Positive(t, c.world.GetTraffic(faulty.id, kindHeadResult).ReceivedMessages)
 		require.Empty(t, c.world.GetHandlerErrors())
-		c.startValidators(holder)
+		c.startValidators(append(late, holder)...)
 		c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 			if packet.From == holder.id && (packet.Kind == KindLeaseRenewal || packet.Kind == simplex.KindQuery) { // Their recipients are faulty too.
 				return hosttest.BlockedLink()
@@ -119,7 +126,7 @@ func TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink(t *testing.
 }
 
 // A quorum of the next root has no seat in the reverted one.
-// A faulty collector gives it a blocked result, and replays the rest of the epoch.
+// A faulty collector polls the reverted root for it, and replays the rest of the epoch.
 func TestS6NextRootCannotSkipTheHeadCheck(t *testing.T) {
 	t.Parallel()
 	const validatorCount = 64
@@ -128,7 +135,7 @@ func TestS6NextRootCannotSkipTheHeadCheck(t *testing.T) {
 	c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, validatorCount, parameters))
 	c.runEpochs(1)
 	c.world.RunFor(1100 * time.Millisecond)
-	root, subject := c.head.Assignment.Root, simplex.PollSubject{Epoch: c.head.Epoch, View: c.updates[c.head.Height].Proof.Header.View + simplex.PollViews}
+	root := c.head.Assignment.Root
 	reverts := map[protocol.ValidatorID]func(){}
 	for _, v := range c.validators {
 		reverts[v.id] = takeSnapshots([]*testValidator{v})
@@ -152,16 +159,15 @@ func TestS6NextRootCannotSkipTheHeadCheck(t *testing.T) {
 
 	faulty := c.validators[root.Members[0]]
 	c.blockPackets(func(packet hosttest.Packet) bool {
-		if query := new(simplex.Query); packet.Kind == simplex.KindQuery && codec.Decode(packet.Payload, query) == nil && query.Epoch == subject.Epoch {
-			tree := merkle.NewTree([]protocol.Hash{query.Nonce})
-			subject.NonceRoot = tree.Root()
-			result := &simplex.PollResult{Subject: subject, IsBlocked: true, Votes: c.Sign(root, subject.GetMessage(c.head.Network, true)), Path: tree.Prove(0)}
-			c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: packet.From, Kind: result.Kind(), Payload: codec.Encode(result)})
-		}
+		require.NotEqual(t, simplex.KindPollVote, packet.Kind, "the reverted root signs no poll")
 		return false
 	})
+	for _, id := range root.Members {
+		c.startValidators(c.validators[id])
+	}
 	c.startValidators(nextMembers...)
 	c.world.RunFor(time.Second)
+	require.Positive(t, c.world.GetTraffic(faulty.id, simplex.KindPoll).ReceivedMessages)
 	c.startValidators(holder)
 	c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		if packet.From == holder.id || packet.To == holder.id {

@@ -9,15 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
 // replayToPartitionedMembers keeps some members running in a partition, so they have a horizon but no lost block. Together
-// with one faulty member, they sign a partial result for a replayed prefix. Only the reverted validators can reach holders.
+// with one faulty member, they sign polls for a replayed prefix. Only the reverted validators can reach holders.
 // It returns the root quorum, which is all that runs of the other validators.
 func (c *cluster) replayToPartitionedMembers(holders []*testValidator, replayInterval time.Duration, onRevert func()) (quorum []*testValidator) {
 	root := c.head.Assignment.Root
@@ -79,7 +79,7 @@ func TestS6PartitionedMembersCannotConfirmAReplayedPrefix(t *testing.T) {
 	}
 }
 
-// slowReplayInterval lets the reverted members answer each other's search between two blocks, so only a holder prolongs it.
+// slowReplayInterval lets the reverted members answer each other's head poll between two blocks, so only a holder prolongs it.
 const slowReplayInterval = 3 * testRound
 
 func TestS6PartitionedMembersWaitForAPausedHolder(t *testing.T) {
@@ -94,8 +94,8 @@ func TestS6PartitionedMembersWaitForAPausedHolder(t *testing.T) {
 	c.waitUntilSynced(30 * time.Second)
 }
 
-// The holders have a third of the seats, and are stopped. The head poll would wait for them.
-func TestPartitionedMembersWaitForTwoThirdsOfAllValidators(t *testing.T) {
+// The holders have a third of the seats, and are stopped.
+func TestS6PartitionedMembersWaitForTwoThirdsOfAllValidators(t *testing.T) {
 	t.Parallel()
 	c, _ := startLargeCluster(t, 0, 30*time.Second)
 	followers := slices.DeleteFunc(c.listOthers(), func(v *testValidator) bool { return c.head.Assignment.Root.HasMember(v.id) })
@@ -106,6 +106,41 @@ func TestPartitionedMembersWaitForTwoThirdsOfAllValidators(t *testing.T) {
 			hasForked = hasForked || update.State.BlockHash != c.updates[update.State.Height].State.BlockHash
 		}
 	})
-	c.world.RunFor(answerTimeout)
-	knownbug.Expect(t, "K31", func(t testing.TB) { require.False(t, hasForked) })
+	c.world.RunFor(2 * answerTimeout)
+	require.False(t, hasForked)
+}
+
+// A fifth votes but signs no poll, so the chain runs, and a restarted fifth needs its own poll votes. The collectors can dial
+// only half of the validators. With isSilent, the faulty fifth also answers no head query.
+func TestL8RestartedFifthCatchesUpWhileAFifthSignsNoPoll(t *testing.T) {
+	t.Parallel()
+	const validatorCount, rootSize = 60, 30
+	for _, epochDuration := range []time.Duration{time.Hour, testEpochDuration} {
+		for isSilent, timeout := range map[bool]time.Duration{false: 12 * time.Second, true: answerTimeout + 12*time.Second} {
+			t.Run(fmt.Sprintf("epochs of %s, silent %t", epochDuration, isSilent), func(t *testing.T) {
+				t.Parallel()
+				parameters := protocol.DefaultParameters(validatorCount, 2, epochDuration)
+				parameters.RootSize = rootSize
+				network := rootchaintest.NewNetwork(1, validatorCount, parameters)
+				for id := range validatorCount / 2 {
+					network.Genesis.Validators[2*id].PeerAddress = ""
+				}
+				c := startClusterOf(t, 1, network)
+				c.world.RunFor(2 * time.Second)
+				members := c.head.Assignment.Root.Members
+				faulty, restarted := members[:rootSize/5], members[rootSize/5:2*rootSize/5]
+				c.blockPackets(func(packet hosttest.Packet) bool {
+					return slices.Contains(faulty, packet.From) && (packet.Kind == simplex.KindPollVote || isSilent && packet.Kind == kindHeadVote)
+				})
+				for _, id := range restarted {
+					c.startValidators(c.validators[id])
+				}
+				height := c.head.Height
+				c.world.RunFor(2 * time.Second)
+				require.Greater(t, c.head.Height, height)
+				require.Zero(t, c.validators[restarted[0]].last.SyncedHeight)
+				c.waitUntilSynced(timeout)
+			})
+		}
+	}
 }
