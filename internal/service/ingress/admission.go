@@ -31,7 +31,6 @@ type admitter struct {
 	prover     *prover
 	forwarders []*forwarder // By shard; nil unless this node holds it.
 
-	jobs             jobQueue
 	verifier         verifier
 	signatureLimiter bounded.CostLimiter[protocol.ValidatorID]
 	nextBatchTime    time.Duration
@@ -117,7 +116,7 @@ func (a *admitter) isLimited(peer protocol.ValidatorID) bool {
 }
 
 func (a *admitter) addJob(owner requester, transfers []*protocol.Transfer, job verificationJob) {
-	a.jobs.Push(jobOwner{owner, getSizeClass(transfers...)}, verificationJob{job.listTransfers, func(invalidIndices []int) {
+	a.verifier.jobs.Push(jobOwner{owner, getSizeClass(transfers...)}, verificationJob{job.listTransfers, func(invalidIndices []int) {
 		a.signatureLimiter.AddCost(owner.peer, time.Duration(len(invalidIndices))*invalidSignatureCost, a.Loop.Elapsed())
 		job.finish(invalidIndices)
 	}}, max(proposer.CountPayments(transfers), 1))
@@ -127,7 +126,7 @@ func (a *admitter) addJob(owner requester, transfers []*protocol.Transfer, job v
 
 // scheduleRemainder repeats until no job waits, because a full batch may leave too few for the next one.
 func (a *admitter) scheduleRemainder() {
-	if a.isScheduled || a.jobs.countDue() == 0 {
+	if a.isScheduled || a.verifier.jobs.GetTotalWeight() == 0 {
 		return
 	}
 	a.isScheduled = true

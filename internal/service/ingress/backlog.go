@@ -2,101 +2,274 @@ package ingress
 
 import (
 	"slices"
+	"time"
 
+	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
 
-// backlog holds a leader's unverified transfers. It serves one payment of each sender and size class in turn, and is
-// fair among the payers of each. The payers are unproven here, so they must not affect another sender's share.
+// minShareDivisor gives the part of a block that a payer may always take, so that many payers together fill it.
+const minShareDivisor = 8
+
+// backlog holds transfers in one arrival-ordered list for each sender. It keeps no index by payer: it ranks the
+// transfers only if it must choose among them, so a leader that keeps up spends nothing on fairness.
+//
+// A flow is the transfers of one payer from one sender. Payers are unproven here, so a sender can name another's payer.
+// That multiplies the payer's ranks by at most the number of senders, and takes nothing from the other sender's share.
 type backlog struct {
-	turns  []*senderQueue // None is empty.
-	weight int            // In payments.
+	senders []*senderQueue // In the order of their turns.
+
+	// The buffers of rankTransfers.
+	payerIndices map[protocol.Address]int32
+	payers       []payerLoad
 }
 
 type senderQueue struct {
-	payerQueue
-	owner     jobOwner
-	skipCount int // The turns that its latest transfer has used in advance.
+	owner     requester
+	items     []queuedTransfer
+	weight    int
+	flowCount int // Set by rankTransfers.
+	cursor    int // Of takeTies.
 }
 
-// getQueue returns the queue of owner, or a new one for pushTransfer.
-func (b *backlog) getQueue(owner jobOwner) *senderQueue {
-	if index := slices.IndexFunc(b.turns, func(source *senderQueue) bool { return source.owner == owner }); index >= 0 {
-		return b.turns[index]
+type queuedTransfer struct {
+	*protocol.Transfer
+	arrivalTime    time.Duration
+	sender, origin protocol.ValidatorID
+	weight         int32
+	// deficit is the weight that other flows were served while this transfer was the first of its own. Without it, a
+	// transfer that outweighs its payer's share of every block would starve.
+	deficit int32
+
+	// Set by rankTransfers. flowWeight is the weight of the flow up to and including this transfer. rank estimates the
+	// same for all flows of its payer, less deficit, and is at least 1.
+	flowWeight, rank int32
+	flowIndex        int32 // Among the flows of its sender, in arrival order.
+	payerIndex       int32
+}
+
+// payerLoad sums the flows of one payer.
+type payerLoad struct {
+	weight, flowCount int32
+	// Of the flow that was counted last.
+	source                *senderQueue
+	flowWeight, flowIndex int32
+}
+
+// getQueue returns the queue of owner, which it adds if necessary.
+func (b *backlog) getQueue(owner requester) *senderQueue {
+	index := slices.IndexFunc(b.senders, func(source *senderQueue) bool { return source.owner == owner })
+	if index < 0 {
+		index, b.senders = len(b.senders), append(b.senders, &senderQueue{owner: owner})
 	}
-	return &senderQueue{owner: owner}
+	return b.senders[index]
 }
 
-func (b *backlog) pushTransfer(source *senderQueue, item queuedTransfer) {
-	if source.GetTotalWeight() == 0 {
-		b.turns = append(b.turns, source)
-	}
-	source.Push(item.Payer, item, item.GetWeight())
-	b.weight += item.GetWeight()
+func (s *senderQueue) pushTransfer(item queuedTransfer) {
+	s.items, s.weight = append(s.items, item), s.weight+int(item.weight)
 }
 
-// popTransfer removes the next transfer of the senders that have a payer for which isEligible returns true.
-// Within a sender it skips the payers for which isSelectable returns false. isEligible must imply isSelectable.
-func (b *backlog) popTransfer(isEligible, isSelectable func(protocol.Address) bool) (item queuedTransfer, found bool) {
-	for remainingCount := len(b.turns); remainingCount > 0; {
-		source := b.turns[0]
-		switch b.turns = append(b.turns[1:], source); {
-		case !source.hasPayer(isEligible):
-			remainingCount--
-		case source.skipCount > 0:
-			source.skipCount--
-			remainingCount = len(b.turns)
-		default:
-			item, _ = source.PopFunc(isSelectable)
-			if source.skipCount = item.GetWeight() - 1; source.GetTotalWeight() == 0 {
-				b.turns = b.turns[:len(b.turns)-1]
-			}
-			b.weight -= item.GetWeight()
-			return item, true
+// deleteFunc calls isDeleted once for each transfer, in order.
+func (s *senderQueue) deleteFunc(isDeleted func(*queuedTransfer) bool) {
+	kept := s.items[:0]
+	for index := range s.items {
+		if item := &s.items[index]; isDeleted(item) {
+			s.weight -= int(item.weight)
+		} else {
+			kept = append(kept, *item)
 		}
 	}
-	return item, false
+	clear(s.items[len(kept):])
+	s.items = kept
 }
 
-// trimToWeight removes transfers until maxWeight payments remain, and passes each to onRemoved. It takes them from the
-// heaviest senders, and of each sender it takes the newest transfers of the heaviest payers.
-func (b *backlog) trimToWeight(maxWeight int, onRemoved func(queuedTransfer, BusyReason)) {
-	if b.weight <= maxWeight {
+func (b *backlog) getWeight() int { return sumWeights(b.senders) }
+
+func sumWeights(senders []*senderQueue) (weight int) {
+	for _, source := range senders {
+		weight += source.weight
+	}
+	return weight
+}
+
+// rankTransfers ranks the transfers of senders, and returns the number of their flows.
+func (b *backlog) rankTransfers(senders []*senderQueue) (flowCount int) {
+	if b.payerIndices == nil {
+		b.payerIndices = make(map[protocol.Address]int32)
+	}
+	clear(b.payerIndices)
+	b.payers = b.payers[:0]
+	for _, source := range senders {
+		b.sumFlows(source)
+		flowCount += source.flowCount
+	}
+	for _, source := range senders {
+		for index := range source.items {
+			item := &source.items[index]
+			payer := &b.payers[item.payerIndex]
+			item.rank = max(min((item.flowWeight-item.deficit)*payer.flowCount, payer.weight), 1)
+		}
+	}
+	return flowCount
+}
+
+func (b *backlog) sumFlows(source *senderQueue) {
+	source.flowCount = 0
+	for index := range source.items {
+		item := &source.items[index]
+		if index > 0 && source.items[index-1].Payer == item.Payer {
+			item.payerIndex = source.items[index-1].payerIndex
+		} else if known, isKnown := b.payerIndices[item.Payer]; isKnown {
+			item.payerIndex = known
+		} else {
+			item.payerIndex, b.payers = int32(len(b.payers)), append(b.payers, payerLoad{})
+			b.payerIndices[item.Payer] = item.payerIndex
+		}
+		payer := &b.payers[item.payerIndex]
+		if payer.source != source {
+			payer.source, payer.flowWeight, payer.flowIndex = source, 0, int32(source.flowCount)
+			payer.flowCount++
+			source.flowCount++
+		}
+		payer.weight += item.weight
+		payer.flowWeight += item.weight
+		item.flowWeight, item.flowIndex = payer.flowWeight, payer.flowIndex
+	}
+}
+
+// selection describes the transfers to take from a backlog.
+type selection struct {
+	maxWeight int // The last transfer may exceed it.
+	// limitsPayers makes a payer take no more of maxWeight than remains free, beside other payers.
+	limitsPayers bool
+	skipped      map[requester]bool
+}
+
+// takeTransfers removes the transfers of the lowest ranks, and appends them to taken. Senders take turns within the
+// last rank. isLimited reports that selection.limitsPayers has left a part of maxWeight unused.
+func (b *backlog) takeTransfers(taken []queuedTransfer, s selection) (_ []queuedTransfer, isLimited bool) {
+	b.senders = slices.DeleteFunc(b.senders, func(source *senderQueue) bool { return source.weight == 0 })
+	senders := slices.DeleteFunc(slices.Clone(b.senders), func(source *senderQueue) bool { return s.skipped[source.owner] })
+	weight := sumWeights(senders)
+	if 2*weight <= s.maxWeight || weight <= s.maxWeight && !s.limitsPayers {
+		for _, source := range senders {
+			taken = append(taken, source.items...)
+			source.items, source.weight = slices.Delete(source.items, 0, len(source.items)), 0
+		}
+		return taken, false
+	}
+	flowCount := b.rankTransfers(senders)
+	level, freeWeight, isLimited := findLevel(senders, s.maxWeight, s.limitsPayers && len(b.payers) > 1)
+	if !isLimited {
+		takeTies(senders, level+1, freeWeight)
+		b.senders = append(b.senders[1:], b.senders[0])
+	}
+	deficit := int32(max(s.maxWeight/flowCount, 1))
+	for _, source := range senders {
+		source.deleteFunc(func(item *queuedTransfer) bool {
+			if item.rank <= level {
+				taken = append(taken, *item)
+			} else if item.flowWeight == item.weight {
+				item.deficit = min(item.deficit+deficit, item.weight)
+			}
+			return item.rank <= level
+		})
+	}
+	return taken, isLimited && sumWeights(senders) > 0
+}
+
+// findLevel returns the highest rank up to which all transfers of senders fit in maxWeight, and the weight that they leave
+// free. It first lowers the ranks above maxWeight to maxWeight+1.
+func findLevel(senders []*senderQueue, maxWeight int, limitsPayers bool) (level int32, freeWeight int, isLimited bool) {
+	weights := make([]int32, maxWeight+2) // By rank.
+	for _, source := range senders {
+		for index := range source.items {
+			item := &source.items[index]
+			item.rank = min(item.rank, int32(maxWeight+1))
+			weights[item.rank] += item.weight
+		}
+	}
+	for freeWeight = maxWeight; int(level) < maxWeight && int(weights[level+1]) <= freeWeight && !isLimited; {
+		level++
+		freeWeight -= int(weights[level])
+		isLimited = limitsPayers && int(level) >= max(freeWeight, maxWeight/minShareDivisor) && maxWeight-freeWeight >= proposer.FullBlockPayments
+	}
+	return level, freeWeight, isLimited
+}
+
+// takeTies gives the rank 0 to transfers of rank, one of each sender in turn, until they use up freeWeight.
+func takeTies(senders []*senderQueue, rank int32, freeWeight int) {
+	for _, source := range senders {
+		source.cursor = 0
+	}
+	for turns := slices.Clone(senders); len(turns) > 0 && freeWeight > 0; {
+		turns = slices.DeleteFunc(turns, func(source *senderQueue) bool {
+			for ; source.cursor < len(source.items) && freeWeight > 0; source.cursor++ {
+				if item := &source.items[source.cursor]; item.rank == rank {
+					item.rank, freeWeight = 0, freeWeight-int(item.weight)
+					return false
+				}
+			}
+			return true
+		})
+	}
+}
+
+// trimTransfers removes transfers until at most maxFlows flows and maxWeight payments remain, and passes each to
+// onRemoved. Only the largest senders lose any: their newest flows, and then the newest transfers of their heaviest ones.
+func (b *backlog) trimTransfers(maxFlows, maxWeight int, onRemoved func(*queuedTransfer, BusyReason)) {
+	if b.getWeight() <= min(maxFlows, maxWeight) {
 		return
 	}
-	var weights []int
-	for _, source := range b.turns {
-		weights = append(weights, source.GetTotalWeight())
-	}
-	share, spareWeight := computeFairShare(weights, maxWeight)
-	b.turns = slices.DeleteFunc(b.turns, func(source *senderQueue) bool {
-		if weight := source.GetTotalWeight(); weight > share {
-			source.trimToWeight(share+spareWeight, onRemoved)
-			spareWeight += share - source.GetTotalWeight()
-			b.weight -= weight - source.GetTotalWeight()
-		}
-		return source.GetTotalWeight() == 0
+	b.rankTransfers(b.senders)
+	b.limitSenders(maxFlows, func(source *senderQueue) int { return source.flowCount }, func(source *senderQueue, limit int) {
+		source.flowCount = limit
+		source.deleteFunc(func(item *queuedTransfer) bool {
+			if int(item.flowIndex) >= limit {
+				onRemoved(item, BusyOverloaded)
+			}
+			return int(item.flowIndex) >= limit
+		})
+	})
+	b.limitSenders(maxWeight, func(source *senderQueue) int { return source.weight }, func(source *senderQueue, limit int) {
+		source.trimToWeight(limit, onRemoved)
 	})
 }
 
-func (s *senderQueue) trimToWeight(maxWeight int, onRemoved func(queuedTransfer, BusyReason)) {
-	var weights []int
-	for item := range s.ListFirstItems() {
-		weights = append(weights, s.GetWeight(item.Payer))
+// limitSenders calls trimSender for each sender whose size exceeds its max-min fair share of capacity.
+func (b *backlog) limitSenders(capacity int, getSize func(*senderQueue) int, trimSender func(source *senderQueue, limit int)) {
+	sizes := make([]int, len(b.senders))
+	for index, source := range b.senders {
+		sizes[index] = getSize(source)
 	}
-	share, spareWeight := computeFairShare(weights, maxWeight)
-	keptWeights := make(map[protocol.Address]int, len(weights))
-	s.DeleteFunc(func(item queuedTransfer) bool {
-		keptWeight := keptWeights[item.Payer]
-		excess := max(keptWeight+item.GetWeight()-share, 0)
+	share, spareSize := computeFairShare(sizes, capacity)
+	for _, source := range b.senders {
+		if getSize(source) <= share {
+			continue
+		}
+		if getSize(source) > share+spareSize {
+			trimSender(source, share+spareSize)
+		}
+		spareSize += share - getSize(source)
+	}
+}
+
+func (s *senderQueue) trimToWeight(maxWeight int, onRemoved func(*queuedTransfer, BusyReason)) {
+	for index := range s.items {
+		s.items[index].rank = s.items[index].flowWeight
+	}
+	level, freeWeight, _ := findLevel([]*senderQueue{s}, maxWeight, false)
+	s.deleteFunc(func(item *queuedTransfer) bool {
 		switch {
-		case keptWeight <= share && excess <= spareWeight:
-			keptWeights[item.Payer], spareWeight = keptWeight+item.GetWeight(), spareWeight-excess
+		case item.rank <= level:
 			return false
-		case keptWeight > 0 || share > 0:
-			onRemoved(item, BusyPayerOverShare)
-		default:
+		case item.rank == level+1 && int(item.weight) <= freeWeight:
+			freeWeight -= int(item.weight)
+			return false
+		case item.flowWeight == item.weight && s.flowCount > maxWeight:
 			onRemoved(item, BusyOverloaded)
+		default:
+			onRemoved(item, BusyPayerOverShare)
 		}
 		return true
 	})
@@ -113,25 +286,4 @@ func computeFairShare(weights []int, capacity int) (share, spareWeight int) {
 		share, capacity = weight, capacity-weight
 	}
 	return share, capacity
-}
-
-// countPayers adds up the payers of the senders that popTransfer would serve.
-func (b *backlog) countPayers(isEligible func(protocol.Address) bool) (count int) {
-	for _, source := range b.turns {
-		if source.hasPayer(isEligible) {
-			count += source.CountOwners()
-		}
-	}
-	return count
-}
-
-func isAnyPayer(protocol.Address) bool { return true }
-
-func (s *senderQueue) hasPayer(isEligible func(protocol.Address) bool) bool {
-	for item := range s.ListFirstItems() {
-		if isEligible(item.Payer) {
-			return true
-		}
-	}
-	return false
 }

@@ -14,8 +14,5 @@ func (s *Service) CountEntries() int {
 	return count
 }
 
-// CountVerified returns the payments that are ready for a block.
-func (q *Queue) CountVerified() int { return q.ready.GetTotalWeight() }
-
 // CountGuarantees returns the number of clients that hold a guarantee.
 func (s *Service) CountGuarantees() int { return s.guarantees.quota.CountOwners() }

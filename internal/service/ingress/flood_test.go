@@ -15,7 +15,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Members blame a leader whose blocks have spare capacity and omit their forwards.
 func TestL3FloodOfUnusableTransfersDisplacesNoForward(t *testing.T) {
 	const senderCount = 20
 	for name, newFlood := range map[string]func(*queueFixture, []*protocol.SigningKey) []*protocol.Transfer{
@@ -36,7 +35,6 @@ func TestL3FloodOfUnusableTransfersDisplacesNoForward(t *testing.T) {
 			f := newQueueFixture(t)
 			payers := f.listPayers(2 * proposer.FullBlockPayments)
 			flood := newFlood(f, payers[1:])
-			f.isBackgroundBlocked = !flood[0].Payments[0].IsDeposit() // Deposits must pass verification to have an effect.
 			for sender := range protocol.ValidatorID(senderCount) {
 				require.NoError(t, f.queue.AddForward(2+sender, &ingress.Forward{Transfers: flood}))
 			}
@@ -81,22 +79,33 @@ func TestBatchesOfTheSameClientNeitherDelayNorDisplaceASingleTransfer(t *testing
 	}
 }
 
-func TestLeaderVerifiesASingleTransferBeforeItsSendersBatches(t *testing.T) {
+func TestLeaderServesASingleTransferBeforeItsSendersBatches(t *testing.T) {
 	f := newQueueFixture(t)
 	payers := f.listPayers(170)
-	f.isBackgroundBlocked = true
 	for batches := range slices.Chunk(newBatches(f.Fixture, payers[1:]), 4) {
 		require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: batches}))
 	}
 	forwarded := f.forwardTransfers(payers[0])
 	require.Subset(t, f.buildBlock(proposer.FullBlockPayments), forwarded)
-	require.LessOrEqual(t, f.queue.CountVerified(), 2*ingress.MaxBatchTransfers)
+	require.LessOrEqual(t, f.signatureCount, 2)
+}
+
+func TestBatchGetsItsTurnBesideFloodsThatFillEveryBlock(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(9)
+	batch := newBatches(f.Fixture, payers[:1])
+	require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: batch}))
+	f.forwardTransfers(slices.Repeat(payers[1:], 1000)...)
+	var included []*protocol.Transfer
+	for range 5 { // Each payer gets 57 payments of a block.
+		included = append(included, f.buildBlock(512)...)
+	}
+	require.Subset(t, included, batch)
 }
 
 func TestUnverifiedBacklogOfOnePayerNeitherDelaysNorRefusesOthers(t *testing.T) {
 	f := newQueueFixture(t)
 	payers := f.listPayers(2)
-	f.isBackgroundBlocked = true
 	f.forwardTransfers(slices.Repeat(payers[:1], 5*f.capacity)...)
 	forwarded := f.forwardTransfers(payers[1])
 	require.Contains(t, f.buildBlock(ingress.MaxBatchTransfers), forwarded[0])
@@ -142,4 +151,11 @@ func TestL6OnePayerFillsBlocksAfterAStall(t *testing.T) {
 	f.World.RunFor(9 * time.Second)
 	f.forwardTransfers(payers[1])
 	require.Len(t, f.buildBlock(1001), 501)
+}
+
+func TestQueueKeepsSomeOfManyBatchesThatEachExceedTheirShare(t *testing.T) {
+	f := newQueueFixture(t)
+	require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: newBatches(f.Fixture, f.listPayers(169))}))
+	f.queue.Flush()
+	require.Equal(t, maxQueuedPayments, f.queue.CountWaiting())
 }

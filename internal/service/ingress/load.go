@@ -44,12 +44,9 @@ func (m *loadMeter) observeHead(height protocol.Height, now time.Duration) {
 func (q *Queue) ReportLoad() protocol.ShardLoad {
 	now := q.config.Loop.Elapsed()
 	var age time.Duration
-	for item := range q.ready.ListFirstItems() {
-		age = max(age, now-item.arrivalTime)
-	}
-	for _, source := range q.unverified.turns {
-		for item := range source.ListFirstItems() {
-			age = max(age, now-item.arrivalTime)
+	for _, source := range q.waiting.senders {
+		if len(source.items) > 0 {
+			age = max(age, now-source.items[0].arrivalTime)
 		}
 	}
 	return protocol.ShardLoad{

@@ -10,38 +10,49 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
 )
 
-const maxQueuedPayments = 2 * protocol.MaxBlockPayments
+const maxQueuedPayments = 1 << 14 // Of a shard without a higher proven rate.
 
 // queueFixture is the Queue of shard 0, on the state before the first block.
 type queueFixture struct {
 	*querytest.Fixture
 	host.Host
-	queue    *ingress.Queue
-	history  proposer.History
-	state    *ledger.State
-	capacity int
-	refusals map[protocol.TransferKey]ingress.BusyReason
+	compute.Direct
+	queue          *ingress.Queue
+	controller     *proposer.Controller
+	history        proposer.History
+	state          *ledger.State
+	capacity       int
+	refusals       map[protocol.TransferKey]ingress.BusyReason
+	signatureCount int // That the queue has verified.
 
-	isBackgroundBlocked bool
-	onReply             func(*ingress.Acknowledgement)
+	onReply func(*ingress.Acknowledgement)
 }
 
 func newQueueFixture(t *testing.T) *queueFixture {
 	f := &queueFixture{Fixture: querytest.NewFixture(t, querytest.Options{AccountCount: 10_000, Bond: 1}), refusals: make(map[protocol.TransferKey]ingress.BusyReason)}
 	f.Host, f.state = f.Member.Loop, f.Shards[0].GetState()
 	f.history.AddBlock(new(protocol.ShardBlock), f.Elapsed())
-	controller := proposer.NewController(&f.Chain.State.Parameters, &f.history, 0, 0)
-	f.capacity = controller.EstimateCapacity(f.Elapsed() + time.Second)
-	f.queue = ingress.NewQueue(ingress.QueueConfig{
-		Loop: f, Controller: controller, GetRoot: func() *rootchain.State { return f.Chain.State }, GetState: func() *ledger.State { return f.state },
-	})
+	f.startTerm(0)
 	return f
+}
+
+// startTerm replaces the queue by that of a leader with the estimated paymentRate.
+func (f *queueFixture) startTerm(paymentRate int) {
+	f.controller = proposer.NewController(&f.Chain.State.Parameters, &f.history, 0, paymentRate)
+	f.capacity = f.controller.EstimateCapacity(f.Elapsed() + 4*f.Chain.State.Parameters.RootInterval)
+	f.queue = ingress.NewQueue(ingress.QueueConfig{Loop: f, Controller: f.controller, GetRoot: func() *rootchain.State { return f.Chain.State }})
+}
+
+func (f *queueFixture) VerifyTransfers(transfers []*protocol.Transfer) []int {
+	f.signatureCount += len(transfers)
+	return f.Direct.VerifyTransfers(transfers)
 }
 
 func (f *queueFixture) Send(message host.Message, _ ...protocol.ValidatorID) {
@@ -52,13 +63,6 @@ func (f *queueFixture) Send(message host.Message, _ ...protocol.ValidatorID) {
 		if f.onReply != nil {
 			f.onReply(acknowledgement)
 		}
-	}
-}
-
-func (f *queueFixture) RunBackground(work, done func()) {
-	if !f.isBackgroundBlocked {
-		work()
-		done()
 	}
 }
 
@@ -75,7 +79,8 @@ func (f *queueFixture) forwardTransfers(payers ...*protocol.SigningKey) (transfe
 }
 
 func (f *queueFixture) buildBlock(maxPayments int) []*protocol.Transfer {
-	execution, exclusions := f.state.Build(f.Chain.State, ledger.Draft{Transfers: f.queue.TakeTransfers(f.state, maxPayments)})
+	draft := ledger.Draft{Transfers: f.queue.TakeTransfers(f.state, maxPayments), TakeReplacements: f.queue.TakeReplacements}
+	execution, exclusions := f.state.Build(f.Chain.State, draft)
 	f.queue.ReturnExclusions(exclusions)
 	f.queue.Flush()
 	f.state = execution.State
@@ -107,8 +112,8 @@ func TestFloodingPayerDelaysNoOtherPayer(t *testing.T) {
 
 func TestQueueRefusesPayersBeyondItsDelayTargetBeforeVerification(t *testing.T) {
 	f := newQueueFixture(t)
-	payers := f.listPayers(ingress.MaxBatchTransfers + f.capacity + 1)
-	f.forwardTransfers(payers[1:]...)
+	payers := f.listPayers(f.capacity + 1)
+	f.forwardTransfers(payers[2:]...)
 	forged := f.NewTransfer(payers[0], f.Payee, 1)
 	forged.Signature[0]++
 	require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: []*protocol.Transfer{forged}}))
@@ -116,6 +121,7 @@ func TestQueueRefusesPayersBeyondItsDelayTargetBeforeVerification(t *testing.T) 
 	require.NoError(t, f.queue.AddForward(2, &ingress.Forward{Transfers: []*protocol.Transfer{f.NewTransfer(payers[0], f.Payee, 1)}}))
 	f.queue.Flush()
 	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{forged.Key(): ingress.BusyOverloaded}, f.refusals)
+	require.Zero(t, f.signatureCount)
 }
 
 func TestL3HeldTransferDoesNotBlockAnotherWithItsID(t *testing.T) {
@@ -130,10 +136,8 @@ func TestL3HeldTransferDoesNotBlockAnotherWithItsID(t *testing.T) {
 	require.True(t, f.queue.HasTransfers())
 }
 
-func TestL6NewLeaderWithSlowVerificationDrainsABacklogInFullBlocks(t *testing.T) {
+func TestL6NewLeaderDrainsABacklogInFullBlocks(t *testing.T) {
 	f := newQueueFixture(t)
-	f.isBackgroundBlocked = true
-	f.forwardTransfers(f.listPayers(ingress.MaxBatchTransfers)...) // This batch never finishes.
 	backlog := f.forwardTransfers(slices.Repeat(f.listPayers(1), 2*f.capacity)...)
 	for expected := range slices.Chunk(backlog, ingress.MaxBatchTransfers) {
 		f.World.RunFor(500 * time.Millisecond)
@@ -156,7 +160,7 @@ func TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond(t *testing.
 	f := newQueueFixture(t)
 	funded, unfunded := f.GetAccount(0, 6000), f.GetAccount(0, 6001)
 	transfers := f.forwardTransfers(unfunded, funded, f.Payer)
-	require.Equal(t, transfers[2:], f.buildBlock(1))
+	require.Equal(t, transfers[2:], f.buildBlock(len(transfers)))
 
 	require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: []*protocol.Transfer{f.NewTransfer(f.Payer, funded, 5)}}))
 	f.World.RunFor(900 * time.Millisecond)
@@ -170,13 +174,10 @@ func TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond(t *testing.
 	require.False(t, f.queue.HasTransfers())
 }
 
-func TestQueueHoldsAtMostTwoFullBlocks(t *testing.T) {
+func TestQueueOfAShardWithoutAProvenRateIsBounded(t *testing.T) {
 	const paymentRate = 10_000
 	f := newQueueFixture(t)
-	f.queue = ingress.NewQueue(ingress.QueueConfig{
-		Loop: f, Controller: proposer.NewController(&f.Chain.State.Parameters, &f.history, 0, paymentRate),
-		GetRoot: func() *rootchain.State { return f.Chain.State }, GetState: func() *ledger.State { return f.state },
-	})
+	f.startTerm(paymentRate)
 	f.forwardTransfers(slices.Repeat(f.listPayers(100), 200)...)
 	require.Equal(t, maxQueuedPayments, f.queue.CountWaiting())
 	require.Len(t, f.refusals, 100*200-maxQueuedPayments)
@@ -227,11 +228,11 @@ func TestStalledQueueIsBoundedForManyPayersAndLargeTransfers(t *testing.T) {
 	}
 }
 
-func TestFloodingPayerGetsHalfOfASlowLeadersBacklog(t *testing.T) {
+func TestFloodingPayerGetsWhatOthersLeaveOfASlowLeadersBacklog(t *testing.T) {
 	f := newQueueFixture(t)
 	f.history.AddBlock(new(protocol.ShardBlock), f.Elapsed()+time.Second/2) // Halves the estimated capacity.
-	admittedCount := ingress.MaxBatchTransfers + 4*f.capacity/2             // One verified batch, and half of the backlog.
 	payers := f.listPayers(100)
+	admittedCount := 4*f.capacity/2 - 2*len(payers[1:])
 	flood := f.forwardTransfers(slices.Repeat(payers[:1], admittedCount+100)...)
 	others := f.forwardTransfers(slices.Repeat(payers[1:], 2)...)
 	require.Len(t, f.refusals, 100)
@@ -240,15 +241,11 @@ func TestFloodingPayerGetsHalfOfASlowLeadersBacklog(t *testing.T) {
 	require.ElementsMatch(t, slices.Concat(others, flood[:256-len(others)]), f.buildBlock(256))
 }
 
-// Each flooding payer has little in one of the largest blocks, so the leader also verifies their transfers for a second one.
 func TestManyFloodingPayersOfAFastLeaderMakeNoOtherPayerBusy(t *testing.T) {
 	const paymentRate, senderCount = 60_000, 4
 	for _, payeeCount := range []int{16, protocol.MaxPayees} {
 		f := newQueueFixture(t)
-		controller := proposer.NewController(&f.Chain.State.Parameters, &f.history, 0, paymentRate)
-		f.queue = ingress.NewQueue(ingress.QueueConfig{
-			Loop: f, Controller: controller, GetRoot: func() *rootchain.State { return f.Chain.State }, GetState: func() *ledger.State { return f.state },
-		})
+		f.startTerm(paymentRate)
 		payers := f.listPayers(101)
 		addPayees := func(transfer *protocol.Transfer) { transfer.Payments = slices.Repeat(transfer.Payments, payeeCount) }
 		for range 6 {
@@ -262,25 +259,38 @@ func TestManyFloodingPayersOfAFastLeaderMakeNoOtherPayerBusy(t *testing.T) {
 				require.Equal(t, ingress.NotBusy, f.refusals[other.Key()], "%d payees", payeeCount)
 				require.LessOrEqual(t, f.queue.CountWaiting(), maxQueuedPayments)
 			}
-			f.buildBlock(controller.GetSizeLimit())
+			f.buildBlock(f.controller.GetSizeLimit())
 		}
 		require.NotEmpty(t, f.refusals)
 	}
 }
 
-// This is why members excuse the refused transfers of a payer that blocks serve (L3).
-func TestHonestLeaderCanRefuseAPayersExcessWithoutAFullBlock(t *testing.T) {
+func TestQueueHoldsTwoSecondsOfTheProvenRate(t *testing.T) {
+	const paymentRate = 16_000
 	f := newQueueFixture(t)
-	payers := f.listPayers(1)
-	for index := uint64(1 << 32); len(payers) <= 100; index++ { // These have no account.
-		if key := protocol.DeriveDevelopmentKey(index); f.state.IsOwner(key.Public()) {
-			payers = append(payers, key)
-		}
+	transfer, interval := f.NewTransfer(f.Payer, f.Payee, 1), 250*time.Millisecond
+	for index := range time.Duration(2 * protocol.MaxPipelineDepth) {
+		block := &protocol.ShardBlock{Header: protocol.ShardHeader{Timestamp: f.Now().Add(index * interval)}}
+		block.Body.Transfers = slices.Repeat([]*protocol.Transfer{transfer}, paymentRate/4)
+		f.history.AddBlock(block, f.Elapsed())
 	}
-	f.isBackgroundBlocked = true // The transfers arrive faster than the leader verifies them.
-	transfers := f.forwardTransfers(slices.Repeat(payers, 200)...)
-	require.Equal(t, ingress.BusyPayerOverShare, f.refusals[transfers[len(transfers)-len(payers)].Key()])
-	for range len(transfers) / ingress.MaxBatchTransfers {
-		require.Less(t, len(f.buildBlock(protocol.MaxBlockPayments)), proposer.FullBlockPayments)
+	f.startTerm(0)
+	for range 40 {
+		require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: slices.Repeat([]*protocol.Transfer{transfer}, 1000)}))
 	}
+	f.queue.Flush()
+	require.InDelta(t, 2*paymentRate, f.queue.CountWaiting(), 100)
+}
+
+func TestForgerLosesItsTransfersAndTheRestOfTheTerm(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(2)
+	forged := f.NewTransfer(payers[0], f.Payee, 1)
+	forged.Signature[0]++
+	forward := &ingress.Forward{Origin: 2, Transfers: append([]*protocol.Transfer{f.NewTransfer(payers[1], f.Payee, 1)}, slices.Repeat([]*protocol.Transfer{forged}, 1000)...)}
+	require.NoError(t, f.queue.AddForward(2, forward))
+	honest := f.forwardTransfers(payers[0])
+	require.Equal(t, honest, f.buildBlock(256))
+	require.False(t, f.queue.HasTransfers())
+	require.ErrorIs(t, f.queue.AddForward(2, forward), protocol.ErrInvalidSignature)
 }

@@ -1,6 +1,7 @@
 package ingress_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -30,7 +31,6 @@ func TestForgedOriginCausesNoRefusalAtAMember(t *testing.T) {
 	stream := f.SubmitTransfers(member, first)
 	f.World.RunFor(50 * time.Millisecond)
 
-	f.isBackgroundBlocked = true
 	var transfers []*protocol.Transfer
 	for _, payer := range slices.DeleteFunc(f.listPayers(f.capacity+2), func(key *protocol.SigningKey) bool { return key.Public() == first.Payer }) {
 		transfers = append(transfers, f.NewTransfer(payer, f.Payee, 1))
@@ -61,41 +61,39 @@ func TestRelayedTransfersDoNotUseTheShareOfTheRelay(t *testing.T) {
 
 func TestMembersThatFillInTurnLeaveAnotherItsShareOfHeldTransfers(t *testing.T) {
 	f := newQueueFixture(t)
-	forwardUnfunded := func(sender protocol.ValidatorID, paymentCount int) *protocol.Transfer {
-		transfer := f.NewTransfer(protocol.DeriveDevelopmentKey(1<<40), f.Payee, 1, func(transfer *protocol.Transfer) {
-			transfer.Payments = slices.Repeat(transfer.Payments, paymentCount)
-		})
-		require.NoError(t, f.queue.AddForward(sender, &ingress.Forward{Transfers: []*protocol.Transfer{transfer}}))
-		f.queue.Flush()
+	forwardUnfunded := func(sender protocol.ValidatorID, transferCount, paymentCount int) (transfer *protocol.Transfer) {
+		for range transferCount {
+			transfer = f.NewTransfer(protocol.DeriveDevelopmentKey(1<<40), f.Payee, 1, func(transfer *protocol.Transfer) {
+				transfer.Payments = slices.Repeat(transfer.Payments, paymentCount)
+			})
+			require.NoError(t, f.queue.AddForward(sender, &ingress.Forward{Transfers: []*protocol.Transfer{transfer}}))
+		}
+		require.Empty(t, f.buildBlock(protocol.MaxBlockPayments))
 		return transfer
 	}
 	for sender := range protocol.ValidatorID(20) {
-		for paymentCount := protocol.MaxPayees; paymentCount > 0; {
-			if f.refusals[forwardUnfunded(sender, paymentCount).Key()] != ingress.NotBusy {
-				paymentCount /= 2
-			}
-		}
+		forwardUnfunded(sender, 32, protocol.MaxPayees)
 	}
-	require.NotContains(t, f.refusals, forwardUnfunded(20, 1).Key())
+	require.NotEmpty(t, f.refusals)
+	require.NotContains(t, f.refusals, forwardUnfunded(20, 1, 100).Key())
 }
 
 func TestMembersThatFillInTurnLeaveAnotherItsShareOfTheQueue(t *testing.T) {
 	f := newQueueFixture(t)
-	f.isBackgroundBlocked = true
 	template, payerCount := f.NewTransfer(f.Payer, f.Payee, 1), uint64(0)
-	isQueued := func(sender protocol.ValidatorID, paymentCount int) bool {
-		transfer, waitingCount := new(*template), f.queue.CountWaiting()
-		payerCount++
-		transfer.Payer, transfer.Payments = protocol.DeriveDevelopmentKey(payerCount).Public(), slices.Repeat(template.Payments, paymentCount)
-		require.NoError(t, f.queue.AddForward(sender, &ingress.Forward{Transfers: []*protocol.Transfer{transfer}}))
-		return f.queue.CountWaiting() > waitingCount
+	forwardFromNewPayers := func(sender protocol.ValidatorID, transferCount, paymentCount int) (transfer *protocol.Transfer) {
+		for range transferCount {
+			transfer, payerCount = new(*template), payerCount+1
+			transfer.Payments = slices.Repeat(template.Payments, paymentCount)
+			binary.BigEndian.PutUint64(transfer.Payer[:], payerCount)
+			require.NoError(t, f.queue.AddForward(sender, &ingress.Forward{Transfers: []*protocol.Transfer{transfer}}))
+		}
+		f.queue.Flush()
+		return transfer
 	}
 	for sender := range protocol.ValidatorID(20) {
-		for paymentCount := protocol.MaxPayees; paymentCount > 0; {
-			if !isQueued(sender, paymentCount) {
-				paymentCount /= 2
-			}
-		}
+		forwardFromNewPayers(sender, 1200, protocol.MaxPayees)
+		require.Contains(t, f.refusals, forwardFromNewPayers(sender, 2*f.capacity, 1).Key())
 	}
-	require.True(t, isQueued(20, 100))
+	require.NotContains(t, f.refusals, forwardFromNewPayers(20, 1, 100).Key())
 }

@@ -7,63 +7,34 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/ledger"
-	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
-	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestL4ReplacementsSkipTheBacklogOfAPayerInTheBlock(t *testing.T) {
-	for name, isBackgroundBlocked := range map[string]bool{"other payers are verified": false, "other payers are unverified": true} {
-		t.Run(name, func(t *testing.T) {
-			f := newQueueFixture(t)
-			payers := f.listPayers(100)
-			first := f.NewTransfer(payers[0], f.Payee, 1)
-			var flood []*protocol.Transfer
-			for index := range 8 * ingress.MaxBatchTransfers {
-				body := *first
-				body.Reference = []byte{byte(index), byte(index >> 8)}
-				body.Sign(payers[0])
-				flood = append(flood, &body)
-			}
-			f.isBackgroundBlocked = isBackgroundBlocked
-			for batch := range slices.Chunk(flood, ingress.MaxBatchTransfers) {
-				require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: batch}))
-			}
-			draft := ledger.Draft{Transfers: f.queue.TakeTransfers(f.state, proposer.FullBlockPayments), TakeReplacements: f.queue.TakeReplacements}
-			others := f.forwardTransfers(payers[1:]...)
-			waitingCount := f.queue.CountWaiting()
-
-			execution, _ := f.state.Build(f.Chain.State, draft)
-			require.ElementsMatch(t, others, execution.Block.Body.Transfers[1:])
-			require.Equal(t, waitingCount-len(others), f.queue.CountWaiting(), "Build must take no further body of payers[0]")
-		})
+func TestL4BodiesWithOneIDDelayNoOtherPayerAndCostAtMostTwoBlocks(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(100)
+	first := f.NewTransfer(payers[0], f.Payee, 1)
+	var flood []*protocol.Transfer
+	for index := range 8 * ingress.MaxBatchTransfers {
+		body := *first
+		body.Reference = []byte{byte(index), byte(index >> 8)}
+		body.Sign(payers[0])
+		flood = append(flood, &body)
 	}
-}
-
-// countingLoop counts the signatures that a Queue verifies.
-type countingLoop struct {
-	*queueFixture
-	compute.Direct
-	signatureCount int
-}
-
-func (l *countingLoop) VerifyTransfers(transfers []*protocol.Transfer) []int {
-	l.signatureCount += len(transfers)
-	return l.Direct.VerifyTransfers(transfers)
+	for batch := range slices.Chunk(flood, ingress.MaxBatchTransfers) {
+		require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: batch}))
+	}
+	others := f.forwardTransfers(payers[1:]...)
+	require.ElementsMatch(t, others, f.buildBlock(proposer.FullBlockPayments)[1:])
+	require.LessOrEqual(t, f.signatureCount, 2*proposer.FullBlockPayments)
 }
 
 func TestL4OneBlockDoesNotVerifyAWholeFloodOfInadmissibleTransfers(t *testing.T) {
 	const batchCount = 8
 	f := newQueueFixture(t)
-	loop, payer := &countingLoop{queueFixture: f}, f.listPayers(1)[0]
-	f.isBackgroundBlocked, f.queue = true, ingress.NewQueue(ingress.QueueConfig{
-		Loop: loop, Controller: proposer.NewController(&f.Chain.State.Parameters, &f.history, 0, 0),
-		GetRoot: func() *rootchain.State { return f.Chain.State }, GetState: func() *ledger.State { return f.state },
-	})
+	payer := f.listPayers(1)[0]
 	for range batchCount {
 		batch := []*protocol.Transfer{f.NewTransfer(payer, f.Payee, 1)}
 		for len(batch) < ingress.MaxBatchTransfers {
@@ -74,6 +45,23 @@ func TestL4OneBlockDoesNotVerifyAWholeFloodOfInadmissibleTransfers(t *testing.T)
 		}
 		require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: batch}))
 	}
-	require.NotEmpty(t, f.queue.TakeTransfers(f.state, proposer.FullBlockPayments))
-	knownbug.Expect(t, "load-7", func(t testing.TB) { require.LessOrEqual(t, loop.signatureCount, 2*ingress.MaxBatchTransfers) })
+	require.NotEmpty(t, f.buildBlock(proposer.FullBlockPayments))
+	require.LessOrEqual(t, f.signatureCount, 2*proposer.FullBlockPayments)
+}
+
+// Keys without an account are free, and each has the lowest rank.
+func TestL4SendersOfUnknownPayersTakeNothingFromABusyPayer(t *testing.T) {
+	const senderCount, blockSize = 20, 512
+	f := newQueueFixture(t)
+	busy := f.forwardTransfers(slices.Repeat(f.listPayers(1), 2*blockSize)...)
+	for sender := range protocol.ValidatorID(senderCount) {
+		var forward ingress.Forward
+		for index := range uint64(100) {
+			forward.Transfers = append(forward.Transfers, f.NewTransfer(protocol.DeriveDevelopmentKey(uint64(sender+1)<<32|index), f.Payee, 1))
+		}
+		require.NoError(t, f.queue.AddForward(2+sender, &forward))
+	}
+	for expected := range slices.Chunk(busy, blockSize) {
+		require.Equal(t, expected, f.buildBlock(blockSize))
+	}
 }

@@ -7,7 +7,7 @@
 // Both hops use the same route: every message is acknowledged, no peer
 // gets more unacknowledged bytes than it has shown to carry (L9), and a silent or refusing peer is replaced (L7).
 //
-// Shares are counted in payments. Routes and the leader's verification are fair among the payers of each requester.
+// Shares are counted in payments. Routes are fair among the payers of each requester.
 // The table and a member's verification are fair among requesters, with a separate share for each sizeClass.
 //
 // The leader's Queue is fair among payers. It admits as many payers as one delay target serves at the rate that package
@@ -76,7 +76,7 @@ func New(config Config) *Service {
 	s := &Service{table: t, router: router{t, make([]memberRoute, shardCount)}, settlement: settlementTracker{table: t}}
 	s.admitter = admitter{
 		table: t, prover: &prover{table: t, recent: make([]recentBlocks, shardCount)},
-		forwarders: make([]*forwarder, shardCount), verifier: verifier{loop: config.Loop, source: &s.admitter.jobs},
+		forwarders: make([]*forwarder, shardCount), verifier: verifier{loop: config.Loop},
 	}
 	s.timer = query.ScanTimer{Loop: config.Loop, Scan: s.scanTimeouts}
 	config.View.SetObserver(query.Observer{OnRoot: s.observeRoot, OnBlock: s.admitter.prover.observeBlock, OnChange: s.advanceRequests, OnClose: s.observeClose})

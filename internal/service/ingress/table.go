@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxOpenPayments bounds the weight of all requests, and the unverified payments in a leader's Queue.
+	// maxOpenPayments bounds the weight of all requests, and the waiting payments in a leader's Queue.
 	maxOpenPayments = 1 << 18
 	// maxKeyEntries bounds the entries of one class with one key, whose list is searched linearly.
 	maxKeyEntries = 256

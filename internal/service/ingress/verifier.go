@@ -22,26 +22,13 @@ type requester struct {
 	client query.ClientID // Not that of a peer, which could invent any number of them.
 }
 
-// verifier checks payer signatures in batches, one at a time, which limits that work to one core.
+// verifier checks payer signatures in batches, one at a time, which limits that work to one core. It shares them, and the
+// checks against the state, equally by payments among the size classes of all requesters.
 type verifier struct {
 	loop           host.Host
-	source         batchSource
+	jobs           bounded.FairQueue[jobOwner, verificationJob]
 	isRunning      bool
 	isRemainderDue bool
-}
-
-// batchSource decides what a verifier checks next.
-type batchSource interface {
-	// countDue returns the payments to verify now. The source calls startBatch when that grows.
-	countDue() int
-	// takeBatch returns transfers, and the function that takes the indices of those with an invalid signature.
-	takeBatch(isOnLoop bool) (batch []*protocol.Transfer, finishBatch func(invalidIndices []int))
-}
-
-// jobQueue is a member's batchSource. It shares the verifier, and the checks against the state, equally by payments
-// among the size classes of all requesters.
-type jobQueue struct {
-	bounded.FairQueue[jobOwner, verificationJob]
 }
 
 type jobOwner struct {
@@ -59,26 +46,19 @@ type verificationJob struct {
 // verifyRemainder verifies, on the loop, the transfers that are too few for a background batch. If a batch is
 // running, they follow it.
 func (v *verifier) verifyRemainder() {
-	if v.isRemainderDue = v.source.countDue() > 0; !v.isRunning {
-		v.verifyOnLoop()
-	}
-}
-
-// verifyOnLoop verifies the next batch before it returns.
-func (v *verifier) verifyOnLoop() {
-	if v.source.countDue() > 0 {
-		v.isRemainderDue = false
-		batch, finishBatch := v.source.takeBatch(true)
+	hasJobs := v.jobs.GetTotalWeight() > 0
+	if v.isRemainderDue = hasJobs && v.isRunning; hasJobs && !v.isRunning {
+		batch, finishBatch := v.takeBatch()
 		finishBatch(compute.GetEngine(v.loop).VerifyTransfers(batch))
 	}
 }
 
 func (v *verifier) startBatch() {
-	if dueCount := v.source.countDue(); v.isRunning || dueCount <= 0 || dueCount < minBackgroundBatch && !v.isRemainderDue {
+	if dueCount := v.jobs.GetTotalWeight(); v.isRunning || dueCount <= 0 || dueCount < minBackgroundBatch && !v.isRemainderDue {
 		return
 	}
 	v.isRunning, v.isRemainderDue = true, false
-	batch, finishBatch := v.source.takeBatch(false)
+	batch, finishBatch := v.takeBatch()
 	var invalidIndices []int
 	v.loop.RunBackground(func() { invalidIndices = compute.GetEngine(v.loop).VerifyTransfers(batch) }, func() {
 		finishBatch(invalidIndices)
@@ -87,13 +67,12 @@ func (v *verifier) startBatch() {
 	})
 }
 
-func (q *jobQueue) countDue() int { return q.GetTotalWeight() }
-
-func (q *jobQueue) takeBatch(bool) (batch []*protocol.Transfer, finishBatch func(invalidIndices []int)) {
+// takeBatch returns transfers, and the function that takes the indices of those with an invalid signature.
+func (v *verifier) takeBatch() (batch []*protocol.Transfer, finishBatch func(invalidIndices []int)) {
 	var jobs []verificationJob
 	offsets := []int{0}
-	for paymentCount := 0; paymentCount < MaxBatchTransfers && q.GetTotalWeight() > 0; {
-		job := q.Pop()
+	for paymentCount := 0; paymentCount < MaxBatchTransfers && v.jobs.GetTotalWeight() > 0; {
+		job := v.jobs.Pop()
 		transfers := job.listTransfers()
 		batch, paymentCount = append(batch, transfers...), paymentCount+proposer.CountPayments(transfers)
 		jobs, offsets = append(jobs, job), append(offsets, len(batch))

@@ -145,6 +145,12 @@ func (c *Controller) EstimateCapacity(deadline time.Duration) int {
 	return min(c.peakLimit, protocol.MaxBlockPayments) * int((deadline-c.history.progressTime)/GetShortInterval(c.parameters))
 }
 
+// CountProvenPayments returns the payments that the highest rate of the shard's latest final blocks carries in duration.
+func (c *Controller) CountProvenPayments(duration time.Duration) int {
+	interval := GetShortInterval(c.parameters)
+	return int(time.Duration(c.history.getProvenRate(interval)) * duration / interval)
+}
+
 // GetLatency returns the time from the start of the latest certified block to its certificate.
 func (c *Controller) GetLatency() time.Duration { return c.latency }
 

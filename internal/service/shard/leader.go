@@ -76,7 +76,6 @@ func (l *leader) stop() {
 	l.stopTimer()
 	l.heartbeats.isStopped.Store(true)
 	l.cancelBlockTimer()
-	l.queue.Close()
 }
 
 func (l *leader) getRecord() *rootchain.ShardRecord { return l.root.Shards[l.pipeline.shard] }

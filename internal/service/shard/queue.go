@@ -12,8 +12,7 @@ import (
 func newTransferQueue(l *leader) *ingress.Queue {
 	return ingress.NewQueue(ingress.QueueConfig{
 		Loop: l.Loop, Shard: l.pipeline.shard, Controller: l.controller,
-		GetRoot:  func() *rootchain.State { return l.root },
-		GetState: func() *ledger.State { return findNewestState(l.pipeline) },
+		GetRoot: func() *rootchain.State { return l.root },
 	})
 }
 
