@@ -1,4 +1,4 @@
-# load-7: a flood of inadmissible transfers gets weak honest leaders voted out (open)
+# load-7: a flood of inadmissible transfers gets weak honest leaders voted out (cause removed)
 
 Read in the fix of [members-22](bug-members-22-equal-ids-depose-leaders.md), and reproduced on real processes with a variant of that tester's script.
 
@@ -20,4 +20,7 @@ but did not remove the symptom, so it was dropped. Probably the admission checks
 
 **Rejected on paper.** A limit on the work of one block leaves honest transfers behind a block that is not full. That costs the leader its trust, as in cheaters-8, instead of its term.
 
-**Test.** `TestL4OneBlockDoesNotVerifyAWholeFloodOfInadmissibleTransfers`, expected to fail.
+**Fix.** The [new queue](leader-queue.md) has that limit: a block looks up and verifies at most twice its size, and the second half goes to the other senders.
+The script was not run again on real processes.
+
+**Test.** `TestL4OneBlockDoesNotVerifyAWholeFloodOfInadmissibleTransfers`.

@@ -165,5 +165,5 @@ func (b *CheckedBlock) GetBodyHashes() []Hash { return b.bodyHashes }
 
 // VerifySignatures returns, in ascending order, the indices of the transfers that fail VerifySignature.
 func (b *CheckedBlock) VerifySignatures() (invalidIndices []int) {
-	return verifyHashedTransfers(b.Body.Transfers, b.bodyHashes)
+	return VerifyHashedTransfers(b.Body.Transfers, b.bodyHashes)
 }

@@ -185,7 +185,7 @@ func (t *Transfer) VerifySignature() error {
 
 // VerifySignatures returns, in ascending order, the indices of the transfers that fail VerifySignature.
 func VerifySignatures(transfers []*Transfer) (invalidIndices []int) {
-	return verifyHashedTransfers(transfers, ComputeBodyHashes(transfers))
+	return VerifyHashedTransfers(transfers, ComputeBodyHashes(transfers))
 }
 
 // ComputeBodyHashes returns the BodyHash of each transfer, faster than one call for each.
@@ -198,7 +198,8 @@ func ComputeBodyHashes(transfers []*Transfer) []Hash {
 // signatureBuffers recycles buffers. It carries no state from one use to the next.
 var signatureBuffers = sync.Pool{New: func() any { return new([]crypto.SignedHash) }}
 
-func verifyHashedTransfers(transfers []*Transfer, bodyHashes []Hash) (invalidIndices []int) {
+// VerifyHashedTransfers is VerifySignatures for a caller that has the BodyHash of each transfer.
+func VerifyHashedTransfers(transfers []*Transfer, bodyHashes []Hash) (invalidIndices []int) {
 	entries := signatureBuffers.Get().(*[]crypto.SignedHash)
 	defer signatureBuffers.Put(entries)
 	*entries = slices.Grow((*entries)[:0], len(transfers))

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -125,15 +126,15 @@ func BenchmarkCheckAdmission(b *testing.B) {
 		execution, _ := n.States[0].Build(n.Root, newLoadDraft(n, accounts, random, distribution{}, distribution{}, 1500))
 		n.FinalizeBlock(execution)
 	}
-	for name, prefetched := range map[string]*ledger.State{"direct": nil, "prefetched": n.States[0]} {
+	for name, batchSize := range map[string]int{"single": 1, "batched": requestSize} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				transfers := newLoadDraft(n, accounts, random, distribution{0.6, 0.05}, distribution{0.9, 0.05}, requestSize).Transfers
 				evictCaches()
 				b.StartTimer()
-				for _, transfer := range prefetched.PrefetchTransfers(transfers) {
-					if err := n.States[0].CheckAdmission(n.Root, transfer); err != nil {
+				for batch := range slices.Chunk(transfers, batchSize) {
+					if err := errors.Join(n.States[0].CheckAdmissions(n.Root, batch)...); err != nil {
 						b.Fatal(err)
 					}
 				}

@@ -25,7 +25,7 @@ func GetEngine(loop host.Host) Engine {
 	return Direct{}
 }
 
-// Direct is the Engine of a validator process.
+// Direct is the Engine that keeps no results.
 type Direct struct{}
 
 // VerifyTransfers calls protocol.VerifySignatures.

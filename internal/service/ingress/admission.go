@@ -172,12 +172,16 @@ func (a *admitter) admitIfReady(r *request) {
 	forwarder, entries := a.getForwarder(r.Shard), slices.Collect(r.listOpenEntries())
 	r.stage, r.admissionTime, r.admissionTimestamp, r.waitingEntries = stageAdmitted, a.Loop.Elapsed(), a.Loop.Now(), nil
 	var batch witnessBatch
-	for index := range state.PrefetchTransfers(listTransfers(entries)) {
-		switch e := entries[index]; {
+	admissionErrors := make([]error, len(entries))
+	if !r.WatchOnly {
+		admissionErrors = state.CheckAdmissions(a.getRoot(), listTransfers(entries))
+	}
+	for index, e := range entries {
+		switch err := admissionErrors[index]; {
 		case r.stream == nil && a.getRoot().Slots.GetOwner(e.Payer) != r.Shard:
 			a.finishEntry(e) // The requester learns of the slot move from the root.
-		case a.prover.reportIfProvable(e, state, final):
-		case r.WatchOnly || a.admitTransfer(e, state, &batch):
+		case (r.WatchOnly || err != nil) && a.prover.reportIfProvable(e, state, final): // An admissible transfer has no outcome.
+		case r.WatchOnly || a.admitTransfer(e, state, err, &batch):
 			a.reportPending(e)
 		}
 	}
@@ -193,11 +197,11 @@ func isReflected(r *request, final *protocol.HeaderProof) bool {
 	return header.Slots.Version >= receipt.GetSlotVersion(after) && !slices.ContainsFunc(after, isAhead) || !slices.ContainsFunc(r.entries, isValid)
 }
 
-// admitTransfer reports whether it has accepted e. Only the head, with the payer's slot, can show that a transfer is
-// inadmissible. An older state may lack the account, so the leader then decides.
-func (a *admitter) admitTransfer(e *entry, state *ledger.State, batch *witnessBatch) bool {
+// admitTransfer reports whether it has accepted e, for which CheckAdmission has returned err. Only the head, with the
+// payer's slot, can show that a transfer is inadmissible. An older state may lack the account, so the leader then decides.
+func (a *admitter) admitTransfer(e *entry, state *ledger.State, err error, batch *witnessBatch) bool {
 	root := a.getRoot()
-	switch err := state.CheckAdmission(root, e.transfer); {
+	switch {
 	case slices.ContainsFunc(a.entries[e.Key], func(other *entry) bool { return other.isForwarded && other.BodyHash != e.BodyHash }):
 		a.reportFailure(e, receipt.StatusRefused, errKeyPending)
 	case errors.Is(err, ledger.ErrExpired): // The shard's next blocks prove whether the transfer executed in time.
@@ -245,7 +249,7 @@ func (a *admitter) admitAgain(r *request, entries []*entry) {
 	}
 	var batch witnessBatch
 	for _, e := range entries {
-		if e.isOpen && a.admitTransfer(e, state, &batch) {
+		if e.isOpen && a.admitTransfer(e, state, state.CheckAdmission(a.getRoot(), e.transfer), &batch) {
 			r.admissionTime = a.Loop.Elapsed() // The wait does not count against the leader (L3).
 			a.reportPending(e)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/platform/transport"
+	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/metrics"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/protocol"
@@ -39,6 +40,7 @@ type loopGroup struct {
 	clock      *realtime.Clock
 	loops      []*loop
 	gate       priorityGate
+	engine     compute.Cached
 	goroutines sync.WaitGroup // the loops and their background work
 }
 
@@ -49,7 +51,7 @@ func newLoopGroup(peers *transport.Transport, traffic *metrics.Peers, limiter *h
 
 // addLoop returns a loop that runs from start onwards.
 func (g *loopGroup) addLoop(policy transport.OverflowPolicy) *loop {
-	l := &loop{group: g, random: rand.New(rand.NewChaCha8(crypto.GenerateSeed())), wakeup: make(chan struct{}, 1)}
+	l := &loop{Engine: &g.engine, group: g, random: rand.New(rand.NewChaCha8(crypto.GenerateSeed())), wakeup: make(chan struct{}, 1)}
 	l.inbox, l.task = transport.NewInbox(policy, l.wake), g.limiter.NewTask()
 	g.loops = append(g.loops, l)
 	return l
@@ -69,6 +71,7 @@ func (g *loopGroup) stop() {
 
 // loop implements host.Host with one goroutine, the system clock and the peer transport.
 type loop struct {
+	compute.Engine
 	group  *loopGroup
 	inbox  *transport.Inbox
 	task   *hardware.Task
