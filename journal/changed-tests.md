@@ -245,3 +245,14 @@ The dashboard's chart test has a validity of 55 s instead of 90, because of the 
 | `TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes` | It expects a vote for the queued block, instead of no vote. |
 | `TestL7FloodOfHeadMessagesCostsBoundedWork` | A collector of a running chain gets one vote instead of none. The flood of requests lasts ten times as long. |
 | `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | The new start redrew seed 1, which now meets the limit that it was expected to miss (K28). |
+
+The [new leader queue](leader-queue.md) has no background verifier, so its tests no longer block one. Their other changes:
+
+| Test | Change |
+|---|---|
+| `TestL4OneBlockDoesNotVerifyAWholeFloodOfInadmissibleTransfers` | Passes, with a limit of 512 signatures instead of 2,048. |
+| `TestL4ReplacementsSkipTheBacklogOfAPayerInTheBlock` | Replaced by `TestL4BodiesWithOneIDDelayNoOtherPayerAndCostAtMostTwoBlocks`, in which the other payers arrive before the block starts. |
+| `TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond` | Its first block has room for three transfers, because only `Build` now finds the inadmissible ones. |
+| `TestHonestLeaderCanRefuseAPayersExcessWithoutAFullBlock` | Deleted. It showed an effect of slow background verification. |
+| The two tests of members that fill in turn | They fill by fixed amounts, because the queue now trims at `Flush` instead of refusing on arrival. |
+| The tests of a slow leader's backlog and of the delay target | Their counts no longer include one verified batch. |
