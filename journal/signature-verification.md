@@ -112,3 +112,28 @@ The tests call `edbatch` directly, so the fallback cannot hide a false rejection
   decompression with scalar multiplication (151,239) and field operations against `math/big` (404,914).
 - The tests detected all 6 injected defects: a cofactor of 4, constant coefficients, no square root check, no scalar
   range check, a wrong sign bit and a wrong reduction constant.
+
+## Without AVX-512: what is left
+
+A review assumed 27 us per signature on such processors, which is the library's cost. The [AVX2 kernels](validator-cpu.md) already exist.
+Measured at 7f7894a on one thread of an AMD EPYC (Zen 5), one run, in microseconds per signature:
+
+| Batch size | 1 | 8 | 32 | 64 | 512 | 2,000 |
+|---|---|---|---|---|---|---|
+| AVX-512 IFMA | 27 | 12.1 | 4.7 | 3.3 | 2.0 | 1.8 |
+| AVX2 | 33 | 21.6 | 13.1 | 8.6 | 6.2 | 5.6 |
+
+Signatures were 14% of all CPU time in a profile of 40 committees of 5 at 60,000/s without AVX-512. At 512 signatures, field multiplications
+take 40% and the squarings of decompression 29%. A multiplication of 8 elements has 481 instructions and takes about 43 ns, or
+an estimated three instructions per cycle, so only fewer instructions help. None of these was built. Their gains are computed:
+
+| Option | Gain | Why not |
+|---|---|---|
+| Six floating-point limbs of 42.5 bits, with the high halves chained through the multiply-adds | 229 instead of 240 instructions for 4 products, and additions without carries: about 15% | A second representation in consensus-critical code. Processors with only two floating-point ports gain nothing. |
+| Ten limbs of 25.5 bits with integer multiplications | About 240 instructions too | The first AVX2 kernels did this, and were slower. |
+| Coefficients of 64 bits | 9% | It gives up the usual margin for 1% of a validator's CPU. |
+| A block carries the sum of the x-coordinates of a transfer's two points. Both then follow from one batched inversion, without square roots. | About a third; with one sum for four points, a little less | 32 or 16 more bytes per transfer, and links limit a leader too. Each byte also costs CPU, so IFMA machines gain nothing. A faulty leader can omit the sums. This is the largest option left. |
+| Cached decompressed keys | Up to a sixth | Only for repeated payers. |
+
+A single BLS check takes 0.75 ms without AVX-512, and 1.0 ms with 267 keys. Updating the previous certificate's key sum would save about
+half of that difference, or 1% of a large network's CPU time (computed).
