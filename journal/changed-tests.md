@@ -256,3 +256,5 @@ The [new leader queue](leader-queue.md) has no background verifier, so its tests
 | `TestHonestLeaderCanRefuseAPayersExcessWithoutAFullBlock` | Deleted. It showed an effect of slow background verification. |
 | The two tests of members that fill in turn | They fill by fixed amounts, because the queue now trims at `Flush` instead of refusing on arrival. |
 | The tests of a slow leader's backlog and of the delay target | Their counts no longer include one verified batch. |
+| `TestS5NotarizationOfAnInvalidBlockStopsTheValidator` | A certified block that conflicts with a final one no longer stops a member, because it may be of a lost chain. `TestS5CertificateThatDoesNotConnectIsNoProgress` has that case. |
+| `TestTimeoutRecoversWithTheSecondTimelyRun` | It counts the runs whose first view the member has entered. One that waits for a block now holds the later certificates, and can skip that view (2 of 40 seeds). |

@@ -59,8 +59,16 @@ but not its opening block, and both chains draw the same committees. Members the
 | Sign the opening block's hash | It covers later epochs, even against a faulty holder, but not the epoch of the fork. It changes every proof and both clients, and was not built. |
 | Members ignore certificates that are far ahead | The live chain reaches those views in time. |
 | **The holder exits on a newer final block that is not higher** | It needs no new message type. It closes the tester's case. Within one epoch it loses the race against the holder's own certificates, in 3 of 3 simulated runs and 3 of 3 on real processes (K32). |
+| **Members hold each certificate until it connects** (later) | A certificate for a block counts once that block descends from the applied one, and a nullification once it covers the current view. It covers every epoch, needs no clock, and changes no signed message. |
+| Sign the block's timestamp | It fails if the clocks were reverted too. |
+| Jump to a view derived from the clock after each halt | The same, and a nullification would have to cover many runs. |
 
-The halt survives restarts, and `migrate` fails on it, because the vote logs keep the certificate. Without those logs, one move on real processes kept the live chain's payment.
+My first version kept only the 16 held certificates nearest to the current view. A member 3,400 views behind then walked the nullifications in quadratic time and never saw the finalization, so it also keeps the highest of each kind.
+
+**What remains of K32.** A replay of the lost chain's *proposals* proves that each leader signed two blocks for a view. All 4 honest leaders of 5 were penalized, in 4 of 4 simulated runs, and the chain halted. A conflict would have to name a common parent, in root votes and in shard votes, whose
+messages are part of every proof. A lost nullification also still ends a live run, once.
+
+Before that rule, the halt survived restarts, and `migrate` failed on it, because the vote logs kept the certificate. Without those logs, one move on real processes kept the live chain's payment.
 
 A live validator also refuses a transition or checkpoint that is higher but not newer than its head. Without that rule it imported the lost chain's (simulated).
 

@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,8 @@ import (
 
 // retainedFinalViews is how long a block is still served after a later one was applied.
 const retainedFinalViews = protocol.RootRunLength
+
+var errLostBlock = errors.New("conflicts with final block")
 
 // bodyStatus is the result of checking the signatures in a block's body.
 type bodyStatus uint8
@@ -78,8 +81,8 @@ func (t *blockTree) getChain(hash protocol.Hash) (chain []*treeNode, missing pro
 		if node == nil {
 			return nil, hash, nil
 		}
-		if node.Header.Height <= t.applied.Header.Height {
-			return nil, hash, fmt.Errorf("block %s at height %d conflicts with final block %s", hash, node.Header.Height, t.applied.hash)
+		if node.Header.Height <= t.applied.Header.Height || node.Header.Timestamp <= t.applied.Header.Timestamp {
+			return nil, hash, fmt.Errorf("block %s at height %d %w %s", hash, node.Header.Height, errLostBlock, t.applied.hash)
 		}
 		chain, hash = append(chain, node), node.Header.Parent
 	}

@@ -19,8 +19,8 @@ type CertificateStore struct {
 	notarizations map[protocol.View]*Certificate
 	// nullifications holds, for each run, the nullification that covers the most views.
 	nullifications map[uint64]*Certificate
-	// held holds the notarizations whose blocks are not known to have valid bodies. They count for no progress.
-	held map[protocol.View]*Certificate
+	// held holds the certificates that count for no progress yet (held.go).
+	held []*Certificate
 	Progress
 }
 
@@ -59,17 +59,16 @@ func newCertificateStore() *CertificateStore {
 	return &CertificateStore{
 		notarizations:  map[protocol.View]*Certificate{},
 		nullifications: map[uint64]*Certificate{},
-		held:           map[protocol.View]*Certificate{},
 	}
 }
 
 // isNew reports whether a certificate for statement would add information.
 func (s *CertificateStore) isNew(statement Statement) bool {
 	switch {
-	case statement.View <= s.FinalizedView:
+	case statement.View <= s.FinalizedView || slices.ContainsFunc(s.held, func(held *Certificate) bool { return held.Statement == statement }):
 		return false
 	case statement.Kind == protocol.RootNotarize:
-		return s.notarizations[statement.View] == nil && s.held[statement.View] == nil
+		return s.notarizations[statement.View] == nil
 	case statement.Kind == protocol.RootNullify:
 		return s.findNullification(statement.View) == nil
 	default:
@@ -88,13 +87,8 @@ func (s *CertificateStore) add(certificate *Certificate) {
 	if certificate.Kind == protocol.RootFinalize {
 		maps.DeleteFunc(s.notarizations, func(view protocol.View, _ *Certificate) bool { return view < s.FinalizedView })
 		maps.DeleteFunc(s.nullifications, func(_ uint64, old *Certificate) bool { return old.View < s.FinalizedView })
-		maps.DeleteFunc(s.held, func(view protocol.View, _ *Certificate) bool { return view <= s.FinalizedView })
+		s.held = slices.DeleteFunc(s.held, func(held *Certificate) bool { return held.View <= s.FinalizedView })
 	}
-}
-
-// GetHighestView returns the highest view that a certificate covers, held ones included.
-func (s *CertificateStore) GetHighestView() protocol.View {
-	return slices.Max(slices.AppendSeq([]protocol.View{s.CertifiedView}, maps.Keys(s.held)))
 }
 
 // isNotarized reports whether the block with hash is known to be notarized in view.

@@ -101,7 +101,7 @@ type Chain struct {
 	blocks *blockTree
 	// firstProposals is sorted by view.
 	firstProposals []*firstProposal
-	// proposals holds the leader's first block of at most three views.
+	// proposals holds the leader's first block of the last certified view, and of those for which IsOpen holds.
 	proposals map[protocol.View]*treeNode
 	// finalizations are above the applied block, oldest first.
 	finalizations []*Certificate
@@ -149,19 +149,6 @@ func (c *Chain) verifyQuorum(message []byte, votes *protocol.Certificate) error 
 	return c.Committee.VerifyCertificate(c.config.Signer.BLS(), message, votes, c.GetQuorum())
 }
 
-// admitCertificate adds a valid certificate, but holds a notarization until its block's body is checked.
-func (c *Chain) admitCertificate(certificate *Certificate) {
-	if proposal := c.proposals[certificate.View]; proposal != nil && proposal.hash == certificate.Hash {
-		c.blocks.add(proposal)
-	}
-	node := c.blocks.nodes[certificate.Hash]
-	if certificate.Kind != protocol.RootNotarize || !c.IsMember || node != nil && node.body == bodyValid {
-		c.addCertificate(certificate)
-	} else if c.isNew(certificate.Statement) {
-		c.held[certificate.View] = certificate
-	}
-}
-
 // addCertificate logs and stores a valid certificate if it is new.
 func (c *Chain) addCertificate(certificate *Certificate) {
 	if !c.isNew(certificate.Statement) {
@@ -180,13 +167,12 @@ func (c *Chain) ImportProposal(proposal *Proposal) error {
 	if parentView >= view {
 		return fmt.Errorf("root proposal of view %d has parent view %d", view, parentView)
 	}
-	openView := c.GetHighestView() + 1
-	if view > min(openView+1, GetRunEnd(openView)) {
+	if view > c.CertifiedView && !c.IsOpen(view) {
 		return nil
 	}
 	node := newTreeNode(proposal.Block)
 	signed := &ProposalSignature{c.Epoch, view, node.hash, proposal.Signature}
-	isFirst := view >= openView && c.proposals[view] == nil
+	isFirst := view > c.CertifiedView && c.proposals[view] == nil
 	if isFirst {
 		if err := node.checkBodyHash(); err != nil {
 			return err
@@ -203,8 +189,7 @@ func (c *Chain) ImportProposal(proposal *Proposal) error {
 }
 
 func (c *Chain) addProposal(node *treeNode) {
-	highestView := c.GetHighestView()
-	maps.DeleteFunc(c.proposals, func(view protocol.View, _ *treeNode) bool { return view < highestView })
+	maps.DeleteFunc(c.proposals, func(view protocol.View, _ *treeNode) bool { return view != c.CertifiedView && !c.IsOpen(view) })
 	c.proposals[node.Header.View] = node
 }
 
@@ -226,8 +211,7 @@ func (c *Chain) IsProposalInvalid() bool {
 func (c *Chain) ImportBlock(block *protocol.RootBlock) error { return c.importNode(newTreeNode(block)) }
 
 func (c *Chain) importNode(node *treeNode) error {
-	held := c.held[node.Header.View]
-	isRequired := c.isNotarized(node.Header.View, node.hash) || held != nil && held.Hash == node.hash ||
+	isRequired := c.isNotarized(node.Header.View, node.hash) || slices.ContainsFunc(c.held, func(held *Certificate) bool { return held.Hash == node.hash }) ||
 		slices.Contains(c.missing, Request{Epoch: c.Epoch, Hash: node.hash})
 	if !isRequired || c.blocks.nodes[node.hash] != nil {
 		return nil
@@ -266,19 +250,7 @@ func (c *Chain) getHash(view protocol.View) protocol.Hash {
 	return c.notarizations[view].Hash
 }
 
-// ReleaseNotarizations adds the held notarizations whose blocks are valid. It resets ListMissing.
-func (c *Chain) ReleaseNotarizations() {
-	c.missing = nil
-	for _, view := range slices.Sorted(maps.Keys(c.held)) {
-		notarization := c.held[view]
-		if path := c.findPath(notarization.Hash); path != nil && c.checkBody(path[len(path)-1]) {
-			delete(c.held, view)
-			c.addCertificate(notarization)
-		}
-	}
-}
-
-// ListMissing returns the blocks and certificates that the calls since ReleaseNotarizations have lacked.
+// ListMissing returns the blocks and certificates that the calls since ReleaseCertificates have lacked.
 func (c *Chain) ListMissing() []Request { return c.missing }
 
 func (c *Chain) addMissing(request Request) {

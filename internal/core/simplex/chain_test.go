@@ -65,7 +65,7 @@ func (f *chainFixture) importCertificate(statement Statement) {
 func (f *chainFixture) certifyBlock(kind protocol.RootVoteKind, block *protocol.RootBlock) *protocol.RootBlock {
 	f.importCertificate(Statement{kind, block.Header.View, block.Header.Hash()})
 	require.NoError(f.t, f.chain.ImportBlock(block))
-	f.chain.ReleaseNotarizations()
+	f.chain.ReleaseCertificates()
 	return block
 }
 
@@ -117,16 +117,32 @@ func TestS5NoVoteSkipsAFinalBlock(t *testing.T) {
 }
 
 func TestS5NotarizationOfAnInvalidBlockStopsTheValidator(t *testing.T) {
-	for cause, alter := range map[string]func(*protocol.RootHeader){
-		"conflicts with final block": func(h *protocol.RootHeader) { h.Height = 0 },
-		"parent view 1":              func(h *protocol.RootHeader) { h.ParentView = 1 },
-	} {
-		f := newChainFixture(t)
-		block := f.buildChild(nil, 2)
-		alter(&block.Header)
-		f.certifyBlock(protocol.RootNotarize, block)
-		require.ErrorContains(t, f.failure, cause)
+	f := newChainFixture(t)
+	block := f.buildChild(nil, 2)
+	block.Header.ParentView = 1
+	f.certifyBlock(protocol.RootNotarize, block)
+	require.ErrorContains(t, f.failure, "parent view 1")
+}
+
+func TestS5CertificateThatDoesNotConnectIsNoProgress(t *testing.T) {
+	f := newChainFixture(t)
+	lost := f.buildChild(nil, 2)
+	lost.Header.Height = 0
+	f.certifyBlock(protocol.RootNotarize, lost)
+	f.certifyBlock(protocol.RootFinalize, lost)
+	require.Empty(t, f.chain.held)
+	for view := range protocol.View(100) {
+		f.importCertificate(Statement{Kind: protocol.RootNullify, View: view + 2})
+		f.importCertificate(Statement{protocol.RootNotarize, view + 1, protocol.Hash{1}})
+		f.importCertificate(Statement{protocol.RootFinalize, view + 1, protocol.Hash{1}})
 	}
+	f.chain.ReleaseCertificates()
+	require.NoError(t, f.failure)
+	require.Zero(t, f.chain.Progress)
+	require.Len(t, f.chain.held, maxHeldCertificates)
+	require.NotNil(t, f.requestVote(f.buildChild(nil, 1)))
+	f.certifyBlock(protocol.RootFinalize, f.buildChild(nil, 1))
+	require.EqualValues(t, 1, f.chain.FinalizedView)
 }
 
 func TestS3NotarizationCountsOnlyWithValidSignaturesInTheBody(t *testing.T) {

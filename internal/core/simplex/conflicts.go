@@ -79,7 +79,7 @@ func (c *Chain) TakeUnadoptedProposals() (unadopted []*ProposalSignature) {
 		if first.isDecided {
 			continue
 		}
-		certificate := cmp.Or(c.notarizations[first.View], c.held[first.View], c.findNullification(first.View))
+		certificate := cmp.Or(c.notarizations[first.View], c.findHeld(first.View), c.findNullification(first.View))
 		first.isDecided = certificate != nil || first.View < c.FinalizedView
 		if first.isDecided && (certificate == nil || certificate.Hash != first.Hash) {
 			unadopted = append(unadopted, &first.ProposalSignature)

@@ -6,23 +6,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// maxPendingFinalizations bounds the finalizations that wait for blocks. A member that is
-	// further behind depends on the application's synchronization.
-	maxPendingFinalizations = 32
-	// pruneIntervalViews is the number of views whose final blocks share one fsync.
-	pruneIntervalViews = 8
-)
+// pruneIntervalViews is the number of views whose final blocks share one fsync.
+const pruneIntervalViews = 8
 
 func (c *Chain) storeCertificate(certificate *Certificate) {
-	c.add(certificate)
-	if certificate.Kind != protocol.RootFinalize {
-		return
-	}
-	c.finalizations = append(c.finalizations, certificate)
-	if len(c.finalizations) > maxPendingFinalizations {
-		c.blocks.pruneBelow(c.finalizations[0].View)
-		c.finalizations = c.finalizations[1:]
+	if c.add(certificate); certificate.Kind == protocol.RootFinalize && c.IsMember {
+		c.finalizations = append(c.finalizations, certificate)
 	}
 }
 
@@ -59,7 +48,9 @@ func (c *Chain) ObserveFinal(proof *protocol.RootProof) {
 	if count := len(proof.Descendants); count > 0 {
 		certified = &proof.Descendants[count-1]
 	}
-	c.addCertificate(&Certificate{Statement{protocol.RootFinalize, certified.View, certified.Hash()}, proof.Certificate})
+	statement := Statement{protocol.RootFinalize, certified.View, certified.Hash()}
+	c.held = slices.DeleteFunc(c.held, func(held *Certificate) bool { return held.Statement == statement })
+	c.addCertificate(&Certificate{statement, proof.Certificate})
 	c.setApplied(newTreeNode(&protocol.RootBlock{Header: proof.Header}))
 }
 

@@ -1,6 +1,8 @@
 package simplex
 
 import (
+	"cmp"
+
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
@@ -18,8 +20,11 @@ func (p *Position) Code(c *codec.Codec) {
 }
 
 // IsBefore reports whether p precedes other.
-func (p Position) IsBefore(other Position) bool {
-	return p.Epoch < other.Epoch || p.Epoch == other.Epoch && p.View < other.View
+func (p Position) IsBefore(other Position) bool { return p.Compare(other) < 0 }
+
+// Compare orders positions as cmp.Compare does.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.View, other.View))
 }
 
 // Max returns the later of p and other.

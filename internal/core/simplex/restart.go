@@ -106,12 +106,11 @@ func (r *Restart) LowerHorizon() {
 	}
 }
 
-// SignPoll attests that the member holds no certificate above the view of subject. With isBlocked, it also
+// SignPoll attests that the member has accepted no certificate above the view of subject. With isBlocked, it also
 // attests that the member abstains or sees no progress. A member that has lost votes attests nothing.
 func (v *Voter) SignPoll(subject PollSubject, isBlocked bool) *PollVote {
-	highestView := v.chain.GetHighestView()
 	if v.chain.config.HasLostVotes || v.chain.Epoch < v.log.recoveredEpoch || subject.Epoch != v.chain.Epoch ||
-		subject.View < highestView || subject.View > highestView+PollViews {
+		subject.View < v.chain.CertifiedView || subject.View > v.chain.GetHighestView()+PollViews {
 		return nil
 	}
 	return &PollVote{Subject: subject, IsBlocked: isBlocked, Signature: v.signer.SignRootPoll(subject.Epoch, subject.View, subject.NonceRoot, isBlocked)}

@@ -96,7 +96,7 @@ func (c *collector) observeCertificates(from protocol.ValidatorID, certificates 
 	if len(certificates) != 1 || certificates[0].Kind != protocol.RootNotarize {
 		return
 	}
-	if statement := certificates[0].Statement; statement.View > c.announcedView && statement.View <= c.chain.GetHighestView() {
+	if statement := certificates[0].Statement; statement.View > c.announcedView && c.chain.HasCertificate(statement.View) {
 		if primaries, _ := c.selectCollectors(statement); slices.Contains(primaries, from) {
 			c.announcedView = statement.View
 		}
@@ -123,7 +123,7 @@ func (c *collector) publishCertificate(certificate *simplex.Certificate) {
 			return
 		}
 		c.startTimer(c.parameters.RootInterval*3/4, func() {
-			if c.chain.FinalizedView < view && c.chain.GetHighestView() == view {
+			if c.chain.FinalizedView < view && c.chain.HasCertificate(view) && !c.chain.HasCertificate(view+1) {
 				takeOver()
 			}
 		})

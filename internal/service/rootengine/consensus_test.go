@@ -99,8 +99,14 @@ func TestTimeoutRecoversWithTheSecondTimelyRun(t *testing.T) {
 		engine := c.validators[0].engine
 		require.Greater(t, engine.timeout.current, 4*testTimeout)
 		c.healNetwork()
-		secondRunStart := simplex.GetRunEnd(engine.instance.chain.GetView()) + protocol.RootRunLength + 1
-		require.True(t, c.RunUntil(func() bool { return engine.instance.pacemaker.view > secondRunStart }, 15*time.Second))
+		for range 2 { // A member that lacks a block can skip a first view.
+			runEnd := simplex.GetRunEnd(engine.instance.pacemaker.view)
+			require.True(t, c.RunUntil(func() bool {
+				return engine.instance.pacemaker.view > runEnd && engine.instance.pacemaker.view%protocol.RootRunLength == 1
+			}, 10*time.Second))
+		}
+		firstView := engine.instance.pacemaker.view
+		require.True(t, c.RunUntil(func() bool { return engine.instance.pacemaker.view > firstView }, time.Second))
 		require.Equal(t, testTimeout/2, engine.timeout.current, "samples: %v", engine.timeout.durations)
 	})
 }

@@ -200,8 +200,11 @@ func (e *Engine) FindRecentLeader(view protocol.View) (leader protocol.Validator
 	if e.instance == nil || view == 0 {
 		return 0, false
 	}
-	run, current := view.GetRun(), (e.instance.chain.GetHighestView() + 1).GetRun()
-	return e.instance.chain.GetLeader(run), run+1 >= current && run <= current+lookaheadRuns
+	chain, run := e.instance.chain, view.GetRun()
+	isNear := func(current protocol.View) bool {
+		return run+1 >= current.GetRun() && run <= current.GetRun()+lookaheadRuns
+	}
+	return chain.GetLeader(run), isNear(chain.GetView()) || isNear(chain.GetHighestView()+1)
 }
 
 // IsCaughtUp reports whether this validator has applied a block that was not final when it started

@@ -49,7 +49,7 @@ func (f *fetcher) sendRequests() {
 	}
 	f.attemptCount++
 	f.cancelTimer = f.startTimer(f.timeout.current/2, f.sendRequests)
-	if f.chain.FinalizedView > f.chain.GetAppliedView() && f.attemptCount > 1 && len(recipients) > 0 {
+	if f.chain.IsBehindFinalization() && f.attemptCount > 1 && len(recipients) > 0 {
 		f.application.ReportLag(recipients[len(recipients)-1])
 	}
 }

@@ -132,7 +132,7 @@ func (i *instance) handlePoll(from protocol.ValidatorID, request *simplex.Poll) 
 	if err := i.importCertificates(request.Certificates); err != nil || !i.fetcher.consumeQuota(from, maxResponsesPerTick/2) {
 		return err
 	}
-	if request.Subject.View < i.chain.GetHighestView() {
+	if request.Subject.View < i.chain.CertifiedView {
 		i.sendHighestCertificates(from)
 	} else if i.pacemaker.isBlocked() || slices.Contains(i.listLeaders(max(i.getRun()-1, 1), successorCount+2), from) {
 		i.recovery.answerPoll(from, request.Subject)

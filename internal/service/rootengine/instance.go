@@ -99,7 +99,7 @@ func (i *instance) advance() {
 		return
 	}
 	i.checkClockGap()
-	i.chain.ReleaseNotarizations()
+	i.chain.ReleaseCertificates()
 	// The finalize vote precedes the next view, where a nullify vote could forbid it.
 	i.voteToFinalize()
 	i.updateView()

@@ -49,7 +49,7 @@ func (p *poller) updatePoll() {
 	if p.pacemaker.isBlocked() {
 		interval = p.parameters.RootInterval
 	}
-	if p.open != nil && p.chain.GetHighestView() > p.open.subject.View {
+	if p.open != nil && p.chain.CertifiedView > p.open.subject.View {
 		p.open = nil
 	}
 	switch {

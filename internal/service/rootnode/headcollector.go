@@ -161,7 +161,7 @@ func (c *headCollector) aggregateVotes(batch *headBatch) {
 	}
 	voters := map[protocol.ValidatorID]bool{}
 	for index, position := range slices.SortedFunc(maps.Keys(batch.collectors), func(a, b simplex.Position) int {
-		return cmp.Or(batch.collectors[b].Count()-batch.collectors[a].Count(), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.View, b.View))
+		return cmp.Or(batch.collectors[b].Count()-batch.collectors[a].Count(), a.Compare(b))
 	}) {
 		if index >= maxHeadCertificates {
 			delete(batch.collectors, position)

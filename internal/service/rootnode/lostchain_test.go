@@ -3,6 +3,8 @@ package rootnode
 import (
 	"fmt"
 	"maps"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +12,10 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -19,19 +24,27 @@ import (
 // startSecondChain reverts all validators but holder by lostDuration, and runs them without it. Every validator is a root
 // member. The cluster then checks only the second chain.
 func startSecondChain(t *testing.T, seed uint64, epochDuration, lostDuration time.Duration) (c *cluster, holder *testValidator) {
+	return startSecondChainAfter(t, seed, epochDuration, 0, func(c *cluster) { c.world.RunFor(lostDuration) })
+}
+
+// startSecondChainAfter sets the reverted clocks back by clockLag.
+func startSecondChainAfter(t *testing.T, seed uint64, epochDuration, clockLag time.Duration, runLostChain func(*cluster)) (c *cluster, holder *testValidator) {
 	const validatorCount = 5
 	c = startClusterOf(t, seed, rootchaintest.NewNetwork(seed, validatorCount, protocol.DefaultParameters(validatorCount, 1, epochDuration)))
 	c.world.RunFor(2 * time.Second)
 	holder = c.validators[0]
 	reverted, commonHeight := c.listOthers(holder), c.head.Height
 	revert := takeSnapshots(reverted)
-	c.world.RunFor(lostDuration)
+	runLostChain(c)
 	holder.process.Crash()
 	revert()
 	c.world.RunFor(time.Second)
 	maps.DeleteFunc(c.updates, func(height protocol.RootHeight, _ *rootchain.Update) bool { return height > commonHeight })
 	c.head = c.updates[commonHeight].State
 	c.startValidators(reverted...)
+	for _, v := range reverted {
+		v.process.SetClockOffset(-clockLag)
+	}
 	c.waitUntilSynced(10 * time.Second)
 	c.world.RunFor(3 * time.Second)
 	return c, holder
@@ -73,7 +86,7 @@ func TestSecondChainIgnoresTheCertificatesOfALostChain(t *testing.T) {
 		c.world.RunFor(time.Minute)
 		height := c.head.Height
 		c.world.RunFor(10 * time.Second)
-		knownbug.Expect(t, "K32", func(t testing.TB) { require.Greater(t, c.head.Height, height) })
+		require.Greater(t, c.head.Height, height)
 	}
 }
 
@@ -88,4 +101,82 @@ func TestSecondChainImportsNoTransitionOrCheckpointOfALostChain(t *testing.T) {
 	require.NoError(t, live.importer.importResponse(&SyncResponse{Transitions: transitions}))
 	require.NoError(t, live.importer.importResponse(&SyncResponse{Checkpoint: lost.opening.encodeCheckpoint()}))
 	require.Equal(t, progress, live.store.getProgress())
+}
+
+// A faulty member has recorded the lost chain's messages. Every other view, it sends each validator those of the next views, and
+// those of the last. The lost chain has nullified runs, because a member was paused.
+func TestSecondChainSurvivesAReplayOfTheLostChain(t *testing.T) {
+	t.Parallel()
+	const lostDuration, windowViews = 60 * time.Second, 6
+	for name, kinds := range map[string][]host.Kind{
+		"certificates":            {simplex.KindCertificates},
+		"certificates and blocks": {simplex.KindCertificates, simplex.KindBlockResponse},
+		"proposals too":           {simplex.KindCertificates, simplex.KindBlockResponse, simplex.KindProposal, simplex.KindProposalSignature},
+	} {
+		for _, epochDuration := range []time.Duration{time.Hour, testEpochDuration} {
+			for _, clockLag := range []time.Duration{0, lostDuration} {
+				t.Run(fmt.Sprintf("%s, epochs of %s, clocks %s behind", name, epochDuration, clockLag), func(t *testing.T) {
+					t.Parallel()
+					recorded := map[simplex.Position][]host.Message{}
+					c, faulty := startSecondChainAfter(t, 1, epochDuration, clockLag, func(c *cluster) {
+						c.blockPackets(func(packet hosttest.Packet) bool {
+							recordConsensusMessage(recorded, packet)
+							return false
+						})
+						c.world.RunFor(lostDuration / 2)
+						c.validators[4].process.Pause()
+						c.world.RunFor(lostDuration / 2)
+						c.world.SetLinkHook(nil)
+					})
+					positions := slices.SortedFunc(maps.Keys(recorded), simplex.Position.Compare)
+					for range 2 * lostDuration / (2 * testRound) {
+						current := c.validators[1].node.engine.GetNotarizedPosition()
+						first, _ := slices.BinarySearchFunc(positions, current, simplex.Position.Compare)
+						end, _ := slices.BinarySearchFunc(positions, simplex.Position{Epoch: current.Epoch + 1}, simplex.Position.Compare)
+						for _, position := range slices.Concat(positions[first:min(first+windowViews, end)], positions[max(end-2, first):end]) {
+							for _, message := range recorded[position] {
+								for _, v := range c.listOthers(faulty) {
+									if slices.Contains(kinds, message.Kind()) {
+										c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: v.id, Kind: message.Kind(), Payload: codec.Encode(message)})
+									}
+								}
+							}
+						}
+						c.world.RunFor(2 * testRound)
+					}
+					height := c.head.Height
+					c.world.RunFor(10 * time.Second)
+					requireProgress := func(t testing.TB) {
+						require.Greater(t, c.head.Height, max(height, protocol.RootHeight(lostDuration/testRound)))
+					}
+					if slices.Contains(kinds, simplex.KindProposal) { // Each leader has signed one view in both chains, and is penalized.
+						knownbug.Expect(t, "K32", requireProgress)
+					} else {
+						requireProgress(t)
+					}
+				})
+			}
+		}
+	}
+}
+
+// recordConsensusMessage keeps each certificate and proposal once, in every form in which a peer can send it.
+func recordConsensusMessage(recorded map[simplex.Position][]host.Message, packet hosttest.Packet) {
+	addMessage := func(epoch protocol.Epoch, view protocol.View, message host.Message) {
+		position := simplex.Position{Epoch: epoch, View: view}
+		if !slices.ContainsFunc(recorded[position], func(other host.Message) bool { return reflect.DeepEqual(other, message) }) {
+			recorded[position] = append(recorded[position], message)
+		}
+	}
+	if message := new(simplex.Certificates); packet.Kind == message.Kind() && codec.Decode(packet.Payload, message) == nil && packet.To == 0 {
+		for _, certificate := range message.Certificates {
+			addMessage(message.Epoch, certificate.View, &simplex.Certificates{Epoch: message.Epoch, Certificates: []*simplex.Certificate{certificate}})
+		}
+	}
+	if proposal := new(simplex.Proposal); packet.Kind == proposal.Kind() && codec.Decode(packet.Payload, proposal) == nil {
+		header := &proposal.Block.Header
+		addMessage(header.Epoch, header.View+1, &simplex.BlockResponse{Block: proposal.Block})
+		addMessage(header.Epoch, header.View, proposal)
+		addMessage(header.Epoch, header.View, &simplex.ProposalSignature{Epoch: header.Epoch, View: header.View, Hash: header.Hash(), Signature: proposal.Signature})
+	}
 }
