@@ -17,7 +17,7 @@ const (
 	// MaxImportSize bounds the records of a SlotImport, in bytes.
 	MaxImportSize = 64 << 10
 	// LoadReportPeriod is the number of blocks between two measurements of one slot's load.
-	LoadReportPeriod = 16
+	LoadReportPeriod = 1 << ReplayPartitionBits
 	// MaxSlotLoads bounds SlotReport.Loads.
 	MaxSlotLoads = 8
 )

@@ -28,6 +28,9 @@ const (
 	SlotTableCount = TablePayees
 )
 
+// ReplayPartitionBits selects the slots whose load a block measures, and whose replay entries it may prune.
+const ReplayPartitionBits = 4
+
 const (
 	slotKeySize    = 2
 	accountKeySize = 20
@@ -35,13 +38,13 @@ const (
 )
 
 // GetLayout returns the record and leaf sizes of the table. journal/ledger-state.md has the
-// measurements behind the leaf capacities.
+// measurements behind the partition bits and the leaf capacities.
 func (t Table) GetLayout() trie.Layout {
 	return [TableCount]trie.Layout{
-		TableAccounts: {KeySize: accountKeySize, RecordSize: accountKeySize + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 20},
-		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 12, IsInsertOnly: true},
-		TablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 7, LeafCapacity: 28, IsInsertOnly: true},
-		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2 + 8, PartitionBits: 7, LeafCapacity: 32},
+		TableAccounts: {KeySize: accountKeySize, RecordSize: accountKeySize + 8 + 8, PartitionBits: 5, LeafCapacity: 20},
+		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8 + 8, PartitionBits: ReplayPartitionBits, LeafCapacity: 12, IsInsertOnly: true},
+		TablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 4, LeafCapacity: 28, IsInsertOnly: true},
+		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2 + 8, PartitionBits: ReplayPartitionBits, LeafCapacity: 16},
 	}[t]
 }
 

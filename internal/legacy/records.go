@@ -37,8 +37,8 @@ func (f Format) getLayout(table int) trie.Layout {
 	return [tableCount]trie.Layout{
 		tableSlots:    {KeySize: 2, RecordSize: 24, PartitionBits: 7, LeafCapacity: 32},
 		tableAccounts: {KeySize: accountKeySize, RecordSize: accountRecordSize, PartitionBits: slotBits, LeafCapacity: 20},
-		tableReplay:   {KeySize: replayKeySize, RecordSize: 64, PartitionBits: slotBits, LeafCapacity: 12, IsInsertOnly: true, HasUnboundedMerges: f == Format1},
-		tablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 7, LeafCapacity: 28, IsInsertOnly: true},
+		tableReplay:   {KeySize: replayKeySize, RecordSize: 64, PartitionBits: slotBits, LeafCapacity: 12, IsInsertOnly: true, MergesOnDeletion: true, HasUnboundedMerges: f == Format1},
+		tablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 7, LeafCapacity: 28, IsInsertOnly: true, MergesOnDeletion: true},
 	}[table]
 }
 

@@ -17,8 +17,8 @@ import (
 //
 // Credits arrive whole either way (S8).
 
-// maxPartitionPayees bounds each of the 128 partitions of protocol.TablePayees, and so the table to 5 MiB.
-const maxPartitionPayees = 2048
+// maxPartitionPayees bounds each of the 16 partitions of protocol.TablePayees, and so the table to 5 MiB.
+const maxPartitionPayees = 16384
 
 // getSpendableBalance returns the part of the payer's balance that debits may take, and whether the account exists.
 func (t *transferSet) getSpendableBalance(payer *account) (protocol.Amount, bool) {

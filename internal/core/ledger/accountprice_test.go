@@ -243,15 +243,15 @@ func TestS23WitnessesCountAgainstTheBlockLimit(t *testing.T) {
 	require.ErrorIs(t, verifyBlock(n.States[0], n.Root, appendTransfer(execution.Block, exclusions[0].Transfer)), ledger.ErrBlockFull)
 }
 
-// All payees are in one of the table's 128 partitions.
+// All payees are in one of the table's 16 partitions.
 func TestS23PayeesTableIsBounded(t *testing.T) {
-	const partitionCapacity = 2048
+	const partitionCapacity = 16384
 	n := newPricedNetwork()
 	n.Genesis.Parameters.AccountPrice = 2
 	n.BindGenesis()
 	var payments []protocol.Payment
 	for number := uint64(0); len(payments) <= partitionCapacity; number++ {
-		if payee := newAddress(number); payee.AccountKey()[0] >= 254 && n.Root.Slots.GetOwner(payee) == 1 {
+		if payee := newAddress(number); payee.AccountKey()[0] >= 240 && n.Root.Slots.GetOwner(payee) == 1 {
 			payments = append(payments, protocol.Payment{Payee: payee, Amount: 1})
 		}
 	}

@@ -15,15 +15,16 @@
 // docs/protocol.md specifies the four tables and the streams. The state stores no addresses, and an account is never
 // deleted.
 //
-// Each slot of the accounts and of the replay table is a list of sorted runs, newest first, and a record supersedes
-// older ones with its key. A block adds one run to each slot that it changes. The merge rules determine the state
+// Each partition of a table is a list of sorted runs, newest first, and a record supersedes
+// older ones with its key. A block adds one run to each partition that it changes. The merge rules determine the state
 // root:
 //
 //  1. In the accounts and slots tables, all runs of partition p merge if the records outside the oldest run, the new
 //     ones included, exceed (61 + p mod 61) / 488 of the oldest run. Superseded records thus add at most a quarter.
 //  2. Otherwise the new run absorbs the next older one while that has under 16 records, or a record count with no
 //     more bits than the sum of the counts merged so far.
-//  3. A deletion that removes a record merges all runs of its slot.
+//  3. A deletion from the replay or payees table rewrites only the runs that lose a record. In the others, it merges
+//     all runs of the partition.
 //
 // # Executing a block
 //
@@ -32,7 +33,7 @@
 //  2. Apply the transfers in order. A payee in the same shard can spend the amount in the next transfer.
 //  3. Append one batch to the stream of each credited shard, with one credit per payee.
 //  4. Drop the outbox batches that the body's Acknowledged cursors cover.
-//  5. Measure the load of 256 slots, and sweep the replay entries of 32.
+//  5. Measure the load of the 256 slots from 256 * (height mod 16), and sweep their replay entries if that is due.
 //
 // Execute checks the parent, the payload, admission, the results and every derived header field. Validate checks
 // what needs the root chain: block time, delivery proofs, witnesses, acknowledged cursors and backpressure. Build leaves out
@@ -73,7 +74,8 @@
 //
 // # Replay table (S7)
 //
-// The block at height h sweeps the 32 slots from 32 * (h mod 128). For each one that the shard owns:
+// The block at height h sweeps the slots that it measures if floor(h / 16) mod 8 = h mod 8, and one of them has a sweep_time
+// at least 30 s before block time. For each one that the shard owns and has not frozen:
 //
 //	watermark  = min(sweep_time, block_time - 61 s)
 //	sweep_time = block_time

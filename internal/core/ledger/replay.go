@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/trie"
@@ -11,11 +12,10 @@ const (
 	// ReplayGraceTime is the least block time for which a replay entry outlives its transfer's validity. It exceeds
 	// protocol.ExecutionWindow, so every other body with that key whose anchor is not after the execution expires first (S7).
 	ReplayGraceTime = protocol.ExecutionWindow + time.Second
-	// ReplayGraceBlocks is the least number of blocks for which it does so, and the period of the sweep.
-	ReplayGraceBlocks = 1 << sweepPrefixBits
-
-	sweepPrefixBits = 7
-	slotsPerSweep   = protocol.SlotCount / ReplayGraceBlocks
+	// ReplayGraceBlocks is the least number of blocks for which it does so, and between two sweeps of a slot.
+	ReplayGraceBlocks = 128
+	// minSweepInterval is the least block time between two sweeps of a slot. Each rewrites about half of its entries.
+	minSweepInterval = 30 * time.Second
 )
 
 // CanOutlive reports whether a body with validUntil can still be valid after outcome is pruned (S7).
@@ -29,30 +29,30 @@ func (s *State) IsDecided(transfer *protocol.Transfer, key protocol.TransferKey)
 	return found && !CanOutlive(transfer.GetValidUntil(), &outcome)
 }
 
-// sweepReplayTable prunes one run of slots, chosen by height, in a State under construction (S7).
+// isSweepHeight reports whether the block at height may prune the partition that it measures. Each partition has
+// one such height in ReplayGraceBlocks.
+func isSweepHeight(height protocol.Height) bool {
+	const measurementsPerSweep = ReplayGraceBlocks / protocol.LoadReportPeriod
+	return height/protocol.LoadReportPeriod%measurementsPerSweep == height%measurementsPerSweep
+}
+
+// sweepReplayTable prunes slots, which are in partition, in a State under construction, and updates their records (S7).
 //
-// A slot's watermark rises at most to the block time of its previous sweep, ReplayGraceBlocks ago,
+// A slot's watermark rises at most to the block time of its previous sweep, at least ReplayGraceBlocks ago,
 // so a jump of block time alone deletes nothing. The watermark stays below block time, and a transfer
 // is admitted only up to its GetValidUntil, so a pruned transfer can never execute again.
-func (s *State) sweepReplayTable(height protocol.Height, now protocol.Timestamp) {
-	firstSlot := protocol.Slot(height % ReplayGraceBlocks * slotsPerSweep)
-	prefix := trie.Prefix{Key: protocol.AppendSlotKey(nil, firstSlot), BitCount: sweepPrefixBits}
-	graceStart := now.Add(-ReplayGraceTime)
-
-	var watermarks [slotsPerSweep]protocol.Timestamp
-	var slotRecords []byte
-	for record := range s.tables[protocol.TableSlots].Records(prefix) {
-		slot := protocol.ParseSlotRecord(record)
-		if !s.isSwept(slot.Slot) {
-			continue
-		}
-		slot.Watermark, slot.SweepTime = min(slot.SweepTime, graceStart), now
-		watermarks[slot.Slot-firstSlot] = slot.Watermark
-		slotRecords = protocol.AppendSlotRecord(slotRecords, slot)
+func (s *State) sweepReplayTable(partition trie.Prefix, slots []protocol.SlotRecord, now protocol.Timestamp) {
+	if !slices.ContainsFunc(slots, func(slot protocol.SlotRecord) bool { return now.Sub(slot.SweepTime) >= minSweepInterval }) {
+		return
 	}
-	s.putRecords(protocol.TableSlots, slotRecords)
-	s.tables[protocol.TableReplay] = s.tables[protocol.TableReplay].DeleteFunc(prefix, func(record string) bool {
-		return protocol.GetReplayValidUntil(record) <= watermarks[protocol.GetRecordSlot(record)-firstSlot]
+	var watermarks [slotsPerPartition]protocol.Timestamp
+	for index := range slots {
+		slot := &slots[index]
+		slot.Watermark, slot.SweepTime = min(slot.SweepTime, now.Add(-ReplayGraceTime)), now
+		watermarks[slot.Slot%slotsPerPartition] = slot.Watermark
+	}
+	s.tables[protocol.TableReplay] = s.tables[protocol.TableReplay].DeleteFunc(partition, func(record string) bool {
+		return protocol.GetReplayValidUntil(record) <= watermarks[protocol.GetRecordSlot(record)%slotsPerPartition]
 	})
 }
 

@@ -68,29 +68,18 @@ func (s *SlotCopy) Verify(move *protocol.SlotMove) (*SlotRecords, error) {
 	return verified, nil
 }
 
-// slotContents identifies the records of one slot in one table.
-type slotContents struct {
-	slot  protocol.Slot
-	table protocol.Table
-	root  trie.Root
-}
-
 // hashSlots returns a digest of the current records of slots. Unlike a trie root, it does not depend on
-// the order in which they were written. It reads s.slotDigests, and adds the digest of each slot to slotDigests.
-func (s *State) hashSlots(slots []protocol.Slot, slotDigests map[slotContents]protocol.Hash) protocol.Hash {
+// the order in which they were written.
+func (s *State) hashSlots(slots []protocol.Slot) protocol.Hash {
 	var digests, records []byte
 	for _, slot := range slots {
 		for table := range protocol.SlotTableCount {
-			contents := slotContents{slot, table, s.tables[table].GetSubtreeRoot(getSlotPrefix(slot))}
-			digest, isCached := s.slotDigests[contents]
-			if !isCached {
-				records = records[:0]
-				for record := range s.tables[table].Records(getSlotPrefix(slot)) {
-					records = append(records, record...)
-				}
-				digest = crypto.Sum(crypto.DomainSlotRecords, records)
+			records = records[:0]
+			for record := range s.tables[table].Records(getSlotPrefix(slot)) {
+				records = append(records, record...)
 			}
-			slotDigests[contents], digests = digest, append(digests, digest[:]...)
+			digest := crypto.Sum(crypto.DomainSlotRecords, records)
+			digests = append(digests, digest[:]...)
 		}
 	}
 	return crypto.Sum(crypto.DomainSlotDigest, digests)

@@ -80,7 +80,7 @@ func applyImport(s *State, next *protocol.SlotImport) error {
 	}
 	s.header.Slots.Import = protocol.ImportReport{StartHeight: next.StartHeight, Stage: next.Stage}
 	if next.Stage == protocol.ImportSealed {
-		s.header.Slots.Import.Digest = s.hashSlots(next.Slots, map[slotContents]protocol.Hash{})
+		s.header.Slots.Import.Digest = s.hashSlots(next.Slots)
 	}
 	return nil
 }

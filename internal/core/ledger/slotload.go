@@ -4,29 +4,44 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/salvora/salvora/internal/platform/trie"
 	"github.com/salvora/salvora/protocol"
 )
 
-// sweepSlots measures the load of one in protocol.LoadReportPeriod slots and prunes the replay table, in
-// a State under construction. It returns the highest loads.
+const slotsPerPartition = protocol.SlotCount >> protocol.ReplayPartitionBits
+
+// sweepSlots measures the load of the slots in one partition of the replay table, chosen by height, and prunes it if that
+// is due, in a State under construction. It returns the highest loads.
 //
 // Each transfer adds one replay entry to its payer's slot, so the growth of that count is the load, and
-// measuring costs nothing per transfer. The slots that a block prunes are among those that it measures.
-func sweepSlots(s *State, height protocol.Height, now protocol.Timestamp) []protocol.SlotLoad {
-	measured := listMeasuredSlots(s, height)
-	var loads []protocol.SlotLoad
-	for _, slot := range measured {
-		// The count falls if a merge drops the entries that conflicts have superseded.
-		if count, previousCount := countReplayEntries(s, slot), s.getSlotRecord(slot).ReplayCount; count > previousCount {
-			loads = append(loads, protocol.SlotLoad{Slot: slot, TransferCount: count - previousCount})
+// measuring costs nothing per transfer.
+func sweepSlots(s *State, height protocol.Height, now protocol.Timestamp) (loads []protocol.SlotLoad) {
+	firstSlot := protocol.Slot(height % protocol.LoadReportPeriod * slotsPerPartition)
+	partition := trie.Prefix{Key: protocol.AppendSlotKey(nil, firstSlot), BitCount: protocol.ReplayPartitionBits}
+	var stored []protocol.SlotRecord
+	for record := range s.tables[protocol.TableSlots].Records(partition) {
+		if slot := protocol.ParseSlotRecord(record); s.isSwept(slot.Slot) {
+			stored = append(stored, slot)
 		}
 	}
-	s.sweepReplayTable(height, now)
+	slots := slices.Clone(stored)
+	for index := range slots {
+		slot := &slots[index]
+		// The count falls if a merge drops the entries that an import has superseded.
+		if slot.ReplayCount = countReplayEntries(s, slot.Slot); slot.ReplayCount > stored[index].ReplayCount {
+			loads = append(loads, protocol.SlotLoad{Slot: slot.Slot, TransferCount: slot.ReplayCount - stored[index].ReplayCount})
+		}
+	}
+	if isSweepHeight(height) {
+		s.sweepReplayTable(partition, slots, now)
+		for index := range slots {
+			slots[index].ReplayCount = countReplayEntries(s, slots[index].Slot)
+		}
+	}
 	var slotRecords []byte
-	for _, slot := range measured {
-		if record, count := s.getSlotRecord(slot), countReplayEntries(s, slot); count != record.ReplayCount {
-			record.ReplayCount = count
-			slotRecords = protocol.AppendSlotRecord(slotRecords, record)
+	for index, slot := range slots {
+		if slot != stored[index] {
+			slotRecords = protocol.AppendSlotRecord(slotRecords, slot)
 		}
 	}
 	s.putRecords(protocol.TableSlots, slotRecords)
@@ -37,18 +52,6 @@ func sweepSlots(s *State, height protocol.Height, now protocol.Timestamp) []prot
 		loads[index].SizeKiB = uint32((getSlotSize(s, loads[index].Slot) + 1023) / 1024)
 	}
 	return loads
-}
-
-// listMeasuredSlots returns the shard's slots in every protocol.LoadReportPeriod-th run of slotsPerSweep.
-func listMeasuredSlots(s *State, height protocol.Height) (slots []protocol.Slot) {
-	for run := protocol.Slot(height % protocol.LoadReportPeriod); run < ReplayGraceBlocks; run += protocol.LoadReportPeriod {
-		for slot := run * slotsPerSweep; slot < (run+1)*slotsPerSweep; slot++ {
-			if s.isSwept(slot) {
-				slots = append(slots, slot)
-			}
-		}
-	}
-	return slots
 }
 
 func countReplayEntries(s *State, slot protocol.Slot) uint32 {

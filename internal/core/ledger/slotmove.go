@@ -111,11 +111,9 @@ func (s *State) applySlotFields(body *protocol.ShardBody) (*State, error) {
 // finishSlots sweeps a State under construction, and returns the report for its header.
 func (s *State) finishSlots(height protocol.Height, now protocol.Timestamp) protocol.SlotReport {
 	report := protocol.SlotReport{Version: s.header.Slots.Version, Import: s.header.Slots.Import, Loads: sweepSlots(s, height, now)}
-	slotDigests := map[slotContents]protocol.Hash{}
 	for _, export := range s.exports {
-		report.Exports = append(report.Exports, protocol.ExportReport{Destination: export.Destination, Digest: s.hashSlots(export.Slots, slotDigests)})
+		report.Exports = append(report.Exports, protocol.ExportReport{Destination: export.Destination, Digest: s.hashSlots(export.Slots)})
 	}
-	s.slotDigests = slotDigests
 	return report
 }
 

@@ -63,8 +63,6 @@ type State struct {
 	staged  *stagedIndex          // of the inbound streams
 	owners  *protocol.SlotTable   // the genesis table, changed by the Owner of each record of TableSlots
 	exports []protocol.SlotExport // of the block under construction
-	// slotDigests caches the digests of the exported slots, which rarely change in the next block.
-	slotDigests map[slotContents]protocol.Hash
 
 	// Derived from tables and streams by computeRoots.
 	summary     protocol.StateSummary

@@ -48,6 +48,7 @@ func (a *Assembler) AddRange(added Range) {
 			completed = append(completed, node{partition: proved.number, runs: w.joinWindows(partition.windows)})
 		}
 	}
+	w.isOversized = w.isOversized || cap(w.fields) > maxRecycledSize
 	w.addPartitions(&a.trie.root, 0, completed)
 	w.finishNodes()
 }
@@ -70,7 +71,7 @@ func (w *nodeWriter) joinWindows(windowsByRun [][]provedWindow) []run {
 			w.fields = append(w.fields, window.Records...)
 		}
 		r := &runs[runIndex]
-		*r = w.newRun(w.fields)
+		*r = w.newRun(w.fields, runIndex == len(runs)-1)
 		leaves := w.trees.AddTree(w.getTree(r))
 		for _, window := range windows {
 			copy(leaves[window.FirstLeaf:], window.leaves)

@@ -1,27 +1,35 @@
 package trie
 
 import (
+	"cmp"
+	"encoding/binary"
 	"math/bits"
-	"sort"
+	"unsafe"
 )
 
 const (
 	// MaxLookupKeys is the number of keys whose cache misses GetAll overlaps.
 	MaxLookupKeys = 64
-	// tagsPerCacheLine is the smallest window of a search in the tags of a run.
-	tagsPerCacheLine = 32
+	// interpolationSteps leave an error of about 3 records among 70,000 with one directory entry.
+	interpolationSteps = 2
+	// maxScannedRecords bounds the linear search around an estimate. A payer can choose keys that defeat interpolation.
+	maxScannedRecords = 12
 )
 
 // Get returns the record with the given key.
 func (t *Trie) Get(key []byte) (record string, found bool) {
 	keyBits := padBits(key)
-	runs := t.findRuns(keyBits)
-	for runIndex := range runs {
-		if !runs[runIndex].mayHold(keyBits) {
+	runs, probe := t.findRuns(keyBits), newFilterProbe(keyBits)
+	for index := range runs {
+		if !runs[index].mayHold(probe) {
 			continue
 		}
-		if index, found := t.layout.searchRun(&runs[runIndex], key); found {
-			return t.layout.getRecord(runs[runIndex].data, index), true
+		s := t.layout.startSearch(&runs[index], keyBits)
+		for range interpolationSteps {
+			s.refineEstimate(&t.layout)
+		}
+		if record = s.findRecord(&t.layout, key); record != "" {
+			return record, true
 		}
 	}
 	return "", false
@@ -30,114 +38,141 @@ func (t *Trie) Get(key []byte) (record string, found bool) {
 // GetAll sets records[i] to the record with keys[i], or to "", for at most MaxLookupKeys keys. It takes
 // each step for all keys before the next, and prefetches what that step reads.
 func (t *Trie) GetAll(keys [][]byte, records []string) {
-	var partitions [MaxLookupKeys]*node
-	var keyBits [MaxLookupKeys]uint64
-	for index, key := range keys {
-		partitions[index], keyBits[index] = &t.root, padBits(key)
-	}
-	for depth := range t.layout.PartitionBits {
-		for index, n := range partitions[:len(keys)] {
-			if n.children != nil {
-				partitions[index] = &n.children[getBit(keyBits[index], depth)]
-			}
-		}
-		prefetchNodes(partitions[:len(keys)])
-	}
 	var p prefetcher
-	runMasks := t.layout.filterRuns(&p, partitions[:len(keys)], &keyBits)
-	for index, partition := range partitions[:len(keys)] {
-		if records[index] = t.layout.findCandidate(partition.runs, runMasks[index], t.layout.getTag(keyBits[index])); records[index] != "" {
-			p.addBytes(records[index])
-		}
-	}
-	p.loadAddresses()
+	var probes [MaxLookupKeys]filterProbe
+	var runLists [MaxLookupKeys][]run
 	for index, key := range keys {
-		if record := records[index]; record != "" && record[:len(key)] != string(key) {
-			records[index], _ = t.Get(key)
-		}
-	}
-}
-
-// filterRuns returns, for each key, a bit for each run of its partition that may hold it. It prefetches their tags.
-func (l *Layout) filterRuns(p *prefetcher, partitions []*node, keyBits *[MaxLookupKeys]uint64) (runMasks [MaxLookupKeys]uint32) {
-	for _, partition := range partitions {
-		p.addRunList(partition)
-	}
-	p.loadAddresses()
-	for index, partition := range partitions {
-		for runIndex := range partition.runs {
-			if r := &partition.runs[runIndex]; r.hasFilter {
-				offset, _ := r.locateFilterBit(keyBits[index])
-				p.addBytes(r.data[offset:][:1])
+		probe, runs := newFilterProbe(padBits(key)), t.findRuns(padBits(key))
+		probes[index], runLists[index], records[index] = probe, runs, ""
+		for runIndex := range runs {
+			if filter := runs[runIndex].getFilter(); len(filter) > 0 {
+				p.addAddress(unsafe.Pointer(probe.locateWord(filter)))
 			}
 		}
 	}
 	p.loadAddresses()
-	for index, partition := range partitions {
-		for runIndex := range partition.runs {
-			if r := &partition.runs[runIndex]; r.mayHold(keyBits[index]) {
-				runMasks[index] |= 1 << runIndex
-				start, end := r.getWindow(l.getTag(keyBits[index]), tagsPerCacheLine)
-				p.addBytes(r.data[r.getTagOffset():][tagSize*start : tagSize*end])
-			}
+	var keyIndices [MaxLookupKeys]int
+	l, searches := &t.layout, make([]search, 0, MaxLookupKeys) // Each in the newest run that may hold its key.
+	for index, runs := range runLists[:len(keys)] {
+		if runIndex := findNewestRun(runs, probes[index]); runIndex < len(runs) {
+			keyIndices[len(searches)] = index
+			searches = append(searches, l.startSearch(&runs[runIndex], padBits(keys[index])))
 		}
+	}
+	for range interpolationSteps {
+		for index := range searches {
+			p.addBytes(searches[index].getWindow(l, 0))
+		}
+		p.loadAddresses()
+		for index := range searches {
+			searches[index].refineEstimate(l)
+		}
+	}
+	for index := range searches {
+		p.addBytes(searches[index].getWindow(l, 2))
 	}
 	p.loadAddresses()
-	return runMasks
-}
-
-// findRuns returns the runs of the only partition that can hold a key.
-func (t *Trie) findRuns(keyBits uint64) []run {
-	n := &t.root
-	for ; n.children != nil; keyBits <<= 1 {
-		n = &n.children[keyBits>>63]
-	}
-	return n.runs
-}
-
-// findCandidate returns the first record with tag in the newest run of mask that has one, or "".
-func (l *Layout) findCandidate(runs []run, mask uint32, tag uint16) string {
-	for ; mask != 0; mask &= mask - 1 {
-		r := &runs[bits.TrailingZeros32(mask)]
-		if index := r.searchTag(tag); index < r.countRecords() && r.getTags()[index] == tag {
-			return l.getRecord(r.data, index)
+	for searchIndex, index := range keyIndices[:len(searches)] {
+		if records[index] = searches[searchIndex].findRecord(l, keys[index]); records[index] == "" {
+			records[index], _ = t.Get(keys[index])
 		}
+	}
+}
+
+// search is an interpolation search for one key in one run. Keys are hashes, so those of one directory entry are
+// uniformly distributed.
+type search struct {
+	run        *run
+	keyBits    uint64
+	start, end int // Of the records in the key's directory entry.
+	estimate   int // In [start, end), or start if that is empty.
+}
+
+func (l *Layout) startSearch(r *run, keyBits uint64) search {
+	s := search{run: r, keyBits: keyBits}
+	s.start, s.end = r.findDirectoryRange(keyBits, keyBits)
+	if len(r.getDirectory()) == 0 {
+		s.start, s.end = l.findPrefix(r, Prefix{Key: binary.BigEndian.AppendUint64(make([]byte, 0, 8), keyBits), BitCount: maxPartitionBits})
+	}
+	s.estimate = s.start + int(getFraction(keyBits)*int64(s.end-s.start)>>fractionBits)
+	return s
+}
+
+const fractionBits = 30
+
+// getFraction returns the position of a key among the possible keys of its directory entry.
+func getFraction(keyBits uint64) int64 {
+	return int64(keyBits << maxPartitionBits >> (64 - fractionBits))
+}
+
+// refineEstimate moves the estimate by the expected number of records between its key and the searched one.
+func (s *search) refineEstimate(l *Layout) {
+	if s.start < s.end {
+		distance := getFraction(s.keyBits) - getFraction(loadBits(l.getRecord(s.run.data, s.estimate)))
+		step := int((distance*int64(s.end-s.start) + 1<<(fractionBits-1)) >> fractionBits)
+		s.estimate = min(max(s.estimate+step, s.start), s.end-1)
+	}
+}
+
+// getWindow returns the records within radius of the estimate, up to the first 64 bits of the last one.
+func (s *search) getWindow(l *Layout, radius int) string {
+	if s.start == s.end {
+		return ""
+	}
+	return s.run.data[max(s.estimate-radius, s.start)*l.RecordSize : min(s.estimate+radius, s.end-1)*l.RecordSize+8]
+}
+
+// findRecord returns the record with key, or "".
+func (s *search) findRecord(l *Layout, key []byte) string {
+	mask, previousStep := l.getKeyMask(), 0
+	for index, count := s.estimate, 0; count < maxScannedRecords; count++ {
+		if index < s.start || index >= s.end {
+			return ""
+		}
+		record := l.getRecord(s.run.data, index)
+		step := cmp.Compare(s.keyBits, loadBits(record)&mask)
+		if step == 0 && record[:len(key)] == string(key) {
+			return record
+		}
+		if step == 0 {
+			break
+		}
+		if step == -previousStep {
+			return ""
+		}
+		index, previousStep = index+step, step
+	}
+	if index, found := l.searchRun(s.run, key); found {
+		return l.getRecord(s.run.data, index)
 	}
 	return ""
 }
 
-// searchRun returns the index of the first record whose key is at least key, and whether it is key.
-func (l *Layout) searchRun(r *run, key []byte) (index int, found bool) {
-	tag := l.getTag(padBits(key))
-	isBelow := func(index int) bool {
-		return index < r.countRecords() && r.getTags()[index] == tag && l.getRecord(r.data, index)[:l.KeySize] < string(key)
+// findNewestRun returns the index of the first run whose filter passes probe, or at least len(runs). It has no branch on
+// a filter's contents, which the processor would mispredict.
+func findNewestRun(runs []run, probe filterProbe) int {
+	var mask uint32
+	for index := range runs {
+		var bit uint32
+		if runs[index].mayHold(probe) {
+			bit = 1
+		}
+		mask |= bit << (index & (maxRuns - 1))
 	}
-	// A payer can choose keys with equal tags, so the search among them is logarithmic too.
-	start, span := r.searchTag(tag), 0
-	for isBelow(start + span) {
-		span = 2*span + 1
-	}
-	index = start + sort.Search(span, func(offset int) bool { return !isBelow(start + offset) })
-	return index, index < r.countRecords() && r.getTags()[index] == tag && l.getRecord(r.data, index)[:l.KeySize] == string(key)
+	return bits.TrailingZeros32(mask)
 }
 
-// getWindow returns the non-empty range within radius of where tag is if tags are uniformly distributed.
-func (r *run) getWindow(tag uint16, radius int) (start, end int) {
-	estimate := int(tag) * r.countRecords() >> 16
-	return max(estimate-radius, 0), min(estimate+radius, r.countRecords())
+// findRuns returns the runs of the partition of a key.
+func (t *Trie) findRuns(keyBits uint64) []run {
+	n := &t.root
+	for path := keyBits; n.children != nil; path <<= 1 {
+		n = &n.children[path>>63]
+	}
+	if n.partition != t.layout.getPartition(keyBits) {
+		return nil
+	}
+	return n.runs
 }
 
-// searchTag returns the number of smaller tags. It widens the window until it holds the answer, so skewed
-// tags cost logarithmic time.
-func (r *run) searchTag(tag uint16) int {
-	tags := r.getTags()
-	start, end := r.getWindow(tag, tagsPerCacheLine)
-	for radius := 2 * tagsPerCacheLine; start > 0 && tags[start] >= tag || end < len(tags) && tags[end-1] < tag; radius *= 2 {
-		start, end = r.getWindow(tag, radius)
-	}
-	// The sign of a difference replaces a branch, which would be mispredicted half of the time.
-	for length := end - start; length > 0; length /= 2 {
-		start += (length - length/2) & ((int(tags[start+length/2]) - int(tag)) >> 63)
-	}
-	return start
-}
+// viewString returns data without a copy. data must not change while the result is in use.
+func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }

@@ -55,22 +55,32 @@ type merger struct {
 	buffers [2][]byte
 }
 
-// listRecords returns the current records of a partition in key order.
-func (m *merger) listRecords(runs []run) string {
-	if len(runs) == 1 {
-		return runs[0].getRecords()
+// listRecords returns, in key order, the current records of a partition that have prefix.
+func (m *merger) listRecords(runs []run, prefix Prefix) string {
+	var records []byte
+	for index := range runs {
+		start, end := m.findPrefix(&runs[index], prefix)
+		older := runs[index].data[start*m.RecordSize : end*m.RecordSize]
+		if len(runs) == 1 {
+			return older
+		}
+		records = m.mergeOlder(records, older)
 	}
-	return string(m.mergeRuns(nil, runs))
+	return string(records)
 }
 
 // mergeRuns returns the union of sorted records and older runs. The result is valid until the next call.
 func (m *merger) mergeRuns(records []byte, runs []run) []byte {
 	for index := range runs {
-		older, buffer := runs[index].getRecords(), &m.buffers[index%2]
-		*buffer = m.appendUnion(slices.Grow((*buffer)[:0], len(records)+len(older)), records, older)
-		records = *buffer
+		records = m.mergeOlder(records, m.getRecords(&runs[index]))
 	}
 	return records
+}
+
+// mergeOlder returns the union of two sorted arrays. newer may be the result of the previous call.
+func (m *merger) mergeOlder(newer []byte, older string) []byte {
+	m.buffers[0], m.buffers[1] = m.appendUnion(slices.Grow(m.buffers[1][:0], len(newer)+len(older)), newer, older), m.buffers[0]
+	return m.buffers[0]
 }
 
 func (m *merger) appendUnion(union, newer []byte, older string) []byte {

@@ -115,13 +115,21 @@ func (t *Trie) ProveKey(key []byte) Proof {
 		if index, isFound = t.layout.searchRun(r, key); isFound {
 			return index / t.layout.LeafCapacity, t.layout.countLeaves(index + 1)
 		}
-		return max(index-1, 0) / t.layout.LeafCapacity, t.layout.countLeaves(min(index+1, r.countRecords()))
+		return t.layout.getEnclosingLeaves(r, index, index)
 	})
+}
+
+// getEnclosingLeaves returns the leaves of the records in [start, end) and of their two neighbors.
+func (l *Layout) getEnclosingLeaves(r *run, start, end int) (firstLeaf, endLeaf int) {
+	return max(start-1, 0) / l.LeafCapacity, l.countLeaves(min(end+1, r.countRecords()))
 }
 
 // ProvePrefix returns a proof of all records whose keys have the prefix.
 func (t *Trie) ProvePrefix(prefix Prefix) Proof {
-	return t.provePath(prefix, func(r *run, _ int) (firstLeaf, endLeaf int) { return 0, t.layout.countLeaves(r.countRecords()) })
+	return t.provePath(prefix, func(r *run, _ int) (firstLeaf, endLeaf int) {
+		start, end := t.layout.findPrefix(r, prefix)
+		return t.layout.getEnclosingLeaves(r, start, end)
+	})
 }
 
 // ProveRange returns a proof of the leaves whose first record has an index in [start, end). Stored records
@@ -220,7 +228,7 @@ func (p *prover) addNode(n *node, at position) {
 func (p *prover) proveRun(r *run, runStart int) RunProof {
 	proof, leafSize := RunProof{Count: r.count}, p.LeafCapacity*p.RecordSize
 	if firstLeaf, endLeaf := p.selectLeaves(r, runStart); firstLeaf < endLeaf {
-		proof.Records = r.getRecords()[firstLeaf*leafSize : min(endLeaf*leafSize, len(r.getRecords()))]
+		proof.Records = p.getRecords(r)[firstLeaf*leafSize : min(endLeaf*leafSize, len(p.getRecords(r)))]
 		proof.FirstLeaf, proof.Siblings = uint32(firstLeaf), p.getTree(r).ProveRange(firstLeaf, endLeaf)
 	} else {
 		proof.Hash = p.getTree(r).Root()

@@ -141,3 +141,13 @@ func FuzzVerifyProof(f *testing.F) {
 	f.Add(codec.Encode(new(fixture.ProveRange(rangeStart, rangeEnd))))
 	f.Fuzz(func(t *testing.T, data []byte) { fixture.requireSoundness(t, data) })
 }
+
+func TestProofOfAShorterOrAdjacentRangeProvesNoPrefix(t *testing.T) {
+	f := newProofFixture()
+	prefix := trie.Prefix{Key: []byte{0x20}, BitCount: 3}
+	for _, other := range []trie.Prefix{{Key: []byte{0x20}, BitCount: 4}, {Key: []byte{0x30}, BitCount: 4}, {Key: []byte{0x40}, BitCount: 3}, {BitCount: 3}} {
+		proof := f.ProvePrefix(other)
+		_, err := proof.VerifyPrefix(f.layout, f.Root(), prefix)
+		require.ErrorContains(t, err, "is omitted from run", "prefix %+v", other)
+	}
+}

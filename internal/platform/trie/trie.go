@@ -32,6 +32,8 @@ type Layout struct {
 	IsInsertOnly bool
 	// HasUnboundedMerges makes an insert-only layout seal no run. Only the roots of format 1 need it.
 	HasUnboundedMerges bool
+	// MergesOnDeletion makes DeleteFunc merge a small insert-only partition. Only the roots of formats 1 to 3 need it.
+	MergesOnDeletion bool
 }
 
 // Root commits to a trie. The zero Root is that of an empty trie.
@@ -77,16 +79,18 @@ func (t *Trie) Root() Root { return t.root.getRoot() }
 // Len returns the number of stored records, superseded ones included.
 func (t *Trie) Len() int { return int(t.root.count) }
 
-// CountRecords is Len for the partitions that can hold keys with the prefix.
-func (t *Trie) CountRecords(prefix Prefix) int {
-	start, end := t.root.findRange(&t.layout, prefix)
-	return end - start
-}
-
-// GetSubtreeRoot returns a commitment to the records that have the prefix, and possibly to others.
-func (t *Trie) GetSubtreeRoot(prefix Prefix) Root {
-	subtree, _ := t.root.findSubtree(prefix)
-	return subtree.getRoot()
+// CountRecords is Len for the records that have the prefix.
+func (t *Trie) CountRecords(prefix Prefix) (count int) {
+	if prefix.BitCount <= t.layout.PartitionBits {
+		start, end := t.root.findRange(&t.layout, prefix)
+		return end - start
+	}
+	runs := t.findRuns(padBits(prefix.Key))
+	for index := range runs {
+		start, end := t.layout.findPrefix(&runs[index], prefix)
+		count += end - start
+	}
+	return count
 }
 
 // Records iterates in key order over the current records whose keys have the prefix.
@@ -95,8 +99,11 @@ func (t *Trie) Records(prefix Prefix) iter.Seq[string] {
 		subtree, _ := t.root.findSubtree(prefix)
 		m := merger{Layout: t.layout}
 		subtree.visitPartitions(func(partition *node) bool {
-			for records := m.listRecords(partition.runs); records != ""; records = records[m.RecordSize:] {
-				if prefix.matchesBits(loadBits(records), 64) && !yield(records[:m.RecordSize]) {
+			if !m.matchesPartition(prefix, partition.partition) {
+				return true
+			}
+			for records := m.listRecords(partition.runs, prefix); records != ""; records = records[m.RecordSize:] {
+				if !yield(records[:m.RecordSize]) {
 					return false
 				}
 			}
@@ -135,6 +142,12 @@ func (n *node) visitPartitions(visit func(*node) bool) bool {
 	return n.runs == nil || visit(n)
 }
 
+// getBounds returns the lowest and the highest result of loadBits for a record with the prefix.
+func (p Prefix) getBounds() (lowBits, highBits uint64) {
+	freeBits := ^uint64(0) >> p.BitCount
+	return padBits(p.Key) &^ freeBits, padBits(p.Key) | freeBits
+}
+
 // matchesBits compares at most bitCount of the leading bits of a key with the prefix.
 func (p Prefix) matchesBits(bits uint64, bitCount int) bool {
 	return (bits^padBits(p.Key))>>(64-min(p.BitCount, bitCount)) == 0
@@ -162,10 +175,12 @@ func loadBits(record string) uint64 {
 
 // padBits returns the first 64 bits of a key of any length, padded with zeros.
 func padBits(key []byte) uint64 {
-	if len(key) < 8 {
-		key = append(make([]byte, 0, 8), key...)[:8]
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
 	}
-	return binary.BigEndian.Uint64(key)
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
 }
 
 // getBit returns the bit at index, counted from the most significant one.

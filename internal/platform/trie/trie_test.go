@@ -2,6 +2,7 @@ package trie_test
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -95,6 +96,8 @@ func TestEveryVersionMatchesMapModel(t *testing.T) {
 			PartitionBits: rapid.SampledFrom([]int{0, 1, 4, 12}).Draw(t, "partitionBits"),
 			LeafCapacity:  rapid.IntRange(1, 5).Draw(t, "leafCapacity"),
 			IsInsertOnly:  rapid.Bool().Draw(t, "isInsertOnly"),
+
+			MergesOnDeletion: rapid.Bool().Draw(t, "mergesOnDeletion"),
 		}
 		current, model := trie.New(layout), map[string]string{}
 		var versions []trie.Trie
@@ -104,6 +107,9 @@ func TestEveryVersionMatchesMapModel(t *testing.T) {
 				var changes []byte
 				for range rapid.IntRange(0, 30).Draw(t, "changeCount") {
 					record := append(drawKey(t), rapid.Byte().Draw(t, "value"), 0, 0, 0)
+					if stored, exists := model[string(record[:keySize])]; exists && layout.IsInsertOnly {
+						record[keySize] = min(record[keySize], stored[keySize]) // A deletion must not uncover the stored record.
+					}
 					changes = append(changes, record...)
 					model[string(record[:keySize])] = string(record)
 				}
@@ -122,4 +128,49 @@ func TestEveryVersionMatchesMapModel(t *testing.T) {
 			},
 		})
 	})
+}
+
+// Runs of this size have a directory, and interpolation finds most keys. Clustered keys defeat it.
+func TestLargeRunsFindEveryKeyAndCountEveryPrefix(t *testing.T) {
+	const keySize, recordSize = 10, 12
+	for name, clusterSize := range map[string]int{"uniform": 0, "equal first 40 bits": 5, "equal first 64 bits": 8} {
+		for _, isInsertOnly := range []bool{false, true} {
+			layout := trie.Layout{KeySize: keySize, RecordSize: recordSize, PartitionBits: 4, LeafCapacity: 7, IsInsertOnly: isInsertOnly}
+			table, model, random := trie.New(layout), map[string]string{}, rand.NewChaCha8([32]byte{})
+			drawRecord := func() []byte {
+				record := make([]byte, recordSize)
+				_, _ = random.Read(record)
+				record[0], record[1] = record[0]&0x1c, record[1]&0x1f // 8 prefixes of 12 bits in each of 2 partitions.
+				if record[recordSize-1]%2 == 0 {
+					clear(record[:clusterSize])
+				}
+				return record
+			}
+			for _, count := range []int{20_000, 1000, 200, 40} {
+				var records []byte
+				for range count {
+					if record := drawRecord(); model[string(record[:keySize])] == "" {
+						records, model[string(record[:keySize])] = append(records, record...), string(record)
+					}
+				}
+				table = table.Put(records)
+			}
+			expected := slices.Sorted(maps.Values(model))
+			for _, record := range expected {
+				keys, found := [][]byte{[]byte(record[:keySize]), drawRecord()[:keySize]}, make([]string, 2)
+				table.GetAll(keys, found)
+				require.Equal(t, []string{record, model[string(keys[1])]}, found, name)
+			}
+			for range 100 {
+				prefix := trie.Prefix{Key: drawRecord(), BitCount: int(random.Uint64() % 20)}
+				prefix.Key[0] |= byte(random.Uint64() % 4 / 3) // An empty prefix between others.
+				selected := slices.DeleteFunc(slices.Clone(expected), func(record string) bool { return !hasPrefix(record, prefix) })
+				require.Equal(t, len(selected), table.CountRecords(prefix), name)
+				proof := table.ProvePrefix(prefix)
+				proved, err := proof.VerifyPrefix(layout, table.Root(), prefix)
+				require.NoError(t, err, name)
+				require.Equal(t, strings.Join(selected, ""), string(proved), name)
+			}
+		}
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"sort"
-	"unsafe"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/parallel"
@@ -16,8 +15,8 @@ import (
 
 const (
 	updateGroupSize = 32
-	// minWorkerUpdates is the number of partitions that take over ten times as long as waking a thread.
-	minWorkerUpdates = 192
+	// minWorkerBytes is the size of the new records that take over ten times as long as waking a thread.
+	minWorkerBytes = 32 << 10
 	// maxPrefetchSize is the start of a run after which the processor's own prefetcher takes over.
 	maxPrefetchSize = 4 << 10
 )
@@ -32,7 +31,7 @@ type partitionUpdate struct {
 func (t *Trie) Put(records []byte) Trie {
 	result, w := *t, newNodeWriter(t.layout)
 	w.addRecords(&result.root, 0, w.sortRecords(records))
-	if workerCount := min(runtime.GOMAXPROCS(0), len(w.updates)/minWorkerUpdates); workerCount > 1 {
+	if workerCount := min(runtime.GOMAXPROCS(0), len(w.updates), len(records)/minWorkerBytes); workerCount > 1 {
 		// Partitions are independent, so the result does not depend on the number of workers.
 		_ = parallel.RunBatches(context.Background(), len(w.updates), len(w.updates)/workerCount+1, func(start, end int) {
 			worker := newNodeWriter(t.layout)
@@ -49,7 +48,7 @@ func (t *Trie) Put(records []byte) Trie {
 }
 
 // DeleteFunc returns the trie without the records that have the prefix and satisfy shouldDelete. Each
-// partition that loses a record is merged into one run, unless it is large and insert-only.
+// partition that loses a record is merged into one run, unless the layout is insert-only.
 // shouldDelete must not retain its argument.
 func (t *Trie) DeleteFunc(prefix Prefix, shouldDelete func(record string) bool) Trie {
 	w := newNodeWriter(t.layout)
@@ -126,18 +125,14 @@ func (w *nodeWriter) applyUpdates(updates []partitionUpdate) {
 // updatePartitions adds a run to each partition, after prefetching the runs that merge and the roots of the others.
 func (w *nodeWriter) updatePartitions(updates []partitionUpdate) {
 	var p prefetcher
-	for _, update := range updates {
-		p.addRunList(update.node)
-	}
-	p.loadAddresses()
 	var mergedCounts [updateGroupSize]int
 	for index, update := range updates {
 		mergedCounts[index] = w.countMergedRuns(update.node, len(update.records)/w.RecordSize)
 		for runIndex := range update.runs {
 			if r := &update.runs[runIndex]; runIndex < mergedCounts[index] {
-				p.addBytes(r.data[:min(r.getTagOffset(), maxPrefetchSize)])
+				p.addBytes(r.data[:min(r.filterOffset, maxPrefetchSize)])
 			} else {
-				p.addBytes(r.data[r.getTreeOffset():][:crypto.HashSize])
+				p.addBytes(r.data[r.treeOffset:][:crypto.HashSize])
 			}
 		}
 	}
@@ -145,7 +140,7 @@ func (w *nodeWriter) updatePartitions(updates []partitionUpdate) {
 	for index, update := range updates {
 		merged, kept := update.runs[:mergedCounts[index]], update.runs[mergedCounts[index]:]
 		runs := append(make([]run, 1, 1+len(kept)), kept...)
-		w.writeRun(&runs[0], w.mergeRuns(update.records, merged))
+		w.writeRun(&runs[0], w.mergeRuns(update.records, merged), len(kept) == 0)
 		w.writePartition(update.node, w.getPartition(binary.BigEndian.Uint64(update.records)), runs)
 	}
 }
@@ -179,19 +174,20 @@ func (w *nodeWriter) deleteRecords(n *node, depth int, prefix Prefix, shouldDele
 }
 
 func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(string) bool) node {
-	isDeleted := func(record string) bool { return prefix.matchesBits(loadBits(record), 64) && shouldDelete(record) }
-	if n.runs == nil || !w.matchesPartition(prefix, n.partition) || !w.containsRecord(n.runs, isDeleted) {
+	lowBits, highBits := prefix.getBounds()
+	isDeleted := func(record string) bool { return loadBits(record)-lowBits <= highBits-lowBits && shouldDelete(record) }
+	if n.runs == nil || !w.matchesPartition(prefix, n.partition) || !w.containsRecord(n.runs, prefix, shouldDelete) {
 		return *n
 	}
 	groupSize := len(n.runs)
-	if w.sealsRuns() && n.count >= sealedRunRecords {
+	if w.sealsRuns() && (!w.MergesOnDeletion || n.count >= sealedRunRecords) {
 		groupSize = 1 // No deletion uncovers a superseded record, and most runs stay unchanged.
 	}
 	// The capacity keeps each run at its address until the writer has hashed it.
 	result := node{partition: n.partition, runs: make([]run, 0, len(n.runs)/groupSize)}
 	for group := range slices.Chunk(n.runs, groupSize) {
 		var kept []byte
-		hasChanged := groupSize > 1 || w.containsRecord(group, isDeleted)
+		hasChanged := groupSize > 1 || w.containsRecord(group, prefix, shouldDelete)
 		if hasChanged {
 			if kept, hasChanged = w.listKeptRecords(group, isDeleted); !hasChanged {
 				return *n // Only superseded records match.
@@ -203,7 +199,7 @@ func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(s
 		result.runs = append(result.runs, group[0])
 		last := &result.runs[len(result.runs)-1]
 		if hasChanged {
-			w.writeRun(last, kept)
+			w.writeRun(last, kept, len(group) == len(n.runs))
 		}
 		result.count += last.count
 	}
@@ -218,7 +214,7 @@ func (w *nodeWriter) listKeptRecords(runs []run, isDeleted func(string) bool) (k
 	current := w.mergeRuns(nil, runs)
 	kept = current[:0] // In place: a record is read before it is overwritten.
 	w.isOversized = w.isOversized || len(current) > maxRecycledSize
-	for records := unsafe.String(&current[0], len(current)); records != ""; records = records[w.RecordSize:] {
+	for records := viewString(current); records != ""; records = records[w.RecordSize:] {
 		if record := records[:w.RecordSize]; !isDeleted(record) {
 			kept = append(kept, record...)
 		}
@@ -226,10 +222,10 @@ func (w *nodeWriter) listKeptRecords(runs []run, isDeleted func(string) bool) (k
 	return kept, len(kept) < len(current)
 }
 
-// containsRecord reports whether any record of runs, superseded or not, satisfies isMatch. It starts with the oldest run.
-func (l *Layout) containsRecord(runs []run, isMatch func(record string) bool) bool {
+// containsRecord reports whether any record of runs, superseded or not, has prefix and satisfies isMatch. It starts with the oldest run.
+func (l *Layout) containsRecord(runs []run, prefix Prefix, isMatch func(record string) bool) bool {
 	for _, r := range slices.Backward(runs) {
-		for index := range r.countRecords() {
+		for index, end := l.findPrefix(&r, prefix); index < end; index++ {
 			if isMatch(l.getRecord(r.data, index)) {
 				return true
 			}

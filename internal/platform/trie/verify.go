@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sort"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
 )
@@ -35,16 +36,35 @@ func (p *Proof) VerifyPrefix(layout Layout, root Root, prefix Prefix) (records [
 	if err != nil {
 		return nil, err
 	}
-	assembler := NewAssembler(layout)
-	assembler.AddRange(Range{partitions})
-	if len(assembler.incomplete) > 0 {
-		return nil, fmt.Errorf("%w: a leaf with prefix %x is omitted", ErrInvalidProof, prefix.Key)
-	}
-	assembled := assembler.TakeTrie()
-	for record := range assembled.Records(prefix) {
-		records = append(records, record...)
+	m := merger{Layout: layout}
+	for _, partition := range partitions {
+		var current []byte
+		for index, window := range partition.windows {
+			older, isComplete := layout.selectPrefix(window.RunProof, prefix)
+			if !isComplete {
+				return nil, fmt.Errorf("%w: a leaf with prefix %x is omitted from run %d", ErrInvalidProof, prefix.Key, index)
+			}
+			current = m.mergeOlder(current, older)
+		}
+		records = append(records, current...)
 	}
 	return records, nil
+}
+
+// selectPrefix returns the records of window that have prefix, and whether its run has no others.
+func (l *Layout) selectPrefix(window *RunProof, prefix Prefix) (records string, isComplete bool) {
+	lowBits, highBits := prefix.getBounds()
+	count := len(window.Records) / l.RecordSize
+	start := sort.Search(count, func(index int) bool { return loadBits(l.getRecord(window.Records, index)) >= lowBits })
+	end := start + sort.Search(count-start, func(offset int) bool { return loadBits(l.getRecord(window.Records, start+offset)) > highBits })
+	return window.Records[start*l.RecordSize : end*l.RecordSize], l.enclosesRange(window, start, end)
+}
+
+// enclosesRange reports whether window shows the neighbors of its records in [start, end), or the ends of its run.
+func (l *Layout) enclosesRange(window *RunProof, start, end int) bool {
+	count := len(window.Records) / l.RecordSize
+	reachesEnd := int(window.FirstLeaf)*l.LeafCapacity+count == int(window.Count)
+	return count > 0 && (start > 0 || window.FirstLeaf == 0) && (end < count || reachesEnd)
 }
 
 // VerifyRange returns the leaves that ProveRange shows for [start, end) in the trie that root commits to.
@@ -82,8 +102,7 @@ func (l *Layout) searchWindow(window *RunProof, key []byte) (record string, isDe
 			break
 		}
 	}
-	reachesEnd := int(window.FirstLeaf)*l.LeafCapacity+count == int(window.Count)
-	return "", count > 0 && (index > 0 || window.FirstLeaf == 0) && (index < count || reachesEnd)
+	return "", l.enclosesRange(window, index, index)
 }
 
 // verifyPath returns the partitions that can hold keys with the prefix.

@@ -35,8 +35,8 @@ func newNodeWriter(layout Layout) *nodeWriter {
 }
 
 // writeRun sets r to a copy of sorted records.
-func (w *nodeWriter) writeRun(r *run, records []byte) {
-	*r = w.newRun(records)
+func (w *nodeWriter) writeRun(r *run, records []byte, isOldest bool) {
+	*r = w.newRun(records, isOldest)
 	w.queueLeaves(w.trees.AddTree(w.getTree(r)), records)
 }
 

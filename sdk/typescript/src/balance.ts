@@ -13,7 +13,7 @@ import { readProvenRecord } from "./trie.js";
 
 const BALANCE_PROOF_VERSION = 3;
 const ROOT_ID_SIZE = 16;
-const ACCOUNTS = { recordSize: 36, partitionBits: 12, leafCapacity: 20, key: [0, 20], balance: [20, 28], debitCount: [28, 36] } as const;
+const ACCOUNTS = { recordSize: 36, partitionBits: 5, leafCapacity: 20, key: [0, 20], balance: [20, 28], debitCount: [28, 36] } as const;
 
 /** A verified read of one account. */
 export interface Balance {

@@ -16,9 +16,9 @@ const SLOT_KEY_SHIFT = 4n;
 const REPLAY_GRACE_MS = 61_000n;
 
 // The layouts of two state tables, with the byte ranges of the fields in use.
-const SLOTS = { recordSize: 32, partitionBits: 7, leafCapacity: 32, watermark: [2, 10], owner: [22, 24], ownedSince: [24, 32] } as const;
+const SLOTS = { recordSize: 32, partitionBits: 4, leafCapacity: 16, watermark: [2, 10], owner: [22, 24], ownedSince: [24, 32] } as const;
 const REPLAY = {
-  recordSize: 72, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, anchorTime: [49, 56],
+  recordSize: 72, partitionBits: 4, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, anchorTime: [49, 56],
   delay: [56, 58], debitIndex: [58, 64], destinationMask: [64, 72],
 } as const;
 
