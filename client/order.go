@@ -100,5 +100,5 @@ func (c *Client) getEarliestTime(createdAt time.Time, blockTime protocol.Timesta
 
 // isSameOrder compares what the payees get. The anchor, the charge and the network differ between repetitions.
 func isSameOrder(a, b *protocol.Transfer) bool {
-	return a.Kind == b.Kind && slices.Equal(a.Payments, b.Payments) && bytes.Equal(a.Reference, b.Reference)
+	return a.GetKind() == b.GetKind() && slices.Equal(a.Payments, b.Payments) && bytes.Equal(a.Reference, b.Reference)
 }

@@ -161,7 +161,9 @@ type ShardBody struct {
 	SlotChanges  []SlotChange // Those that the root chain has made since the parent's RootHeight.
 	SlotExports  []SlotExport // Of the moves from the shard that are frozen at RootHeight.
 	SlotImport   *SlotImport  // May be nil.
-	WitnessHash  *Hash        // HashWitnesses of Transfers; nil if none has a Witness.
+	// BlocksCaptures is set if the shard has holds, and a busy destination or a frozen slot could exclude a capture.
+	BlocksCaptures bool
+	WitnessHash    *Hash // HashWitnesses of Transfers; nil if none has a Witness.
 }
 
 // Code implements codec.Value.
@@ -176,6 +178,7 @@ func (b *ShardBody) Code(c *codec.Codec) {
 	codec.List(c, &b.SlotChanges, MaxConcurrentMoves)
 	codec.List(c, &b.SlotExports, MaxConcurrentMoves)
 	codec.Optional(c, &b.SlotImport)
+	c.Bool(&b.BlocksCaptures)
 	if codec.Optional(c, &b.WitnessHash); b.WitnessHash != nil {
 		CodeWitnesses(c, b.Transfers)
 	}

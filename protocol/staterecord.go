@@ -19,6 +19,8 @@ const (
 	TableAccounts
 	// TableReplay maps a ReplayKey to the other fields of the Outcome.
 	TableReplay
+	// TableHolds maps a HoldKey to its HoldRecord.
+	TableHolds
 	// TablePayees is a bounded cache of AccountKeys in other shards that a Witness has proved to exist, or for which
 	// this shard has charged the account price.
 	TablePayees
@@ -43,6 +45,7 @@ func (t Table) GetLayout() trie.Layout {
 	return [TableCount]trie.Layout{
 		TableAccounts: {KeySize: accountKeySize, RecordSize: accountKeySize + 8 + 8, PartitionBits: 5, LeafCapacity: 20},
 		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8 + 8, PartitionBits: ReplayPartitionBits, LeafCapacity: 12, IsInsertOnly: true},
+		TableHolds:    {KeySize: holdKeySize, RecordSize: holdRecordSize, PartitionBits: 7, LeafCapacity: 10},
 		TablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 4, LeafCapacity: 28, IsInsertOnly: true},
 		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2 + 8, PartitionBits: ReplayPartitionBits, LeafCapacity: 16},
 	}[t]
@@ -67,21 +70,30 @@ func (k AccountKey) Slot() Slot { return Slot(binary.BigEndian.Uint16(k[:]) >> (
 
 // Account is the value of a record of TableAccounts.
 type Account struct {
-	Balance Amount
+	Balance Amount // Includes the funds that its holds reserve.
 	// DebitCount is the DebitIndex of the account's latest transfer, or 0.
 	DebitCount DebitIndex
+	// HasHolds is set if the account's latest open, capture or void has left a hold open. Only then is its held sum read.
+	HasHolds bool
 }
+
+// hasHoldsBit stores Account.HasHolds above the DebitCount.
+const hasHoldsBit = 1 << 63
 
 // AppendAccountRecord appends a record of TableAccounts to buffer.
 func AppendAccountRecord(buffer []byte, key AccountKey, account Account) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, key[:]...), uint64(account.Balance))
+	if account.HasHolds {
+		account.DebitCount |= hasHoldsBit
+	}
 	return binary.BigEndian.AppendUint64(buffer, uint64(account.DebitCount))
 }
 
 // ParseAccountRecord is the inverse of AppendAccountRecord.
 func ParseAccountRecord[R string | []byte](record R) (key AccountKey, account Account) {
 	value := record[copy(key[:], record):]
-	return key, Account{Balance: Amount(readUint64(value)), DebitCount: DebitIndex(readUint64(value[8:]))}
+	count := DebitIndex(readUint64(value[8:]))
+	return key, Account{Balance: Amount(readUint64(value)), DebitCount: count &^ hasHoldsBit, HasHolds: count&hasHoldsBit != 0}
 }
 
 // ReplayKey is a key of TableReplay: the payer's slot and the first 112 bits of a TransferKey. Matching

@@ -66,17 +66,30 @@ func (p *Payment) Code(c *codec.Codec) {
 // TransferKind selects the fields of a transfer that follow MaxCharge, and the rule that executes it.
 type TransferKind uint8
 
-// KindPayment moves each of Transfer.Payments from the payer to its payee.
-const KindPayment TransferKind = 0
+// The kinds of transfers. The capture key of the hold signs the last two.
+const (
+	KindPayment TransferKind = iota // Moves each of Transfer.Payments from the payer to its payee.
+	KindOpen                        // Reserves the funds of a Hold.
+	KindCapture                     // Pays Transfer.Payments from a Hold.
+	KindVoid                        // Releases the rest of a Hold.
+)
 
-// Transfer is a payer's signed order for one or more payments, which apply atomically.
+// String returns "payment", "open", "capture" or "void".
+func (k TransferKind) String() string {
+	if k > KindVoid {
+		return fmt.Sprintf("TransferKind(%d)", uint8(k))
+	}
+	return [...]string{"payment", "open", "capture", "void"}[k]
+}
+
+// Transfer is a signed order that debits one payer. Its payments apply atomically. An open and a void have none.
 type Transfer struct {
 	Network NetworkID
 	Payer   Address
 	ID      TransferID
 	// AnchorTime is the first block time at which the transfer may execute. GetValidUntil returns the last.
 	AnchorTime Timestamp
-	Kind       TransferKind
+	Hold       *HoldAction // Nil for KindPayment.
 	// MaxCharge is the most that fees and account prices may cost. No block admits a transfer that would cost more.
 	MaxCharge Amount
 	Reference []byte // Opaque to the ledger.
@@ -104,11 +117,39 @@ func (t *Transfer) codeOwnFields(c *codec.Codec, paymentStorage []Payment) {
 	t.Payer.Code(c)
 	t.ID.Code(c)
 	codec.Uint(c, &t.AnchorTime)
-	codec.Enum(c, &t.Kind, KindPayment)
+	kind := t.GetKind()
+	codec.Enum(c, &kind, KindVoid)
 	codec.Uint(c, &t.MaxCharge)
 	c.Bytes(&t.Reference, MaxReferenceSize)
 	codec.ListInto(c, &t.Payments, paymentStorage, MaxPayees, func(c *codec.Codec, payment *Payment) { payment.Code(c) })
+	if kind != KindPayment {
+		t.codeHoldAction(c, kind)
+	} else if c.IsDecoding() {
+		t.Hold = nil
+	}
 }
+
+// GetKind returns the rule that executes the transfer.
+func (t *Transfer) GetKind() TransferKind {
+	if t.Hold == nil {
+		return KindPayment
+	}
+	return t.Hold.Kind
+}
+
+// IsSignedByPayer reports whether the transfer is the payer's own, and not a capture or a void.
+func (t *Transfer) IsSignedByPayer() bool { return t.GetKind() < KindCapture }
+
+// GetSigner returns the key that must have signed the transfer.
+func (t *Transfer) GetSigner() Address {
+	if t.IsSignedByPayer() {
+		return t.Payer
+	}
+	return t.Hold.Terms.CaptureKey
+}
+
+// IsDeposit reports whether the first payment is to GetBondAddress.
+func (t *Transfer) IsDeposit() bool { return len(t.Payments) > 0 && t.Payments[0].IsDeposit() }
 
 // GetValidUntil returns the last block time at which the transfer may execute.
 func (t *Transfer) GetValidUntil() Timestamp { return t.AnchorTime.Add(ExecutionWindow) }
@@ -116,20 +157,30 @@ func (t *Transfer) GetValidUntil() Timestamp { return t.AnchorTime.Add(Execution
 // GetAnchorTime returns the Transfer.AnchorTime of a transfer that may execute up to validUntil.
 func GetAnchorTime(validUntil Timestamp) Timestamp { return validUntil.Add(-ExecutionWindow) }
 
-// Key returns the transfer's key in the replay table.
-func (t *Transfer) Key() TransferKey { return ComputeTransferKey(t.Payer, t.ID) }
+// Key returns the transfer's key in the replay table. A capture key has ids of its own, so it and the payer cannot use up
+// each other's.
+func (t *Transfer) Key() TransferKey {
+	if t.IsSignedByPayer() {
+		return ComputeTransferKey(t.Payer, t.ID)
+	}
+	return crypto.Sum(crypto.DomainTransferKey, t.Payer[:], t.ID[:], t.Hold.Terms.CaptureKey[:])
+}
 
 // QueueKey stores the result of Key in destination by the time hasher is flushed.
 func (t *Transfer) QueueKey(hasher *crypto.BatchHasher, destination *TransferKey) {
+	if !t.IsSignedByPayer() {
+		*destination = t.Key()
+		return
+	}
 	var fields [len(t.Payer) + len(t.ID)]byte
 	copy(fields[copy(fields[:], t.Payer[:]):], t.ID[:])
 	hasher.QueueSum(destination, crypto.DomainTransferKey, fields[:])
 }
 
-// BodyHash returns the hash of every field but Signature. It is the message that the payer signs.
+// BodyHash returns the hash of every field but Signature. It is the message that GetSigner signs.
 func (t *Transfer) BodyHash() Hash { return crypto.SumEncoding(crypto.DomainTransferBody, t.codeBody) }
 
-// Sign sets Signature. It is valid only if Payer is the public key of key.
+// Sign sets Signature. It is valid only if GetSigner is the public key of key.
 func (t *Transfer) Sign(key *SigningKey) {
 	hash := t.BodyHash()
 	t.Signature = key.Sign(hash[:])
@@ -148,10 +199,13 @@ func (t *Transfer) Validate(network NetworkID) error {
 	if err := network.checkMatch(t.Network); err != nil {
 		return err
 	}
+	if t.Hold != nil {
+		if err := t.validateHoldAction(); err != nil {
+			return err
+		}
+	}
 	switch {
-	case t.Kind != KindPayment:
-		return fmt.Errorf("%w %d", ErrUnknownKind, t.Kind)
-	case len(t.Payments) == 0:
+	case len(t.Payments) == 0 && t.Hold == nil:
 		return ErrNoPayments
 	case len(t.Payments) > MaxPayees:
 		return fmt.Errorf("%w: %d exceed the limit of %d", ErrTooManyPayees, len(t.Payments), MaxPayees)
@@ -175,10 +229,13 @@ func (t *Transfer) Validate(network NetworkID) error {
 	return nil
 }
 
-// VerifySignature checks the payer's signature. VerifySignatures is faster for many transfers.
+// VerifySignature checks the signature of the transfer, and that of its voucher. VerifySignatures is faster for many transfers.
 func (t *Transfer) VerifySignature() error {
-	if hash := t.BodyHash(); !crypto.VerifySignature(t.Payer, hash[:], t.Signature) {
-		return fmt.Errorf("%w: transfer %s is not signed by %s", ErrInvalidSignature, t.ID, t.Payer)
+	if hash := t.BodyHash(); !crypto.VerifySignature(t.GetSigner(), hash[:], t.Signature) {
+		return fmt.Errorf("%w: transfer %s is not signed by %s", ErrInvalidSignature, t.ID, t.GetSigner())
+	}
+	if voucher := t.getVoucher(); voucher != nil {
+		return voucher.VerifySignature(&t.Hold.Terms)
 	}
 	return nil
 }
@@ -204,7 +261,16 @@ func VerifyHashedTransfers(transfers []*Transfer, bodyHashes []Hash) (invalidInd
 	defer signatureBuffers.Put(entries)
 	*entries = slices.Grow((*entries)[:0], len(transfers))
 	for index, transfer := range transfers {
-		*entries = append(*entries, crypto.SignedHash{PublicKey: transfer.Payer, Message: bodyHashes[index], Signature: transfer.Signature})
+		*entries = append(*entries, crypto.SignedHash{PublicKey: transfer.GetSigner(), Message: bodyHashes[index], Signature: transfer.Signature})
 	}
-	return crypto.VerifyBatch(*entries)
+	var voucherOwners []int
+	*entries, voucherOwners = appendVoucherSignatures(*entries, transfers)
+	invalidIndices = crypto.VerifyBatch(*entries)
+	for position, index := range invalidIndices {
+		if index >= len(transfers) {
+			invalidIndices[position] = voucherOwners[index-len(transfers)]
+		}
+	}
+	slices.Sort(invalidIndices)
+	return slices.Compact(invalidIndices)
 }

@@ -12,6 +12,9 @@ import (
 // limits bytes.
 const witnessBytesPerWeight = 256
 
+// holdWeight covers a HoldAction with up to 7 payees, the signature of its voucher and its records.
+const holdWeight = 3
+
 // Witness holds the proofs that decide which account prices a transfer costs (S23). A validator attaches it after the
 // payer has signed. It is immutable, and nil is the empty one.
 type Witness struct {
@@ -41,7 +44,11 @@ func (t *Transfer) WithWitness(proofs ...*PayeeProof) *Transfer {
 
 // GetWeight returns the capacity that t takes in a block or a queue, in payments.
 func (t *Transfer) GetWeight() int {
-	return len(t.Payments) + t.Witness.GetSize()/witnessBytesPerWeight
+	weight := len(t.Payments) + t.Witness.GetSize()/witnessBytesPerWeight
+	if t.Hold != nil {
+		weight += holdWeight + len(t.Hold.Terms.Payees)*len(Address{})/witnessBytesPerWeight
+	}
+	return weight
 }
 
 // VerifyWitness makes the checks of t.Witness that need no root state.

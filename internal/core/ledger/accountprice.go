@@ -23,7 +23,7 @@ const maxPartitionPayees = 16384
 // getSpendableBalance returns the part of the payer's balance that debits may take, and whether the account exists.
 func (t *transferSet) getSpendableBalance(payer *account) (protocol.Amount, bool) {
 	balance, exists := t.balances.getBalance(payer)
-	return t.parent.config.Parameters.GetSpendableAmount(balance), exists
+	return t.parent.config.Parameters.GetSpendableAmount(balance - t.getHeldAmount(payer)), exists
 }
 
 func (s *State) isBelowAccountPrice(payment protocol.Payment) bool {

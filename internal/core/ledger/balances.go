@@ -32,6 +32,7 @@ type account struct {
 	owner        protocol.ShardID
 	isStored     bool
 	isModified   bool
+	hasHolds     bool // as of the latest transfer of the block
 	isRemembered bool // in protocol.TablePayees, or about to be
 }
 
@@ -93,7 +94,7 @@ func (b *balanceChanges) readBalances(accounts []*account) {
 	for index, a := range accounts {
 		if a.isStored = records[index] != ""; a.isStored {
 			_, stored := protocol.ParseAccountRecord(records[index])
-			a.stored, a.debitCount = stored.Balance, stored.DebitCount
+			a.stored, a.debitCount, a.hasHolds = stored.Balance, stored.DebitCount, stored.HasHolds
 		}
 	}
 }
@@ -127,7 +128,7 @@ func (b *balanceChanges) splitChanges() (records []byte, credits [][]protocol.Pa
 	credits = make([][]protocol.Payment, len(counts))
 	for _, a := range b.modified {
 		if a.owner == shard {
-			records = protocol.AppendAccountRecord(records, a.key, protocol.Account{Balance: a.stored + a.delta, DebitCount: a.debitCount})
+			records = protocol.AppendAccountRecord(records, a.key, protocol.Account{Balance: a.stored + a.delta, DebitCount: a.debitCount, HasHolds: a.hasHolds})
 			continue
 		}
 		if credits[a.owner] == nil {

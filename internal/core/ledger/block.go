@@ -49,7 +49,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	body, slots := &block.Body, view.GetSlotMap()
 	e := newExecutor(s.buildSlotFields(slots, body, draft.SlotRecords), block.Header.Timestamp, len(draft.Transfers))
 	defer e.releaseBuffers()
-	body.Payouts = getDuePayouts(s, view)
+	body.Payouts, body.BlocksCaptures = getDuePayouts(s, view), s.blocksCaptures(view)
 	e.applyPayouts(body.Payouts)
 	e.inbox.buildCredits(view, &draft, body)
 	e.finishCredits()
@@ -86,6 +86,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
+		compareField("blocks captures", block.Body.BlocksCaptures, s.blocksCaptures(view)),
 		newInbox(s).applyCredits(view, &block.Body),
 		s.validateSlotFields(view.GetSlotMap(), &block.Body),
 	); err != nil {

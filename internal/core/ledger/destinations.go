@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/salvora/salvora/protocol"
@@ -8,6 +9,11 @@ import (
 
 // slowCreditWindow is the number of unsettled credits that the sources of a slow shard share equally.
 const slowCreditWindow = protocol.MaxBlockPayments
+
+// checkDestinationCapacity returns ErrDestinationBusy unless the block after s may credit destination.
+func (s *State) checkDestinationCapacity(view RootView, destination protocol.ShardID) error {
+	return cmp.Or(s.checkOutbox(destination), checkDestination(view, s.header.Shard, destination), s.checkCreditWindow(view, destination))
+}
 
 // checkCreditWindow keeps resent payments from being debited faster than a slow destination settles them. It is no
 // rule of validity. It counts only earlier blocks, so that Build excludes no transfer that CheckAdmission accepts.

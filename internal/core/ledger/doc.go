@@ -12,7 +12,7 @@
 //
 // # State
 //
-// docs/protocol.md specifies the four tables and the streams. The state stores no addresses, and an account is never
+// docs/protocol.md specifies the five tables and the streams. The state stores no addresses, and an account is never
 // deleted.
 //
 // Each partition of a table is a list of sorted runs, newest first, and a record supersedes
@@ -33,7 +33,7 @@
 //  2. Apply the transfers in order. A payee in the same shard can spend the amount in the next transfer.
 //  3. Append one batch to the stream of each credited shard, with one credit per payee.
 //  4. Drop the outbox batches that the body's Acknowledged cursors cover.
-//  5. Measure the load of the 256 slots from 256 * (height mod 16), and sweep their replay entries if that is due.
+//  5. Measure the load of the 256 slots from 256 * (height mod 16), sweep their holds, and their replay entries if that is due.
 //
 // Execute checks the parent, the payload, admission, the results and every derived header field. Validate checks
 // what needs the root chain: block time, delivery proofs, witnesses, acknowledged cursors and backpressure. Build leaves out
@@ -71,6 +71,13 @@
 // recent head of the payee's shard. Validate checks these proofs, and Execute uses their results.
 //
 // At every root height, account balances + the treasury + outbox credits beyond their destination's cursor = supply.
+//
+// # Holds (S30)
+//
+// Held funds stay in the payer's balance. The holds table has a record for each open hold, and the sum of each payer's
+// holds, which no other debit may take. So an open, a void and an expiry move nothing, and a capture is an ordinary
+// debit that the hold's record funds. A capture or a void that its hold does not cover is inadmissible: ErrUnknownHold or
+// ErrHoldExceeded.
 //
 // # Replay table (S7)
 //

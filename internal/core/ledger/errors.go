@@ -33,9 +33,10 @@ func IsBusy(err error) bool {
 	return errors.Is(err, ErrDestinationBusy) || errors.Is(err, ErrBlockFull) || errors.Is(err, ErrSlotFrozen)
 }
 
-// IsPremature reports whether err can end with a later root block: by its time, a credit, or the decision on a staged one.
+// IsPremature reports whether err can end with a later root block: by its time, a credit, a new hold, or the decision on a staged one.
 func IsPremature(err error) bool {
-	return errors.Is(err, ErrAnchorAhead) || errors.Is(err, ErrCreditUndecided) || errors.Is(err, ErrUnknownPayer) || errors.Is(err, ErrFeeNotCovered) || errors.Is(err, errNewPayee)
+	return errors.Is(err, ErrAnchorAhead) || errors.Is(err, ErrCreditUndecided) || errors.Is(err, ErrUnknownPayer) || errors.Is(err, ErrFeeNotCovered) ||
+		errors.Is(err, errNewPayee) || errors.Is(err, ErrUnknownHold)
 }
 
 // IsAwaitingWitness reports whether err can end with new proofs of the payees.

@@ -91,6 +91,8 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 	state.putRecords(protocol.TableAccounts, accountRecords)
 	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
 	state.putPayees(e.transfers.payeeRecords)
+	e.transfers.holds.putRecords(state)
+	state.sweepHolds(header.Height, header.Timestamp, body.BlocksCaptures)
 	header.Slots = state.finishSlots(header.Height, header.Timestamp)
 	for peer := range state.streams {
 		next := parent.streams[peer].pruneBatches(body.Acknowledged[peer])

@@ -76,7 +76,9 @@ func (s *State) hashSlots(slots []protocol.Slot) protocol.Hash {
 		for table := range protocol.SlotTableCount {
 			records = records[:0]
 			for record := range s.tables[table].Records(getSlotPrefix(slot)) {
-				records = append(records, record...)
+				if !isClosedHold(table, record) {
+					records = append(records, record...)
+				}
 			}
 			digest := crypto.Sum(crypto.DomainSlotRecords, records)
 			digests = append(digests, digest[:]...)

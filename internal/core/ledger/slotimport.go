@@ -35,8 +35,11 @@ func buildImport(s *State, move *protocol.SlotMove, target *SlotRecords) *protoc
 func selectMissingRecords(s *State, target *SlotRecords, next *protocol.SlotImport, maxSize int) bool {
 	clear(next.Records[:])
 	for table := range protocol.SlotTableCount {
-		layout := table.GetLayout()
-		for record := range slices.Chunk(target.records[table], layout.RecordSize) {
+		layout, records := table.GetLayout(), target.records[table]
+		if table == protocol.TableHolds {
+			records = s.addClosedHolds(next.Slots, records)
+		}
+		for record := range slices.Chunk(records, layout.RecordSize) {
 			if stored, _ := s.tables[table].Get(record[:layout.KeySize]); stored == string(record) {
 				continue
 			}

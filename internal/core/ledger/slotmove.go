@@ -129,7 +129,7 @@ func (s *State) applySlotChange(change protocol.SlotChange) {
 		record := s.getSlotRecord(slot)
 		if change.Owner != s.header.Shard {
 			record = protocol.SlotRecord{Slot: slot}
-			for _, table := range []protocol.Table{protocol.TableAccounts, protocol.TableReplay} {
+			for _, table := range []protocol.Table{protocol.TableAccounts, protocol.TableReplay, protocol.TableHolds} {
 				s.tables[table] = s.tables[table].DeleteFunc(getSlotPrefix(slot), func(string) bool { return true })
 			}
 		} else if s.owners[slot] != change.Owner {

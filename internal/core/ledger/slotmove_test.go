@@ -180,6 +180,9 @@ func TestS17AlteredRecordsGiveAnotherDigest(t *testing.T) {
 		if table == protocol.TableSlots {
 			*records = protocol.AppendSlotRecord(nil, protocol.SlotRecord{Slot: f.move.Slots[0], Watermark: 1})
 		}
+		if table == protocol.TableHolds {
+			*records = protocol.AppendHoldRecord(nil, protocol.NewHoldKey(f.moved.Address.AccountKey(), protocol.Hash{1}), protocol.HoldRecord{Remaining: 1})
+		}
 		sealPayload(block)
 		require.ErrorContains(t, verifyBlock(f.States[1], f.Root, block), "import report", "table %d", table)
 	}

@@ -110,7 +110,7 @@ func (s *State) ProveStaged(payee protocol.Address) *protocol.InboxProof {
 func (t *transferSet) getStagedBalance(payer *account) (protocol.Amount, bool) {
 	balance, _ := t.balances.getBalance(payer)
 	balance, found := t.staged.addStaged(balance, payer.address)
-	return t.parent.config.Parameters.GetSpendableAmount(balance), found
+	return t.parent.config.Parameters.GetSpendableAmount(balance - t.getHeldAmount(payer)), found
 }
 
 func (t *transferSet) hasStagedCredit(payee *account) bool {

@@ -17,6 +17,7 @@ type transferSet struct {
 	now      protocol.Timestamp
 	staged   *stagedIndex
 	balances *balanceChanges
+	holds    holdChanges
 
 	keys          map[protocol.ReplayKey]struct{}
 	outcomes      []protocol.Outcome
@@ -122,6 +123,9 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	transfer, payer := loaded.Transfer, loaded.payer
 	if err := t.checkTransfer(loaded); err != nil {
 		return err
+	}
+	if transfer.Hold != nil {
+		return t.applyHoldTransfer(view, loaded)
 	}
 	witnessErr := checkWitness(view, transfer)
 	if witnessErr != nil && !errors.Is(witnessErr, ErrWitnessAhead) {
@@ -229,8 +233,7 @@ func (t *transferSet) checkPayees(view RootView, transfer *loadedTransfer) error
 		if payment.IsDeposit() {
 			return t.checkDeposit(transfer.Transfer) // A valid deposit is the only payment, and credits no shard.
 		}
-		s, destination := t.parent, transfer.payees[index].owner
-		if err := cmp.Or(s.checkOutbox(destination), checkDestination(view, s.header.Shard, destination), s.checkCreditWindow(view, destination)); err != nil {
+		if err := t.parent.checkDestinationCapacity(view, transfer.payees[index].owner); err != nil {
 			return err
 		}
 	}

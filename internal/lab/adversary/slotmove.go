@@ -196,7 +196,7 @@ func forgeCopy(original *ledger.SlotCopy, move *protocol.SlotMove, random *rand.
 		}
 	}
 	forged.Header.StateRoot = forged.Summary.Hash()
-	return forged, [...]string{protocol.TableSlots: "slot record", protocol.TableAccounts: "account", protocol.TableReplay: "replay record"}[forgedTable]
+	return forged, [...]string{protocol.TableSlots: "slot record", protocol.TableAccounts: "account", protocol.TableReplay: "replay record", protocol.TableHolds: "hold"}[forgedTable]
 }
 
 // forgeRecord omits one of records, adds a copy with another key, or replaces one byte of a value.

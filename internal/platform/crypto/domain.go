@@ -45,4 +45,6 @@ const (
 	DomainDeferralTable
 	DomainParameters
 	DomainWitnesses
+	DomainHold
+	DomainVoucher
 )

@@ -116,7 +116,7 @@ func (t *table) addRequest(r *request, transfers []*protocol.Transfer) {
 		if other := t.findEntry(r.stream != nil, r.peer, r.Stream, e.Key, e.BodyHash); other == nil || other.request.Shard != r.Shard {
 			e.isOpen, t.entries[e.Key], r.entries = true, append(t.entries[e.Key], e), append(r.entries, e)
 		}
-		r.weight += len(transfer.Payments) // storage also keeps an ignored copy.
+		r.weight += transfer.GetWeight() // storage also keeps an ignored copy.
 	}
 	r.unfinishedCount = len(r.entries)
 	if r.stream != nil {

@@ -95,7 +95,7 @@ func newCensorshipDetector(env *environment, shard protocol.ShardID) *censorship
 
 // reportOverdue ignores deposits, of which even a block with spare capacity holds only MaxBlockDeposits.
 func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer, isIgnored bool) {
-	if !transfer.Payments[0].IsDeposit() {
+	if !transfer.IsDeposit() {
 		d.overdue = bounded.Append(d.overdue, overdueTransfer{transfer, isIgnored}, maxOverdueTransfers)
 	}
 }

@@ -30,8 +30,9 @@ function readBody(reader: Reader) {
   if (reader.readEnum(1)) {
     reader.skipUints(2); // slot_import's start_height and stage
     readNumbers();
-    for (let table = 0; table < 3; table++) reader.readBytes();
+    for (let table = 0; table < 4; table++) reader.readBytes();
   }
+  reader.readEnum(1); // blocks_captures
   if (reader.readEnum(1)) reader.readHash(); // witness_hash
   return { payouts };
 }

@@ -99,6 +99,7 @@ export function readSlotProof(reader: Reader, header: Pick<ShardHeader, "shard" 
     slots: readRoot(reader),
     accounts: readRoot(reader),
     replay: readRoot(reader),
+    holds: readRoot(reader),
     payees: readRoot(reader),
     streamsRoot: reader.readHash(),
     inboxRoot: reader.readHash(),
