@@ -14,21 +14,13 @@ const retainedFinalViews = protocol.RootRunLength
 
 var errLostBlock = errors.New("conflicts with final block")
 
-// bodyStatus is the result of checking the signatures in a block's body.
-type bodyStatus uint8
-
-const (
-	bodyUnchecked bodyStatus = iota
-	bodyValid
-	bodyInvalid // Also set if the block breaks any other rule.
-)
-
 // treeNode is a block with its hash.
 type treeNode struct {
 	*protocol.RootBlock
 	hash       protocol.Hash
 	isVerified bool // In all but the signatures in its body.
-	body       bodyStatus
+	// isAccepted and isRejected are the result of checkProposal.
+	isAccepted, isRejected bool
 }
 
 func newTreeNode(block *protocol.RootBlock) *treeNode {
@@ -100,14 +92,12 @@ func (t *blockTree) getChain(hash protocol.Hash) (chain []*treeNode, missing pro
 func (t *blockTree) verifyBlock(parent, node *treeNode) (err error) {
 	header := &node.Header
 	switch {
-	case node.isVerified:
 	case header.Parent != parent.hash:
-		err = fmt.Errorf("block has parent %s, expected %s", header.Parent, parent.hash)
+		return fmt.Errorf("block has parent %s, expected %s", header.Parent, parent.hash)
+	case node.isVerified:
 	case parent.Header.Kind != protocol.RootOrdinary:
 		if node.hash != buildFiller(parent, header.View).Header.Hash() {
 			err = fmt.Errorf("block of view %d follows the closing block but is not its filler", header.View)
-		} else {
-			node.body = bodyValid
 		}
 	case header.Kind == protocol.RootFiller:
 		err = fmt.Errorf("filler of view %d precedes the closing block", header.View)
@@ -133,7 +123,7 @@ func (t *blockTree) buildBlock(parent *treeNode, view protocol.View) *treeNode {
 	} else {
 		node = newTreeNode(buildFiller(parent, view))
 	}
-	node.isVerified, node.body = true, bodyValid
+	node.isVerified, node.isAccepted = true, true
 	return node
 }
 

@@ -76,7 +76,9 @@ type EpochConfig struct {
 	GetIdentity func(member protocol.ValidatorID) protocol.Address
 	// Leaders is a non-empty list of members, cycled by run.
 	Leaders []protocol.ValidatorID
-	Anchor  Anchor
+	// SlowestFirst lists distinct members by ascending capacity. It may be incomplete.
+	SlowestFirst []protocol.ValidatorID
+	Anchor       Anchor
 }
 
 // GetLeader returns the leader of run, which counts from 1.
@@ -89,16 +91,16 @@ func (c *EpochConfig) GetQuorum() int { return protocol.RootQuorum(c.Committee.S
 
 // Chain holds the valid blocks and certificates of one epoch. On a non-member it holds only certificates.
 //
-// A member checks the signatures in a block's body after its notarize vote, while that vote and the
-// notarization travel. The notarization is held until the check has passed: the member neither votes to
-// finalize the block, nor votes for a child, nor leaves the view. So an invalid block's view is nullified (S3).
+// The signatures in a block's body cost more than all else, so the slowest members do not check them. They are as many as a
+// quorum may lack. Each notarization therefore has as many signers that check as a fork needs, and one of them is honest (S3).
 type Chain struct {
 	*EpochConfig
 	*CertificateStore
 	IsMember bool
 
-	config *Config
-	blocks *blockTree
+	isExempt bool // From checking the signatures in a body.
+	config   *Config
+	blocks   *blockTree
 	// firstProposals is sorted by view.
 	firstProposals []*firstProposal
 	// proposals holds the leader's first block of the last certified view, and of those for which IsOpen holds.
@@ -116,6 +118,8 @@ func NewInstance(config *Config, epoch *EpochConfig) (*Chain, *Voter) {
 		EpochConfig: epoch, CertificateStore: newCertificateStore(), IsMember: epoch.Committee.HasMember(config.Signer.ID()),
 		config: config, blocks: newBlockTree(config.Network, config.Application, epoch.Anchor), proposals: map[protocol.View]*treeNode{},
 	}
+	rank := slices.Index(epoch.SlowestFirst, config.Signer.ID())
+	chain.isExempt = rank >= 0 && rank < epoch.Committee.Size()-epoch.GetQuorum()
 	voter := &Voter{chain: chain, signer: config.Signer, log: config.Log}
 	config.Log.replayEpoch(epoch.Epoch, func(record *logRecord) {
 		switch {
@@ -204,7 +208,7 @@ func (c *Chain) GetProposal() *protocol.RootBlock {
 // IsProposalInvalid reports whether the leader's block for the current view has failed a check.
 func (c *Chain) IsProposalInvalid() bool {
 	node := c.proposals[c.GetView()]
-	return node != nil && node.body == bodyInvalid
+	return node != nil && node.isRejected
 }
 
 // ImportBlock stores block if it is notarized, or the ancestor of a notarized block.
@@ -259,20 +263,43 @@ func (c *Chain) addMissing(request Request) {
 	}
 }
 
-// checkBody reports whether the signatures in the body of the verified block node are valid.
-func (c *Chain) checkBody(node *treeNode) bool {
-	if node.body == bodyUnchecked {
-		node.body = bodyValid
-		if err := c.config.Application.VerifySignatures(node.RootBlock); err != nil {
-			c.rejectBlock(node, err)
-		}
+// checkProposal reports whether this member may vote for node as a child of the verified block parent.
+func (c *Chain) checkProposal(parent, node *treeNode) bool {
+	if node.isRejected {
+		return false
 	}
-	return node.body == bodyValid
+	err := c.blocks.verifyBlock(parent, node)
+	if err == nil && !node.isAccepted && node.Header.Kind != protocol.RootFiller && !c.isExempt {
+		err = c.config.Application.VerifySignatures(node.RootBlock)
+	}
+	if err != nil {
+		c.config.Logger.Warn("root proposal is invalid", "epoch", c.Epoch, "view", node.Header.View, "error", err)
+	}
+	node.isAccepted, node.isRejected = err == nil, err != nil
+	return node.isAccepted
 }
 
-func (c *Chain) rejectBlock(node *treeNode, err error) {
-	c.config.Logger.Warn("root proposal is invalid", "epoch", c.Epoch, "view", node.Header.View, "error", err)
-	node.body = bodyInvalid
+// findAcceptedProposal returns the block of the current view, if this member has built or accepted it and its run continues.
+func (c *Chain) findAcceptedProposal() *treeNode {
+	node := c.proposals[c.GetView()]
+	if node == nil || !node.isAccepted || node.Header.View == GetRunEnd(node.Header.View) {
+		return nil
+	}
+	// If another process with the leader's keys got a different parent notarized, node is on a fork whose
+	// states the application may have pruned.
+	if parent := c.findParent(node.Header.ParentView); parent == nil || parent.hash != node.Header.Parent {
+		return nil
+	}
+	return node
+}
+
+// CheckNextProposal checks a pipelined block before its parent's notarization arrives, which then delays its vote no further.
+func (c *Chain) CheckNextProposal() {
+	if next := c.proposals[c.GetView()+1]; next != nil {
+		if parent := c.findAcceptedProposal(); parent != nil && parent.hash == next.Header.Parent {
+			c.checkProposal(parent, next)
+		}
+	}
 }
 
 // findPath returns the verified path from the applied block to the notarized block with hash, or nil if a

@@ -3,6 +3,7 @@ package simplex
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -145,15 +146,36 @@ func TestS5CertificateThatDoesNotConnectIsNoProgress(t *testing.T) {
 	require.EqualValues(t, 1, f.chain.FinalizedView)
 }
 
-func TestS3NotarizationCountsOnlyWithValidSignaturesInTheBody(t *testing.T) {
-	for _, err := range []error{nil, protocol.ErrInvalidSignature} {
+func TestS3EveryQuorumHasAsManyCheckersAsAForkNeeds(t *testing.T) {
+	for _, seatCount := range []int{1, 3, 4, 5, 6, 7, 400, 600} {
 		f := newChainFixture(t)
-		block := f.buildChild(nil, 1)
-		f.signatureErr = err
-		require.NotNil(t, f.requestVote(block))
-		f.certifyBlock(protocol.RootNotarize, block)
-		require.Equal(t, err == nil, f.chain.NotarizedView == 1)
+		f.signatureErr = protocol.ErrInvalidSignature
+		epoch := *f.chain.EpochConfig
+		epoch.Committee = &protocol.Committee{Members: make([]protocol.ValidatorID, seatCount)}
+		voteCount := 0
+		for rank := range seatCount {
+			epoch.SlowestFirst = append(slices.Repeat([]protocol.ValidatorID{1}, rank), f.signer.ID())
+			f.chain.config.Log = newTestMember(t).restartVoter().log
+			_, f.Voter = NewInstance(f.chain.config, &epoch)
+			if f.requestVote(f.buildChild(nil, 1)) != nil {
+				voteCount++
+			}
+		}
+		require.Equal(t, protocol.CountRootForkSeats(seatCount), protocol.RootQuorum(seatCount)-voteCount, "%d seats", seatCount)
 	}
+}
+
+func TestS5CheckedChildOfAnotherBlockGetsNoVote(t *testing.T) {
+	f := newChainFixture(t)
+	first, second := f.buildChild(nil, 1), f.buildChild(nil, 1)
+	second.Header.Timestamp++
+	require.NotNil(t, f.requestVote(first))
+	require.NoError(t, f.chain.ImportProposal(f.signProposal(f.buildChild(first, 2))))
+	f.chain.CheckNextProposal()
+	require.True(t, f.chain.proposals[2].isAccepted)
+	f.certifyBlock(protocol.RootNotarize, second)
+	require.EqualValues(t, 2, f.chain.GetView())
+	require.Nil(t, f.Notarize(0))
 }
 
 func TestS5ForgedMessagesAreRefused(t *testing.T) {

@@ -24,7 +24,7 @@ func (c *Chain) admitCertificate(certificate *Certificate) {
 	isConnected := certificate.View <= c.GetView()
 	if certificate.Kind != protocol.RootNullify {
 		node := c.blocks.nodes[certificate.Hash]
-		isConnected = node != nil && (node.body == bodyValid || node.isVerified && certificate.Kind == protocol.RootFinalize)
+		isConnected = node != nil && node.isVerified
 	}
 	if isConnected || !c.IsMember {
 		c.addCertificate(certificate)
@@ -79,8 +79,7 @@ func (c *Chain) checkConnection(certificate *Certificate) (isConnected, isLost b
 		c.config.Logger.Warn("ignoring a root certificate of another chain", "epoch", c.Epoch, "view", certificate.View, "error", err)
 		return false, true
 	}
-	path := c.findPath(certificate.Hash)
-	return path != nil && (certificate.Kind == protocol.RootFinalize || c.checkBody(path[len(path)-1])), false
+	return c.findPath(certificate.Hash) != nil, false
 }
 
 // GetHighestView returns the highest view that a certificate covers, held ones included. It is only an upper bound.

@@ -62,12 +62,7 @@ func (v *Voter) Propose() *Proposal {
 	chain := v.chain
 	view := chain.GetView()
 	parent := chain.findParent(chain.NotarizedView)
-	if own := chain.proposals[view]; own != nil && own.body == bodyValid && view < GetRunEnd(view) {
-		// If another process with these keys got a different parent notarized, own is on a fork whose
-		// states the application may have pruned.
-		if notarized := chain.findParent(own.Header.ParentView); notarized == nil || notarized.hash != own.Header.Parent {
-			return nil
-		}
+	if own := chain.findAcceptedProposal(); own != nil {
 		view, parent = view+1, own
 	}
 	if parent == nil || chain.GetLeader(view.GetRun()) != v.signer.ID() || !v.PermitsVote(protocol.RootPropose, view) {
@@ -82,32 +77,20 @@ func (v *Voter) Propose() *Proposal {
 	return &Proposal{Block: node.RootBlock, Signature: v.signer.SignRootProposal(chain.Epoch, view, node.hash), Certificates: justification}
 }
 
-// Notarize votes for the current view's proposal once it is justified, valid but for the signatures in
-// its body, and at most MaxTimestampLead ahead of now.
+// Notarize votes for the current view's proposal once it is justified, valid, and at most MaxTimestampLead ahead of now.
 func (v *Voter) Notarize(now protocol.Timestamp) *Vote {
 	chain, view := v.chain, v.chain.GetView()
 	node := chain.proposals[view]
-	if node == nil || node.body == bodyInvalid || !v.PermitsVote(protocol.RootNotarize, view) {
+	if node == nil || node.isRejected || !v.PermitsVote(protocol.RootNotarize, view) {
 		return nil
 	}
 	parent := chain.findParent(node.Header.ParentView)
-	if parent == nil || node.Header.Timestamp > now.Add(MaxTimestampLead) {
-		return nil
-	}
-	if err := chain.blocks.verifyBlock(parent, node); err != nil {
-		chain.rejectBlock(node, err)
+	if parent == nil || node.Header.Timestamp > now.Add(MaxTimestampLead) || !chain.checkProposal(parent, node) {
 		return nil
 	}
 	chain.blocks.add(node)
 	v.log.appendRecord(chain.Epoch, view, &logRecord{Block: node.RootBlock})
 	return v.castVote(Statement{protocol.RootNotarize, view, node.hash})
-}
-
-// CheckVotedBody checks the signatures in the body of the block that the member voted for in the current view.
-func (v *Voter) CheckVotedBody() {
-	if node := v.chain.proposals[v.chain.GetView()]; node != nil && node.isVerified {
-		v.chain.checkBody(node)
-	}
 }
 
 // Nullify votes to end the current view and the rest of its run.

@@ -138,22 +138,20 @@ func TestUnboundedGrowthUnderFlood(t *testing.T) {
 	}
 }
 
-func TestS3NotarizedBlockWithAForgedBodyIsNeitherFinalizedNorExtended(t *testing.T) {
+func TestS3BlockWithAForgedBodyIsNotNotarized(t *testing.T) {
 	runSeeds(t, 5, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
-		leader, omitted, height := c.getLeader(1), c.getLeader(2), c.getHeight()
+		leader, height := c.getLeader(1), c.getHeight()
 		leader.isFaulty, leader.forgedSeed = true, new(crypto.BLSSignature)
-		// The next leader learns of the block only from its notarization.
-		c.isBlocked = func(packet hosttest.Packet) bool {
-			return packet.Kind == simplex.KindProposal && packet.From == leader.id && packet.To == omitted.id || packet.Kind == simplex.KindStatus
-		}
-		chain := omitted.engine.instance.chain
-		require.True(t, c.RunUntil(func() bool { return chain.GetHighestView() == leader.getSignedView(protocol.RootPropose) }, 2*runDuration))
-		view := chain.GetHighestView()
+		c.isBlocked = func(packet hosttest.Packet) bool { return packet.Kind == simplex.KindStatus }
+		earlierView := leader.getSignedView(protocol.RootPropose)
+		require.True(t, c.RunUntil(func() bool { return leader.getSignedView(protocol.RootPropose) > earlierView }, 2*runDuration))
+		view := leader.getSignedView(protocol.RootPropose)
 		c.RunFor(2 * testTimeout)
 		for _, v := range c.validators {
 			if i := v.engine.instance; v != leader {
 				require.Equal(t, []protocol.View{view, view, view - 1}, []protocol.View{i.chain.GetView(), v.getSignedView(protocol.RootNullify), v.getSignedView(protocol.RootFinalize)})
+				require.Equal(t, v.id < 2, v.getSignedView(protocol.RootNotarize) == view, "only the 2 slowest members do not check the body")
 			}
 		}
 		c.healNetwork()

@@ -157,7 +157,6 @@ func (i *instance) updateView() {
 	}
 }
 
-// voteToNotarize checks the proposal's body after the vote, and after the messages that are already queued.
 func (i *instance) voteToNotarize() {
 	proposal := i.chain.GetProposal()
 	isOrdinary := proposal != nil && proposal.Header.Kind == protocol.RootOrdinary
@@ -173,17 +172,9 @@ func (i *instance) voteToNotarize() {
 		i.votes.sendFinalizeVotes()
 		i.votes.sendVote(vote)
 		i.omissions.reportOmission(vote.Statement.View, vote.Statement.Hash)
-		i.loop.Post(func() { i.checkVotedBody(startTime) })
+		i.overload.recordVote(i.loop.Elapsed()-startTime, i.loop.Elapsed())
 	}
-}
-
-func (i *instance) checkVotedBody(voteTime time.Duration) {
-	if i.isStopped() {
-		return
-	}
-	i.voter.CheckVotedBody()
-	i.overload.recordVote(i.loop.Elapsed()-voteTime, i.loop.Elapsed())
-	if i.chain.IsProposalInvalid() {
-		i.advance()
+	if i.votes.notarizeVote != nil {
+		i.chain.CheckNextProposal()
 	}
 }

@@ -88,6 +88,7 @@ func (v *testValidator) reportHeight() {
 		offset := int(config.Epoch) % len(members)
 		config.Leaders = slices.Concat(members[offset:], members[:offset])
 		config.Leaders = slices.DeleteFunc(config.Leaders, func(id protocol.ValidatorID) bool { return slices.Contains(c.outboundOnly, id) })
+		config.SlowestFirst = members
 		config.GetIdentity = func(id protocol.ValidatorID) protocol.Address { return c.validators[id].identity.Public() }
 		v.engine.StartEpoch(config)
 	}

@@ -1,6 +1,8 @@
 package rootnode
 
 import (
+	"slices"
+
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/service/rootengine"
@@ -12,9 +14,11 @@ import (
 const slowestPercent = 12
 
 func buildEpochConfig(opening *rootchain.State, self protocol.ValidatorID, marker *epochMarker) rootengine.EpochConfig {
+	slowestFirst := rootchain.RankByCapacity(opening, opening.Assignment.Root)
+	slices.Reverse(slowestFirst)
 	return rootengine.EpochConfig{
 		EpochConfig: simplex.EpochConfig{
-			Epoch: opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders,
+			Epoch: opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders, SlowestFirst: slowestFirst,
 			GetIdentity: func(id protocol.ValidatorID) protocol.Address { return opening.Validators[id].Identity },
 			Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
 		},
