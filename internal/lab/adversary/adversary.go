@@ -22,7 +22,7 @@ const upcomingRootRuns = 3
 
 // Config describes one faulty validator.
 type Config struct {
-	Behaviors  []string               // Names from ListBehaviors.
+	Behaviors  []string               // Names from ListBehaviors, or timed behaviors as NAME=DURATION.
 	StartEpoch protocol.Epoch         // The validator is honest before this epoch.
 	Colluders  []protocol.ValidatorID // ID is a colluder even if it is not listed.
 	FloodRate  int                    // Messages per second of "flood"; 0 selects a rate that suits simulations.
@@ -70,9 +70,10 @@ func New(config Config) (*Adversary, error) {
 	}
 	config.Behaviors = resolveLeaderFault(config.Behaviors, config.ID)
 	config.FloodRate = cmp.Or(config.FloodRate, defaultFloodRate)
+	named := slices.DeleteFunc(listAvailableBehaviors(), func(b behavior) bool { return !slices.Contains(config.Behaviors, b.name) })
 	return &Adversary{
 		config:     config,
-		behaviors:  slices.DeleteFunc(listAvailableBehaviors(), func(b behavior) bool { return !slices.Contains(config.Behaviors, b.name) }),
+		behaviors:  append(listTimedBehaviors(config.Behaviors), named...),
 		samples:    newSampleStore(),
 		network:    config.Genesis.NetworkID(),
 		parameters: &config.Genesis.Parameters,
@@ -80,10 +81,14 @@ func New(config Config) (*Adversary, error) {
 	}, nil
 }
 
-// ValidateBehaviors reports the first name that is not in ListBehaviors.
+// ValidateBehaviors reports the first name that is neither in ListBehaviors nor a valid timed behavior.
 func ValidateBehaviors(names []string) error {
 	for _, name := range names {
-		if !slices.ContainsFunc(listAvailableBehaviors(), func(b behavior) bool { return b.name == name }) && name != AnyLeaderFault {
+		if isTimedBehavior(name) {
+			if _, _, err := ParseTimedBehavior(name); err != nil {
+				return err
+			}
+		} else if !slices.ContainsFunc(listAvailableBehaviors(), func(b behavior) bool { return b.name == name }) && name != AnyLeaderFault {
 			return fmt.Errorf("behavior %q is unknown, expected one of %s", name, strings.Join(ListBehaviors(), ", "))
 		}
 	}

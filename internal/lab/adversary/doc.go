@@ -70,6 +70,22 @@
 //     Refused. The simulator draws none of the forge-slot behaviors.
 //   - oversized: Sends 7 and 8 MiB messages and lists over their limit; Refused, or held within a byte quota.
 //
+// # Timed behaviors
+//
+// These are written NAME=DURATION, for example delay-blocks=200ms. They leave no proof, and the simulator does not draw
+// them. salvora-lab simulate-scale --search PASSES varies their durations to maximize the worst committee's p99.
+//
+//   - delay-forwards, delay-staging, delay-root-headers: Handles forwards, credit pushes or root submissions late.
+//   - delay-blocks, delay-certificates, delay-credits: Sends its shard blocks, certified headers or credit pushes late.
+//   - delay-root-blocks, delay-root-certificates: Sends them late, as a root leader or collector.
+//   - delay-votes, delay-relays: Sends its shard and root votes late, or all that it relays.
+//   - censor-members: Delays the forwards of one member fewer than a timeout quorum.
+//   - stop-blocks, stop-root-blocks: Sends only heartbeats from that time of each term or root run.
+//   - hide-certificates: Holds its certified headers from that time of each term, until a successor proposes.
+//   - silent-at-start: Accepts connections, but sends nothing for that time after each start, in any epoch.
+//
+// # Floods
+//
 // --flood-rate is the number of messages per second of each flooding behavior (default 100). oversized sends one
 // message for every 500 of that rate.
 //

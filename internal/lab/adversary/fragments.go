@@ -22,7 +22,7 @@ func applyProposalHookToFragments(i *interceptor) {
 
 func applyHookToFragments[T any, P messagePointer[T]](i *interceptor, listRecipients func(P) []protocol.ValidatorID) {
 	proposalHook, relayHook := i.sendHooks[P(nil).Kind()], i.sendHooks[new(broadcast.Fragment[P]).Kind()]
-	if proposalHook == nil {
+	if proposalHook == nil || i.keepsFragments {
 		return
 	}
 	var observer broadcasttest.Observer[T, P]

@@ -15,7 +15,11 @@ const kindCount = math.MaxUint8 + 1
 type interceptor struct {
 	host.Host
 	*Adversary
-	isFirstLoop  bool
+	isFirstLoop bool
+	// keepsFragments is true if the behavior has its own hooks for the fragments of proposals.
+	keepsFragments bool
+	// silenceEnd is the value of Elapsed before which nothing is sent, even if the adversary is not active.
+	silenceEnd   time.Duration
 	onRegister   func(host.Kind) // optional
 	onDraft      draftHook       // optional
 	selectView   viewHook        // optional
@@ -39,6 +43,9 @@ func newInterceptor(a *Adversary, loop host.Host, isFirstLoop bool) *interceptor
 
 // Send implements host.Host.
 func (i *interceptor) Send(message host.Message, peers ...protocol.ValidatorID) {
+	if i.silenceEnd > 0 && i.Elapsed() < i.silenceEnd {
+		return
+	}
 	if hook := i.sendHooks[message.Kind()]; hook != nil && i.isActive() {
 		hook(message, peers)
 	} else {

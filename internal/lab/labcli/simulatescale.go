@@ -2,6 +2,7 @@ package labcli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 
 func newSimulateScaleCommand() *cobra.Command {
 	var options scale.Options
+	var searchPassCount int
 	var asJSON, isInternet, isLogging bool
 	command := &cobra.Command{
 		Use:   "simulate-scale",
@@ -33,7 +35,7 @@ func newSimulateScaleCommand() *cobra.Command {
 			if isLogging {
 				options.Log = command.ErrOrStderr()
 			}
-			report, err := scale.Run(command.Context(), options)
+			report, err := runScaleSimulation(command, options, searchPassCount)
 			if err != nil {
 				return err
 			}
@@ -60,6 +62,7 @@ func newSimulateScaleCommand() *cobra.Command {
 	flags.StringArrayVar(&options.Faults, "fault", nil, "repeatable; times count from the start of the load: "+scale.FaultSyntax)
 	flags.Float64Var(&options.AttackerShare, "attackers", 0, "share of the validators that run --behaviors")
 	flags.StringSliceVar(&options.Behaviors, "behaviors", nil, "comma-separated adversary behaviors")
+	flags.IntVar(&searchPassCount, "search", 0, "`passes` of a search for the durations in --behaviors that maximize the worst committee's p99")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "round trip between all validators (default: the profile wan)")
 	flags.BoolVar(&options.HasCongestionControl, "cubic", false, "limit each connection by CUBIC, with slow start after idle")
 	flags.Float64Var(&options.LossPercent, "loss", 0, "`percent` of the packets that are lost and retransmitted; implies --cubic")
@@ -71,4 +74,20 @@ func newSimulateScaleCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
 	cli.AddJSONFlag(command, &asJSON)
 	return command
+}
+
+// runScaleSimulation returns the report of one run, or of the strongest attack after searchPassCount passes.
+func runScaleSimulation(command *cobra.Command, options scale.Options, searchPassCount int) (*scale.Report, error) {
+	if searchPassCount <= 0 {
+		return scale.Run(command.Context(), options)
+	}
+	options.OnProgress = nil
+	best, report, err := scale.SearchAttack(command.Context(), options, searchPassCount, func(behaviors []string, report *scale.Report) {
+		command.PrintErrf("p50 %.0f ms, worst p99 %.0f ms, unsettled %d: %s\n",
+			report.SettleP50Millis, report.WorstCommitteeSettleP99Millis, report.Submitted-report.Settled, strings.Join(behaviors, ","))
+	})
+	if err == nil {
+		command.PrintErrf("strongest: --behaviors %s\n", strings.Join(best, ","))
+	}
+	return report, err
 }

@@ -103,6 +103,8 @@
 //   - max_switch_p99_ratio: Bounds the p99 around reshuffles divided by the p99 between them.
 //   - max_attacker_term_share: Bounds the attackers' share of the terms. They must have lost work share, and have
 //     failed a larger share of their terms than the honest validators, whose trust must be full.
+//   - attackers_lose_work: Attackers have led fewer terms than as many honest validators of equal hardware classes, and
+//     those that led have a lower work share.
 //   - max_growth: Bounds each resource's use in the last quarter of the load, divided by that in the second quarter.
 //     It applies to resident memory, disk, goroutines, open files and peer sockets, for the mean and the largest
 //     validator. The block archive fills for a day, so the ratio applies to its growth per quarter, and to its size

@@ -28,6 +28,7 @@ type Limits struct {
 	MaxMemoryMiB           int            `toml:"max_memory_mib"`
 	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`
 	MaxAttackerTermShare   float64        `toml:"max_attacker_term_share"`
+	AttackersLoseWork      bool           `toml:"attackers_lose_work"`
 	InvisibleReshuffles    bool           `toml:"invisible_reshuffles"`
 	MaxSwitchP99Ratio      float64        `toml:"max_switch_p99_ratio"`
 	MaxGrowth              float64        `toml:"max_growth"`

@@ -92,6 +92,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	}
 	r.checkScores(ctx, report)
 	r.checkLeadership(ctx, observer, report)
+	r.checkWithholding(ctx, observer, report)
 	logs := r.collectParts(report)
 	r.checkHandovers(report, logs)
 	r.checkPenalties(ctx, observer, report, logs)
