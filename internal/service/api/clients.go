@@ -27,7 +27,11 @@ var pseudonymSeed = maphash.MakeSeed()
 
 // getCaller returns the caller of a handler's context.
 func getCaller(ctx context.Context) query.Caller {
-	return query.Caller{ID: query.ClientID(maphash.String(pseudonymSeed, getClient(ctx))), Done: ctx.Done()}
+	return query.Caller{ID: getClientID(getClient(ctx)), Done: ctx.Done()}
+}
+
+func getClientID(client string) query.ClientID {
+	return query.ClientID(maphash.String(pseudonymSeed, client))
 }
 
 // clientSlots divides a number of concurrent uses among clients. One client gets at most half of what the others leave

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -145,14 +144,15 @@ func limitUnaryCall(next http.Handler, maxBytes int64) http.Handler {
 	})), maxBytes)
 }
 
+// requestBodyKey is the context key of a stream's http.Request.Body.
+type requestBodyKey struct{}
+
 // extendReadTime replaces the server's deadline for a whole request body by one that each message of a stream renews.
 func extendReadTime(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request = request.WithContext(context.WithValue(request.Context(), requestBodyKey{}, request.Body))
 		if request.ProtoMajor > 1 { // HTTP/1.1 has no bidirectional streams.
-			body := &deadlineReader{ReadCloser: request.Body, controller: http.NewResponseController(writer)}
-			defer body.detachController()
-			request = new(*request)
-			request.Body = body
+			request.Body = &deadlineReader{ReadCloser: request.Body, controller: http.NewResponseController(writer)}
 		}
 		next.ServeHTTP(writer, request)
 	})
@@ -161,25 +161,16 @@ func extendReadTime(next http.Handler) http.Handler {
 // deadlineReader keeps the read deadline over streamIdleTimeout ahead of each Read.
 type deadlineReader struct {
 	io.ReadCloser
-	mutex      sync.Mutex
-	controller *http.ResponseController // Nil once the handler has returned, which a Read may outlast.
+	controller *http.ResponseController
 	deadline   time.Time
 }
 
 func (r *deadlineReader) Read(data []byte) (int, error) {
-	r.mutex.Lock()
-	if r.controller != nil && time.Until(r.deadline) < streamIdleTimeout {
+	if time.Until(r.deadline) < streamIdleTimeout {
 		r.deadline = time.Now().Add(streamIdleTimeout + IOTimeout)
 		_ = r.controller.SetReadDeadline(r.deadline)
 	}
-	r.mutex.Unlock()
 	return r.ReadCloser.Read(data)
-}
-
-func (r *deadlineReader) detachController() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.controller = nil
 }
 
 // disableProxyBuffering keeps nginx from holding a stream's messages until its buffer is full.

@@ -2,8 +2,10 @@ package api
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,5 +63,38 @@ func TestIdleStreamEndsAfterItsTimeout(t *testing.T) {
 		require.NoError(t, stream.CloseRequest())
 		require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(err), err)
 		require.Equal(t, streamIdleTimeout+IOTimeout, time.Since(startTime))
+	})
+}
+
+// watchedBody counts the calls of Read that are running.
+type watchedBody struct {
+	io.ReadCloser
+	readCount atomic.Int32
+}
+
+func (b *watchedBody) Read(data []byte) (int, error) {
+	b.readCount.Add(1)
+	defer b.readCount.Add(-1)
+	return b.ReadCloser.Read(data)
+}
+
+func TestStreamReadsNoRequestBodyAfterItsHandlerHasReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, handler := salvorav1connect.NewLedgerServiceHandler(new(service))
+		readCounts := make(chan int32, 1)
+		client := startPipeServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			ctx, cancel := context.WithTimeout(request.Context(), time.Second) // Ends the call while it waits for a message.
+			defer cancel()
+			body, request := &watchedBody{ReadCloser: request.Body}, request.WithContext(ctx)
+			request.Body = body
+			newLedgerMux(handler).ServeHTTP(writer, request)
+			readCounts <- body.readCount.Load()
+		}), 0)
+		stream, err := salvorav1connect.NewLedgerServiceClient(client, "http://localhost").SubmitStream(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, <-readCounts)
+		require.NoError(t, stream.CloseRequest())
+		_, err = stream.Receive()
+		require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(err), err)
 	})
 }

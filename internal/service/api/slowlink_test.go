@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,16 +16,17 @@ import (
 type slowWriter struct {
 	http.ResponseWriter
 	bitsPerSecond int
-	deadline      time.Time
+	deadline      atomic.Pointer[time.Time]
 }
 
 func (w *slowWriter) SetWriteDeadline(deadline time.Time) error {
-	w.deadline = deadline
+	w.deadline.Store(&deadline)
 	return nil
 }
 
 func (w *slowWriter) Write(data []byte) (int, error) {
-	if time.Sleep(time.Duration(8*len(data)) * time.Second / time.Duration(w.bitsPerSecond)); time.Now().After(w.deadline) {
+	time.Sleep(time.Duration(8*len(data)) * time.Second / time.Duration(w.bitsPerSecond))
+	if deadline := w.deadline.Load(); deadline != nil && !deadline.IsZero() && time.Now().After(*deadline) {
 		return 0, os.ErrDeadlineExceeded
 	}
 	return len(data), nil

@@ -114,8 +114,10 @@ func (p *statusProxy) AwaitStatus(ctx context.Context, request *salvorav1.AwaitS
 }
 
 func (p *statusProxy) SubmitStream(ctx context.Context, stream *submitStream) error {
+	receiver := &messageReceiver{stream: stream}
+	defer receiver.stopReceiving(ctx)
 	receiveBatch := func() (*salvorav1.SubmitStreamRequest, []*protocol.Transfer, error) {
-		request, err := receiveMessage(stream.Receive)
+		request, err := receiver.receiveMessage()
 		if err != nil {
 			return nil, nil, err
 		}

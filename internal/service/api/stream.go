@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -33,137 +33,192 @@ type submitStream = connect.BidiStream[salvorav1.SubmitStreamRequest, salvorav1.
 
 // reportQueue passes reports from the query loop, which must never block, to a stream's writer.
 type reportQueue struct {
-	reports    chan *ingress.Report // Closed after the last report.
-	eventCount atomic.Int64
-	cancel     context.CancelCauseFunc
+	cancel context.CancelCauseFunc
+	signal chan struct{} // Holds a value after a change.
+
+	mutex      sync.Mutex
+	reports    []*ingress.Report
+	eventCount int
+	isClosed   bool
 }
 
-func (q *reportQueue) push(report *ingress.Report) {
-	if q.eventCount.Add(countEvents(report)) <= maxQueuedEvents {
-		select {
-		case q.reports <- report:
-			return
+func newReportQueue(cancel context.CancelCauseFunc) *reportQueue {
+	return &reportQueue{cancel: cancel, signal: make(chan struct{}, 1)}
+}
+
+// pushReport ends the queue if report is nil.
+func (q *reportQueue) pushReport(report *ingress.Report) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch {
+	case report == nil:
+		q.isClosed = true
+	case len(q.reports) < maxQueuedReports && q.eventCount+countEvents(report) <= maxQueuedEvents:
+		q.reports, q.eventCount = append(q.reports, report), q.eventCount+countEvents(report)
+	default:
+		q.cancel(fmt.Errorf("%w: the client has left over %d messages or %d events unread", query.ErrBusy, maxQueuedReports, maxQueuedEvents))
+	}
+	select {
+	case q.signal <- struct{}{}:
+	default:
+	}
+}
+
+// popReport returns nil if no report waits.
+func (q *reportQueue) popReport() (report *ingress.Report, isClosed bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.reports) > 0 {
+		report, q.reports[0], q.reports = q.reports[0], nil, q.reports[1:]
+		q.eventCount -= countEvents(report)
+	}
+	return report, q.isClosed
+}
+
+// sendReports returns after the last report, or when ctx ends.
+func (q *reportQueue) sendReports(ctx context.Context, send func(*salvorav1.SubmitStreamResponse) error) error {
+	for ctx.Err() == nil {
+		switch report, isClosed := q.popReport(); {
+		case report != nil:
+			if err := send(encodeReport(report)); err != nil {
+				return err
+			}
+		case isClosed:
+			return convertError(context.Cause(ctx))
 		default:
+			select {
+			case <-q.signal:
+			case <-ctx.Done():
+			}
 		}
 	}
-	q.cancel(fmt.Errorf("%w: the client has left over %d messages or %d events unread", query.ErrBusy, maxQueuedReports, maxQueuedEvents))
+	return convertError(context.Cause(ctx))
 }
 
-func countEvents(report *ingress.Report) int64 { return int64(len(report.Events) + len(report.Heads)) }
+func countEvents(report *ingress.Report) int { return len(report.Events) + len(report.Heads) }
 
-// requestSource returns the next message of a call, or io.EOF.
-type requestSource func() (*salvorav1.SubmitStreamRequest, error)
-
-func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error {
-	return s.serveBatches(ctx, stream.Receive, stream.Send)
+// messageReceiver lets another goroutine read the messages of a stream, which it must not do after the handler has returned.
+type messageReceiver struct {
+	mutex  sync.Mutex
+	stream *submitStream // Nil after stopReceiving.
 }
 
-func (s *service) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
-	return s.serveBatches(ctx, newSingleRequestSource(request), stream.Send)
-}
-
-func newSingleRequestSource(request *salvorav1.SubmitStreamRequest) requestSource {
-	isTaken := false
-	return func() (*salvorav1.SubmitStreamRequest, error) {
-		if isTaken {
-			return nil, io.EOF
-		}
-		isTaken = true
-		return request, nil
+// receiveMessage returns io.EOF after the last message. It gives an oversized one a code that no client retries.
+func (r *messageReceiver) receiveMessage() (*salvorav1.SubmitStreamRequest, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.stream == nil {
+		return nil, context.Canceled
 	}
-}
-
-// receiveMessage gives an oversized message a code that no client retries.
-func receiveMessage(receive requestSource) (*salvorav1.SubmitStreamRequest, error) {
-	request, err := receive()
+	request, err := r.stream.Receive()
 	if connect.CodeOf(err) == connect.CodeResourceExhausted { // Connect's code for an oversized message.
 		return nil, newInvalidArgument(fmt.Errorf("the message exceeds the limit of %d bytes", maxStreamMessageBytes))
 	}
 	return request, err
 }
 
-func (s *service) serveBatches(ctx context.Context, receive requestSource, send func(*salvorav1.SubmitStreamResponse) error) error {
+// stopReceiving interrupts a call of receiveMessage, and waits for its end. ctx is the handler's.
+func (r *messageReceiver) stopReceiving(ctx context.Context) {
+	_ = ctx.Value(requestBodyKey{}).(io.Closer).Close() // An HTTP/2 body has no error to report.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stream = nil
+}
+
+func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error {
+	receiver := &messageReceiver{stream: stream}
+	defer receiver.stopReceiving(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	queue := &reportQueue{reports: make(chan *ingress.Report, maxQueuedReports), cancel: cancel}
+	queue := newReportQueue(cancel)
 	go func() {
-		// Receive fails once the handler has returned, which ends this goroutine.
-		if err := s.receiveBatches(ctx, receive, queue); err != nil {
+		if err := s.receiveBatches(ctx, receiver, queue); err != nil {
 			cancel(err)
 		}
 	}()
-	for {
-		select {
-		case report, isOpen := <-queue.reports:
-			if !isOpen {
-				return convertError(context.Cause(ctx))
-			}
-			queue.eventCount.Add(-countEvents(report))
-			if err := send(encodeReport(report)); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return convertError(context.Cause(ctx))
-		}
+	return queue.sendReports(ctx, stream.Send)
+}
+
+func (s *service) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
+	transfers, after, err := s.checkBatch(ctx, request)
+	if err != nil {
+		return err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	queue := newReportQueue(cancel)
+	options := s.newStreamOptions(ctx, queue, request)
+	s.QueryLoop.Post(func() {
+		if ctx.Err() == nil {
+			follower := s.openFollower(ctx, options)
+			follower.Add(transfers, after)
+			follower.NotifyWhenIdle(func() { queue.pushReport(nil) })
+		}
+	})
+	return queue.sendReports(ctx, stream.Send)
 }
 
 // receiveBatches reads a message only after the loop has taken the previous one.
-func (s *service) receiveBatches(ctx context.Context, receive requestSource, queue *reportQueue) error {
+func (s *service) receiveBatches(ctx context.Context, receiver *messageReceiver, queue *reportQueue) error {
 	var follower *ingress.Stream
 	for {
-		request, err := receiveMessage(receive)
+		request, err := receiver.receiveMessage()
 		isEnd := errors.Is(err, io.EOF)
 		if err != nil && !isEnd {
 			return err
 		}
 		if follower == nil {
-			if follower, err = s.openFollower(ctx, queue, request); err != nil {
+			options := s.newStreamOptions(ctx, queue, request)
+			if follower, err = callLoop(ctx, s.QueryLoop, func(done func(*ingress.Stream, error)) { done(s.openFollower(ctx, options), nil) }); err != nil {
 				return err
 			}
 		}
 		if isEnd {
-			s.QueryLoop.Post(func() { follower.NotifyWhenIdle(func() { close(queue.reports) }) })
+			s.QueryLoop.Post(func() { follower.NotifyWhenIdle(func() { queue.pushReport(nil) }) })
 			return nil
 		}
-		if err := s.submitBatch(ctx, follower, request); err != nil {
+		transfers, after, err := s.checkBatch(ctx, request)
+		if err == nil {
+			_, err = callLoop(ctx, s.QueryLoop, func(done func(struct{}, error)) {
+				follower.Add(transfers, after)
+				done(struct{}{}, nil)
+			})
+		}
+		if err != nil {
 			return err
 		}
 	}
 }
 
-func (s *service) openFollower(ctx context.Context, queue *reportQueue, first *salvorav1.SubmitStreamRequest) (*ingress.Stream, error) {
+func (s *service) newStreamOptions(ctx context.Context, queue *reportQueue, first *salvorav1.SubmitStreamRequest) ingress.StreamOptions {
 	client := getClient(ctx)
-	options := ingress.StreamOptions{Client: getCaller(ctx).ID, Timeout: query.MaxTimeout, EndAtCommit: first.GetEndAtCommit(), ReportPending: first.GetReportPending()}
-	options.OnReport = func(report *ingress.Report) {
-		s.refusals.chargeReport(client, report)
-		if ctx.Err() == nil {
-			queue.push(report)
-		}
+	return ingress.StreamOptions{
+		Client: getClientID(client), Timeout: query.MaxTimeout, EndAtCommit: first.GetEndAtCommit(), ReportPending: first.GetReportPending(),
+		OnReport: func(report *ingress.Report) {
+			s.refusals.chargeReport(client, report)
+			if ctx.Err() == nil {
+				queue.pushReport(report)
+			}
+		},
 	}
-	return callLoop(ctx, s.QueryLoop, func(done func(*ingress.Stream, error)) {
-		stream := s.Ingress.OpenStream(options)
-		context.AfterFunc(ctx, func() { s.QueryLoop.Post(stream.Detach) })
-		done(stream, nil)
-	})
 }
 
-func (s *service) submitBatch(ctx context.Context, follower *ingress.Stream, request *salvorav1.SubmitStreamRequest) error {
+// openFollower returns a stream that detaches when ctx ends. It runs on QueryLoop.
+func (s *service) openFollower(ctx context.Context, options ingress.StreamOptions) *ingress.Stream {
+	stream := s.Ingress.OpenStream(options)
+	context.AfterFunc(ctx, func() { s.QueryLoop.Post(stream.Detach) })
+	return stream
+}
+
+func (s *service) checkBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest) ([]*protocol.Transfer, []protocol.Token, error) {
 	if err := s.refusals.checkClient(getClient(ctx)); err != nil {
-		return err
+		return nil, nil, convertError(err)
 	}
 	transfers, after, err := parseBatch(request, len(s.Genesis.Shards))
 	if err == nil {
 		err = s.checkTokens(ctx, after, query.DefaultTimeout)
 	}
-	if err != nil {
-		return err
-	}
-	_, err = callLoop(ctx, s.QueryLoop, func(done func(struct{}, error)) {
-		follower.Add(transfers, after)
-		done(struct{}{}, nil)
-	})
-	return err
+	return transfers, after, convertError(err)
 }
 
 func parseBatch(request *salvorav1.SubmitStreamRequest, shardCount int) ([]*protocol.Transfer, []protocol.Token, error) {

@@ -14,15 +14,16 @@ import (
 )
 
 func (s *service) Submit(ctx context.Context, request *salvorav1.SubmitRequest) (*salvorav1.SubmitResponse, error) {
-	if err := s.refusals.checkClient(getClient(ctx)); err != nil {
+	client := getClient(ctx)
+	if err := s.refusals.checkClient(client); err != nil {
 		return nil, convertError(err)
 	}
-	result, err := s.followTransfer(ctx, request, request.GetAfter(), false)
+	result, err := s.followTransfer(ctx, client, request, request.GetAfter(), false)
 	return &salvorav1.SubmitResponse{Result: result}, err
 }
 
 func (s *service) AwaitStatus(ctx context.Context, request *salvorav1.AwaitStatusRequest) (*salvorav1.AwaitStatusResponse, error) {
-	result, err := s.followTransfer(ctx, request, nil, true)
+	result, err := s.followTransfer(ctx, getClient(ctx), request, nil, true)
 	if result.GetStatus() == salvorav1.Status_STATUS_PENDING {
 		// A member that only watches cannot tell whether anyone has submitted the transfer.
 		result.Status, result.Reason = salvorav1.Status_STATUS_UNKNOWN, "the final state has no outcome for the transfer yet"
@@ -50,7 +51,7 @@ func parseTransferRequest(request transferRequest, after []string, shardCount in
 }
 
 // followTransfer returns the transfer's status once it reaches wait_for, ends or times out.
-func (s *service) followTransfer(ctx context.Context, request transferRequest, after []string, watchOnly bool) (*salvorav1.TransferStatus, error) {
+func (s *service) followTransfer(ctx context.Context, client string, request transferRequest, after []string, watchOnly bool) (*salvorav1.TransferStatus, error) {
 	parsed, err := parseTransferRequest(request, after, len(s.Genesis.Shards))
 	if err != nil {
 		return nil, err
@@ -59,39 +60,49 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 		return nil, err
 	}
 	// A submission outlives its call, so that a pending transfer is still forwarded.
-	client := getClient(ctx)
-	options := ingress.StreamOptions{Client: getCaller(ctx).ID, Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
+	options := ingress.StreamOptions{Client: getClientID(client), Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
 	if watchOnly {
 		options.Timeout = parsed.timeout
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, parsed.timeout)
-	defer cancel()
-	result, err := callLoop(ctx, s.QueryLoop, func(done func(progress, error)) {
-		latest := progress{event: ingress.Event{Result: receipt.Result{
-			Status: receipt.StatusUnknown, Reason: "no member of the payer's committee has accepted the request yet",
-		}}}
-		var stream *ingress.Stream
-		finishCall := func() {
-			stream.Detach() // It may update latest.
-			done(latest, nil)
+	call := &transferCall{results: make(chan *progress, 1)}
+	call.latest.event.Result = receipt.Result{Status: receipt.StatusUnknown, Reason: "no member of the payer's committee has accepted the request yet"}
+	options.OnReport = func(report *ingress.Report) {
+		if s.refusals.chargeReport(client, report); !call.isFinished && call.latest.applyReport(report, parsed.waitFor) {
+			call.finishCall()
 		}
-		options.OnReport = func(report *ingress.Report) {
-			s.refusals.chargeReport(client, report)
-			if latest.applyReport(report, parsed.waitFor) {
-				finishCall()
-			}
+	}
+	s.QueryLoop.Post(func() {
+		if call.stream = s.Ingress.OpenStream(options); ctx.Err() == nil {
+			call.stream.Add([]*protocol.Transfer{parsed.transfer}, parsed.tokens)
 		}
-		stream = s.Ingress.OpenStream(options)
-		context.AfterFunc(waitCtx, func() { s.QueryLoop.Post(finishCall) })
-		stream.Add([]*protocol.Transfer{parsed.transfer}, parsed.tokens)
 	})
-	if err != nil {
-		return nil, err
+	timer := time.AfterFunc(parsed.timeout, func() { s.QueryLoop.Post(call.finishCall) })
+	defer timer.Stop()
+	select {
+	case result := <-call.results:
+		if result.event.Status == receipt.StatusInvalid {
+			return nil, newInvalidArgument(errors.New(result.event.Reason))
+		}
+		return result.encodeStatus(), nil
+	case <-ctx.Done():
+		s.QueryLoop.Post(call.finishCall)
+		return nil, ctx.Err()
 	}
-	if result.event.Status == receipt.StatusInvalid {
-		return nil, newInvalidArgument(errors.New(result.event.Reason))
+}
+
+// transferCall is the state of one followTransfer call on the query loop.
+type transferCall struct {
+	stream     *ingress.Stream
+	latest     progress
+	results    chan *progress // Gets latest, which then no longer changes.
+	isFinished bool
+}
+
+func (c *transferCall) finishCall() {
+	if c.stream.Detach(); !c.isFinished { // Detach may report, and so finish the call.
+		c.isFinished = true
+		c.results <- &c.latest
 	}
-	return result.encodeStatus(), nil
 }
 
 // progress accumulates the reports about one transfer.

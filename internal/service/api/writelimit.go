@@ -24,24 +24,26 @@ func limitWriteTime(next http.Handler) http.Handler {
 // slots unless that is nil, because the server would wait for flow control without a bound on the number of streams.
 func limitResponses(next http.Handler, slots *clientSlots) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if outer, isLimited := writer.(*deadlineWriter); isLimited {
+			writer, outer.isReplaced = outer.ResponseWriter, true
+		}
 		limited := &deadlineWriter{ResponseWriter: writer, ctx: request.Context(), controller: http.NewResponseController(writer)}
 		next.ServeHTTP(limited, request)
-		if request.ProtoMajor == 1 || !limited.hasBody {
-			limited.setDeadline() // For what the server writes after the handler has returned.
-			return
-		}
-		if !limited.hasUnflushedData {
-			return
-		}
-		if slots == nil {
+		switch {
+		case limited.isReplaced:
+		case request.ProtoMajor == 1 || !limited.hasBody: // For what the server writes after the handler has returned.
+			_ = limited.controller.SetWriteDeadline(time.Now().Add(IOTimeout))
+		case !limited.hasUnflushedData:
+		case slots == nil:
 			limited.Flush()
-		} else if !slots.runInSlot(writer, request, func(*http.Request) { limited.Flush() }) {
+		case !slots.runInSlot(writer, request, func(*http.Request) { limited.Flush() }):
 			panic(http.ErrAbortHandler)
 		}
 	})
 }
 
-// deadlineWriter sets a deadline only during a write, because an expired one also resets an idle stream.
+// deadlineWriter sets a deadline only once a write has timed out. Each change would wake the goroutine of an HTTP/2
+// connection, and an expired deadline also resets an idle stream.
 // Errors of the controller mean that the connection is closed, which the next Write reports.
 type deadlineWriter struct {
 	http.ResponseWriter
@@ -49,6 +51,7 @@ type deadlineWriter struct {
 	controller       *http.ResponseController
 	hasBody          bool
 	hasUnflushedData bool
+	isReplaced       bool // By that of an inner handler.
 }
 
 // Write renews the deadline after each maxWriteBytes, so that a large message crosses a slow link.
@@ -77,10 +80,13 @@ func (w *deadlineWriter) Flush() {
 // Unwrap serves http.ResponseController.
 func (w *deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-func (w *deadlineWriter) setDeadline() { _ = w.controller.SetWriteDeadline(time.Now().Add(IOTimeout)) }
-
 func (w *deadlineWriter) runWithDeadline(write func()) {
-	w.setDeadline()
-	write()
-	_ = w.controller.SetWriteDeadline(time.Time{})
+	expired := make(chan struct{})
+	timer := time.AfterFunc(IOTimeout, func() {
+		_ = w.controller.SetWriteDeadline(time.Unix(1, 0))
+		close(expired)
+	})
+	if write(); !timer.Stop() {
+		<-expired // The controller is invalid once the handler has returned.
+	}
 }
