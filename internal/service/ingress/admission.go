@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -149,7 +150,7 @@ func (a *admitter) shedLoad(r *request) {
 		hasBusyDestination = hasBusyDestination || destination != r.Shard && !root.IsAcceptingCredits(destination)
 	}
 	for e := range r.listOpenEntries() {
-		switch reason := forwarder.getBackoffReason(e.Payer); {
+		switch reason := cmp.Or(forwarder.getBackoffReason(e.Payer), forwarder.checkSendBuffer(e)); {
 		case a.isLimited(r.peer):
 			a.reportBusy(e, BusyNodeFull)
 		case reason != NotBusy:
