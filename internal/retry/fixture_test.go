@@ -27,7 +27,8 @@ type fixture struct {
 	*hosttest.World
 	t *testing.T
 
-	blockLimit int
+	blockLimit    int
+	finalityDelay time.Duration
 	// getBusyReason is the committee's admission rule, and intercept lets a node answer a batch in its own way.
 	getBusyReason func(*Transfer) salvorav1.BusyReason
 	intercept     func(NodeID, []*Transfer) bool
@@ -45,7 +46,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{
-		World: hosttest.NewWorld(1), t: t, blockLimit: 2000, watchers: map[*Transfer][]NodeID{}, isFinal: map[*Transfer]bool{},
+		World: hosttest.NewWorld(1), t: t, blockLimit: 2000, finalityDelay: 3 * round, watchers: map[*Transfer][]NodeID{}, isFinal: map[*Transfer]bool{},
 		sentCounts: map[NodeID]int{}, maxLatencies: map[string]time.Duration{},
 	}
 	f.Tracker = NewTracker(Config{
@@ -132,7 +133,7 @@ func (f *fixture) receiveBatch(node NodeID, batch []*Transfer) {
 func (f *fixture) buildBlock() {
 	block := f.queue[:min(len(f.queue), f.blockLimit)]
 	f.queue = f.queue[len(block):]
-	f.After(3*round, func() {
+	f.After(f.finalityDelay, func() {
 		f.height++
 		for _, transfer := range block {
 			f.isFinal[transfer] = true

@@ -9,30 +9,23 @@ import (
 )
 
 const (
-	// The window is fully open until the present leader refuses transfers, so a stall does not slow the drain after it (L6).
-	// maxWindow exceeds what a leader queues for one payer, so that payer gets its own flow before it blocks the others.
-	minWindow, maxWindow = 1 << 10, 1 << 17
-	// windowGrowth is added for each proof, and 1 is subtracted for each refusal. It is therefore also the
-	// ratio of refusals to proofs in a lasting overload.
-	windowGrowth = 0.5
 	// MaxTimeoutDoublings bounds how often the timeouts of one transfer double.
 	MaxTimeoutDoublings = 3
 	// commitTimeout is the wait for a proof, in hedge delays, when no later transfer has one either.
 	commitTimeout = 3
 )
 
-// flow is the transfers that share a queue and a window: those of one shard, or of one payer that is over its share.
+// flow is the transfers that share a queue and a window: those of one shard, or of one busy payer.
 type flow struct {
 	payer           protocol.Address
+	isOfOnePayer    bool
 	hedgeDelay      time.Duration
 	recent, backlog queue // Each in order of submission.
-	window          float64
-	inFlightCount   int
-	congestion      *congestionWindow
+	window          window
 
 	attempts []*attempt // In order of sending.
 	// provedSendTime is the latest send time of an attempt that got a proof.
-	provedSendTime, hedgeTime, refusalTime, answerTime, resumeTime time.Duration
+	provedSendTime, hedgeTime, answerTime, resumeTime time.Duration
 	// Proofs have arrived from proofStartTime until proofTime, without a gap of a hedge delay.
 	proofStartTime, proofTime time.Duration
 	// isSilent tells that an attempt has failed while no node was answering. The flow then sends only one transfer
@@ -53,8 +46,8 @@ type attempt struct {
 	isOvertaken             bool
 }
 
-func newFlow(congestion *congestionWindow, hedgeDelay time.Duration) *flow {
-	return &flow{congestion: congestion, hedgeDelay: hedgeDelay, window: maxWindow, provedSendTime: never, hedgeTime: never, answerTime: never}
+func newFlow(hedgeDelay time.Duration) *flow {
+	return &flow{hedgeDelay: hedgeDelay, window: window{size: maxWindow}, provedSendTime: never, hedgeTime: never, answerTime: never}
 }
 
 func (f *flow) countQueued() int { return len(f.recent) + len(f.backlog) }
@@ -66,20 +59,13 @@ func (f *flow) getNextQueue() *queue {
 	return &f.backlog
 }
 
-// canSend reports whether the windows allow the next queued transfer after batchSize others.
+// canSend reports whether the window allows the next queued transfer after batchSize others. One payer's backlog can
+// delay only that payer.
 func (f *flow) canSend(batchSize int) bool {
-	return f.countQueued() > 0 && batchSize < min(int(f.window)-f.inFlightCount, f.congestion.countFree(len(f.recent) == 0))
+	return f.countQueued() > 0 && batchSize < f.window.countFree(len(f.recent) == 0 && !f.isOfOnePayer)
 }
 
 func (f *flow) recordFailure(now time.Duration) { f.isSilent = now-f.answerTime >= f.hedgeDelay }
-
-func (f *flow) growWindow() { f.window = min(f.window+windowGrowth, maxWindow) }
-
-// shrinkWindow keeps room for twice the present load, so that a false refusal delays no transfer.
-func (f *flow) shrinkWindow(now time.Duration) {
-	f.refusalTime = now
-	f.window = max(min(f.window, float64(2*f.inFlightCount))-1, minWindow)
-}
 
 func (f *flow) startAttempt(target *node, transfers []*Transfer, now time.Duration) {
 	a := &attempt{
@@ -87,10 +73,10 @@ func (f *flow) startAttempt(target *node, transfers []*Transfer, now time.Durati
 		timeout: f.hedgeDelay << min(transfers[0].timeoutCount, MaxTimeoutDoublings),
 	}
 	for _, transfer := range transfers {
-		transfer.attempt, transfer.flow, transfer.lastNode = a, f, target
-		f.congestion.addInFlight(transfer, 1)
+		transfer.attempt, transfer.flow, transfer.lastNode, transfer.sendTime = a, f, target, now
+		f.window.addInFlight(transfer, 1)
 	}
-	f.attempts, f.inFlightCount = append(f.attempts, a), f.inFlightCount+len(transfers)
+	f.attempts = append(f.attempts, a)
 	target.unacknowledgedCount += len(transfers)
 	if f.isSilent {
 		f.resumeTime = now + f.hedgeDelay/2
@@ -121,6 +107,9 @@ func (f *flow) takeOverdue(now time.Duration) (overdue []*Transfer) {
 		if a.openCount > 0 && a.checkOverdue(now) {
 			for _, transfer := range a.transfers {
 				if transfer.attempt == a {
+					if a.sendTime < a.node.silenceTime && now-f.proofTime < f.hedgeDelay { // The committee works, so the node may only be saturated.
+						f.window.recordCongestion()
+					}
 					transfer.leaveAttempt()
 					transfer.timeoutCount++
 					overdue = append(overdue, transfer)
@@ -165,6 +154,9 @@ func (f *flow) isLagging(target *node, now time.Duration) bool {
 }
 
 func (a *attempt) recordAnswer(now time.Duration) {
+	if a.flow.isSilent {
+		a.flow.window.recordPause(now - a.flow.answerTime)
+	}
 	a.flow.answerTime, a.flow.isSilent = now, false
 	if !a.isAcknowledged {
 		a.isAcknowledged, a.node.acknowledgmentTime = true, now
@@ -187,8 +179,7 @@ func (t *Transfer) leaveAttempt() {
 	if a := t.attempt; a != nil {
 		t.attempt = nil
 		a.openCount--
-		t.flow.inFlightCount--
-		t.flow.congestion.addInFlight(t, -1)
+		t.flow.window.addInFlight(t, -1)
 		a.node.inFlightCount--
 		if !a.isAcknowledged {
 			a.node.unacknowledgedCount--

@@ -28,18 +28,16 @@ type shard struct {
 	entryTime time.Duration       // Of the latest retry that tested an entry node.
 
 	// Since the start of the latest flush.
-	newFlowCount   int
 	isRouteCurrent bool
 	addedCounts    map[protocol.Address]int // Of transfers, by payer.
 }
 
 func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard {
-	// Their delays say nothing about this shard's load.
-	blocked, unproven := newFlow(newCongestionWindow(), hedgeDelay), newFlow(newCongestionWindow(), hedgeDelay)
-	blocked.window = minWindow
+	shared, blocked, unproven := newFlow(hedgeDelay), newFlow(hedgeDelay), newFlow(hedgeDelay)
+	blocked.window.size = minWindow
 	return &shard{
 		config: config, route: route{nodes: nodes, random: config.Random, hedgeDelay: hedgeDelay},
-		flows: []*flow{newFlow(newCongestionWindow(), hedgeDelay), blocked, unproven}, blocked: blocked, unproven: unproven,
+		flows: []*flow{shared, blocked, unproven}, blocked: blocked, unproven: unproven,
 		payerFlows: make(map[protocol.Address]*flow), expired: expiredSet{lookUp: config.LookUpExpired, dueTime: never}, entryTime: never,
 		addedCounts: make(map[protocol.Address]int),
 	}
@@ -58,22 +56,27 @@ func (s *shard) getFlow(transfer *Transfer) *flow {
 	return s.flows[0]
 }
 
-// addTransfer gives a payer that fills a batch between two flushes its own flow, without waiting for a refusal.
 func (s *shard) addTransfer(transfer *Transfer) {
-	if s.payerFlows[transfer.Payer] == nil {
-		if s.addedCounts[transfer.Payer]++; s.addedCounts[transfer.Payer] > maxBatchPayments {
-			s.addPayerFlow(transfer.Payer)
+	s.countTransfer(transfer.Payer)
+	s.queueTransfer(transfer)
+}
+
+// countTransfer takes a new transfer of payer, or one that is over its share. A payer that fills a batch with those between
+// two flushes gets its own flow. With a flow for each refused payer, nothing would bound the sum of their windows.
+func (s *shard) countTransfer(payer protocol.Address) {
+	if s.payerFlows[payer] == nil {
+		if s.addedCounts[payer]++; s.addedCounts[payer] > maxBatchPayments {
+			s.addPayerFlow(payer)
 		}
 	}
-	s.queueTransfer(transfer)
 }
 
 // getCompetition takes the load of all flows.
 func (s *shard) getCompetition(f *flow, load int) competition {
 	if shared := s.flows[0]; f != shared {
-		return competition{transferCount: shared.inFlightCount, hasPriority: true}
+		return competition{transferCount: shared.window.inFlightCount, hasPriority: true}
 	}
-	return competition{transferCount: max(load-f.inFlightCount-f.countQueued(), 0)}
+	return competition{transferCount: max(load-f.window.inFlightCount-f.countQueued(), 0)}
 }
 
 func (s *shard) queueTransfer(transfer *Transfer) {
@@ -90,7 +93,7 @@ func (s *shard) recordHead(head *protocol.ShardHeader) {
 		s.term = head.Term
 		for _, f := range s.flows {
 			if f != s.blocked {
-				f.window = max(f.window, maxWindow/4) // About what a leader queues, so that a lasting overload causes few refusals.
+				f.window.recordPause(time.Second)
 			}
 		}
 	}
@@ -102,46 +105,33 @@ func (s *shard) recordRefusal(transfer *Transfer, event *Event, now time.Duratio
 	switch event.BusyReason {
 	case salvorav1.BusyReason_BUSY_REASON_DESTINATION:
 		transfer.wasBlocked = true
-		s.blocked.shrinkWindow(now)
+		s.blocked.window.recordCongestion()
 	case salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE:
-		if s.payerFlows[transfer.Payer] == nil {
-			s.addPayerFlow(transfer.Payer)
-		}
+		s.countTransfer(transfer.Payer)
 		fallthrough
 	case salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED:
-		s.getFlow(transfer).shrinkWindow(now)
+		s.getFlow(transfer).window.recordCongestion()
 	}
 	if source.refusalTime = now; now-source.proofTime > commitTimeout*s.route.hedgeDelay {
 		source.markSuspect(now)
 	}
 }
 
-// addPayerFlow scans the transfers in flight only for the first payer after each flush, and leaves the others to the
-// next one. A slow committee refuses thousands of payers at once.
 func (s *shard) addPayerFlow(payer protocol.Address) {
-	own := newFlow(s.flows[0].congestion, s.route.hedgeDelay)
-	own.payer, s.payerFlows[payer], s.flows = payer, own, append(s.flows, own)
-	if s.newFlowCount++; s.newFlowCount == 1 {
-		s.moveToPayerFlows()
-	}
-}
-
-func (s *shard) moveToPayerFlows() {
+	own := newFlow(s.route.hedgeDelay)
+	own.payer, own.isOfOnePayer, s.payerFlows[payer], s.flows = payer, true, own, append(s.flows, own)
 	for transfer := range s.flows[0].iterateTransfers(nil) {
-		if own := s.payerFlows[transfer.Payer]; own != nil {
-			transfer.flow.inFlightCount--
+		if transfer.Payer == payer {
+			transfer.flow.window.addInFlight(transfer, -1)
 			transfer.flow = own
-			own.inFlightCount++
+			own.window.addInFlight(transfer, 1)
 		}
 	}
 }
 
 // flushTransfers reports whether a transfer is overdue or has to wait.
 func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
-	if s.newFlowCount > 1 {
-		s.moveToPayerFlows()
-	}
-	s.newFlowCount, s.isRouteCurrent = 0, false
+	s.isRouteCurrent = false
 	clear(s.addedCounts)
 	load := 0
 	for _, f := range s.flows {
@@ -153,10 +143,7 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 		for len(f.recent) > 0 && now-f.recent[0].transfer.startTime > maxRetryDelay {
 			transfer := f.recent.popTransfer()
 			f.backlog.pushTransfer(transfer.sequence, transfer)
-			if !transfer.isBacklog {
-				transfer.isBacklog = true
-				f.congestion.recordLate(transfer, now)
-			}
+			transfer.isBacklog = true
 		}
 		for _, waiting := range []*queue{&f.recent, &f.backlog} {
 			for len(*waiting) > 0 && (!(*waiting)[0].transfer.needsOutcome() || s.expired.addIfExpired((*waiting)[0].transfer)) {
@@ -170,14 +157,14 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 				}
 			}
 		}
-		load += f.inFlightCount + f.countQueued()
+		load += f.window.inFlightCount + f.countQueued()
 	}
 	for _, transfer := range s.expired.takeUndecidable(now) {
 		s.queueTransfer(transfer)
 	}
 	isBacklogged = s.sendFlows(load, now) || isBacklogged
 	s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
-		isIdle := f == s.payerFlows[f.payer] && f.inFlightCount+f.countQueued() == 0 && now-f.refusalTime > maxRetryDelay
+		isIdle := f.isOfOnePayer && f.window.inFlightCount+f.countQueued() == 0 && now-f.answerTime > maxRetryDelay
 		if isIdle {
 			delete(s.payerFlows, f.payer)
 		}
@@ -187,14 +174,14 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 }
 
 // sendFlows sends the recent transfers of all flows before any backlog. It reports whether a transfer has to wait.
-func (s *shard) sendFlows(load int, now time.Duration) bool {
+func (s *shard) sendFlows(load int, now time.Duration) (hasWaiting bool) {
 	var waiting []*flow
 	for _, f := range s.flows {
 		if f.countQueued() > 0 {
 			waiting = append(waiting, f)
 		}
 	}
-	// The shortest queue is first, so that a flooding payer cannot keep the congestion window to itself.
+	// The shortest queue is first, so that a flooding payer cannot fill the nodes before the others.
 	slices.SortStableFunc(waiting, func(a, b *flow) int { return len(a.recent) - len(b.recent) })
 	for _, f := range waiting {
 		s.sendQueued(f, &f.recent, load, now)
@@ -202,11 +189,11 @@ func (s *shard) sendFlows(load int, now time.Duration) bool {
 	for _, f := range waiting {
 		s.sendQueued(f, &f.backlog, load, now)
 	}
-	waiting = slices.DeleteFunc(waiting, func(f *flow) bool { return f.countQueued() == 0 })
-	for _, window := range []*congestionWindow{s.flows[0].congestion, s.blocked.congestion, s.unproven.congestion} {
-		window.finishFlush(slices.ContainsFunc(waiting, func(f *flow) bool { return f.congestion == window }), now)
+	for _, f := range s.flows {
+		f.window.finishFlush(f.countQueued() > 0, now)
+		hasWaiting = hasWaiting || f.countQueued() > 0
 	}
-	return len(waiting) > 0
+	return hasWaiting
 }
 
 // sendQueued sends batches of f until source, which is one of its queues, is empty.

@@ -3,8 +3,7 @@
 // the simulators run alike. Sending a transfer's bytes again cannot pay twice (S7).
 //
 // A route spreads the batches of one shard over members that have answered (route.go). A flow sends
-// its transfers within a window, and hedges a batch that makes no progress (flow.go, L7). In a lasting
-// overload, all flows of a shard share one more window (congestion.go). Only a proof
+// its transfers within a window (window.go), and hedges a batch that makes no progress (flow.go, L7). Only a proof
 // ends a transfer, from whichever node it comes; any other answer can merely delay it.
 package retry
 
@@ -64,10 +63,10 @@ type Transfer struct {
 	SettledRootHeight protocol.RootHeight
 
 	sequence                   int64
-	startTime                  time.Duration
+	startTime, sendTime        time.Duration
 	duplicate                  *Transfer // The next open transfer with this body hash.
 	attempt                    *attempt  // Nil unless the transfer is in flight.
-	flow                       *flow     // Whose window the attempt occupies.
+	flow                       *flow     // Of the latest attempt.
 	lastNode                   *node
 	refusalCount, timeoutCount int
 	isBacklog                  bool // It was queued later than maxRetryDelay after its start.
@@ -268,8 +267,9 @@ func (t *Tracker) applyProof(transfer *Transfer, source *node, event *Event, fin
 	source.proofTime, t.shards[transfer.Shard].route.prover = now, source
 	if a := transfer.attempt; a != nil && a.node == source {
 		a.recordProof(now)
-		transfer.flow.growWindow()
-		transfer.flow.congestion.recordProof(transfer, commitTimeout*t.hedgeDelay, now)
+	}
+	if transfer.flow != nil {
+		transfer.flow.window.recordProof(transfer, now)
 	}
 	t.ApplyResult(transfer, result, final)
 	return nil

@@ -182,7 +182,7 @@ func TestLastingOverloadLeavesNoQueueAtTheLeader(t *testing.T) {
 func TestTransferThatNeedsItsOwnProofHidesNoExpiredBacklog(t *testing.T) {
 	f := newFixture(t)
 	s, lookupCount := f.shards[0], 0
-	s.flows[0].window = 0 // As in an overload, no backlog is sent.
+	s.flows[0].window.size = 0 // As in an overload, no backlog is sent.
 	f.intercept = func(NodeID, []*Transfer) bool { return true }
 	s.expired.lookUp = func(_ *protocol.ShardHeader, transfers []*Transfer) { lookupCount += len(transfers) }
 	for index := range 1 + minLookupTransfers {
@@ -230,4 +230,34 @@ func TestBacklogForAStalledDestinationDelaysNoOtherPayment(t *testing.T) {
 	f.runUntilDone()
 	require.Less(t, f.maxLatencies["other"], 5*time.Second/2)
 	require.Less(t, f.Elapsed(), 42*time.Second)
+}
+
+func TestRefusalsDoNotLeaveTheWindowClosedOnASlowNetwork(t *testing.T) {
+	f := newFixture(t)
+	f.finalityDelay = 2500 * time.Millisecond
+	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
+		if f.Elapsed() > 5*time.Second && f.Elapsed() < 6*time.Second {
+			return salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED
+		}
+		return 0
+	}
+	f.addLoad("first", 2500, 0, 25*time.Second)
+	f.addLoad("later", 2500, 25*time.Second, 5*time.Second)
+	f.runUntilDone()
+	require.LessOrEqual(t, f.maxLatencies["later"], f.finalityDelay+2*round)
+}
+
+func TestOverloadByManyPayersKeepsTheCommitteeBusyWithFewRefusals(t *testing.T) {
+	const duration, capacity = 20 * time.Second, 4000
+	f := newFixture(t)
+	f.blockLimit = capacity / int(time.Second/round)
+	f.limitQueue(capacity, salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE)
+	for payer := range 1000 {
+		f.addLoad(strconv.Itoa(payer), 4*capacity/1000, time.Duration(payer)*time.Millisecond, duration)
+	}
+	f.RunFor(duration / 2)
+	finalCount, sentCount := len(f.isFinal), f.sentCount
+	f.RunFor(duration / 2)
+	require.GreaterOrEqual(t, len(f.isFinal)-finalCount, capacity*10*95/100)
+	require.Less(t, f.sentCount-sentCount, capacity*10*2)
 }

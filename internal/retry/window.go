@@ -1,0 +1,95 @@
+package retry
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// A window is fully open until the first sign of congestion, so that neither a step of the load nor the backlog of a
+	// stall waits for it to grow (L6). maxWindow exceeds what a leader queues.
+	minWindow, maxWindow = 1 << 10, 1 << 17
+	// minBacklogWindow is the least size, to which only late proofs lead. New transfers always get minWindow.
+	minBacklogWindow = 1 << 8
+	// restartRate, in transfers per second, sizes the window after a pause.
+	restartRate = 8000
+	// windowGrowth is added for each proof while no transfer waits, and 1 is subtracted for each transfer that is refused or meets silence.
+	windowGrowth = 0.5
+	// While transfers wait, the window settles at a latency of targetFactor times the base latency, which counts as at
+	// least minBaseLatency.
+	minBaseLatency, targetFactor = time.Second, 1.25
+	// New transfers may always have probeGain times the proven rate in flight, up to a latency of probeFactor times the
+	// base. So the leader's queue stays filled in an overload, and refuses only that probe.
+	probeGain, probeFactor = 1.05, 2
+	// The time constant of window.proofRate, and the number of samples in window.latency.
+	rateDuration, latencySampleCount = 2 * time.Second, 256
+)
+
+// window bounds the transfers of a flow in flight. In an overload the excess waits in the client, where it costs the
+// committee nothing and new transfers can overtake it. Only proofs set its lower bound, so false refusals cannot starve it.
+type window struct {
+	size                                float64
+	inFlightCount, backlogInFlightCount int
+	limitedCount                        int // In flight after the latest flush, or 0 if that left no transfer waiting.
+
+	proofRate float64 // Per second, as of rateTime.
+	rateTime  time.Duration
+	// latency is a moving average. baseLatency is its minimum since the flow last had too little in flight to cause a queue.
+	latency, baseLatency time.Duration
+}
+
+// countFree returns how many more transfers may be in flight. It may be negative. A backlog gets only the capacity at
+// which the latency stays at its target.
+func (w *window) countFree(isBacklog bool) int {
+	probeLatency := min(w.latency, probeFactor*max(w.baseLatency, minBaseLatency))
+	freeCount := int(max(w.size, minWindow, probeGain*w.proofRate*probeLatency.Seconds())) - w.inFlightCount
+	if isBacklog {
+		return min(freeCount, int(w.size)-w.backlogInFlightCount)
+	}
+	return freeCount
+}
+
+func (w *window) addInFlight(transfer *Transfer, delta int) {
+	if w.inFlightCount += delta; transfer.isBacklog {
+		w.backlogInFlightCount += delta
+	}
+}
+
+// recordProof takes a proof from whichever node. After a timeout, it may answer any attempt and so measures no latency.
+func (w *window) recordProof(transfer *Transfer, now time.Duration) {
+	if w.proofRate += 1 / rateDuration.Seconds(); transfer.timeoutCount > 0 {
+		return
+	}
+	latency := now - transfer.sendTime
+	w.latency = cmp.Or(w.latency, latency)
+	w.latency += (latency - w.latency) / latencySampleCount
+	if w.baseLatency == 0 || w.latency < w.baseLatency {
+		w.baseLatency = w.latency
+	}
+	if w.limitedCount > 0 { // In one round trip, the size then changes in proportion to the distance from the target.
+		w.size = min(w.size, float64(2*w.limitedCount)) + 1 - float64(latency)/(targetFactor*float64(max(w.baseLatency, minBaseLatency)))
+	} else {
+		w.size += windowGrowth
+	}
+	w.size = min(max(w.size, minBacklogWindow), maxWindow)
+}
+
+// recordCongestion keeps room for twice the present load, so that one false sign delays no transfer.
+func (w *window) recordCongestion() {
+	w.size = max(min(w.size, float64(2*w.inFlightCount))-1, min(w.size, minWindow))
+}
+
+// recordPause outdates the signs of congestion, after a pause in which a backlog has formed (L6).
+func (w *window) recordPause(duration time.Duration) {
+	w.size, w.limitedCount = min(max(w.size, restartRate*duration.Seconds()), maxWindow), 0
+}
+
+func (w *window) finishFlush(hasWaiting bool, now time.Duration) {
+	w.proofRate, w.rateTime = w.proofRate*max(1-float64(now-w.rateTime)/float64(rateDuration), 0), now
+	if w.limitedCount = 0; hasWaiting {
+		w.limitedCount = w.inFlightCount
+	}
+	if w.inFlightCount <= minWindow && w.proofRate*w.latency.Seconds() <= minWindow {
+		w.baseLatency = w.latency
+	}
+}
