@@ -2,6 +2,7 @@ package compute
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -10,6 +11,9 @@ import (
 
 // signatureCacheSize covers what a busy member admits in the time until those transfers return in a block.
 const signatureCacheSize = 1 << 12
+
+// minParallelBatch signatures cost little more each than those of the largest batch.
+const minParallelBatch = 1024
 
 // Cached is a Direct that remembers the latest valid signatures of VerifyTransfers, so that a validator does not verify
 // its own clients' transfers again in a block. The zero value is ready, and safe for concurrent use.
@@ -58,15 +62,35 @@ func (c *Cached) verifyUncached(transfers []*protocol.Transfer, bodyHashes []pro
 	}
 	c.mutex.Unlock()
 	if len(indices) == len(transfers) {
-		return protocol.VerifyHashedTransfers(transfers, bodyHashes)
+		return verifyInParallel(transfers, bodyHashes)
 	}
 	uncached, uncachedHashes := make([]*protocol.Transfer, len(indices)), make([]protocol.Hash, len(indices))
 	for position, index := range indices {
 		uncached[position], uncachedHashes[position] = transfers[index], bodyHashes[index]
 	}
-	invalidIndices := protocol.VerifyHashedTransfers(uncached, uncachedHashes)
+	invalidIndices := verifyInParallel(uncached, uncachedHashes)
 	for position, index := range invalidIndices {
 		invalidIndices[position] = indices[index]
 	}
 	return invalidIndices
+}
+
+// verifyInParallel is protocol.VerifyHashedTransfers on as many cores as get a minParallelBatch.
+func verifyInParallel(transfers []*protocol.Transfer, bodyHashes []protocol.Hash) []int {
+	batchCount := min(len(transfers)/minParallelBatch, runtime.GOMAXPROCS(0))
+	if batchCount < 2 {
+		return protocol.VerifyHashedTransfers(transfers, bodyHashes)
+	}
+	invalidIndices := make([][]int, batchCount)
+	var workers sync.WaitGroup
+	for batch := range batchCount {
+		workers.Go(func() {
+			start, end := batch*len(transfers)/batchCount, (batch+1)*len(transfers)/batchCount
+			for _, index := range protocol.VerifyHashedTransfers(transfers[start:end], bodyHashes[start:end]) {
+				invalidIndices[batch] = append(invalidIndices[batch], start+index)
+			}
+		})
+	}
+	workers.Wait()
+	return slices.Concat(invalidIndices...)
 }

@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -46,4 +47,14 @@ func TestCacheSkipsTheVerificationOfItsEntries(t *testing.T) {
 	transfer.Signature[0]++
 	engine.getEntry(new(transfer.BodyHash())).signature[0]++
 	require.Empty(t, engine.VerifyTransfers([]*protocol.Transfer{transfer}))
+}
+
+func TestS1EachPartOfAParallelVerificationReportsItsForgeries(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	transfers := newSignedTransfers(3*minParallelBatch + 2)
+	expected := []int{0, minParallelBatch - 1, minParallelBatch, 2 * minParallelBatch, 2*minParallelBatch + 1, len(transfers) - 1}
+	for _, index := range expected {
+		transfers[index].Signature[0]++
+	}
+	require.Equal(t, expected, new(Cached).VerifyTransfers(transfers))
 }

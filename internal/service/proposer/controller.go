@@ -1,8 +1,9 @@
 // Package proposer owns the size and the timing of a shard leader's blocks. Nothing here affects validity.
 //
 // Sizes are counted in payments, and rates in payments per short interval, which is half a round. A leader starts a
-// block a BlockInterval after the previous one, or after a short interval if a large block's work waits. Blocks are
-// unaligned with the root's rounds. A full block holds the rate limit's work since the previous block.
+// block a BlockInterval after the previous one, after a short interval if a large block's work waits, or as soon as the
+// limit allows the largest block if that waits. Blocks are unaligned with the root's rounds. A full block holds
+// the rate limit's work since the previous block.
 //
 // Each certificate proves a rate: the work that was in flight, divided by the certificate's latency. The limit is
 // that rate, times the ratio of the target latency to the measured one. So a saturated committee has a short queue in
@@ -34,6 +35,8 @@ const (
 	// FullBlockPayments is the lowest size limit. Below it, the fixed cost of a block dominates, and members would not count it as full (L3).
 	FullBlockPayments = 256
 	maxBlockSize      = protocol.MaxBlockPayments + protocol.MaxBlockCredits/creditsPerPayment
+	// maxLimit allows several of the largest blocks in a short interval.
+	maxLimit = 2 * maxBlockSize
 	// creditsPerPayment is the number of credits that cost a member as much as one payment: a credit has a
 	// quarter of the bytes, and no signature or replay entry.
 	creditsPerPayment = 4
@@ -94,8 +97,16 @@ func (c *Controller) IsBlockDue(now time.Duration, hasWork bool, paymentCount in
 	if c.limit < largeBlockPayments && paymentCount >= c.limit {
 		return elapsed >= 2*interval // A slow, saturated committee saves the fixed cost of every second block.
 	}
+	if paymentCount >= protocol.MaxBlockPayments && c.limit >= protocol.MaxBlockPayments {
+		return elapsed >= c.getFillTime() // Waiting longer would not make the block larger.
+	}
 	hasHighRate := time.Duration(paymentCount)*interval >= largeBlockPayments*elapsed && 2*depth <= protocol.MaxPipelineDepth
 	return hasHighRate && elapsed >= interval || hasWork && elapsed >= c.parameters.BlockInterval || elapsed >= c.parameters.IdleBlockInterval
+}
+
+// getFillTime returns the short interval, or the time in which the limit fills the largest block if that is less.
+func (c *Controller) getFillTime() time.Duration {
+	return GetShortInterval(c.parameters) * protocol.MaxBlockPayments / time.Duration(max(c.limit, protocol.MaxBlockPayments))
 }
 
 // CanPropose reports whether fewer than MaxUncertifiedBlocks blocks await their certificates.
@@ -108,17 +119,17 @@ func (c *Controller) IsLoaded() bool { return c.latency > 2*c.parameters.RootInt
 func (c *Controller) GetSizeLimit() int { return c.limit }
 
 func (c *Controller) setLimit(size int) {
-	c.limit = min(max(size, FullBlockPayments/2), maxBlockSize)
+	c.limit = min(max(size, FullBlockPayments/2), maxLimit)
 	c.peakLimit = max(c.limit, c.peakLimit-c.peakLimit/peakCertificateCount)
 }
 
 // getFullSize counts at most two short intervals, so that a pause is not followed by one huge block.
 func (c *Controller) getFullSize(startTime time.Duration) int {
 	if c.lastStart == 0 {
-		return c.limit
+		return min(c.limit, maxBlockSize)
 	}
 	interval := GetShortInterval(c.parameters)
-	size := int(time.Duration(c.limit) * min(max(startTime-c.lastStart, interval), 2*interval) / interval)
+	size := int(time.Duration(c.limit) * min(max(startTime-c.lastStart, c.getFillTime()), 2*interval) / interval)
 	return min(max(size, FullBlockPayments), maxBlockSize)
 }
 
@@ -142,7 +153,7 @@ func (c *Controller) EstimateCapacity(deadline time.Duration) int {
 	if c.isThrottled {
 		return FullBlockPayments * int((deadline-c.history.progressTime)/c.parameters.IdleBlockInterval)
 	}
-	return min(c.peakLimit, protocol.MaxBlockPayments) * int((deadline-c.history.progressTime)/GetShortInterval(c.parameters))
+	return c.peakLimit * int((deadline-c.history.progressTime)/GetShortInterval(c.parameters))
 }
 
 // CountProvenPayments returns the payments that the highest rate of the shard's latest final blocks carries in duration.

@@ -168,3 +168,10 @@ func TestStagedAndDeliveredCreditsWeighAQuarterOfAPayment(t *testing.T) {
 	m.controller.ObserveCertificate(0, time.Millisecond)
 	require.Equal(t, 800, m.controller.GetSizeLimit(), "a fast certificate allows four times the block's size")
 }
+
+func TestFastQuorumGetsSeveralOfTheLargestBlocksInAnInterval(t *testing.T) {
+	const capacity = 120_000
+	m := newQuorumModel()
+	m.measureRate(3*time.Second, capacity)
+	require.InEpsilon(t, capacity, m.measureRate(5*time.Second, capacity), 0.05)
+}
