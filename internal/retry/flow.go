@@ -13,15 +13,19 @@ const (
 	MaxTimeoutDoublings = 3
 	// commitTimeout is the wait for a proof, in hedge delays, when no later transfer has one either.
 	commitTimeout = 3
+	// minRemainingValidity covers the age of a loaded shard's head, and the way from the client into a block.
+	minRemainingValidity = 4 * time.Second
 )
 
 // flow is the transfers that share a queue and a window: those of one shard, or of one busy payer.
 type flow struct {
-	payer           protocol.Address
-	isOfOnePayer    bool
-	hedgeDelay      time.Duration
-	recent, backlog queue // Each in order of submission.
-	window          window
+	payer        protocol.Address
+	isOfOnePayer bool
+	hedgeDelay   time.Duration
+	// The queues by priority, each in order of submission. The oldest transfers of a long backlog would expire on their way,
+	// so they yield to the rest.
+	recent, backlog, expiring queue
+	window                    window
 
 	attempts []*attempt // In order of sending.
 	// provedSendTime is the latest send time of an attempt that got a proof.
@@ -50,13 +54,30 @@ func newFlow(hedgeDelay time.Duration) *flow {
 	return &flow{hedgeDelay: hedgeDelay, window: window{size: maxWindow}, provedSendTime: never, hedgeTime: never, answerTime: never}
 }
 
-func (f *flow) countQueued() int { return len(f.recent) + len(f.backlog) }
+func (f *flow) countQueued() int { return len(f.recent) + len(f.backlog) + len(f.expiring) }
 
 func (f *flow) getNextQueue() *queue {
-	if len(f.recent) > 0 {
+	switch {
+	case len(f.recent) > 0:
 		return &f.recent
+	case len(f.backlog) > 0:
+		return &f.backlog
 	}
-	return &f.backlog
+	return &f.expiring
+}
+
+// demoteTransfers moves transfers to the later queues. head may be nil.
+func (f *flow) demoteTransfers(head *protocol.ShardHeader, now time.Duration) {
+	// In one FIFO queue, every transfer of an overload would wait for its whole validity, and new ones for long after its end.
+	for len(f.recent) > 0 && now-f.recent[0].transfer.startTime > maxRetryDelay {
+		transfer := f.recent.popTransfer()
+		f.backlog.pushTransfer(transfer.sequence, transfer)
+		transfer.isBacklog = true
+	}
+	for head != nil && len(f.backlog) > 0 && f.backlog[0].transfer.ValidUntil.Sub(head.Timestamp) < minRemainingValidity {
+		transfer := f.backlog.popTransfer()
+		f.expiring.pushTransfer(transfer.sequence, transfer)
+	}
 }
 
 // canSend reports whether the window allows the next queued transfer after batchSize others. One payer's backlog can

@@ -139,13 +139,8 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 			isBacklogged = true
 			s.queueTransfer(transfer)
 		}
-		// In one FIFO queue, every transfer of an overload would wait for its whole validity, and new ones for long after its end.
-		for len(f.recent) > 0 && now-f.recent[0].transfer.startTime > maxRetryDelay {
-			transfer := f.recent.popTransfer()
-			f.backlog.pushTransfer(transfer.sequence, transfer)
-			transfer.isBacklog = true
-		}
-		for _, waiting := range []*queue{&f.recent, &f.backlog} {
+		f.demoteTransfers(s.expired.head, now)
+		for _, waiting := range []*queue{&f.recent, &f.backlog, &f.expiring} {
 			for len(*waiting) > 0 && (!(*waiting)[0].transfer.needsOutcome() || s.expired.addIfExpired((*waiting)[0].transfer)) {
 				waiting.popTransfer()
 			}
@@ -188,6 +183,7 @@ func (s *shard) sendFlows(load int, now time.Duration) (hasWaiting bool) {
 	}
 	for _, f := range waiting {
 		s.sendQueued(f, &f.backlog, load, now)
+		s.sendQueued(f, &f.expiring, load, now)
 	}
 	for _, f := range s.flows {
 		f.window.finishFlush(f.countQueued() > 0, now)

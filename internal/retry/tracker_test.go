@@ -2,6 +2,7 @@ package retry
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -260,4 +261,29 @@ func TestOverloadByManyPayersKeepsTheCommitteeBusyWithFewRefusals(t *testing.T) 
 	f.RunFor(duration / 2)
 	require.GreaterOrEqual(t, len(f.isFinal)-finalCount, capacity*10*95/100)
 	require.Less(t, f.sentCount-sentCount, capacity*10*2)
+}
+
+func TestBacklogIsNotSpentOnTransfersThatAreAboutToExpire(t *testing.T) {
+	f := newFixture(t)
+	s, sent := f.shards[0], make(map[protocol.Timestamp]int)
+	f.intercept = func(_ NodeID, batch []*Transfer) bool {
+		for _, transfer := range batch {
+			sent[transfer.ValidUntil]++
+		}
+		return false
+	}
+	s.recordHead(&protocol.ShardHeader{Height: 1})
+	s.flows[0].window.size, f.blockLimit = minWindow, 0
+	soon, late := protocol.Timestamp(0).Add(time.Second), protocol.Timestamp(0).Add(time.Minute)
+	for index, validUntil := range slices.Concat(slices.Repeat([]protocol.Timestamp{soon}, minWindow), slices.Repeat([]protocol.Timestamp{late}, minWindow)) {
+		transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1)}, Owner: "payer"}
+		copy(transfer.BodyHash[:], strconv.Itoa(index))
+		transfer.Payer, transfer.ValidUntil = protocol.Address(transfer.BodyHash), validUntil
+		f.AddTransfer(transfer, -2*maxRetryDelay)
+		f.addedCount++
+	}
+	f.RunFor(round)
+	require.Zero(t, sent[soon])
+	f.blockLimit = minWindow
+	f.runUntilDone()
 }
