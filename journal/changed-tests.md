@@ -258,3 +258,10 @@ The [new leader queue](leader-queue.md) has no background verifier, so its tests
 | The tests of a slow leader's backlog and of the delay target | Their counts no longer include one verified batch. |
 | `TestS5NotarizationOfAnInvalidBlockStopsTheValidator` | A certified block that conflicts with a final one no longer stops a member, because it may be of a lost chain. `TestS5CertificateThatDoesNotConnectIsNoProgress` has that case. |
 | `TestTimeoutRecoversWithTheSecondTimelyRun` | It counts the runs whose first view the member has entered. One that waits for a block now holds the later certificates, and can skip that view (2 of 40 seeds). |
+
+[Live upgrades](live-upgrades.md) changed these:
+
+| Test | Change |
+|---|---|
+| `TestUnboundedGrowthOverEpochs` | Its 40 blocks had one payload of slack for their headers, 410 bytes each, which the rules in a header exceeded by 3. It now allows 512 bytes for each. A 41st block still fails it. |
+| `TestDecodeStateRefusesOtherData` | A state of newer rules now decodes, because wallets read it. A validator stops in `rootnode` instead. |

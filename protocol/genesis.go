@@ -19,12 +19,14 @@ const (
 
 // ValidatorInfo is a validator's public registration.
 type ValidatorInfo struct {
-	Identity   Address             `json:"identity"` // Its TLS key and its reward account.
+	Identity   Address             `json:"identity"` // Its TLS key, which also signs its proposals and operations.
 	VotingKey  crypto.BLSPublicKey `json:"voting_key"`
 	Possession crypto.BLSSignature `json:"possession"` // The proof of possession of VotingKey (S2).
 	// PeerAddress is empty for an outbound-only validator, which never leads, relays or collects votes.
 	PeerAddress string `json:"peer_address"`
 	APIURL      string `json:"api_url"`
+	// Owner is zero while Identity is the owner; see GetOwner.
+	Owner Address `json:"owner,omitzero"`
 }
 
 // Code implements codec.Value.
@@ -34,6 +36,7 @@ func (v *ValidatorInfo) Code(c *codec.Codec) {
 	v.Possession.Code(c)
 	c.Text(&v.PeerAddress, MaxEndpointSize)
 	c.Text(&v.APIURL, MaxEndpointSize)
+	v.Owner.Code(c)
 }
 
 // GenesisShard commits to a shard's initial state.
@@ -57,6 +60,8 @@ type Genesis struct {
 	Supply                  Amount          `json:"supply"`
 	DevelopmentAccountCount uint64          `json:"development_account_count"`
 	Shards                  []GenesisShard  `json:"shards"`
+	// ProtocolVersion is that of epoch 0. Zero means FirstProtocolVersion.
+	ProtocolVersion Version `json:"protocol_version,omitzero"`
 	// Predecessors are the networks that this one continues, oldest first.
 	Predecessors []Predecessor     `json:"predecessors,omitempty"`
 	RewardPool   Amount            `json:"reward_pool,omitzero"` // The fees that the last predecessor had not paid out.
@@ -108,6 +113,7 @@ func (g *Genesis) Code(c *codec.Codec) {
 	codec.List(c, &g.Predecessors, maxPredecessors)
 	codec.Uint(c, &g.RewardPool)
 	g.Membership.Code(c)
+	codec.Uint(c, &g.ProtocolVersion)
 }
 
 // Hash returns the hash of the binary encoding, so it does not depend on JSON formatting.
@@ -132,6 +138,7 @@ func (g *Genesis) GetShardHeader(shard ShardID) *ShardHeader {
 	return &ShardHeader{
 		Network:    g.NetworkID(),
 		Shard:      shard,
+		Rules:      new(g.GetRules()).GetRuleSet(),
 		Timestamp:  g.Timestamp,
 		StateRoot:  g.Shards[shard].StateRoot,
 		OutboxRoot: g.Shards[shard].OutboxRoot,

@@ -27,6 +27,7 @@ func (g *Genesis) Validate() error {
 	if len(g.Shards) != parameters.ShardCount {
 		return fmt.Errorf("%d shard states for a shard count of %d", len(g.Shards), parameters.ShardCount)
 	}
+	bondCount := validatorCount + len(g.Membership.Released)
 	err := errors.Join(
 		checkRange("development account count", g.DevelopmentAccountCount, 0, uint64(g.Supply/DevelopmentBalance)),
 		checkRange("timestamp", g.Timestamp, 0, maxGenesisTimestamp),
@@ -34,6 +35,8 @@ func (g *Genesis) Validate() error {
 		checkRange("predecessor count", len(g.Predecessors), 0, maxPredecessors),
 		checkRange("highest exiting validator", int(slices.Max(append([]ValidatorID{0}, g.Membership.Exiting...))), 0, validatorCount-1),
 		checkValidators(g.ListRegistry()),
+		checkRange("bond count", len(g.ListBonds()), bondCount, bondCount),
+		checkRange("highest bond", slices.Max(g.ListBonds()), 0, maxBond),
 	)
 	if err != nil {
 		return err
@@ -138,6 +141,9 @@ func checkValidators(validators []ValidatorInfo) error {
 		}
 		if max(len(validator.PeerAddress), len(validator.APIURL)) > MaxEndpointSize {
 			return fmt.Errorf("peer address or API URL of validator %d exceeds %d bytes", id, MaxEndpointSize)
+		}
+		if err := validator.checkOwner(); err != nil {
+			return fmt.Errorf("validator %d: %w", id, err)
 		}
 		identities[validator.Identity], votingKeys[validator.VotingKey] = id, id
 	}

@@ -14,6 +14,8 @@ type CarriedMembership struct {
 	Released []ValidatorInfo `json:"released,omitempty"`
 	// Banned validators have neither, and their keys cannot join.
 	Banned []ValidatorInfo `json:"banned,omitempty"`
+	// Bonds holds the bond of each seated and each released validator, by ID. If it is empty, each is Parameters.Bond.
+	Bonds []Amount `json:"bonds,omitempty"`
 }
 
 // Code implements codec.Value.
@@ -21,6 +23,15 @@ func (m *CarriedMembership) Code(c *codec.Codec) {
 	codec.UintList(c, &m.Exiting, MaxValidators)
 	codec.List(c, &m.Released, MaxValidators)
 	codec.List(c, &m.Banned, MaxValidators)
+	codec.UintList(c, &m.Bonds, MaxValidators)
+}
+
+// ListBonds returns the bond of each seated and each released validator, by ID.
+func (g *Genesis) ListBonds() []Amount {
+	if len(g.Membership.Bonds) > 0 {
+		return g.Membership.Bonds
+	}
+	return slices.Repeat([]Amount{g.Parameters.Bond}, len(g.Validators)+len(g.Membership.Released))
 }
 
 // ListRegistry returns the seated, the released and the banned validators, indexed by ValidatorID.

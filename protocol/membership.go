@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/url"
@@ -70,10 +71,18 @@ func (r *MembershipRequest) Verify(network NetworkID) error {
 
 // Verify checks the syntax of the addresses, and the proof of possession (S2).
 func (v *ValidatorInfo) Verify() error {
-	if err := v.CheckAddresses(); err != nil {
+	if err := cmp.Or(v.CheckAddresses(), v.checkOwner()); err != nil {
 		return err
 	}
 	return crypto.VerifyPossession(v.VotingKey, v.Possession)
+}
+
+// checkOwner refuses the addresses that no transfer may credit either.
+func (v *ValidatorInfo) checkOwner() error {
+	if v.Owner != (Address{}) && (v.Owner == GetBondAddress() || crypto.HasSmallOrder(v.Owner)) {
+		return fmt.Errorf("owner is %s, expected the address of an account key", v.Owner)
+	}
+	return nil
 }
 
 // CheckAddresses checks the syntax of PeerAddress and APIURL.

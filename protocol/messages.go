@@ -25,6 +25,8 @@ const (
 	messageHeadVote
 	messageAddressHint
 	messageArchiveConfirmation
+	messageOwnerApproval
+	messageNewKeys
 )
 
 // RootVoteKind is the statement that a root member signs.

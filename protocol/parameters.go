@@ -16,15 +16,22 @@ const (
 	maxEpochMoves        = 1 << 16
 	maxHotRate           = 1 << 32
 	maxCreditBacklog     = 1 << 32
+	maxBond              = MaxAmount / MaxValidators
 	maxParameterDuration = 365 * 24 * time.Hour
 )
 
 // maxFastShards is the shard count above which a second header per shard delays a root block by more than it saves.
 const maxFastShards = 16
 
-// Parameters are the constants of one network, fixed at genesis.
+// Parameters configure one network. An upgrade can change the prices; the others are fixed at genesis.
 type Parameters struct {
-	ShardCount       int      `json:"shard_count"`
+	// ShardCount is the length of each list by shard, and so the highest number of committees.
+	ShardCount int `json:"shard_count"`
+	// CommitteeSize is the number of seats for each active shard. If it is 0, all shards are always active, and
+	// InitialShardCount is 0 too.
+	CommitteeSize     int `json:"committee_size,omitzero"`
+	InitialShardCount int `json:"initial_shard_count,omitzero"`
+
 	RootSize         int      `json:"root_size"`          // Least seats of the root committee; see GetRootSize.
 	BeaconSize       int      `json:"beacon_size"`        // Least holders of the beacon key, drawn from the root committee; see GetBeaconSize.
 	CohortCount      int      `json:"cohort_count"`       // One cohort is reassigned each epoch.
@@ -52,7 +59,14 @@ type Parameters struct {
 	IdleBlockInterval  time.Duration `json:"idle_block_interval_ns"` // Between empty blocks of a shard.
 	LeaderTimeout      time.Duration `json:"leader_timeout_ns"`      // Until members time out a shard leader.
 	LoadWindow         time.Duration `json:"load_window_ns"`         // Over which the planner of slot moves measures load.
+	// UpgradeNotice is the least time from the scheduling of a rule set to its activation.
+	UpgradeNotice time.Duration `json:"upgrade_notice_ns"`
+	// AdmissionInterval is the least mean time between two first seats (S13), or 0.
+	AdmissionInterval time.Duration `json:"admission_interval_ns,omitzero"`
 }
+
+// DefaultUpgradeNotice gives the remaining operators a day in which to install a release.
+const DefaultUpgradeNotice = 24 * time.Hour
 
 // MaxDefaultTermDuration is the default TermDuration for epochs of a minute or more.
 const MaxDefaultTermDuration = 20 * time.Second
@@ -86,12 +100,15 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		IdleBlockInterval:  3 * round,
 		LeaderTimeout:      8 * round,
 		LoadWindow:         16 * round,
+		UpgradeNotice:      DefaultUpgradeNotice,
 	}
 }
 
 // Code implements codec.Value.
 func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.ShardCount)
+	codec.Uint(c, &p.CommitteeSize)
+	codec.Uint(c, &p.InitialShardCount)
 	codec.Uint(c, &p.RootSize)
 	codec.Uint(c, &p.BeaconSize)
 	codec.Uint(c, &p.CohortCount)
@@ -104,6 +121,7 @@ func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.FragmentSize)
 	codec.Uint(c, &p.MaxEpochMoves)
 	codec.Uint(c, &p.MinHotRate)
+	codec.Uint(c, &p.AdmissionInterval)
 	for _, duration := range p.listDurations() {
 		codec.Uint(c, duration.value)
 	}
@@ -127,6 +145,7 @@ func (p *Parameters) listDurations() []namedDuration {
 		{"idle block interval", &p.IdleBlockInterval},
 		{"leader timeout", &p.LeaderTimeout},
 		{"load window", &p.LoadWindow},
+		{"upgrade notice", &p.UpgradeNotice},
 	}
 }
 
@@ -134,13 +153,16 @@ func (p *Parameters) listDurations() []namedDuration {
 func (p Parameters) Validate() error {
 	errs := []error{
 		checkRange("shard count", p.ShardCount, 1, MaxShards),
+		checkRange("committee size", p.CommitteeSize, 0, MaxCommitteeSize/2),
+		checkRange("initial shard count", p.InitialShardCount, min(p.CommitteeSize, 1), min(p.CommitteeSize, 1)*p.ShardCount),
+		checkRange("admission interval", p.AdmissionInterval, 0, maxParameterDuration),
 		checkRange("root size", p.RootSize, 0, MaxCommitteeSize),
 		checkRange("beacon size", p.BeaconSize, 1, crypto.MaxShareCount),
 		checkRange("cohort count", p.CohortCount, 1, maxCohorts),
 		checkRange("window epochs", p.WindowEpochs, 1, MaxWindowEpochs),
 		checkRange("fee", p.Fee, 0, MaxAmount/MaxBlockPayments),
 		checkRange("account price", p.AccountPrice, 0, MaxAmount/MaxBlockPayments),
-		checkRange("bond", p.Bond, 0, MaxAmount/MaxValidators),
+		checkRange("bond", p.Bond, 0, maxBond),
 		checkRange("fragment size", p.FragmentSize, 1, MaxPayloadSize),
 		checkRange("max credit backlog", p.MaxCreditBacklog, 1, maxCreditBacklog),
 		checkRange("max epoch moves", p.MaxEpochMoves, 0, maxEpochMoves),

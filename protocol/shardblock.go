@@ -38,7 +38,10 @@ type ShardHeader struct {
 	Cursors       []Position // Credits applied since genesis, by source; 0 at index Shard.
 	Treasury      TreasuryFlow
 	Slots         SlotReport
-	Load          ShardLoad
+	// Rules are those of the root state at RootHeight, and NextRules those that it has scheduled, if any. So a block replays
+	// without a root state, and each proof of a header tells a client the prices.
+	Rules, NextRules RuleSet
+	Load             ShardLoad
 }
 
 // Code implements codec.Value.
@@ -71,6 +74,8 @@ func (h *ShardHeader) codeFields(c *codec.Codec, hashes *repeatTable[Hash]) {
 	codec.UintList(c, &h.Cursors, MaxShards)
 	h.Treasury.Code(c)
 	h.Slots.Code(c)
+	h.Rules.Code(c)
+	h.NextRules.Code(c)
 	h.Load.Code(c)
 }
 

@@ -31,6 +31,8 @@ type SlotReport struct {
 	Import  ImportReport
 	Exports []ExportReport // One for each of the body's SlotExports.
 	Loads   []SlotLoad     // The highest among the slots that this block measured, in descending order.
+	// SizeKiB covers the records of all slots.
+	SizeKiB uint64
 }
 
 // Code implements codec.Value.
@@ -39,6 +41,7 @@ func (r *SlotReport) Code(c *codec.Codec) {
 	r.Import.Code(c)
 	codec.List(c, &r.Exports, MaxConcurrentMoves)
 	codec.List(c, &r.Loads, MaxSlotLoads)
+	codec.Uint(c, &r.SizeKiB)
 }
 
 // ImportStage is a destination's progress in one move.

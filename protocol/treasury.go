@@ -27,7 +27,7 @@ func (p *Payment) IsDeposit() bool { return string(p.Payee[:]) == bondAddress }
 // funds that the root chain controls: bonds, and fees that it has not yet paid out. The same funds can
 // pass through it many times, so the sums wrap around at 2^64.
 type TreasuryFlow struct {
-	Depositors   []Address // The payers of this block's deposits, each of Parameters.Bond.
+	Depositors   []Address // The payers of this block's deposits, each of the bond in the header's Rules.
 	Deposited    Amount    // Since genesis.
 	PaidOut      Amount    // Since genesis.
 	PayoutCursor Position  // Payouts applied since genesis.
@@ -60,9 +60,12 @@ func (f *TreasuryFlow) CheckMatch(expected TreasuryFlow) error {
 }
 
 // ComputeTreasury returns the part of the supply that is in no account and no credit, given every
-// shard's head at one root height. The treasury starts with RewardPool and one bond for each seated or released validator.
+// shard's head at one root height. The treasury starts with RewardPool and ListBonds.
 func (g *Genesis) ComputeTreasury(heads []*ShardHeader) Amount {
-	balance := Amount(len(g.Validators)+len(g.Membership.Released))*g.Parameters.Bond + g.RewardPool
+	balance := g.RewardPool
+	for _, bond := range g.ListBonds() {
+		balance += bond
+	}
 	for _, head := range heads {
 		balance += head.Fees + head.Treasury.Deposited - head.Treasury.PaidOut
 	}

@@ -96,6 +96,8 @@ func rankMembers(s *rootchain.State, committee *protocol.Committee) []rankedMemb
 			member.filter = filterUnreachable
 		case validator.Penalty.IsActive():
 			member.filter = filterPenalized
+		case validator.Membership.IsOutdated:
+			member.filter = filterAbsent
 		case validator.Capacity < minCapacity:
 			member.filter, member.rank = filterSlow, -int(validator.Capacity)
 		}

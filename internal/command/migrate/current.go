@@ -149,14 +149,18 @@ func (r currentReader) readLedgerAt(ctx context.Context, stored *rootnode.Offlin
 }
 
 func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
-	g, p := r.genesis, r.genesis.Parameters
+	g, p, version := r.genesis, root.Parameters, root.ProtocolVersion
+	if version == protocol.FirstProtocolVersion {
+		version = 0
+	}
 	return export.Manifest{
-		Timestamp:     root.Timestamp,
-		StartTime:     g.Timestamp,
-		Epoch:         &root.Epoch,
-		View:          root.GetLastView(),
-		Shape:         getShape(p),
-		IsDevelopment: p.Development, DevelopmentAccountCount: g.DevelopmentAccountCount, Supply: g.Supply, RewardPool: root.RewardPool,
+		ProtocolVersion: version,
+		Timestamp:       root.Timestamp,
+		StartTime:       g.Timestamp,
+		Epoch:           &root.Epoch,
+		View:            root.GetLastView(),
+		Shape:           getShape(p),
+		IsDevelopment:   p.Development, DevelopmentAccountCount: g.DevelopmentAccountCount, Supply: g.Supply, RewardPool: root.RewardPool,
 		Predecessors: append(g.Predecessors, protocol.Predecessor{
 			Version: g.Version, Network: root.Network, RootHeight: root.Height, RootHash: root.BlockHash, FirstRoot: r.DrawFirstRoot(),
 		}),
@@ -166,7 +170,7 @@ func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
 func getShape(p protocol.Parameters) genesis.Shape {
 	return genesis.Shape{
 		CommitteeCount: p.ShardCount, EpochDuration: p.EpochDuration, RootInterval: p.RootInterval, Fee: p.Fee, Bond: p.Bond,
-		RootSize: p.RootSize, AccountPrice: &p.AccountPrice, HasProductionDefaults: !p.Development || p.ShortEpochDuration < p.EpochDuration,
+		UpgradeNotice: p.UpgradeNotice, RootSize: p.RootSize, AccountPrice: &p.AccountPrice, HasProductionDefaults: !p.Development || p.ShortEpochDuration < p.EpochDuration,
 	}
 }
 

@@ -86,7 +86,7 @@ func writeNetwork(ctx context.Context, source *export.Ledger, changes Changes, d
 	}
 	built, err := genesis.Build(ctx, genesis.Specification{
 		Timestamp: timestamp, Parameters: source.GetParameters(), Validators: source.Validators, DevelopmentAccountCount: source.DevelopmentAccountCount,
-		Predecessors: source.Predecessors, RewardPool: source.RewardPool, Membership: source.Membership, AccountRecords: source.Accounts,
+		ProtocolVersion: source.ProtocolVersion, Predecessors: source.Predecessors, RewardPool: source.RewardPool, Membership: source.Membership, AccountRecords: source.Accounts,
 	})
 	if err != nil {
 		return nil, err

@@ -32,6 +32,8 @@ type Manifest struct {
 	ShardEnds []ShardEnd
 	// UnknownBlockCount is the number of blocks with pruned outcomes that the export has accepted to be missing from its archive.
 	UnknownBlockCount uint64
+	// ProtocolVersion is protocol.Genesis.ProtocolVersion of the successor.
+	ProtocolVersion protocol.Version `json:",omitzero"`
 }
 
 // UnknownHeight is the ShardEnd.Height of a file of version 1. It exceeds every height.
@@ -158,7 +160,8 @@ func (l *Ledger) applyCredits(credits []protocol.Payment) {
 
 // checkSupply leaves overflows to genesis.Build.
 func (l *Ledger) checkSupply() error {
-	sum := protocol.Amount(len(l.Validators)+len(l.Membership.Released))*l.Shape.Bond + l.RewardPool
+	successor := protocol.Genesis{Parameters: protocol.Parameters{Bond: l.Shape.Bond}, Validators: l.Validators, Membership: l.Membership, RewardPool: l.RewardPool}
+	sum := successor.ComputeTreasury(nil)
 	for _, records := range l.Accounts {
 		for record := range slices.Chunk(records, getRecordSize()) {
 			_, account := protocol.ParseAccountRecord(record)

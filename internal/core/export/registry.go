@@ -31,6 +31,7 @@ func (m *Manifest) GetParameters() protocol.Parameters {
 // settleRegistry selects the validators that continue, and returns the payouts of what the treasury owes.
 func (l *Ledger) settleRegistry(registry []Validator) (payouts []protocol.Payment) {
 	hasSeat := l.selectSeats(registry)
+	var seatedBonds, releasedBonds []protocol.Amount
 	for _, v := range registry {
 		switch {
 		case v.IsBanned:
@@ -39,15 +40,18 @@ func (l *Ledger) settleRegistry(registry []Validator) (payouts []protocol.Paymen
 			if v.IsExitRequested {
 				l.Membership.Exiting = append(l.Membership.Exiting, protocol.ValidatorID(len(l.Validators)))
 			}
-			l.Validators = append(l.Validators, v.ValidatorInfo)
+			l.Validators, seatedBonds = append(l.Validators, v.ValidatorInfo), append(seatedBonds, v.Bond)
 		case v.IsReleased && !v.IsExitRequested:
-			l.Membership.Released = append(l.Membership.Released, v.ValidatorInfo)
+			l.Membership.Released, releasedBonds = append(l.Membership.Released, v.ValidatorInfo), append(releasedBonds, v.Bond)
 		default:
 			l.RewardPool, v.Owed = l.RewardPool+v.Forfeit, v.Owed+v.Bond-v.Forfeit
 		}
 		if v.Owed > 0 {
-			payouts = append(payouts, protocol.Payment{Payee: v.Identity, Amount: v.Owed})
+			payouts = append(payouts, protocol.Payment{Payee: v.GetOwner(), Amount: v.Owed})
 		}
+	}
+	if bonds := slices.Concat(seatedBonds, releasedBonds); slices.ContainsFunc(bonds, func(bond protocol.Amount) bool { return bond != l.Shape.Bond }) {
+		l.Membership.Bonds = bonds
 	}
 	return payouts
 }
@@ -82,23 +86,29 @@ func (m Manifest) selectSeats(registry []Validator) map[protocol.Address]bool {
 	return hasSeat
 }
 
-// RemoveValidators takes the seats of identities away, and refunds their bonds to those accounts.
+// RemoveValidators takes the seats of identities away, and refunds their bonds to their owners.
 func (l *Ledger) RemoveValidators(identities []protocol.Address) error {
 	var refunds []protocol.Payment
 	for _, identity := range identities {
-		if err := l.removeSeat(identity); err != nil {
+		refund, err := l.removeSeat(identity)
+		if err != nil {
 			return err
 		}
-		refunds = append(refunds, protocol.Payment{Payee: identity, Amount: l.Shape.Bond})
+		refunds = append(refunds, refund)
 	}
 	l.applyCredits(refunds)
 	return nil
 }
 
-func (l *Ledger) removeSeat(identity protocol.Address) error {
+func (l *Ledger) removeSeat(identity protocol.Address) (refund protocol.Payment, err error) {
 	index := slices.IndexFunc(l.Validators, func(v protocol.ValidatorInfo) bool { return v.Identity == identity })
 	if index < 0 {
-		return fmt.Errorf("none of the %d seated validators has identity %s", len(l.Validators), identity)
+		return refund, fmt.Errorf("none of the %d seated validators has identity %s", len(l.Validators), identity)
+	}
+	refund = protocol.Payment{Payee: l.Validators[index].GetOwner(), Amount: l.Shape.Bond}
+	if bonds := l.Membership.Bonds; index < len(bonds) {
+		refund.Amount = bonds[index]
+		l.Membership.Bonds = slices.Delete(bonds, index, index+1)
 	}
 	var exiting []protocol.ValidatorID
 	for _, id := range l.Membership.Exiting {
@@ -109,5 +119,5 @@ func (l *Ledger) removeSeat(identity protocol.Address) error {
 		}
 	}
 	l.Validators, l.Membership.Exiting = slices.Delete(l.Validators, index, index+1), exiting
-	return nil
+	return refund, nil
 }

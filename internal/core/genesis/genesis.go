@@ -28,10 +28,11 @@ type Specification struct {
 	DevelopmentAccountCount uint64             // how many of Accounts are development accounts
 
 	// The other fields continue a ledger.
-	Predecessors   []protocol.Predecessor
-	RewardPool     protocol.Amount
-	Membership     protocol.CarriedMembership
-	AccountRecords [][]byte // by slot, the concatenated records of protocol.TableAccounts
+	ProtocolVersion protocol.Version
+	Predecessors    []protocol.Predecessor
+	RewardPool      protocol.Amount
+	Membership      protocol.CarriedMembership
+	AccountRecords  [][]byte // by slot, the concatenated records of protocol.TableAccounts
 }
 
 // Network is a genesis and the data that its validators need.
@@ -52,6 +53,7 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 		Parameters:              specification.Parameters,
 		Validators:              specification.Validators,
 		DevelopmentAccountCount: specification.DevelopmentAccountCount,
+		ProtocolVersion:         specification.ProtocolVersion,
 		Predecessors:            specification.Predecessors,
 		RewardPool:              specification.RewardPool,
 		Membership:              specification.Membership,

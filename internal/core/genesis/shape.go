@@ -25,7 +25,8 @@ type Shape struct {
 	RootInterval   time.Duration
 	Fee, Bond      protocol.Amount
 	AccountPrice   *protocol.Amount
-	// HasProductionDefaults selects long epochs after the first ones, and an account price.
+	UpgradeNotice  time.Duration
+	// HasProductionDefaults selects long epochs after the first ones, an account price, and one admission for each long epoch.
 	HasProductionDefaults bool
 }
 
@@ -37,7 +38,9 @@ func (s Shape) GetParameters(validatorCount int) protocol.Parameters {
 	if s.HasProductionDefaults {
 		p = protocol.DefaultParameters(validatorCount, s.CommitteeCount, min(epochDuration, DefaultEpochDuration))
 		p.EpochDuration, p.AccountPrice = cmp.Or(s.EpochDuration, ProductionEpochDuration), FeesPerAccount*s.Fee
+		p.AdmissionInterval = p.EpochDuration
 	}
+	p.UpgradeNotice = cmp.Or(s.UpgradeNotice, p.UpgradeNotice)
 	p.RootSize, p.Fee, p.Bond, p.AccountPrice = s.RootSize, s.Fee, s.Bond, *cmp.Or(s.AccountPrice, &p.AccountPrice)
 	defaultInterval := p.RootInterval
 	for _, duration := range []*time.Duration{&p.RootInterval, &p.RootTimeout, &p.BlockInterval, &p.IdleBlockInterval, &p.LeaderTimeout} {

@@ -71,7 +71,7 @@ func (s *State) withLoadedTransfer(view RootView, transfer *protocol.Transfer, u
 	defer admissionChecks.Put(check)
 	t := &check.transfers
 	defer t.releaseState()
-	check.balances.resetChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 1+len(transfer.Payments))
+	check.balances.resetChanges(s.withViewRules(view).adoptOwners(view.GetSlotMap(), transfer.Payer), 1+len(transfer.Payments))
 	t.resetTransfers(&check.balances, view.GetTimestamp(), check.outcomes[:0], check.debits[:0])
 	t.loadTransfers(check.loaded[:], []*protocol.Transfer{transfer})
 	use(t, &check.loaded[0])

@@ -42,12 +42,14 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 		Load:       draft.Load,
 		RootHeight: view.GetHeight(),
 		Timestamp:  view.GetTimestamp(),
+		Rules:      view.GetRuleSet(),
+		NextRules:  view.GetScheduledRules(),
 	}}
 	if err := s.checkMonotonicity(&block.Header); err != nil {
 		panic(fmt.Sprintf("ledger: Build with a stale view: %v", err))
 	}
 	body, slots := &block.Body, view.GetSlotMap()
-	e := newExecutor(s.buildSlotFields(slots, body, draft.SlotRecords), block.Header.Timestamp, len(draft.Transfers))
+	e := newExecutor(s.withViewRules(view).buildSlotFields(slots, body, draft.SlotRecords), block.Header.Timestamp, len(draft.Transfers))
 	defer e.releaseBuffers()
 	body.Payouts, body.BlocksCaptures = getDuePayouts(s, view), s.blocksCaptures(view)
 	e.applyPayouts(body.Payouts)
@@ -84,6 +86,8 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 	if err := cmp.Or(
 		compareField("root height", block.Header.RootHeight, view.GetHeight()),
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
+		compareField("rule set", block.Header.Rules, view.GetRuleSet()),
+		compareField("next rule set", block.Header.NextRules, view.GetScheduledRules()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
 		compareField("blocks captures", block.Body.BlocksCaptures, s.blocksCaptures(view)),
@@ -115,7 +119,10 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 	); err != nil {
 		return nil, wrapBlockError(block, err)
 	}
-	base, err := s.applySlotFields(body)
+	base, err := s.withRules(header.Rules)
+	if err == nil {
+		base, err = base.applySlotFields(body)
+	}
 	if err != nil {
 		return nil, wrapBlockError(block, err)
 	}
@@ -146,6 +153,7 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 		compareField("import report", header.Slots.Import, derived.Slots.Import),
 		compareList("export reports", header.Slots.Exports, derived.Slots.Exports),
 		compareList("slot loads", header.Slots.Loads, derived.Slots.Loads),
+		compareField("size of the slots", header.Slots.SizeKiB, derived.Slots.SizeKiB),
 		compareField("outcome root", header.OutcomeRoot, derived.OutcomeRoot),
 		compareField("outbox root", header.OutboxRoot, derived.OutboxRoot),
 		compareField("state root", header.StateRoot, derived.StateRoot),

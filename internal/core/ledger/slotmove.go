@@ -111,6 +111,9 @@ func (s *State) applySlotFields(body *protocol.ShardBody) (*State, error) {
 // finishSlots sweeps a State under construction, and returns the report for its header.
 func (s *State) finishSlots(height protocol.Height, now protocol.Timestamp) protocol.SlotReport {
 	report := protocol.SlotReport{Version: s.header.Slots.Version, Import: s.header.Slots.Import, Loads: sweepSlots(s, height, now)}
+	for table := range protocol.SlotTableCount {
+		report.SizeKiB += uint64(s.CountRecords(table)*table.GetLayout().RecordSize+1023) / 1024
+	}
 	for _, export := range s.exports {
 		report.Exports = append(report.Exports, protocol.ExportReport{Destination: export.Destination, Digest: s.hashSlots(export.Slots)})
 	}

@@ -12,7 +12,13 @@ import (
 // Config holds the network-wide inputs of execution. It is immutable.
 type Config struct {
 	Network protocol.NetworkID
+	// Rules are those of the genesis. Each State has a copy with those of its header.
 	protocol.Rules
+	Release protocol.Release
+
+	// checkRevision applies the rules of Rules.ProtocolVersion to a transfer. It may be nil.
+	checkRevision func(*protocol.Transfer) error
+	isResolved    bool // checkRevision is set.
 }
 
 // NewConfig returns the Config of the network that starts from genesis.
@@ -29,6 +35,10 @@ type RootView interface {
 	GetHeight() protocol.RootHeight
 	// GetTimestamp returns the time of that root block.
 	GetTimestamp() protocol.Timestamp
+	// GetRuleSet returns the rules of the blocks that execute against this state.
+	GetRuleSet() protocol.RuleSet
+	// GetScheduledRules returns the rules that will replace them, if any.
+	GetScheduledRules() protocol.RuleSet
 	// GetHead returns the newest final header of shard.
 	GetHead(shard protocol.ShardID) *protocol.ShardHeader
 	// FindOutboxRoot returns the OutboxRoot of a recent final header.

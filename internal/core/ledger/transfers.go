@@ -208,7 +208,7 @@ func (t *transferSet) coversCost(balance protocol.Amount, transfer *protocol.Tra
 
 // checkTransfer applies the rules that depend on no balance and no payee.
 func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
-	if err := transfer.Validate(t.parent.config.Network); err != nil {
+	if err := t.parent.config.validateTransfer(transfer.Transfer); err != nil {
 		return err
 	}
 	_, isInBlock := t.keys[transfer.replayKey]

@@ -32,7 +32,7 @@ func (s *State) ProvePayees(final *protocol.HeaderProof, payees []protocol.Addre
 // is valid at view and covers them.
 func (s *State) ListWitnessPayees(view RootView, transfer *protocol.Transfer) (payees []protocol.Address, isComplete bool) {
 	isComplete = checkWitness(view, transfer) == nil
-	if !slices.ContainsFunc(transfer.Payments, s.isBelowAccountPrice) {
+	if !slices.ContainsFunc(transfer.Payments, s.withViewRules(view).isBelowAccountPrice) {
 		return nil, isComplete
 	}
 	s.withLoadedTransfer(view, transfer, func(t *transferSet, loaded *loadedTransfer) {

@@ -53,9 +53,9 @@ func isAbsent(s *State, id protocol.ValidatorID) bool {
 	return countAbsentEpochs(s, id) >= windowEpochs && int(s.Evidence.GetEvidence(id).Samples) >= windowEpochs
 }
 
-// IsHeartbeatDue reports whether validator id has been released or, without a heartbeat in this epoch, waits for a seat, is
-// halfway to a release, or has missed the latest sample. The root records no other heartbeats, which bounds their rate.
-func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
+// IsHeartbeatDue reports whether validator id has been released or, without a heartbeat in this epoch, waits for a seat, has a
+// new signal, is halfway to a release, or has missed the latest sample. The root records no other heartbeats, which bounds their rate.
+func IsHeartbeatDue(s *State, id protocol.ValidatorID, signal protocol.RuleSet) bool {
 	validator, err := findValidator(s, id)
 	if err != nil || validator.Penalty.IsBanned {
 		return false
@@ -64,7 +64,7 @@ func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
 	if isRecorded := m.HeartbeatTime > 0 && m.HeartbeatEpoch == s.Epoch; isRecorded || m.Status != Seated {
 		return m.Status == Released || m.Status == Waiting && !isRecorded
 	}
-	return 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
+	return isSignalNew(s, m, signal) || 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
 		slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return slices.Contains(record.Absent, id) })
 }
 
@@ -74,8 +74,11 @@ type HeartbeatAction struct{ protocol.Heartbeat }
 func (*HeartbeatAction) getKind() protocol.OperationKind { return kindHeartbeat }
 
 func (a *HeartbeatAction) checkState(s *State, _ protocol.ValidatorID) error {
-	if !IsHeartbeatDue(s, a.Validator) {
+	if !IsHeartbeatDue(s, a.Validator, a.Signal) {
 		return fmt.Errorf("no heartbeat of validator %d is due", a.Validator)
+	}
+	if identity := s.Validators[a.Validator].Identity; a.Identity != identity {
+		return fmt.Errorf("heartbeat has identity %s, expected %s", a.Identity, identity)
 	}
 	if recorded := s.Validators[a.Validator].Membership.HeartbeatTime; a.Timestamp <= recorded {
 		return fmt.Errorf("heartbeat timestamp is %d, expected more than %d", a.Timestamp, recorded)
@@ -95,6 +98,7 @@ func (a *HeartbeatAction) verifyProof(s *State, _ crypto.BLS, _ protocol.Validat
 func (a *HeartbeatAction) applyTo(t *transition, _ protocol.ValidatorID) {
 	m := &t.editValidator(a.Validator).Membership
 	m.HeartbeatEpoch, m.HeartbeatTime = t.state.Epoch, a.Timestamp
+	recordSignal(t.state, m, a.Signal)
 	if m.Status == Released {
 		m.Status, m.QueueEpoch = Waiting, t.state.Epoch
 	}

@@ -88,7 +88,7 @@ func (d membershipDriver) closeEpochWithHeartbeats(senders ...protocol.Validator
 	d.isSeedWithheld = true
 	d.runFor(10 * time.Second)
 	for _, id := range senders {
-		if rootchain.IsHeartbeatDue(d.State, id) {
+		if rootchain.IsHeartbeatDue(d.State, id, protocol.RuleSet{}) {
 			d.commitAction(d.newHeartbeat(id))
 		}
 	}
@@ -208,7 +208,7 @@ func TestS13JoinerThatStopsBesideADeadSeatTakesNoRootQuorum(t *testing.T) {
 		first, second := d.joinValidator(), d.joinValidator()
 		d.IsDown[first] = true
 		for epoch := range epochCount + 3 {
-			if d.isSeedWithheld = true; epoch <= stopEpoch && rootchain.IsHeartbeatDue(d.State, second) {
+			if d.isSeedWithheld = true; epoch <= stopEpoch && rootchain.IsHeartbeatDue(d.State, second, protocol.RuleSet{}) {
 				d.commitAction(d.newHeartbeat(second))
 			}
 			d.isSeedWithheld, d.IsDown[second] = false, epoch >= stopEpoch

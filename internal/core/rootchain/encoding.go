@@ -1,7 +1,6 @@
 package rootchain
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,15 +25,15 @@ func DecodeState(data []byte, header *protocol.RootHeader, schedule Schedule) (*
 		return nil, fmt.Errorf("root state at height %d has hash %s, expected %s", header.Height, hash, header.StateHash)
 	}
 	var coder stateCoder
-	if err := cmp.Or(header.ProtocolVersion.CheckSupported(), codec.Decode(data, &coder)); err != nil {
+	if err := codec.Decode(data, &coder); err != nil {
 		return nil, err
 	}
 	coder.state.BlockHash = header.Hash()
 	return coder.state.WithSchedule(schedule), nil
 }
 
-// stateCoder codes a State. It writes a committee as its member IDs, and restores the keys from the
-// registry.
+// stateCoder codes a State. It writes a committee as its member IDs and those keys that the registry has since
+// replaced. Without a state, it writes only the IDs.
 type stateCoder struct {
 	state *State
 	// committees holds the decoded committees, so that terms and samples share them as in a live state.
@@ -51,6 +50,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	s.Network.Code(c)
 	codec.Uint(c, &s.ProtocolVersion)
 	s.Parameters.Code(c)
+	s.Upgrade.Code(c)
 	codeSlotMap(c, &s.Slots)
 	s.planner.Code(c)
 	codec.Uint(c, &s.MoveCounts.Completed)
@@ -65,6 +65,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	s.Evidence.Code(c)
 	codec.Uint(c, &s.RewardPool)
 	codec.Uint(c, &s.minSeatCount)
+	codec.Uint(c, &s.admissionTime)
 	codec.Uint(c, &s.absenteeCount)
 	codec.Uint(c, &s.excessShortEpochs)
 	d.codeAssignment(c, s.Assignment)
@@ -82,22 +83,59 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.List(c, &s.recentCommittees, maxRecentCommittees)
 }
 
+// seatKey is a key of a committee that differs from the one in the registry.
+type seatKey struct {
+	seat int
+	key  crypto.BLSPublicKey
+}
+
+// Code implements codec.Value.
+func (k *seatKey) Code(c *codec.Codec) {
+	codec.Uint(c, &k.seat)
+	k.key.Code(c)
+}
+
 func (d *stateCoder) codeCommittee(c *codec.Codec, committee **protocol.Committee) {
-	if !c.IsDecoding() {
-		codec.UintList(c, &(*committee).Members, protocol.MaxCommitteeSize)
+	if c.IsDecoding() {
+		*committee = d.decodeCommittee(c)
 		return
 	}
+	if codec.UintList(c, &(*committee).Members, protocol.MaxCommitteeSize); d.state == nil {
+		return
+	}
+	var replaced []seatKey
+	for seat, key := range (*committee).Keys {
+		if key != d.state.Validators[(*committee).Members[seat]].VotingKey {
+			replaced = append(replaced, seatKey{seat, key})
+		}
+	}
+	codec.List(c, &replaced, protocol.MaxCommitteeSize)
+}
+
+func (d *stateCoder) decodeCommittee(c *codec.Codec) *protocol.Committee {
 	var members []protocol.ValidatorID
+	var replaced []seatKey
 	codec.UintList(c, &members, protocol.MaxCommitteeSize)
+	codec.List(c, &replaced, protocol.MaxCommitteeSize)
 	if len(members) == 0 || int(slices.Max(members)) >= len(d.state.Validators) {
 		c.Failf("committee is empty or has a member outside the registry of %d validators", len(d.state.Validators))
-		return
+		return nil
 	}
-	index := slices.IndexFunc(d.committees, func(known *protocol.Committee) bool { return slices.Equal(known.Members, members) })
-	if index < 0 {
-		index, d.committees = len(d.committees), append(d.committees, newCommittee(d.state.Validators, members))
+	committee, minSeat := newCommittee(d.state.Validators, members), 0
+	for _, k := range replaced {
+		if k.seat < minSeat || k.seat >= len(members) || k.key == committee.Keys[k.seat] {
+			c.Failf("replaced key of seat %d is out of order or equals the registry's", k.seat)
+			return nil
+		}
+		committee.Keys[k.seat], minSeat = k.key, k.seat+1
 	}
-	*committee = d.committees[index]
+	for _, known := range d.committees {
+		if slices.Equal(known.Members, members) && slices.Equal(known.Keys, committee.Keys) {
+			return known
+		}
+	}
+	d.committees = append(d.committees, committee)
+	return committee
 }
 
 // codeCommittees codes the part of a that Assignment.Hash covers.
@@ -171,6 +209,8 @@ func codeValidator(c *codec.Codec, validator *Validator) {
 	validator.Penalty.Code(c)
 	validator.StratumScore.Code(c)
 	c.Bool(&validator.HasSentInvalidOperation)
+	codec.Optional(c, &validator.NextKeys)
+	codec.Optional(c, &validator.RetiredKeys)
 }
 
 func codeAssignmentHash(c *codec.Codec, entry *AssignmentHash) {

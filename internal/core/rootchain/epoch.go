@@ -129,6 +129,8 @@ func closeEpoch(t *transition) {
 	}
 	settleTreasury(s)
 	updateExcessShortEpochs(s)
+	advanceUpgrade(s)
+	replaceKeys(s)
 	openEpoch(s, s.NextAssignment)
 	changeSeats(s)
 }

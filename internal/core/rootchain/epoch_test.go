@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "6ab12af556c4fbf56298d41377d09f55f066ffc0632816f0419738182004ae43", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "58ff8c134ec21f8647d6ea0c5ac68b766998583e7d7fe9ac8e33a07e5c6f3ae9", d.State.Assignment.Hash().String())
+	require.Equal(t, "a6ccf7c438980d3f0a2e41e784d0b6ad979f09f64eca02b507516858c801bf9b", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "49031dc6955b4b589a44564ad7316cf1411ee930104c530f0d0c0dc74b8a6516", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {
@@ -189,7 +189,7 @@ func TestDecodeStateRefusesOtherData(t *testing.T) {
 	upgraded := *closing
 	upgraded.ProtocolVersion++
 	_, err = schedule.DecodeState(data, &upgraded)
-	require.ErrorContains(t, err, "protocol version is 5, expected 4")
+	require.NoError(t, err, "an older wallet reads the state of newer rules")
 	data[len(data)/2]++
 	_, err = schedule.DecodeState(data, closing)
 	require.ErrorContains(t, err, "has hash")
@@ -202,7 +202,7 @@ func FuzzDecodeState(f *testing.F) {
 	f.Add(data)
 	f.Add(data[:len(data)*3/4])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		closing := &protocol.RootHeader{ProtocolVersion: protocol.LatestProtocolVersion, Kind: protocol.RootClosing, StateHash: crypto.Sum(crypto.DomainRootState, data)}
+		closing := &protocol.RootHeader{ProtocolVersion: protocol.FirstProtocolVersion, Kind: protocol.RootClosing, StateHash: crypto.Sum(crypto.DomainRootState, data)}
 		if state, err := schedule.DecodeState(data, closing); err != nil {
 			require.ErrorIs(t, err, codec.ErrMalformed)
 		} else {

@@ -24,7 +24,7 @@ const (
 // Refusals of a membership request that its sender can overcome.
 var (
 	ErrNoDeposit       = errors.New("no bond is deposited")
-	ErrRequestRecorded = errors.New("a request with this sequence number is already recorded")
+	ErrRequestRecorded = errors.New("this request is already recorded")
 	ErrRequestTooEarly = errors.New("the previous request is too recent")
 )
 
@@ -55,6 +55,7 @@ type Membership struct {
 	SeatEndTime     protocol.Timestamp // When Status last ceased to be Seated; 0 before that.
 	Bond            protocol.Amount
 	Owed            protocol.Amount // Rewards and the returned bond, until they are queued as a payout.
+	Earned          protocol.Amount // The sum of its rewards.
 
 	JoinHeight   protocol.RootHeight // 0 for a validator of the genesis.
 	QueueEpoch   protocol.Epoch      // In which Status last became Waiting.
@@ -63,6 +64,10 @@ type Membership struct {
 
 	HeartbeatEpoch protocol.Epoch     // In which the last heartbeat was recorded.
 	HeartbeatTime  protocol.Timestamp // By the validator's own clock; 0 before its first heartbeat.
+
+	Signal protocol.RuleSet // The next rules that its executable runs, if any.
+	// IsOutdated is set from an activation that it has not signaled until it reports that version.
+	IsOutdated bool
 }
 
 // Code implements codec.Value.
@@ -74,12 +79,15 @@ func (m *Membership) Code(c *codec.Codec) {
 	codec.Uint(c, &m.SeatEndTime)
 	codec.Uint(c, &m.Bond)
 	codec.Uint(c, &m.Owed)
+	codec.Uint(c, &m.Earned)
 	codec.Uint(c, &m.JoinHeight)
 	codec.Uint(c, &m.QueueEpoch)
 	codec.Uint(c, &m.RequestCount)
 	codec.Uint(c, &m.RequestTime)
 	codec.Uint(c, &m.HeartbeatEpoch)
 	codec.Uint(c, &m.HeartbeatTime)
+	m.Signal.Code(c)
+	c.Bool(&m.IsOutdated)
 }
 
 // GetUnlockEpoch returns the first epoch at whose start an Exited validator can get its bond back. The lock
@@ -126,14 +134,18 @@ func (s *State) CheckMembershipRequest(request *protocol.MembershipRequest) erro
 	switch m := &validator.Membership; {
 	case validator.VotingKey != request.Info.VotingKey:
 		return fmt.Errorf("validator %d has identity %s with another voting key", id, validator.Identity)
+	case validator.Owner != request.Info.Owner:
+		return fmt.Errorf("validator %d has owner %s, which cannot change", id, validator.GetOwner())
 	case request.Sequence < m.RequestCount:
-		return fmt.Errorf("%w: %d of validator %d", ErrRequestRecorded, request.Sequence, id)
+		return fmt.Errorf("%w: sequence number %d of validator %d", ErrRequestRecorded, request.Sequence, id)
 	case request.Sequence > m.RequestCount:
 		return fmt.Errorf("sequence number is %d, expected %d", request.Sequence, m.RequestCount)
 	case validator.Penalty.IsBanned:
 		return fmt.Errorf("validator %d is banned", id)
 	case m.Status == Exited || m.IsExitRequested && !request.IsExit:
 		return fmt.Errorf("validator %d has requested its exit; another seat needs new keys", id)
+	case request.IsExit != m.IsExitRequested && validator.GetOwner() != validator.Identity:
+		return fmt.Errorf("the exit of validator %d needs an approval of its owner, %s", id, validator.GetOwner())
 	case request.IsExit == m.IsExitRequested && s.Timestamp.Sub(m.RequestTime) < interval:
 		return fmt.Errorf("%w: validator %d may send one every %v", ErrRequestTooEarly, id, interval)
 	case request.Info.PeerAddress == "" && validator.PeerAddress != "":
@@ -145,10 +157,10 @@ func (s *State) CheckMembershipRequest(request *protocol.MembershipRequest) erro
 // checkJoin checks the deposit last, so that ErrNoDeposit tells a joiner that only the deposit is missing.
 func checkJoin(s *State, request *protocol.MembershipRequest) error {
 	info, parameters, counts, waitingCount := &request.Info, &s.Parameters, [Exited + 1]int{}, 0
+	if err := checkKeysUnused(s, info.Identity, info.VotingKey); err != nil {
+		return err
+	}
 	for id := range s.Validators {
-		if s.Validators[id].VotingKey == info.VotingKey { // It would give one signer two votes (S2).
-			return fmt.Errorf("validator %d has the same voting key", id)
-		}
 		counts[s.Validators[id].Membership.Status]++
 		if s.Validators[id].Membership.Status == Waiting && (s.Validators[id].PeerAddress == "") == (info.PeerAddress == "") {
 			waitingCount++
@@ -209,12 +221,14 @@ func (a *MembershipAction) applyTo(t *transition, _ protocol.ValidatorID) {
 func registerValidator(t *transition, info protocol.ValidatorInfo) protocol.ValidatorID {
 	s := t.state
 	funds := &t.editRecord(s.Slots.GetOwner(info.Identity)).funds
+	var bond protocol.Amount
 	if index, exists := funds.findDeposit(info.Identity); exists {
+		bond = funds.deposits[index].amount
 		funds.removeDeposit(index)
 	}
 	entry := Validator{
 		ValidatorInfo: info, ProbationEpochs: s.Parameters.WindowEpochs,
-		Membership: Membership{Status: Waiting, Bond: s.Parameters.Bond, JoinHeight: s.Height, QueueEpoch: s.Epoch},
+		Membership: Membership{Status: Waiting, Bond: bond, JoinHeight: s.Height, QueueEpoch: s.Epoch},
 	}
 	id, _ := findFreeID(s)
 	if int(id) == len(s.Validators) {

@@ -284,7 +284,7 @@ func TestS15SlownessAndStallsCostNoSeat(t *testing.T) {
 	for epoch := range 24 {
 		d.IsDown[1] = epoch >= 3 // Every vote is too late, but heartbeats arrive.
 		d.isDisconnected[0], d.isDisconnected[1] = epoch >= 16, epoch >= 16
-		if rootchain.IsHeartbeatDue(d.State, 1) {
+		if rootchain.IsHeartbeatDue(d.State, 1, protocol.RuleSet{}) {
 			d.commitAction(d.newHeartbeat(1))
 		}
 		d.closeEpoch()
@@ -296,7 +296,7 @@ func TestS15InvalidHeartbeatsAreRefused(t *testing.T) {
 	d := newMembershipDriver(t, 10, 1)
 	d.runEpochs(3)
 	d.IsDown[1] = true
-	isDue := func() bool { return rootchain.IsHeartbeatDue(d.State, 1) }
+	isDue := func() bool { return rootchain.IsHeartbeatDue(d.State, 1, protocol.RuleSet{}) }
 	d.closeEpochsUntil(isDue)
 	replayed := d.newHeartbeat(1)
 	d.commitAction(replayed)

@@ -76,18 +76,27 @@ func (b *SignedBlock) verifySigner(s *State, bls crypto.BLS, id protocol.Validat
 	if b.isProposal() {
 		message = s.Network.ShardProposalMessage(b.Block)
 	}
-	return s.Validators[id].verifySignature(bls, b.isProposal(), message, b.Signature)
+	return s.Validators[id].verifySignature(bls, b.Block.Epoch, b.isProposal(), message, b.Signature)
+}
+
+// verifySignature checks a statement of epoch. A replacement of keys excuses no earlier statement, and the retired keys
+// cannot incriminate the validator in a later epoch.
+func (v *Validator) verifySignature(bls crypto.BLS, epoch protocol.Epoch, isProposal bool, message, signature []byte) error {
+	if v.hadOtherKeys(epoch) && v.RetiredKeys.verifySignature(bls, isProposal, message, signature) == nil {
+		return nil
+	}
+	return (&OnlineKeys{Identity: v.Identity, VotingKey: v.VotingKey}).verifySignature(bls, isProposal, message, signature)
 }
 
 // verifySignature checks a proposal against the identity key, and a vote against the voting key.
-func (v *Validator) verifySignature(bls crypto.BLS, isProposal bool, message, signature []byte) error {
+func (k *OnlineKeys) verifySignature(bls crypto.BLS, isProposal bool, message, signature []byte) error {
 	switch {
 	case !isProposal && len(signature) == len(crypto.BLSSignature{}):
-		return bls.Verify([]crypto.BLSPublicKey{v.VotingKey}, message, crypto.BLSSignature(signature))
-	case isProposal && len(signature) == ed25519.SignatureSize && crypto.VerifySignature(v.Identity, message, [ed25519.SignatureSize]byte(signature)):
+		return bls.Verify([]crypto.BLSPublicKey{k.VotingKey}, message, crypto.BLSSignature(signature))
+	case isProposal && len(signature) == ed25519.SignatureSize && crypto.VerifySignature(k.Identity, message, [ed25519.SignatureSize]byte(signature)):
 		return nil
 	}
-	return fmt.Errorf("%w: %d bytes by identity %s", protocol.ErrInvalidSignature, len(signature), v.Identity)
+	return fmt.Errorf("%w: %d bytes by identity %s", protocol.ErrInvalidSignature, len(signature), k.Identity)
 }
 
 // ShardConflict proves that Offender proposed, or voted for, two blocks of one term and height.
@@ -167,7 +176,7 @@ func (p *RootConflict) IsApplicable(s *State) bool { return p.checkState(s, p.Of
 func (p *RootConflict) verifyProof(s *State, bls crypto.BLS, _ protocol.ValidatorID) error {
 	for index, hash := range p.Hashes {
 		message := s.Network.RootMessage(p.Kind, p.Epoch, p.View, hash)
-		if err := s.Validators[p.Offender].verifySignature(bls, p.Kind == protocol.RootPropose, message, p.Signatures[index]); err != nil {
+		if err := s.Validators[p.Offender].verifySignature(bls, p.Epoch, p.Kind == protocol.RootPropose, message, p.Signatures[index]); err != nil {
 			return fmt.Errorf("statement %d of validator %d: %w", index, p.Offender, err)
 		}
 	}

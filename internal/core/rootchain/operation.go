@@ -20,6 +20,7 @@ const (
 	kindMembership
 	kindHeartbeat
 	kindInvalidOperation
+	kindOwner
 )
 
 // Action is the decoded payload of a protocol.Operation.
@@ -38,6 +39,8 @@ func newAction(kind protocol.OperationKind) (Action, error) {
 	switch kind {
 	case kindMembership:
 		return new(MembershipAction), nil
+	case kindOwner:
+		return new(OwnerAction), nil
 	case kindHeartbeat:
 		return new(HeartbeatAction), nil
 	case kindInvalidOperation:
@@ -77,6 +80,10 @@ func decodeOperation(s *State, operation *protocol.Operation) (Action, error) {
 	}
 	if err := checkSender(s, operation.Sender); err != nil {
 		return nil, err
+	}
+	// A pool may have verified it with the sender's previous identity key.
+	if s.Validators[operation.Sender].hadOtherKeys(operation.Epoch) {
+		return nil, fmt.Errorf("validator %d has replaced its keys since epoch %d", operation.Sender, operation.Epoch)
 	}
 	action, err := newAction(operation.Kind)
 	if err != nil {

@@ -8,7 +8,7 @@ func (s *State) ListPendingPayouts() (payouts []protocol.Payment) {
 	for _, record := range s.Shards {
 		funds := record.funds
 		for len(funds.deposits) > 0 {
-			funds.refundOldestDeposit(s.Parameters.Bond)
+			funds.refundOldestDeposit()
 		}
 		payouts = append(payouts, funds.payouts...)
 	}

@@ -69,7 +69,9 @@ func (s *State) SumTreasury() protocol.Amount {
 		sum += s.Validators[id].Membership.Bond + s.Validators[id].Membership.Owed
 	}
 	for _, record := range s.Shards {
-		sum += protocol.Amount(len(record.funds.deposits)) * s.Parameters.Bond
+		for _, unclaimed := range record.funds.deposits {
+			sum += unclaimed.amount
+		}
 		for _, payout := range record.funds.payouts {
 			sum += payout.Amount
 		}

@@ -83,7 +83,7 @@ func (c *seatCounts) checkRootQuorum() error {
 // CheckAdmission returns why the waiting validator id may not take the next seat.
 func CheckAdmission(s *State, id protocol.ValidatorID) error {
 	return explainWait(s, func(counts seatCounts) error {
-		return cmp.Or(checkAdmission(s, counts, &s.Validators[id]), checkPendingRelease(s, counts, &s.Validators[id]))
+		return cmp.Or(checkAdmission(s, counts, &s.Validators[id]), checkAdmissionTime(s, &s.Validators[id]), checkPendingRelease(s, counts, &s.Validators[id]))
 	})
 }
 

@@ -131,7 +131,7 @@ func (c *cohortChange) admitMembers() {
 	remainingCount := min(assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting)), freeSeatCount)
 	counts := countSeats(c.state)
 	for _, validator := range waiting {
-		if checkAdmission(c.state, counts, validator) != nil {
+		if checkAdmission(c.state, counts, validator) != nil || checkAdmissionTime(c.state, validator) != nil {
 			continue
 		}
 		isAdmitted := remainingCount > 0
@@ -140,6 +140,7 @@ func (c *cohortChange) admitMembers() {
 			isAdmitted = c.releaseReplacedMember(counts.total)
 		}
 		if isAdmitted {
+			recordAdmissionTime(c.state, validator)
 			validator.Cohort, validator.StratumScore = c.cohort, reputation.Score{}
 			validator.Membership.Status, validator.Membership.SeatEpoch = Seated, c.epoch
 			remainingCount, counts = remainingCount-1, countSeats(c.state)

@@ -129,7 +129,7 @@ func checkHeader(t *transition, certified *protocol.CertifiedHeader) error {
 		return fmt.Errorf("payload size %d exceeds %d", header.PayloadSize, protocol.MaxPayloadSize)
 	case header.TransferCount > protocol.MaxBlockPayments:
 		return fmt.Errorf("transfer count %d exceeds %d", header.TransferCount, protocol.MaxBlockPayments)
-	case header.Fees < head.Fees && !canCollectFees(&t.state.Parameters, header.Fees-head.Fees):
+	case header.Fees < head.Fees && !canCollectFees(&header.Rules, header.Fees-head.Fees):
 		return fmt.Errorf("cumulative fees decrease from %d to %d", head.Fees, header.Fees)
 	}
 	return errors.Join(
@@ -137,15 +137,16 @@ func checkHeader(t *transition, certified *protocol.CertifiedHeader) error {
 		checkRootPosition(t.parent, record, header),
 		checkStreams(t.parent, head, header),
 		checkSlotVersion(t.parent, head, header),
-		checkTreasuryFlow(t.state, record, header),
+		checkHeaderRules(t.parent, header),
+		checkTreasuryFlow(record, header),
 	)
 }
 
 // canCollectFees reports whether one block can collect amount. Rewards return fees to accounts, so the cumulative
 // fees wrap around at 2^64, and only this tells a wrap from a decrease.
-func canCollectFees(parameters *protocol.Parameters, amount protocol.Amount) bool {
+func canCollectFees(rules *protocol.RuleSet, amount protocol.Amount) bool {
 	perPayment := amount / protocol.MaxBlockPayments
-	return perPayment-min(perPayment, parameters.Fee) <= parameters.AccountPrice
+	return perPayment-min(perPayment, rules.Fee) <= rules.AccountPrice
 }
 
 // rootPosition is the height and timestamp of a root block.

@@ -25,6 +25,8 @@ type Validator struct {
 	Membership   Membership
 	// HasSentInvalidOperation makes root leaders verify this validator's operations after all others.
 	HasSentInvalidOperation bool
+	// NextKeys replace the online keys at a closing block, which then become RetiredKeys. Both are nil or immutable.
+	NextKeys, RetiredKeys *OnlineKeys
 }
 
 // State is the root chain's state after the block at Height.
@@ -49,13 +51,15 @@ type State struct {
 
 	RewardPool protocol.Amount // Fees and forfeited bonds that the next closing block distributes.
 	MoveCounts MoveCounts
+	Upgrade    Upgrade
 
 	// Neither of these is part of the encoding.
 	schedule  Schedule
 	applyHook ApplyHook
 
 	minSeatCount      int
-	absenteeCount     int // Frozen with the scores, because the next root sample depends on it (S12).
+	admissionTime     protocol.Timestamp // Up to which earlier joiners have used the AdmissionIntervals.
+	absenteeCount     int                // Frozen with the scores, because the next root sample depends on it (S12).
 	planner           planner
 	excessShortEpochs int // Short epochs that no full one has made up for.
 	now               instant
@@ -91,13 +95,14 @@ func newGenesisRegistry(genesis *protocol.Genesis) *State {
 		Validators: make([]Validator, len(registry)),
 		Shards:     make([]*ShardRecord, parameters.ShardCount),
 	}
+	bonds := genesis.ListBonds()
 	for id, score := range computeScores(s) {
 		s.Validators[id] = Validator{ValidatorInfo: registry[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}
 		switch validator := &s.Validators[id]; {
 		case id < seatCount:
-			validator.Membership.Bond = parameters.Bond
+			validator.Membership.Bond = bonds[id]
 		case id < seatCount+len(genesis.Membership.Released):
-			validator.Membership = Membership{Status: Released, Bond: parameters.Bond}
+			validator.Membership = Membership{Status: Released, Bond: bonds[id]}
 		default:
 			validator.Membership.Status, validator.Penalty.IsBanned, validator.Trust, validator.WorkShare = Exited, true, 0, 0
 		}

@@ -22,14 +22,16 @@ const (
 
 // deposit is a bond that its payer has not yet claimed with a join.
 type deposit struct {
-	payer protocol.Address
-	epoch protocol.Epoch
+	payer  protocol.Address
+	epoch  protocol.Epoch
+	amount protocol.Amount // The bond when it was paid.
 }
 
 // Code implements codec.Value.
 func (d *deposit) Code(c *codec.Codec) {
 	d.payer.Code(c)
 	codec.Uint(c, &d.epoch)
+	codec.Uint(c, &d.amount)
 }
 
 // shardFunds is the part of the treasury that belongs to one shard's accounts. Its slices are shared
@@ -54,13 +56,13 @@ func (f *shardFunds) removeDeposit(index int) {
 	f.deposits = slices.Concat(f.deposits[:index], f.deposits[index+1:])
 }
 
-func (f *shardFunds) refundOldestDeposit(bond protocol.Amount) {
-	f.payouts = append(slices.Clip(f.payouts), protocol.Payment{Payee: f.deposits[0].payer, Amount: bond})
+func (f *shardFunds) refundOldestDeposit() {
+	f.payouts = append(slices.Clip(f.payouts), protocol.Payment{Payee: f.deposits[0].payer, Amount: f.deposits[0].amount})
 	f.removeDeposit(0)
 }
 
 // checkTreasuryFlow requires that header applies a prefix of the queued payouts, so each applies once.
-func checkTreasuryFlow(s *State, record *ShardRecord, header *protocol.ShardHeader) error {
+func checkTreasuryFlow(record *ShardRecord, header *protocol.ShardHeader) error {
 	flow, parent, queued := &header.Treasury, &record.Head.Treasury, record.funds.payouts
 	appliedCount := flow.PayoutCursor - parent.PayoutCursor
 	if appliedCount > protocol.Position(len(queued)) {
@@ -69,7 +71,7 @@ func checkTreasuryFlow(s *State, record *ShardRecord, header *protocol.ShardHead
 	if limit := min(protocol.MaxBlockDeposits, maxQueuedPayouts-len(queued[appliedCount:])); len(flow.Depositors) > limit {
 		return fmt.Errorf("deposit count %d exceeds the limit of %d", len(flow.Depositors), limit)
 	}
-	return flow.CheckMatch(parent.AddBlock(flow.Depositors, s.Parameters.Bond, queued[:appliedCount]))
+	return flow.CheckMatch(parent.AddBlock(flow.Depositors, header.Rules.Bond, queued[:appliedCount]))
 }
 
 // recordTreasuryFlow takes the fees and deposits of record.Head, and removes the payouts that it applied.
@@ -81,9 +83,9 @@ func recordTreasuryFlow(s *State, record *ShardRecord, parent *protocol.ShardHea
 	}
 	for _, payer := range flow.Depositors {
 		if len(funds.deposits) == maxShardDeposits {
-			funds.refundOldestDeposit(s.Parameters.Bond)
+			funds.refundOldestDeposit()
 		}
-		funds.deposits = append(slices.Clip(funds.deposits), deposit{payer, s.Epoch})
+		funds.deposits = append(slices.Clip(funds.deposits), deposit{payer, s.Epoch, record.Head.Rules.Bond})
 	}
 }
 
@@ -126,6 +128,7 @@ func distributeRewards(s *State) {
 		high, low := bits.Mul64(pool, share)
 		reward, _ := bits.Div64(high, low, max(totalShare, 1))
 		s.Validators[id].Membership.Owed += protocol.Amount(reward)
+		s.Validators[id].Membership.Earned += protocol.Amount(reward)
 		s.RewardPool -= protocol.Amount(reward)
 	}
 }
@@ -136,7 +139,7 @@ func queuePayouts(s *State) {
 	for _, record := range s.Shards {
 		funds := &record.funds
 		for len(funds.deposits) > 0 && funds.deposits[0].epoch+DepositEpochs <= s.Epoch && len(funds.payouts) < targetQueuedPayouts {
-			funds.refundOldestDeposit(s.Parameters.Bond)
+			funds.refundOldestDeposit()
 		}
 		funds.payouts = slices.Clip(funds.payouts)
 	}
@@ -145,8 +148,8 @@ func queuePayouts(s *State) {
 		if validator.Membership.Owed == 0 {
 			continue
 		}
-		if funds := &s.Shards[s.Slots.GetOwner(validator.Identity)].funds; len(funds.payouts) < targetQueuedPayouts {
-			funds.payouts = append(funds.payouts, protocol.Payment{Payee: validator.Identity, Amount: validator.Membership.Owed})
+		if funds := &s.Shards[s.Slots.GetOwner(validator.GetOwner())].funds; len(funds.payouts) < targetQueuedPayouts {
+			funds.payouts = append(funds.payouts, protocol.Payment{Payee: validator.GetOwner(), Amount: validator.Membership.Owed})
 			validator.Membership.Owed = 0
 		}
 	}

@@ -76,9 +76,9 @@ func TestS15HeartbeatsEarnNoReward(t *testing.T) {
 	d.runEpochs(3)
 	d.IsDown[slow], d.IsDown[absent] = true, true
 	for range 3 {
-		d.runUntil(func() bool { return rootchain.IsHeartbeatDue(d.State, slow) })
+		d.runUntil(func() bool { return rootchain.IsHeartbeatDue(d.State, slow, protocol.RuleSet{}) })
 		d.commitAction(d.newHeartbeat(slow))
-		require.False(t, rootchain.IsHeartbeatDue(d.State, slow), "the root records one heartbeat in each epoch")
+		require.False(t, rootchain.IsHeartbeatDue(d.State, slow, protocol.RuleSet{}), "the root records one heartbeat in each epoch")
 		d.runEpochs(1)
 	}
 	header := d.newNextHeader(0)

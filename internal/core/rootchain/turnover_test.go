@@ -187,7 +187,7 @@ func TestS13WaitingOutboundOnlyValidatorsRefuseNoReachableJoiner(t *testing.T) {
 func (d membershipDriver) commitQueueHeartbeats() {
 	d.isSeedWithheld = true // So that the epoch stays open.
 	for id := range protocol.ValidatorID(len(d.State.Validators)) {
-		if d.getMembership(id).Status == rootchain.Waiting && rootchain.IsHeartbeatDue(d.State, id) {
+		if d.getMembership(id).Status == rootchain.Waiting && rootchain.IsHeartbeatDue(d.State, id, protocol.RuleSet{}) {
 			d.commitAction(d.newHeartbeat(id))
 		}
 	}

@@ -3,6 +3,8 @@
 package voting
 
 import (
+	"sync"
+
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -16,13 +18,15 @@ type Signer struct {
 	id          protocol.ValidatorID
 	identityKey *crypto.SigningKey
 	votingKey   *crypto.BLSSecretKey
+
+	getPublicVotingKey func() crypto.BLSPublicKey
 }
 
 // NewSigner returns the signer of validator id.
 func NewSigner(
 	bls crypto.BLS, network protocol.NetworkID, id protocol.ValidatorID, identityKey *crypto.SigningKey, votingKey *crypto.BLSSecretKey,
 ) *Signer {
-	return &Signer{bls: bls, network: network, id: id, identityKey: identityKey, votingKey: votingKey}
+	return &Signer{bls: bls, network: network, id: id, identityKey: identityKey, votingKey: votingKey, getPublicVotingKey: sync.OnceValue(votingKey.Public)}
 }
 
 // ID returns the validator that owns the keys.
@@ -30,6 +34,9 @@ func (s *Signer) ID() protocol.ValidatorID { return s.id }
 
 // GetIdentity returns the public identity key.
 func (s *Signer) GetIdentity() protocol.Address { return s.identityKey.Public() }
+
+// GetVotingKey returns the public voting key.
+func (s *Signer) GetVotingKey() crypto.BLSPublicKey { return s.getPublicVotingKey() }
 
 // BLS returns the scheme that verifies the signer's votes.
 func (s *Signer) BLS() crypto.BLS { return s.bls }
@@ -109,8 +116,8 @@ func (s *Signer) SignOperation(operation *protocol.Operation) *protocol.Operatio
 }
 
 // SignHeartbeat returns the validator's proof of presence at timestamp.
-func (s *Signer) SignHeartbeat(timestamp protocol.Timestamp) protocol.Heartbeat {
-	heartbeat := protocol.Heartbeat{Validator: s.id, Timestamp: timestamp}
+func (s *Signer) SignHeartbeat(timestamp protocol.Timestamp, signal protocol.RuleSet) protocol.Heartbeat {
+	heartbeat := protocol.Heartbeat{Validator: s.id, Signal: signal, Timestamp: timestamp}
 	heartbeat.Sign(s.network, s.identityKey)
 	return heartbeat
 }

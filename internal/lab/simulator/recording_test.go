@@ -31,7 +31,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-var shouldRecord = flag.Bool("record", false, "write the recording of protocol.LatestProtocolVersion, which must not be released yet")
+var shouldRecord = flag.Bool("record", false, "write the recording of protocol.FirstProtocolVersion, which must not be released yet")
 
 // recording is the fingerprint of a version: what one run of it has finalized, sent and stored. Unlike a hash of
 // a new run, its replay is unaffected by changes of timing or policy that older validators can follow.
@@ -178,12 +178,12 @@ func (r *recording) restartValidator(t *testing.T) {
 
 func TestRecordingOfThisVersionReplays(t *testing.T) {
 	t.Parallel()
-	path := fmt.Sprintf("testdata/version-%d.gob.zst", protocol.LatestProtocolVersion)
+	path := fmt.Sprintf("testdata/version-%d.gob.zst", protocol.FirstProtocolVersion)
 	if *shouldRecord {
 		writeRecording(t, path)
 	}
 	t.Log("A failure means that a rule or a format has changed. If this version is released, increment " +
-		"protocol.LatestProtocolVersion and let internal/legacy read the old one. Then run this test with -record.")
+		"protocol.FirstProtocolVersion and let internal/legacy read the old one. Then run this test with -record.")
 	r := readRecording(t, path)
 	t.Run("rules", r.replayBlocks)
 	t.Run("files and messages", r.restartValidator)

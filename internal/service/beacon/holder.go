@@ -27,7 +27,7 @@ func (h *holder) observeKey(state *rootchain.State, key *rootchain.BeaconKey) {
 	h.key = key
 	self := h.config.Signer.ID()
 	seat, isHolder := key.Holders.FindSeat(self)
-	if !isHolder {
+	if !isHolder || key.Holders.Keys[seat] != h.config.Signer.GetVotingKey() { // The shares of retired keys are lost.
 		return
 	}
 	if !key.IsDealt && !h.hasDealt && !slices.Contains(key.Dealers, self) && isDealingDue(state, key, seat) {

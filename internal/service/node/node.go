@@ -61,6 +61,8 @@ const (
 type Options struct {
 	// IsNewNetwork is that of rootnode.Config.
 	IsNewNetwork bool
+	// Release is that of validator.Config.
+	Release protocol.Release
 	// Configure is called once the identity is known, and may set the other hooks.
 	Configure   func(identity *Identity, hooks *Options) error
 	WrapHost    func(identity *Identity, name LoopName, loop host.Host) host.Host
@@ -281,6 +283,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		FS:        directory,
 		KeyFS:     newMarkerDirectory(n.config),
 		PermitFS:  newPermitDirectory(n.config.DataDirectory),
+		Release:   n.options.Release,
 		Genesis:   n.identity.Genesis,
 		ID:        n.identity.ID,
 		Keys:      n.identity.Keys,

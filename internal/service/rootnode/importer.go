@@ -16,6 +16,7 @@ type importer struct {
 	bls      crypto.BLS
 	store    *store
 	follower *follower
+	release  protocol.Release
 	// commitBlock returns false after Host.Fail.
 	commitBlock      func(finalState) bool
 	commitCheckpoint func(finalState)
@@ -66,6 +67,9 @@ func (i *importer) importTransition(transition *protocol.EpochTransition) (canCo
 	if err := transition.Verify(i.bls, i.store.head.state.Network, log.getNextCommittee()); err != nil {
 		return false, fmt.Errorf("transition of epoch %d: %w", log.getCount(), err)
 	}
+	if !i.checkVersion(transition.Proof.Header.ProtocolVersion) {
+		return false, nil
+	}
 	if transition.Proof.Header.Height > i.store.head.state.Height {
 		i.checkSigners(log.getNextCommittee(), &transition.Proof)
 	}
@@ -105,7 +109,7 @@ func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
 
 func (i *importer) installCheckpoint(checkpoint *Checkpoint) error {
 	state, err := decodeCheckpoint(checkpoint)
-	if err == nil {
+	if err == nil && i.checkVersion(state.state.ProtocolVersion) {
 		i.commitCheckpoint(state)
 	}
 	return err
@@ -158,4 +162,14 @@ func verifyProofs(bls crypto.BLS, head *rootchain.State, blocks []*FinalBlock) e
 		}
 	}
 	return nil
+}
+
+// checkVersion takes the version of a final state or header. If the release lacks it, the node stops as if it had crashed
+// just before that block, so it has signed nothing under the new rules.
+func (i *importer) checkVersion(version protocol.Version) (isSupported bool) {
+	err := i.release.CheckLatest(version)
+	if err != nil {
+		i.loop.Fail(err)
+	}
+	return err == nil
 }

@@ -24,6 +24,8 @@ type Config struct {
 	FS      storage.FS
 	KeyFS   storage.FS       // The directory of the epoch marker, which outlives FS.
 	Genesis *rootchain.State // At height 0.
+	// Release holds the protocol versions that the node runs. It fails its loop at the first state with a newer one.
+	Release protocol.Release
 	Signer  *voting.Signer
 	// OnUpdate receives the recovered state and then each final block, on Loop. Heights jump after a
 	// checkpoint sync. A restart may repeat the newest blocks, because they are announced before fsync.
@@ -90,6 +92,9 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("recover the root chain: %w", err)
 	}
+	if err := config.Release.CheckLatest(store.head.state.ProtocolVersion); err != nil {
+		return nil, err
+	}
 	state, headers := store.head.state, newHeaderCache(bls)
 	n := &Node{
 		loop: loop, self: self, signer: config.Signer, store: store, onProbes: config.OnProbes,
@@ -129,7 +134,7 @@ func New(config Config) (*Node, error) {
 	n.hints = newHintExchange(&config, store, n.stalls.isStalled)
 	n.follower.onWalk, n.server.onRequest = n.hints.requestHints, tracker.sendLiveProof
 	n.importer = &importer{
-		loop: loop, bls: bls, store: store, follower: n.follower,
+		loop: loop, bls: bls, store: store, follower: n.follower, release: config.Release,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: tracker.notifySubscribers,
 	}
 	assembler := newAssembler(n.importer)
@@ -230,6 +235,9 @@ func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submissio
 // commitBlock announces a block before it is durable here, since a quorum's votes already are (S5).
 // A member of either epoch must fsync a closing block, because the next instance prunes the vote log.
 func (n *Node) commitBlock(next finalState) bool {
+	if !n.importer.checkVersion(next.state.ProtocolVersion) {
+		return false
+	}
 	next.block = n.descendants.internDescendants(next.block)
 	n.server.pushBlock(next.block)
 	n.announceState(next)

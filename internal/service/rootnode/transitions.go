@@ -180,13 +180,13 @@ func newKeyHistory(genesis *rootchain.State) *keyHistory {
 }
 
 func (h *keyHistory) findKey(id protocol.ValidatorID, epoch protocol.Epoch) (crypto.BLSPublicKey, bool) {
-	if int(id) < len(h.genesis.Validators) {
-		return h.genesis.Validators[id].VotingKey, true
-	}
 	for _, version := range slices.Backward(h.versions[id]) {
 		if version.epoch <= epoch {
 			return version.key, true
 		}
+	}
+	if int(id) < len(h.genesis.Validators) {
+		return h.genesis.Validators[id].VotingKey, true
 	}
 	return crypto.BLSPublicKey{}, false
 }

@@ -154,7 +154,7 @@ func TestUnboundedGrowthOverEpochs(t *testing.T) {
 	n.payloadSize = 16 << 10
 	n.validators[1].openChain()
 	n.requireSynced(time.Second, n.validators[1])
-	const roundsPerEpoch = 10
+	const roundsPerEpoch, blockOverhead = 10, 512 // The overhead covers a header and the framing of the log.
 	for range 30 {
 		n.runEpochs(1, roundsPerEpoch, n.validators[0])
 		stateSize := 0
@@ -165,7 +165,7 @@ func TestUnboundedGrowthOverEpochs(t *testing.T) {
 		for _, validator := range n.validators {
 			require.LessOrEqual(t, len(validator.listFiles(snapshotSuffix)), 2)
 			require.LessOrEqual(t, len(validator.chain.store.blocks.entries), 2*roundsPerEpoch)
-			require.Less(t, validator.fs.GetUsage().ByteCount-2*stateSize, (4*roundsPerEpoch+1)*n.payloadSize)
+			require.Less(t, validator.fs.GetUsage().ByteCount-2*stateSize, 4*roundsPerEpoch*(n.payloadSize+blockOverhead))
 			require.Empty(t, validator.chain.staged)
 		}
 	}

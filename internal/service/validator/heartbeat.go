@@ -35,6 +35,8 @@ type heartbeatService struct {
 	loop         host.Host
 	self         protocol.ValidatorID
 	signer       *voting.Signer
+	release      protocol.Release
+	rootLoop     host.Host
 	submitAction func(rootchain.Action) error
 
 	root              atomic.Pointer[rootchain.State] // Nil until the root node has started.
@@ -45,6 +47,7 @@ type heartbeatService struct {
 
 func startHeartbeatService(config *Config, signer *voting.Signer, submitAction func(rootchain.Action) error) *heartbeatService {
 	s := &heartbeatService{loop: cmp.Or(config.HeartbeatLoop, config.RootLoop), self: config.ID, signer: signer, submitAction: submitAction}
+	s.release, s.rootLoop = config.Release, config.RootLoop
 	host.Handle(config.RootLoop, s.handleHeartbeat)
 	interval := config.Genesis.Parameters.ShortEpochDuration / heartbeatsPerEpoch
 	host.Repeat(s.loop, interval, s.sendHeartbeat)
@@ -89,11 +92,14 @@ func (s *heartbeatService) sendHeartbeat() {
 	if root == nil || int(s.self) >= len(root.Validators) || s.isRootLoopHung(&root.Parameters) {
 		return
 	}
-	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
+	if signal := s.release.GetSignal(root.GetRuleSet()); rootchain.IsHeartbeatDue(root, s.self, signal) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
 		s.replaceOldestSponsor(root)
 		// root.Timestamp keeps the heartbeat valid while the local clock is behind.
-		heartbeat := s.signer.SignHeartbeat(max(now, root.Timestamp, root.Validators[s.self].Membership.HeartbeatTime+1))
+		heartbeat := s.signer.SignHeartbeat(max(now, root.Timestamp, root.Validators[s.self].Membership.HeartbeatTime+1), signal)
 		s.loop.Send(&heartbeatMessage{heartbeat}, s.sponsors...)
+		if len(s.sponsors) == 0 { // It is the only validator with a peer address. A refusal means that none is due.
+			s.rootLoop.Post(func() { _ = s.submitAction(&rootchain.HeartbeatAction{Heartbeat: heartbeat}) })
+		}
 	} else {
 		s.sponsors = nil
 	}
@@ -109,7 +115,7 @@ func (s *heartbeatService) replaceOldestSponsor(root *rootchain.State) {
 
 func (s *heartbeatService) handleHeartbeat(from protocol.ValidatorID, message *heartbeatMessage) error {
 	root := s.root.Load()
-	if root == nil || root.Height < s.nextSponsorHeight || message.Validator != from || !rootchain.IsHeartbeatDue(root, from) ||
+	if root == nil || root.Height < s.nextSponsorHeight || message.Validator != from || !rootchain.IsHeartbeatDue(root, from, message.Signal) ||
 		!slices.Contains(listSponsors(root, from), s.self) {
 		return nil
 	}

@@ -32,7 +32,7 @@ func (v *Validator) maintainRegistration(config *Config, signer *voting.Signer, 
 	}
 	entry := &state.Validators[config.ID]
 	request := protocol.MembershipRequest{Info: config.Addresses.ApplyTo(entry.ValidatorInfo), Sequence: entry.Membership.RequestCount, IsExit: entry.Membership.IsExitRequested}
-	if request.Info == entry.ValidatorInfo || state.CheckMembershipRequest(&request) != nil {
+	if request.Info == entry.ValidatorInfo || entry.Identity != signer.GetIdentity() || state.CheckMembershipRequest(&request) != nil {
 		return
 	}
 	signer.SignMembershipRequest(&request)

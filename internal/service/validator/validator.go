@@ -42,6 +42,8 @@ type Config struct {
 	IsFirstStartPermitted bool
 	HasUnusedKeys         bool
 	LockID, DirectoryID   uint64
+	// Release holds the protocol versions that the validator runs.
+	Release protocol.Release
 	// RootGenesis, if set, replaces the root state that New derives from Genesis.
 	RootGenesis *rootchain.State
 	// ProbeDifficulty is probe.Config.Difficulty.
@@ -79,6 +81,7 @@ type Validator struct {
 func New(config Config) (*Validator, error) {
 	v := &Validator{}
 	ledgerConfig := ledger.NewConfig(config.Genesis)
+	ledgerConfig.Release = config.Release
 	signer := voting.NewSigner(config.BLS, ledgerConfig.Network, config.ID, config.Keys.Identity, config.Keys.Voting)
 	config.Keys = nil // Only signer keeps them.
 	queryConfig := v.buildQueryConfig(&config, ledgerConfig)
@@ -108,6 +111,7 @@ func New(config Config) (*Validator, error) {
 		KeyFS:                 config.KeyFS,
 		PermitFS:              config.PermitFS,
 		Genesis:               config.RootGenesis,
+		Release:               config.Release,
 		Signer:                signer,
 		IsFirstStartPermitted: config.IsFirstStartPermitted,
 		HasUnusedKeys:         config.HasUnusedKeys,
@@ -200,8 +204,14 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 		FS:            config.FS,
 		Ledger:        ledgerConfig,
 		Signer:        signer,
-		LoadGenesis:   config.LoadGenesis,
-		SubmitToRoot:  func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
+		LoadGenesis: func(id protocol.ShardID) (*ledger.State, error) {
+			state, err := config.LoadGenesis(id)
+			if err != nil {
+				return nil, err
+			}
+			return state.WithConfig(ledgerConfig), nil
+		},
+		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
 		FetchProbeDelays: func(committee *protocol.Committee, done func([]uint16)) {
 			config.RootLoop.Post(func() {
 				delays := probes.GetDelays(committee)

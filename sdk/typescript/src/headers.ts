@@ -55,8 +55,17 @@ function readValidatorFields(reader: Reader) {
   if (reader.readEnum(IMPORT_SEALED) === IMPORT_SEALED) reader.readHash();
   reader.readList(() => [reader.readUint(), reader.readHash()]); // exports
   reader.readList(() => reader.skipUints(3)); // slot_loads
+  reader.readUint(); // size_kib
+  const [rules, nextRules] = [readRuleSet(reader), readRuleSet(reader)];
   reader.skipUints(6); // block_limit to commit_p99_ms
-  return { shardCount: sent.length, sent, cursors, slotVersion };
+  return { shardCount: sent.length, sent, cursors, slotVersion, rules, nextRules };
+}
+
+/** Version 0 stands for no rule set, and has no prices. */
+function readRuleSet(reader: Reader) {
+  const version = reader.readNumber();
+  const readPrice = () => (version > 0 ? reader.readUint() : 0n);
+  return { version, fee: readPrice(), accountPrice: readPrice(), bond: readPrice() };
 }
 
 function readRootHeader(reader: Reader) {

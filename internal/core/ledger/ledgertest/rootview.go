@@ -9,14 +9,15 @@ import (
 
 // RootView is a mutable fake of ledger.RootView. It keeps every final header.
 type RootView struct {
-	Height    protocol.RootHeight
-	Timestamp protocol.Timestamp
-	Headers   [][]*protocol.ShardHeader               // by shard, then by height
-	Busy      map[protocol.ShardID]bool               // shards that accept no credits
-	Slow      map[protocol.ShardID]bool               // shards with a credit window
-	Payouts   map[protocol.ShardID][]protocol.Payment // since genesis
-	Slots     protocol.SlotMap
-	Term      protocol.TermNumber // of every shard
+	Rules, ScheduledRules protocol.RuleSet
+	Height                protocol.RootHeight
+	Timestamp             protocol.Timestamp
+	Headers               [][]*protocol.ShardHeader               // by shard, then by height
+	Busy                  map[protocol.ShardID]bool               // shards that accept no credits
+	Slow                  map[protocol.ShardID]bool               // shards with a credit window
+	Payouts               map[protocol.ShardID][]protocol.Payment // since genesis
+	Slots                 protocol.SlotMap
+	Term                  protocol.TermNumber // of every shard
 
 	blocks map[protocol.RootHeight]rootBlock // those that AddBlock has added
 }
@@ -28,7 +29,7 @@ type rootBlock struct {
 
 // NewRootView returns the view at genesis.
 func NewRootView(genesis *protocol.Genesis) *RootView {
-	view := &RootView{Timestamp: genesis.Timestamp, Busy: make(map[protocol.ShardID]bool)}
+	view := &RootView{Rules: new(genesis.GetRules()).GetRuleSet(), Timestamp: genesis.Timestamp, Busy: make(map[protocol.ShardID]bool)}
 	view.blocks = make(map[protocol.RootHeight]rootBlock)
 	view.Slots.SlotTable = protocol.NewSlotTable(len(genesis.Shards))
 	for shard := range genesis.Shards {
@@ -107,3 +108,9 @@ func (v *RootView) GetPayouts(shard protocol.ShardID, start protocol.Position) [
 
 // GetSlotMap implements ledger.RootView.
 func (v *RootView) GetSlotMap() *protocol.SlotMap { return &v.Slots }
+
+// GetRuleSet implements ledger.RootView.
+func (v *RootView) GetRuleSet() protocol.RuleSet { return v.Rules }
+
+// GetScheduledRules implements ledger.RootView.
+func (v *RootView) GetScheduledRules() protocol.RuleSet { return v.ScheduledRules }

@@ -1,0 +1,137 @@
+package rootchain
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+// UpgradePercent is the share of the seats that must signal a rule set. It is below 80, so a fifth has no veto.
+const UpgradePercent = 75
+
+// Upgrade is the state of the changes of Rules. The previous release applies all of it, up to the block that activates.
+type Upgrade struct {
+	// Scheduled is the rule set that UpgradePercent of the seats have signaled at each closing block since its notice began.
+	Scheduled protocol.RuleSet
+	// ActivationTime is the end of that notice. Scheduled takes effect at the first closing block from then on
+	// that passes CheckUpgradeQuorums.
+	ActivationTime protocol.Timestamp
+
+	previous         protocol.RuleSet
+	activationHeight protocol.RootHeight // Of the first state without previous.
+}
+
+// Code implements codec.Value.
+func (u *Upgrade) Code(c *codec.Codec) {
+	u.Scheduled.Code(c)
+	codec.Uint(c, &u.ActivationTime)
+	u.previous.Code(c)
+	codec.Uint(c, &u.activationHeight)
+}
+
+// GetScheduledRules returns Upgrade.Scheduled.
+func (s *State) GetScheduledRules() protocol.RuleSet { return s.Upgrade.Scheduled }
+
+// checkHeaderRules compares the rules of header with those at its root height. That height is in the current or the
+// previous epoch, because no term outlives a second one.
+func checkHeaderRules(parent *State, header *protocol.ShardHeader) error {
+	expected := parent.GetRuleSet()
+	if header.RootHeight < parent.Upgrade.activationHeight {
+		expected = parent.Upgrade.previous
+	}
+	if header.Rules != expected {
+		return fmt.Errorf("rules are %v, expected %v", header.Rules, expected)
+	}
+	return nil
+}
+
+// getSupportedRules returns signal if it can succeed the rules of s, and otherwise none.
+func getSupportedRules(s *State, signal protocol.RuleSet) protocol.RuleSet {
+	if signal.Version != s.ProtocolVersion+1 || s.CheckSuccessor(signal) != nil {
+		return protocol.RuleSet{}
+	}
+	return signal
+}
+
+// isSignalNew reports whether recordSignal would change m.
+func isSignalNew(s *State, m *Membership, signal protocol.RuleSet) bool {
+	return m.Signal != getSupportedRules(s, signal) || m.IsOutdated && signal.Version >= s.ProtocolVersion
+}
+
+func recordSignal(s *State, m *Membership, signal protocol.RuleSet) {
+	m.Signal, m.IsOutdated = getSupportedRules(s, signal), m.IsOutdated && signal.Version < s.ProtocolVersion
+}
+
+// SignalCount is the support of one rule set.
+type SignalCount struct {
+	Rules                  protocol.RuleSet
+	SignalCount, SeatCount int
+}
+
+// CountSignals returns the rule set with the most signals of seated validators. Without any, it sets only SeatCount.
+func CountSignals(s *State) SignalCount {
+	var leading SignalCount
+	counts := map[protocol.RuleSet]int{}
+	for _, id := range listSeated(s) {
+		leading.SeatCount++
+		if signal := s.Validators[id].Membership.Signal; signal.Version > 0 && hasSignaled(s, id, signal) {
+			if counts[signal]++; counts[signal] > leading.SignalCount {
+				leading.Rules, leading.SignalCount = signal, counts[signal]
+			}
+		}
+	}
+	return leading
+}
+
+func hasSignaled(s *State, id protocol.ValidatorID, rules protocol.RuleSet) bool {
+	return s.Validators[id].Membership.Signal == rules && !s.Validators[id].Penalty.IsActive()
+}
+
+// CheckUpgradeQuorums returns an error if a committee of this epoch or the next one would lose its quorum when the validators
+// without the scheduled rules stop. Those of this epoch must still finalize its end, and hand their shards over.
+func CheckUpgradeQuorums(s *State) error {
+	check := func(name string, epoch protocol.Epoch, committee *protocol.Committee, getQuorum func(int) int) error {
+		count := selectSeats(committee, func(id protocol.ValidatorID) bool { return hasSignaled(s, id, s.Upgrade.Scheduled) }).Count()
+		if quorum := getQuorum(committee.Size()); count < quorum {
+			return fmt.Errorf("%d members of %s in epoch %d have signaled, and its quorum is %d", count, name, epoch, quorum)
+		}
+		return nil
+	}
+	var errs []error
+	for _, a := range []*Assignment{s.Assignment, cmp.Or(s.NextAssignment, s.Assignment)} {
+		errs = append(errs, check("the root", a.Epoch, a.Root, protocol.RootQuorum))
+		for shard, committee := range a.Shards {
+			errs = append(errs, check(fmt.Sprint("committee ", shard), a.Epoch, committee, protocol.ShardQuorum))
+		}
+	}
+	return cmp.Or(errs...)
+}
+
+// advanceUpgrade runs in a closing block before the next epoch opens, on a copy of the registry.
+func advanceUpgrade(s *State) {
+	switch u, support := &s.Upgrade, CountSignals(s); {
+	case support.SignalCount*100 < support.SeatCount*UpgradePercent:
+		u.Scheduled, u.ActivationTime = protocol.RuleSet{}, 0
+	case support.Rules != u.Scheduled:
+		u.Scheduled, u.ActivationTime = support.Rules, s.Timestamp.Add(s.Parameters.UpgradeNotice)
+	case s.Timestamp >= u.ActivationTime && CheckUpgradeQuorums(s) == nil:
+		activateRules(s, u.Scheduled)
+	}
+}
+
+func activateRules(s *State, rules protocol.RuleSet) {
+	for id := range s.Validators {
+		m := &s.Validators[id].Membership
+		m.Signal, m.IsOutdated = protocol.RuleSet{}, m.Signal.Version != rules.Version
+	}
+	s.Upgrade = Upgrade{previous: s.GetRuleSet(), activationHeight: s.Height}
+	s.SetRuleSet(rules)
+}
+
+// CountOutdated returns the number of seated validators that have not reported the current protocol version.
+func CountOutdated(s *State) int {
+	return len(slices.DeleteFunc(listSeated(s), func(id protocol.ValidatorID) bool { return !s.Validators[id].Membership.IsOutdated }))
+}
