@@ -265,3 +265,22 @@ The [new leader queue](leader-queue.md) has no background verifier, so its tests
 |---|---|
 | `TestUnboundedGrowthOverEpochs` | Its 40 blocks had one payload of slack for their headers, 410 bytes each, which the rules in a header exceeded by 3. It now allows 512 bytes for each. A 41st block still fails it. |
 | `TestDecodeStateRefusesOtherData` | A state of newer rules now decodes, because wallets read it. A validator stops in `rootnode` instead. |
+
+## Takeover inside the committee
+
+[The change](leader-takeover.md) removed nominees, declines, standbys, exclusions, escalations and timeouts at the root.
+
+| Test | Change |
+|---|---|
+| The tests of those mechanisms in `rootchain`, `rootnode`, `rootengine`, `schedule`, `ingress` and `shard`, among them all of `successor_test.go`, `slowness_test.go` and `censorship_test.go` | Deleted. New tests cover the published order, takeovers, backups and `inclusionMonitor`. |
+| Tests that sent an `Escalation` | They send every member the transfer as a `Submit`, with the same limits. |
+| Tests that ended a term with a timeout certificate in a root block | They record the successor's first header. |
+| `TestS6RestartedLeaderResigns` | Now `TestS6RestartedLeaderResumesNoAttempt`, with the same assertions. |
+| `TestS3SuccessorOfAnotherClosingBlockResigns` | Stricter: the successor must build on the other block, and no term may fail. |
+| `TestS1TermStartsOnlyWhereItsPredecessorEnds` | Now `TestS1BlockFollowsOnlyAParentThatTheRootCanRecord`. A successor may follow any block of an open term. |
+| `TestS9CreditOfDroppedBlockIsNeverFinal` | It also drops the votes to the backups, which would otherwise save the block. |
+| `TestL3OmittedPaymentToASlowCommitteeIsNoFault` | **Weaker:** the credit window stays full. The excuse used to last 3 s after that, and now lasts 6 blocks. |
+| `TestMemberWithoutRootBlocksDeclinesProposals` | It ignores the pauses at start-up, because the first leader no longer resigns. |
+| `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | Stricter: every seed must meet the limit. |
+| The leader that serves only escalated transfers | It now takes one forward in each block interval. Its refusing variant is no longer an expected failure. |
+| The adversary tests | Their network silences the first leader, which used to resign. |

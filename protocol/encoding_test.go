@@ -92,7 +92,7 @@ func TestEncodingVectors(t *testing.T) {
 		"genesis_shard_1_header": encode(genesis.GetShardHeader(1)),
 		"shard_proposal_message": hex.EncodeToString(network.ShardProposalMessage(reference)),
 		"shard_vote_message":     hex.EncodeToString(network.ShardVoteMessage(reference)),
-		"timeout_message":        hex.EncodeToString(network.TimeoutMessage(protocol.Timeout{Shard: 1, Term: 3, Reason: protocol.TimeoutSlow, Expiry: 4000})),
+		"timeout_message":        hex.EncodeToString(network.TimeoutMessage(protocol.Timeout{Shard: 1, Term: 3})),
 		"delay_report_message":   hex.EncodeToString(network.DelayReportMessage(reference, []uint16{1, 20, 300, 0})),
 		"beacon_message":         hex.EncodeToString(network.BeaconMessage(2)),
 		"ready_message":          hex.EncodeToString(network.ReadyMessage(2, 1)),

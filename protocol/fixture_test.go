@@ -56,8 +56,7 @@ func newExampleRootBlock() *protocol.RootBlock {
 	header := newExampleShardBlock().Header
 	certificate := protocol.Certificate{Signers: protocol.Bitmap{0b0111}, Signature: crypto.BLSSignature{1}}
 	body := protocol.RootBody{
-		Headers:  []*protocol.CertifiedHeader{{Header: header, Certificate: certificate}},
-		Timeouts: []*protocol.TimeoutCertificate{{Timeout: protocol.Timeout{Shard: 2, Term: 3, Reason: protocol.TimeoutSlow, Expiry: 4000}, Certificate: certificate}},
+		Headers: []*protocol.CertifiedHeader{{Header: header, Certificate: certificate}},
 		Reports: []*protocol.VoteReport{{
 			Block: header.Reference(), Votes: certificate, Delays: []uint16{1, 20, 300, 0}, LeaderSignature: crypto.BLSSignature{4},
 		}},

@@ -73,7 +73,6 @@ func (h *RootHeader) Hash() Hash { return crypto.SumEncoding(crypto.DomainRootHe
 // RootBody is the input of a root block. It never holds transfers.
 type RootBody struct {
 	Headers    []*CertifiedHeader
-	Timeouts   []*TimeoutCertificate
 	Reports    []*VoteReport
 	Ready      []*ReadyCertificate
 	Operations []*Operation
@@ -83,7 +82,6 @@ type RootBody struct {
 // Code implements codec.Value.
 func (b *RootBody) Code(c *codec.Codec) {
 	codeHeaderList(c, &b.Headers)
-	codec.PointerList(c, &b.Timeouts, MaxRootBodyItems)
 	codec.PointerList(c, &b.Reports, MaxRootBodyItems)
 	codec.PointerList(c, &b.Ready, MaxRootBodyItems)
 	codec.Optional(c, &b.Seed)

@@ -22,8 +22,6 @@ type (
 	RootHeight uint64
 	// View numbers the rounds of root consensus within an epoch, from 1.
 	View uint64
-	// TermNumber numbers the leader terms of one shard.
-	TermNumber uint64
 	// Position counts the credits of the stream from one shard to another.
 	Position uint64
 	// ShardID is the index of a shard.

@@ -16,12 +16,15 @@ const minCapacityPercent = 62
 // maxAbsentDivisor limits the absent seats that SelectCandidates does not count to a fifth.
 const maxAbsentDivisor = 5
 
+// maxFailedDivisor passes over a member that has failed a quarter of its terms.
+const maxFailedDivisor = 4
+
 // filter is a reason to pass over a member. A higher value is a stronger reason.
 type filter uint8
 
 const (
 	filterNone filter = iota
-	filterExcluded
+	filterUntimely
 	filterSlow
 	filterAbsent
 	// The remaining filters apply however few candidates they leave, because their members cannot serve.
@@ -38,10 +41,10 @@ type rankedMember struct {
 
 // SelectCandidates returns, sorted by ID, the members of committee that may lead, relay, collect or route (L2).
 //
-// It passes over members that are absent, well below the network's reference capacity, or excluded after a
-// failed term. Attackers can avoid each of these filters, so together with reachability they leave half of the
-// seats: a fifth of the seats is then at most 40% of the candidates. If too few remain, the oldest exclusion
-// expires first, and then the fastest slow member returns. For that last step up to a fifth of the seats do not
+// It passes over members that are absent, well below the network's reference capacity, or untimely as
+// leaders. Attackers can avoid each of these filters, so together with reachability they leave half of the
+// seats: a fifth of the seats is then at most 40% of the candidates. If too few remain, the most timely
+// member returns first, and then the fastest slow one. For that last step up to a fifth of the seats do not
 // count if they are absent, because a failure of fast machines is no reason to let slow ones lead. The result is never empty.
 func SelectCandidates(s *rootchain.State, committee *protocol.Committee) []protocol.ValidatorID {
 	members := rankMembers(s, committee)
@@ -73,8 +76,13 @@ func OrderCandidates(s *rootchain.State, committee *protocol.Committee, salt uin
 }
 
 func shuffleCandidates(s *rootchain.State, committee *protocol.Committee, seed assignment.Seed) []protocol.ValidatorID {
+	return keepCandidates(s, committee, assignment.ShuffleMembers(seed, committee.Members))
+}
+
+// keepCandidates filters members in place.
+func keepCandidates(s *rootchain.State, committee *protocol.Committee, members []protocol.ValidatorID) []protocol.ValidatorID {
 	candidates := SelectCandidates(s, committee)
-	return slices.DeleteFunc(assignment.ShuffleMembers(seed, committee.Members), func(id protocol.ValidatorID) bool {
+	return slices.DeleteFunc(members, func(id protocol.ValidatorID) bool {
 		_, isCandidate := slices.BinarySearch(candidates, id)
 		return !isCandidate
 	})
@@ -103,8 +111,11 @@ func rankMembers(s *rootchain.State, committee *protocol.Committee) []rankedMemb
 		}
 		members[seat] = member
 	}
-	for index, id := range s.ListExcluded() {
-		applyFilter(id, filterExcluded, index)
+	for seat, counts := range s.CountTerms(committee) {
+		// The share ranks first, and the count lets members that have failed every term take turns.
+		if failed, total := int(counts.FailedTerms), int(counts.FailedTerms+counts.LedTerms); failed > 0 && failed*maxFailedDivisor >= total {
+			applyFilter(committee.Members[seat], filterUntimely, (failed<<16/total)<<32+failed)
+		}
 	}
 	for _, record := range s.Shards {
 		for _, id := range record.Absent {

@@ -59,14 +59,17 @@ func TestL2FastestSlowMembersReplaceAbsentOnesBeyondAFifth(t *testing.T) {
 	require.Equal(t, listIDs(6, 14), selectCandidates(c))
 }
 
-func TestL2OldestExclusionExpiresFirst(t *testing.T) {
+func TestL2UntimelyLeadersLeaveHalfOfTheSeatsAsCandidates(t *testing.T) {
 	c := newMixedChain()
+	c.TakeOver(0)
 	var leaders []protocol.ValidatorID
-	for range 7 {
+	for len(leaders) < 5 {
 		leaders = append(leaders, c.State.Shards[0].Term.Leader)
-		c.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{c.SignTimeout(0)}})
+		c.TakeOver(0)
+		passedOver := slices.DeleteFunc(listIDs(0, 12), func(id protocol.ValidatorID) bool { return slices.Contains(selectCandidates(c), id) })
+		require.Len(t, passedOver, min(len(leaders), 2))
+		require.Subset(t, leaders, passedOver)
 	}
-	require.ElementsMatch(t, listIDs(0, 12), slices.Concat(selectCandidates(c), leaders[5:]))
 }
 
 func TestL8UnreachableAndBannedMembersAreNoCandidates(t *testing.T) {

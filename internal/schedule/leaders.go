@@ -3,63 +3,29 @@ package schedule
 import (
 	"slices"
 
-	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/core/assignment"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxLeaderDraws bounds the draws in which a live leader is sought. Colluders that sign a timeout first can
-// be nearly all of its signers, and must not lead every term.
-const maxLeaderDraws = 3
-
-// DrawSuccessor implements rootchain.Schedule. Members of the current term's committee come first: they receive
-// the closing block, and can build on it before it is final.
-func (Rules) DrawSuccessor(s *rootchain.State, shard protocol.ShardID, attempt int, minCapacity reputation.Capacity) protocol.ValidatorID {
-	var stayers, movers []protocol.ValidatorID
-	for _, id := range orderNextLeaders(s, shard) {
-		if s.Shards[shard].Term.Committee.HasMember(id) {
-			stayers = append(stayers, id)
-		} else {
-			movers = append(movers, id)
-		}
+// OrderLeaders implements rootchain.Schedule. The candidates take turns in one uniform order for each epoch. That order
+// starts at a member of the previous committee, which receives the closing block and can build on it before it is final.
+func (Rules) OrderLeaders(s *rootchain.State, shard protocol.ShardID, previous *rootchain.Term) []protocol.ValidatorID {
+	committee, current := s.Assignment.Shards[shard], &s.Shards[shard].Term
+	order := assignment.ShuffleMembers(s.Assignment.Seed.Derive(rootchain.LabelTerms).Derive(uint64(shard)), committee.Members)
+	if previous.Epoch == s.Epoch {
+		return keepCandidates(s, committee, rotateLeft(order, slices.Index(order, previous.Leader)+1))
 	}
-	order := slices.Concat(stayers, movers)
-	isTooSlow := func(id protocol.ValidatorID) bool {
-		return minCapacity > 0 && (s.Validators[id].Capacity < minCapacity || id == s.Shards[shard].Term.Leader)
+	order = keepCandidates(s, committee, order)
+	start := slices.IndexFunc(order, func(id protocol.ValidatorID) bool { return id != current.Leader && current.Committee.HasMember(id) })
+	if start < 0 {
+		start = max(slices.Index(order, current.Leader), 0)
 	}
-	if faster := slices.DeleteFunc(slices.Clone(order), isTooSlow); len(faster) > 0 {
-		order = faster
-	}
-	return order[attempt%len(order)]
+	return rotateLeft(order, start)
 }
 
-// DrawReplacement implements rootchain.Schedule. Payments already wait, so it returns to the newest live standby that is
-// still a candidate: a new draw would be faulty or slow as often as the last one. The next regular term is drawn again.
-func (Rules) DrawReplacement(s *rootchain.State, shard protocol.ShardID, isLive func(protocol.ValidatorID) bool) protocol.ValidatorID {
-	order := orderNextLeaders(s, shard)
-	standbys := slices.DeleteFunc(slices.Clone(s.Shards[shard].Standbys), func(id protocol.ValidatorID) bool { return !slices.Contains(order, id) })
-	slices.Reverse(standbys)
-	if index := slices.IndexFunc(standbys, isLive); index >= 0 {
-		return standbys[index]
-	}
-	if successor := s.Shards[shard].Successor; successor != nil && isLive(successor.Leader) && slices.Contains(order[:len(order)-1], successor.Leader) {
-		return successor.Leader // It already holds the forwarded transfers.
-	}
-	if index := slices.IndexFunc(order[:min(len(order)-1, maxLeaderDraws)], isLive); index >= 0 {
-		return order[index]
-	}
-	return append(standbys, order...)[0] // A resignation shows no live member.
-}
-
-// orderNextLeaders returns the candidates for the next term of shard. The current leader comes last.
-func orderNextLeaders(s *rootchain.State, shard protocol.ShardID) []protocol.ValidatorID {
-	term := &s.Shards[shard].Term
-	seed := s.Assignment.Seed.Derive(rootchain.LabelTerms).Derive(uint64(shard)).Derive(uint64(term.Number))
-	order := shuffleCandidates(s, s.Assignment.Shards[shard], seed)
-	if index := slices.Index(order, term.Leader); index >= 0 {
-		order = append(slices.Delete(order, index, index+1), term.Leader)
-	}
-	return order
+func rotateLeft(ids []protocol.ValidatorID, count int) []protocol.ValidatorID {
+	return slices.Concat(ids[count:], ids[:count])
 }
 
 // DrawRootLeaders implements rootchain.Schedule. While half of the root is reachable, every root quorum

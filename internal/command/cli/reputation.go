@@ -76,10 +76,10 @@ func (r *reputationResult) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Trust\t%d of %d (tier %d): %s\n", r.Trust, reputation.MaxTrust, r.Trust.GetTier(), r.trustReason)
 	fmt.Fprintf(table, "Work share\t%d of %d (tier %d): rewards and root seats follow it\n", r.WorkShare, reputation.MaxTrust, r.WorkShare.GetTier())
 	fmt.Fprintf(table, "  votes\t%d on %d sample blocks\n", evidence.Votes, evidence.Samples)
-	fmt.Fprintf(table, "  terms\t%d completed, %d ended by a timeout or a resignation; each of those counts as %d missed votes\n",
+	fmt.Fprintf(table, "  terms\t%d completed, %d ended by a timeout; each of those counts as %d missed votes\n",
 		evidence.LedTerms, evidence.FailedTerms, reputation.FailedTermWeight)
 	fmt.Fprintf(table, "  seated\tfor %d of the window's %d epochs\n", evidence.RegisteredEpochs, evidence.WindowEpochs)
-	fmt.Fprintf(table, "Leadership\tcandidate: %t; %d terms shortened for slowness, which costs nothing\n", r.IsCandidate, evidence.InterruptedTerms)
+	fmt.Fprintf(table, "Leadership\tcandidate: %t\n", r.IsCandidate)
 	fmt.Fprintf(table, "Capacity\t%d kB/s: %s\n", r.Capacity, r.capacityReason)
 	for _, measurement := range evidence.Measurements {
 		fmt.Fprintf(table, "  leader %d\t%d kB/s\n", measurement.Leader, measurement.Rate)

@@ -17,9 +17,7 @@ type Counts struct {
 	Samples     uint32 `json:"samples"`      // Sample blocks on which it could vote.
 	Votes       uint32 `json:"votes"`        // Those for which the root chain holds its vote, however late.
 	LedTerms    uint32 `json:"led_terms"`    // Terms that it led to a closing block.
-	FailedTerms uint32 `json:"failed_terms"` // Terms with a forced end: a timeout or a resignation.
-	// InterruptedTerms ended early on votes that the leader is slow. They cost nothing, because two colluders can cause them.
-	InterruptedTerms uint32 `json:"interrupted_terms"`
+	FailedTerms uint32 `json:"failed_terms"` // Terms that ended without one.
 }
 
 func (c *Counts) addCounts(added Counts) {
@@ -27,7 +25,6 @@ func (c *Counts) addCounts(added Counts) {
 	c.Votes += added.Votes
 	c.LedTerms += added.LedTerms
 	c.FailedTerms += added.FailedTerms
-	c.InterruptedTerms += added.InterruptedTerms
 }
 
 // Measurement is the latest rate at which a validator answered the probes of one leader.
@@ -50,7 +47,6 @@ func (r *record) Code(c *codec.Codec) {
 	codec.Enum(c, &r.Votes, r.Samples)
 	codec.Uint(c, &r.LedTerms)
 	codec.Uint(c, &r.FailedTerms)
-	codec.Uint(c, &r.InterruptedTerms)
 	c.Bool(&r.isUnseated)
 	codec.Enum(c, &r.measurementCount, maxEpochMeasurements)
 	for index := range min(r.measurementCount, maxEpochMeasurements) {

@@ -64,7 +64,7 @@ func TestEvidenceLeavesTheWindow(t *testing.T) {
 	first := Window{}.Advance(failure, 3)
 	window := first
 	for _, expected := range []Trust{2000, 3333, MaxTrust} {
-		tally := newTermTally(Counts{LedTerms: 1, InterruptedTerms: 1})
+		tally := newTermTally(Counts{LedTerms: 1})
 		window = window.Advance(tally, 3)
 		require.Equal(t, expected, window.ComputeScores(newFullTrust(1))[0].WorkShare)
 	}

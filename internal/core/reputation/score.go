@@ -141,6 +141,17 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 	return evidence
 }
 
+// SumCounts adds the Counts of each of ids to the element of sums with the same index.
+func (w Window) SumCounts(ids []protocol.ValidatorID, sums []Counts) {
+	for _, tally := range w.epochs {
+		for index, id := range ids {
+			if int(id) < len(tally.records) {
+				sums[index].addCounts(tally.records[id].Counts)
+			}
+		}
+	}
+}
+
 // CountEpochsWithoutVote returns in how many consecutive epochs, up to the newest, validator id held a
 // seat and has no vote.
 func (w Window) CountEpochsWithoutVote(id protocol.ValidatorID) (count int) {

@@ -60,6 +60,17 @@ func (t *ShardTally) AddCounts(id protocol.ValidatorID, counts Counts) {
 	t.editRecords([]protocol.ValidatorID{id}, func(_ int, r *record) { r.addCounts(counts) })
 }
 
+// SumTerms adds the Counts of each member of committee that has led a term to the element of sums at its seat.
+func (t *ShardTally) SumTerms(committee *protocol.Committee, sums []Counts) {
+	for index := range t.records {
+		if r := &t.records[index]; r.LedTerms+r.FailedTerms > 0 {
+			if seat, isMember := committee.FindSeat(r.id); isMember {
+				sums[seat].addCounts(r.Counts)
+			}
+		}
+	}
+}
+
 func (t *ShardTally) editRecords(members []protocol.ValidatorID, edit func(seat int, r *record)) {
 	t.records = slices.Clone(t.records)
 	for seat, id := range members {

@@ -34,9 +34,6 @@ func (v verifier) verifyItems(body *protocol.RootBody) error {
 	if err := checkItems(s, "report", body.Reports, v.verifyReport); err != nil {
 		return err
 	}
-	if err := checkItems(s, "timeout", body.Timeouts, v.verifyTimeout); err != nil {
-		return err
-	}
 	if err := checkItems(s, "operation", body.Operations, v.verifyOperation); err != nil {
 		return err
 	}
@@ -119,7 +116,6 @@ func (v verifier) verifySeed(seed *crypto.BLSSignature) error {
 func (s *State) Filter(body *protocol.RootBody) *protocol.RootBody {
 	pending := &protocol.RootBody{
 		Headers:    filterItems(s, body.Headers, isHeaderPending),
-		Timeouts:   filterItems(s, body.Timeouts, isTimeoutPending),
 		Reports:    filterItems(s, body.Reports, isReportPending),
 		Ready:      filterItems(s, body.Ready, isReadyPending),
 		Operations: filterItems(s, body.Operations, isOperationPending),
@@ -140,7 +136,7 @@ func filterItems[T any](s *State, items []T, isPending func(*State, T) bool) (pe
 }
 
 func canBecomeFinal(record *ShardRecord, term protocol.TermNumber, height protocol.Height) bool {
-	return term >= record.Term.Number && height > record.Head.Height
+	return height > record.Head.Height && !record.IsEnded(term)
 }
 
 func isHeaderPending(s *State, certified *protocol.CertifiedHeader) bool {

@@ -60,7 +60,6 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 		checkImpliedCertificates(body.Headers),
 		applyClaims(t, body.Headers),
 		applyItems(t, "report", body.Reports, applyReport),
-		applyItems(t, "timeout", body.Timeouts, applyTimeout),
 		applyItems(t, "ready certificate", body.Ready, applyReady),
 		applyItems(t, "operation", body.Operations, applyOperation),
 	)
@@ -82,7 +81,8 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 	t := newTransition(s, view, max(now, s.Timestamp+1))
 	headers := filterItems(s, candidates.Headers, func(_ *State, h *protocol.CertifiedHeader) bool { return h.HasListedClaims() })
 	slices.SortStableFunc(headers, func(a, b *protocol.CertifiedHeader) int {
-		return cmp.Or(cmp.Compare(a.Header.Shard, b.Header.Shard), cmp.Compare(a.Header.Height, b.Header.Height))
+		// Of two blocks at one height, that of the later term has the descendants that are still in flight.
+		return cmp.Or(cmp.Compare(a.Header.Shard, b.Header.Shard), cmp.Compare(a.Header.Height, b.Header.Height), cmp.Compare(b.Header.Term, a.Header.Term))
 	})
 	var body protocol.RootBody
 	remainingSize := maxBuiltBodySize
@@ -93,7 +93,6 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 		panic(fmt.Sprintf("rootchain: compressed claims do not apply: %v", err))
 	}
 	body.Reports = selectItems(t, candidates.Reports, applyReport, &remainingSize)
-	body.Timeouts = selectItems(t, candidates.Timeouts, applyTimeout, &remainingSize)
 	body.Ready = selectItems(t, candidates.Ready, applyReady, &remainingSize)
 	body.Operations = selectItems(t, candidates.Operations, applyOperation, &remainingSize)
 	if candidates.Seed != nil && applySeed(t, candidates.Seed) == nil {

@@ -32,12 +32,14 @@ func TestS3RefusesInvalidHeaders(t *testing.T) {
 	}{
 		{"wrong network", func(h *header) { h.Network[0]++ }, "network"},
 		{"unknown shard", func(h *header) { h.Shard = 3 }, "not one of the 3 shards"},
-		{"wrong epoch", func(h *header) { h.Epoch++ }, "expected term 1 of epoch 0"},
-		{"wrong term", func(h *header) { h.Term++ }, "expected term 1 of epoch 0"},
+		{"wrong epoch", func(h *header) { h.Epoch++ }, "neither published nor"},
+		{"unpublished term", func(h *header) { h.Term = protocol.NewTermNumber(rootchain.SuccessorCount+2, 0) }, "neither published nor"},
+		{"ended term", func(h *header) { h.Term-- }, "neither published nor"},
+		{"attempt after the root height", func(h *header) { h.Term += protocol.TermNumber(h.RootHeight) + 1 }, "precedes the start of its attempt"},
 		{"skipped height", func(h *header) { h.Height++ }, "does not extend head"},
 		{"fork of the head", func(h *header) { h.Height, h.Parent = head.Height, head.Parent }, "does not extend head"},
 		{"wrong parent", func(h *header) { h.Parent[0]++ }, "does not extend head"},
-		{"closing without a successor", func(h *header) { h.Closing = true }, "before a successor"},
+		{"closing without a successor", func(h *header) { h.Closing = true }, "before the handover"},
 		{"oversized payload", func(h *header) { h.PayloadSize = protocol.MaxPayloadSize + 1 }, "payload size"},
 		{"too many transfers", func(h *header) { h.TransferCount = protocol.MaxBlockPayments + 1 }, "transfer count"},
 		{"decreasing fees", func(h *header) { h.Fees-- }, "fees decrease"},
@@ -83,7 +85,7 @@ func TestHollowCertificateIsRefused(t *testing.T) {
 		"stray bit":       {Signers: protocol.Bitmap{0b10000011}, Signature: short.Signature},
 		"absent signer":   {Signers: protocol.Bitmap{0b111}, Signature: short.Signature},
 		"other committee": d.Sign(committees[1], message),
-		"other message":   d.SignTimeout(0).Certificate,
+		"other message":   d.Sign(committees[0], d.State.Network.TimeoutMessage(protocol.Timeout{Term: 1})),
 	} {
 		body := newHeaderBody(&protocol.CertifiedHeader{Header: *header, Certificate: certificate})
 		require.ErrorIs(t, d.State.VerifySignatures(d.BLS, body), protocol.ErrInvalidCertificate, name)
@@ -141,14 +143,13 @@ func TestS2EachKindOfItemNeedsItsOwnSignature(t *testing.T) {
 	seedBody := &protocol.RootBody{Seed: d.SignSeed(1)}
 	require.ErrorContains(t, schedule.NewGenesisState(d.Genesis).VerifySignatures(d.BLS, seedBody), "precedes the first beacon key")
 	d.runUntil(func() bool { return d.State.NextAssignment != nil && len(d.State.Shards[0].Samples) > 0 })
-	report, ready, timeout := d.SignReport(&d.State.Shards[0].Samples[0], nil), d.SignReady(0), d.SignTimeout(0)
+	report, ready := d.SignReport(&d.State.Shards[0].Samples[0], nil), d.SignReady(0)
 	for certificate, body := range map[*protocol.Certificate]*protocol.RootBody{
-		&report.Votes:        newReportBody(report),
-		&ready.Certificate:   {Ready: []*protocol.ReadyCertificate{ready}},
-		&timeout.Certificate: newTimeoutBody(timeout),
+		&report.Votes:      newReportBody(report),
+		&ready.Certificate: {Ready: []*protocol.ReadyCertificate{ready}},
 	} {
 		require.NoError(t, d.State.VerifySignatures(d.BLS, body))
-		certificate.Signature = d.SignTimeout(1).Certificate.Signature
+		certificate.Signature = d.SignReady(1).Certificate.Signature
 		require.ErrorIs(t, d.State.VerifySignatures(d.BLS, body), protocol.ErrInvalidCertificate)
 	}
 }
@@ -167,7 +168,6 @@ func TestItemsOfAnUnknownShardAreRefused(t *testing.T) {
 	d.runFor(time.Second)
 	for _, body := range []*protocol.RootBody{
 		newHeaderBody(&protocol.CertifiedHeader{Header: protocol.ShardHeader{Shard: 1}}),
-		newTimeoutBody(&protocol.TimeoutCertificate{Timeout: protocol.Timeout{Shard: 1}}),
 		{Reports: []*protocol.VoteReport{{Block: protocol.BlockReference{Shard: 1}}}},
 		{Ready: []*protocol.ReadyCertificate{{Epoch: 1, Shard: 1}}},
 	} {
@@ -175,7 +175,7 @@ func TestItemsOfAnUnknownShardAreRefused(t *testing.T) {
 		require.ErrorContains(t, d.State.VerifySignatures(d.BLS, body), "shard 1 is not one of")
 		require.Empty(t, d.State.Filter(body))
 	}
-	oversized := newTimeoutBody(slices.Repeat([]*protocol.TimeoutCertificate{d.SignTimeout(0)}, 25)...)
+	oversized := newHeaderBody(slices.Repeat([]*protocol.CertifiedHeader{d.Certify(d.newNextHeader(0))}, 25)...)
 	d.requireRefused(oversized, "exceeds the limit of 24")
 	require.ErrorContains(t, d.State.VerifySignatures(d.BLS, oversized), "exceeds the limit of 24")
 }

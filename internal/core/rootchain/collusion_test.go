@@ -14,19 +14,11 @@ import (
 // commitFastRun finalizes the empty blocks of one root leader that advances the root's clock as fast as it can.
 func (d *driver) commitFastRun() { d.finishRun(d.State.Parameters.RootTimeout) }
 
-func TestL4OneRootLeaderCannotSkipANominee(t *testing.T) {
-	d := newDriver(t, newNetwork(20, 1))
-	d.runUntil(func() bool { return d.State.Shards[0].Nominee != nil })
-	nominee := d.State.Shards[0].Nominee
-	d.commitFastRun()
-	require.Equal(t, nominee, d.State.Shards[0].Nominee)
-}
-
 func TestL4OneRootLeaderCannotFailAHandover(t *testing.T) {
 	d := newDriver(t, newNetwork(20, 1))
 	successor := d.runUntilSuccessor()
 	d.commitFastRun()
-	require.Equal(t, successor, d.State.Shards[0].Successor)
+	require.Equal(t, successor, d.State.Shards[0].GetNewestTerm())
 }
 
 // Members report the votes that their leader has omitted after half of a sample's lifetime.
@@ -38,49 +30,6 @@ func TestS15OneRootLeaderCannotCloseASampleBeforeOmittedVotesArrive(t *testing.T
 	d.commitFastRun()
 	_, isOpen := d.State.Shards[0].FindSample(block)
 	require.True(t, isOpen)
-}
-
-func TestL4ResigningLeaderCannotChooseItsReplacement(t *testing.T) {
-	d := newDriver(t, newNetwork(20, 1))
-	replacements := map[protocol.ValidatorID]bool{}
-	for _, colluder := range d.listFollowers() {
-		_, next := d.State.Build(1, 0, 0, newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader, colluder)))
-		replacements[next.Shards[0].Term.Leader] = true
-	}
-	require.Len(t, replacements, 1)
-}
-
-// runUntilFullTerm returns a driver whose first term has its first nominee, viewOffset views into a root run.
-func runUntilFullTerm(t *testing.T, viewOffset int) *driver {
-	d := newDriver(t, rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, time.Hour)))
-	for range viewOffset {
-		d.CommitAt(d.State.Timestamp.Add(time.Millisecond), &protocol.RootBody{})
-	}
-	d.runUntil(func() bool { return d.State.Shards[0].Nominee != nil })
-	return d
-}
-
-func TestL4SilentNomineesExtendNoTermBeyond30Seconds(t *testing.T) {
-	for viewOffset := range protocol.RootRunLength {
-		d := runUntilFullTerm(t, viewOffset)
-		term := d.State.Shards[0].Term
-		d.runUntil(func() bool {
-			record := d.State.Shards[0]
-			if record.Nominee != nil {
-				d.IsDown[record.Nominee.ID] = true
-			}
-			return record.Term.Number != term.Number
-		})
-		require.LessOrEqual(t, d.State.Timestamp.Sub(term.OpenTime), 30*time.Second, "view offset %d", viewOffset)
-	}
-}
-
-func TestL4OneRootLeaderCannotSkipANomineeAtTheTermLimit(t *testing.T) {
-	d := runUntilFullTerm(t, 1)
-	nominee := d.State.Shards[0].Nominee.ID
-	d.IsDown[nominee] = true
-	d.commitFastRun()
-	require.Equal(t, nominee, d.State.Shards[0].GetNewestTerm().Leader)
 }
 
 func TestS14SevenRootLeadersCannotReplaceASeed(t *testing.T) {

@@ -18,36 +18,29 @@
 // A sample is a shard's first block in each SampleInterval (staggered by shard). Once final, it accepts vote reports
 // for 3 LeaderTimeouts. The leader reports every vote, and a member that the leader omits reports its own vote. A
 // sample counts in the epoch in which it closes. If the shard has then had no header for one LeaderTimeout, it does
-// not count, because the same fault may have blocked the reports. A forced end within half a TermDuration
+// not count, because the same fault may have blocked the reports. A term that fails within half a TermDuration
 // removes the probe delays that the leader has reported in that epoch.
 //
 // # Terms
 //
+// The root publishes each shard's next 8 terms, whose leaders follow the epoch's order of the candidates. It records a
+// certified header of any published term that extends the head and does not lower the term number. So a committee
+// changes its leader without the root, which learns of that from the successor's first header.
+//
+//   - The term has a block and TermDuration has passed, or the epoch has changed and half of that has: The handover
+//     is due, and the leader's next block must be a closing block.
+//   - That block is recorded: The term is complete. The successor's headers may follow in the same root block.
+//   - A header of a later term is recorded: Each term before it has failed.
+//   - The epoch has changed, a successor is penalized, or a handover is about to be due: The successors of the previous epoch
+//     and those that are no longer candidates are withdrawn. None is withdrawn while a handover is due.
+//   - A first proof of the leader's misbehavior: The term has failed, and the next one starts.
+//   - No header for 4 LeaderTimeouts (one more for each consecutive empty term, up to 8), across two root leaders, or a
+//     stall in a term of the previous epoch: The term has failed, and 8 new ones replace its successors.
+//
 // Deadlines count root uptime: each root block adds the time since its parent, up to one RootTimeout. A root stall
-// or a restart of the whole network thus advances a deadline by at most one RootTimeout. The deadlines of nominees,
-// handovers and samples also wait for a new run, so that no single root leader can make one pass.
+// or a restart of the whole network thus advances a deadline by at most one RootTimeout.
 //
-//   - The term has a block and TermDuration has passed, or the epoch has changed: Once the term has lasted half a
-//     TermDuration, the root nominates a successor. It announces the term after the nominee's vote (L4).
-//   - The nominee declines: A candidate with a higher capacity is nominated. Without one, the term is announced (L2).
-//   - The nominee is silent for a LeaderTimeout: The next one is nominated. The term is announced without a vote after
-//     three nominees, or once a term of 20 s is 4 LeaderTimeouts overdue.
-//   - Votes that the leader is slow: Forced end if a standby can replace a drawn leader, and otherwise a nomination.
-//   - The leader's closing block is recorded: The successor starts; its headers may follow in the same root block.
-//   - Timeout votes from seats - quorum + 1 members, or from the leader: Forced end.
-//   - The shard is stalled, and its term belongs to the previous epoch: Forced end.
-//   - A first proof of the leader's misbehavior: Forced end.
-//   - No closing block within 2 LeaderTimeouts of the announcement: Forced end.
-//   - No header for 4 LeaderTimeouts (one more for each consecutive empty term, up to 8), across two root leaders:
-//     Forced end.
-//
-// A forced end drops the non-final blocks and opens a term of the current assignment, numbered above both the old
-// term and its successor. Its leader is a standby if one remains: a recent leader that completed a term. A standby
-// only completes the failed term's duration, or serves half of one if that is longer (L2). If it fails sooner, a
-// live candidate with twice its capacity is preferred.
-//
-// A forced end excludes the leader from the draws for a time, and the term counts as failed in its work share. Votes
-// that the leader is slow cost neither. No timeout lowers trust.
+// A failed term lowers its leader's work share, and never its trust.
 //
 // # Epochs
 //

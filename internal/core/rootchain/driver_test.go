@@ -24,6 +24,7 @@ type driver struct {
 	*rootchaintest.Chain
 	t testing.TB
 
+	IsDown         map[protocol.ValidatorID]bool
 	isDisconnected map[protocol.ShardID]bool
 	isSeedWithheld bool
 	transferCount  uint32 // Of each header.
@@ -39,6 +40,7 @@ func newDriver(t testing.TB, network *rootchaintest.Network) *driver {
 	require.NoError(t, network.Genesis.Validate())
 	return &driver{
 		Chain: rootchaintest.NewChain(network), t: t,
+		IsDown:         map[protocol.ValidatorID]bool{},
 		isDisconnected: map[protocol.ShardID]bool{},
 		getDelay:       func(_, _ protocol.ValidatorID) uint16 { return 10 },
 	}
@@ -82,9 +84,8 @@ func newHeaderBody(headers ...*protocol.CertifiedHeader) *protocol.RootBody {
 	return &protocol.RootBody{Headers: headers}
 }
 
-func newTimeoutBody(timeouts ...*protocol.TimeoutCertificate) *protocol.RootBody {
-	return &protocol.RootBody{Timeouts: timeouts}
-}
+// takeOver finalizes the first block of the successor of shard 0, as after a timeout quorum.
+func (d *driver) takeOver() { d.commit(newHeaderBody(d.Certify(d.NewTakeoverHeader(0)))) }
 
 func (d *driver) newNextHeader(shard protocol.ShardID) *protocol.ShardHeader {
 	return d.NewHeader(d.State.GetHead(shard))
@@ -110,7 +111,7 @@ func (d *driver) collectCandidates() *protocol.RootBody {
 		if d.isDisconnected[shard] {
 			continue
 		}
-		d.addHeaderOrTimeout(body, record)
+		d.addHeader(body, record)
 		for index := range record.Samples {
 			d.addReport(body, &record.Samples[index])
 		}
@@ -121,14 +122,17 @@ func (d *driver) collectCandidates() *protocol.RootBody {
 	return body
 }
 
-func (d *driver) addHeaderOrTimeout(body *protocol.RootBody, record *rootchain.ShardRecord) {
-	term, online := record.Term, d.listOnlineMembers(record.Term.Committee)
-	if quorum := protocol.ShardQuorum(term.Committee.Size()); !d.IsDown[term.Leader] && len(online) >= quorum {
-		header := d.NewHeader(record.Head)
-		header.Closing, header.TransferCount = record.Successor != nil, d.transferCount
+// addHeader lets the first online successor take over from a leader that is down.
+func (d *driver) addHeader(body *protocol.RootBody, record *rootchain.ShardRecord) {
+	terms := append([]rootchain.Term{record.Term}, record.Successors...)
+	index := slices.IndexFunc(terms, func(term rootchain.Term) bool { return !d.IsDown[term.Leader] })
+	if index < 0 {
+		return
+	}
+	term, header := terms[index], d.NewHeader(record.Head)
+	header.Term, header.Epoch, header.Closing, header.TransferCount = term.Number, term.Epoch, record.MustClose(term.GetIndex()), d.transferCount
+	if online, quorum := d.listOnlineMembers(term.Committee), protocol.ShardQuorum(term.Committee.Size()); len(online) >= quorum {
 		body.Headers = append(body.Headers, d.Certify(header, online[:quorum]...))
-	} else if d.State.Timestamp.Sub(max(record.ProgressTime, term.OpenTime)) >= d.State.Parameters.LeaderTimeout {
-		body.Timeouts = append(body.Timeouts, d.SignTimeout(record.Head.Shard, online...))
 	}
 }
 
@@ -166,6 +170,6 @@ func (d *driver) runEpochs(count protocol.Epoch) {
 }
 
 func (d *driver) runUntilSuccessor() *rootchain.Term {
-	d.runUntil(func() bool { return d.State.Shards[0].Successor != nil })
-	return d.State.Shards[0].Successor
+	d.runUntil(func() bool { return d.State.Shards[0].IsHandoverDue })
+	return d.State.Shards[0].GetNewestTerm()
 }

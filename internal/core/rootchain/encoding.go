@@ -79,7 +79,6 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.Uint(c, &s.lastView)
 	codec.ListFunc(c, &s.assignmentHashes, retainedAssignmentHashes, codeAssignmentHash)
 	codec.List(c, &s.halts, maxHalts)
-	codec.List(c, &s.exclusions, protocol.MaxValidators)
 	codec.List(c, &s.recentCommittees, maxRecentCommittees)
 }
 
@@ -161,12 +160,14 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	r.HeadHash.Code(c)
 	codec.Uint(c, &r.ProgressTime)
 	d.codeTerm(c, &r.Term)
-	codec.Optional(c, &r.Nominee)
-	codeOptional(c, &r.Successor, d.codeTerm)
+	codec.ListFunc(c, &r.Successors, SuccessorCount, d.codeTerm)
+	c.Bool(&r.IsHandoverDue)
+	codec.Uint(c, &r.progressHeight)
+	codec.Uint(c, &r.completedTerm)
 	codec.Uint(c, &r.FailedTerms)
 	codec.PointerList(c, &r.Checkpoints, retainedCheckpoints)
 	codec.ListFunc(c, &r.Samples, maxOpenSamples, d.codeSample)
-	codeInstants(c, &r.progressed, &r.termStarted, &r.successorAnnounced, &r.drawnTermStarted)
+	codeInstants(c, &r.progressed, &r.termStarted)
 	r.outboxes.Code(c)
 	r.inbox.Code(c)
 	r.funds.Code(c)
@@ -177,7 +178,6 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	r.Ready.Code(c)
 	codec.UintList(c, &r.Absent, protocol.MaxCommitteeSize)
 	codec.UintList(c, &r.unready, protocol.MaxCommitteeSize)
-	codec.UintList(c, &r.Standbys, maxStandbys)
 	r.evidence.Code(c)
 }
 

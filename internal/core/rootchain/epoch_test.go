@@ -20,14 +20,13 @@ func TestLostAtTheBoundaryReshuffleDropsNoBlock(t *testing.T) {
 			d := newDriver(t, newNetwork(validatorCount, shardCount))
 			for range 4 {
 				d.runEpochs(1)
-				d.commit(d.collectCandidates()) // With the nominees' votes.
 				for shard, record := range d.State.Shards {
 					require.EqualValues(t, d.State.Height, record.Head.Height, "one header in each root block")
 					require.Equal(t, d.State.Epoch-1, record.Checkpoints[len(record.Checkpoints)-1].Epoch)
-					require.Same(t, d.State.Assignment.Shards[shard], record.Successor.Committee)
-					require.Contains(t, record.Successor.Committee.Members, record.Successor.Leader)
+					require.Same(t, d.State.Assignment.Shards[shard], record.Successors[0].Committee)
+					require.Contains(t, record.Successors[0].Committee.Members, record.Successors[0].Leader)
 					if record.Term.Committee.Size() > 1 {
-						require.Contains(t, record.Term.Committee.Members, record.Successor.Leader)
+						require.Contains(t, record.Term.Committee.Members, record.Successors[0].Leader)
 					}
 				}
 			}
@@ -177,7 +176,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
 	require.Equal(t, "a6ccf7c438980d3f0a2e41e784d0b6ad979f09f64eca02b507516858c801bf9b", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "49031dc6955b4b589a44564ad7316cf1411ee930104c530f0d0c0dc74b8a6516", d.State.Assignment.Hash().String())
+	require.Equal(t, "eb7e080e514481a25caabda9df0c741db4f926dbd7b340484619838652f009b6", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

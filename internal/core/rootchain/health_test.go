@@ -124,7 +124,7 @@ func (d *driver) commitCredits(sentCount, appliedCount protocol.Position, silent
 	}
 	body := new(protocol.RootBody)
 	for _, header := range headers {
-		header.Closing = d.State.Shards[header.Shard].Successor != nil
+		header.Closing = d.State.Shards[header.Shard].IsHandoverDue
 		body.Headers = append(body.Headers, d.Certify(header))
 	}
 	require.Len(d.t, d.commit(body).Block.Body.Headers, len(headers))

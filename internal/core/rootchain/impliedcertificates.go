@@ -36,11 +36,10 @@ func SelectSignedItems(body protocol.RootBody) *protocol.RootBody {
 }
 
 // checkHeaderSigners requires a sample block's own certificate, whose signers are evidence.
-func checkHeaderSigners(s *State, record *ShardRecord, certified *protocol.CertifiedHeader) error {
-	if !certified.HasCertificate() && !s.Parameters.IsSample(record.Head, &certified.Header) {
+func checkHeaderSigners(s *State, head *protocol.ShardHeader, committee *protocol.Committee, certified *protocol.CertifiedHeader) error {
+	if !certified.HasCertificate() && !s.Parameters.IsSample(head, &certified.Header) {
 		return nil
 	}
-	committee := record.Term.Committee
 	return committee.CheckSigners(certified.Certificate.Signers, protocol.ShardQuorum(committee.Size()))
 }
 

@@ -113,7 +113,7 @@ func TestProofEndsTheOffendersTermAtOnce(t *testing.T) {
 	for _, proof := range []rootchain.Action{signer.newForgery(9, true), signer.newShardConflict(false)} {
 		c := newOffenderChain()
 		for c.State.Shards[0].Term.Leader != offenderID {
-			c.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{c.SignTimeout(0)}})
+			c.TakeOver(0)
 			require.Less(t, c.State.Height, protocol.RootHeight(100))
 		}
 		require.NoError(t, c.submitAction(proof))

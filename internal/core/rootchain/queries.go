@@ -3,6 +3,7 @@ package rootchain
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/protocol"
 )
@@ -41,6 +42,12 @@ func (s *State) GetSlotMap() *protocol.SlotMap { return &s.Slots }
 
 // GetShardRate returns the rate of the transfers that shard committed in the previous load window.
 func (s *State) GetShardRate(shard protocol.ShardID) Rate { return s.Shards[shard].traffic.rate }
+
+// IsLoaded reports whether shard had at least transferCount transfers for each BlockInterval of the previous load window,
+// and is not throttled.
+func (s *State) IsLoaded(shard protocol.ShardID, transferCount int) bool {
+	return time.Duration(s.GetShardRate(shard)/RateScale)*s.Parameters.BlockInterval >= time.Duration(transferCount)*time.Second && !s.IsThrottled(shard)
+}
 
 // ListHotSlots returns the slots of shard that its latest headers report, the highest rate first.
 func (s *State) ListHotSlots(shard protocol.ShardID) (slots []HotSlot) {

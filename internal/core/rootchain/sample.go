@@ -82,14 +82,15 @@ func applyReport(t *transition, report *protocol.VoteReport) error {
 	return nil
 }
 
-// recordDelays ignores a leader whose term had a forced end, so a liar must serve a term for each lie. A low quorum
+// recordDelays ignores a leader whose term has failed, so a liar must serve a term for each lie. A low quorum
 // capacity shortens the epoch at once, and cannot be retracted, so it needs a leader that has already served.
 func recordDelays(s *State, record *ShardRecord, sample *Sample, delays []uint16) {
-	isCurrent, isStandby := sample.Block.Term == record.Term.Number, slices.Contains(record.Standbys, sample.Leader)
-	if isCurrent || isStandby {
+	index := sample.Block.Term.GetIndex()
+	isCurrent, isCompleted := index == record.Term.GetIndex(), index == record.completedTerm
+	if isCurrent || isCompleted {
 		record.evidence.AddDelays(sample.Leader, sample.Committee.Members, delays)
 	}
-	if isCurrent && hasServedMinimumTerm(s, record) || isStandby {
+	if isCurrent && hasServedMinimumTerm(s, record) || isCompleted {
 		record.capacity.addReport(sample.Leader, delays)
 	}
 }

@@ -100,27 +100,17 @@ func TestUnfairScoreDistanceAndOmissionCostNoTrust(t *testing.T) {
 }
 
 func TestUnfairScoreTimeoutsCostOnlyTheLeadersWorkShare(t *testing.T) {
-	timeOutLeader := func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()...))) }
 	for _, test := range []struct {
 		name          string
 		injectFault   func(*driver)
 		hasTermFailed bool
 	}{
-		{"silent leader", timeOutLeader, true},
-		{"resignation", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader))) }, true},
-		{"leader signs the timeout", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0))) }, true},
-		{"no quorum online", func(d *driver) {
-			d.commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()[:protocol.TimeoutQuorum(20)]...)))
-		}, true},
-		{"votes below a timeout quorum", func(d *driver) {
-			d.requireRefused(newTimeoutBody(d.SignTimeout(0, d.listFollowers()[:protocol.TimeoutQuorum(20)-1]...)), "9 timeout votes")
-		}, false},
-		{"slow leader", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0))) }, false},
+		{"takeover", (*driver).takeOver, true},
 		{"root stalls before the reports", func(d *driver) { d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{}) }, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			d := newDriver(t, newNetwork(40, 2))
-			d.runUntil(func() bool { return d.State.Shards[0].Term.OpenHeight > 0 && len(d.State.Shards[0].Samples) > 0 })
+			d.runUntil(func() bool { return d.State.Shards[0].Term.GetIndex() > 1 && len(d.State.Shards[0].Samples) > 0 })
 			var expected []protocol.ValidatorID
 			if test.hasTermFailed {
 				expected = append(expected, d.State.Shards[0].Term.Leader)
@@ -134,11 +124,11 @@ func TestUnfairScoreTimeoutsCostOnlyTheLeadersWorkShare(t *testing.T) {
 
 func TestUnfairScoreConsecutiveTimeoutsCostOnlyThoseLeadersWorkShare(t *testing.T) {
 	d := newDriver(t, newNetwork(40, 2))
-	d.runUntil(func() bool { return d.State.Shards[0].Term.OpenHeight > 0 && len(d.State.Shards[0].Samples) > 0 })
+	d.runUntil(func() bool { return d.State.Shards[0].Term.GetIndex() > 1 && len(d.State.Shards[0].Samples) > 0 })
 	var leaders []protocol.ValidatorID
 	for range 2 {
 		leaders = append(leaders, d.State.Shards[0].Term.Leader)
-		d.commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()...)))
+		d.takeOver()
 	}
 	d.runEpochs(1)
 	require.ElementsMatch(t, leaders, d.listUnderperformers())
@@ -151,8 +141,12 @@ func TestUnfairScoreDisconnectedCommitteeLosesOnlyItsLeadersWorkShare(t *testing
 	d.runEpochs(2)
 	clear(d.isDisconnected)
 	d.runEpochs(1)
-	require.NotEmpty(t, d.State.ListExcluded())
-	require.ElementsMatch(t, d.State.ListExcluded(), d.listUnderperformers())
+	var leaders []protocol.ValidatorID
+	for _, update := range d.Updates {
+		leaders = append(leaders, update.State.Shards[0].Term.Leader)
+	}
+	require.NotEmpty(t, d.listUnderperformers())
+	require.Subset(t, leaders, d.listUnderperformers())
 }
 
 func TestS15AbsenteesKeepShardSeatsAndAtMostTenPercentLoseTheRoot(t *testing.T) {
@@ -180,7 +174,7 @@ func TestL2LeaderThatFailsEarlyMeasuresNobody(t *testing.T) {
 		d := newDriver(t, rootchaintest.NewNetwork(1, 5, protocol.DefaultParameters(5, 1, time.Minute)))
 		d.runUntilSample()
 		sample := &d.State.Shards[0].Samples[0]
-		bodies := []*protocol.RootBody{newReportBody(d.SignReport(sample, []uint16{90, 90, 90, 90, 90}, 4)), newTimeoutBody(d.SignTimeout(0))}
+		bodies := []*protocol.RootBody{newReportBody(d.SignReport(sample, []uint16{90, 90, 90, 90, 90}, 4)), newHeaderBody(d.Certify(d.NewTakeoverHeader(0)))}
 		if isReportLate {
 			slices.Reverse(bodies)
 		}

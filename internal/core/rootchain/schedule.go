@@ -3,19 +3,15 @@ package rootchain
 import (
 	"time"
 
-	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
 // Schedule holds the rules of the root chain that affect only performance. Every method is a pure function
 // that does not modify s. Package schedule implements it.
 type Schedule interface {
-	// DrawSuccessor returns the member of the shard's committee in s.Assignment that should lead after the current
-	// term. attempt counts the earlier draws whose member has not answered. The member has at least minCapacity, if any
-	// candidate besides the current leader does.
-	DrawSuccessor(s *State, shard protocol.ShardID, attempt int, minCapacity reputation.Capacity) protocol.ValidatorID
-	// DrawReplacement returns the member of that committee that leads after a forced end. It favors live members.
-	DrawReplacement(s *State, shard protocol.ShardID, isLive func(protocol.ValidatorID) bool) protocol.ValidatorID
+	// OrderLeaders returns the members of the shard's committee in s.Assignment that may lead, in the order in which
+	// they follow previous. The result is not empty.
+	OrderLeaders(s *State, shard protocol.ShardID, previous *Term) []protocol.ValidatorID
 	// DrawRootLeaders returns Assignment.RootLeaders for next.
 	DrawRootLeaders(s *State, next *Assignment) []protocol.ValidatorID
 	// DrawRootRelays returns Assignment.RootRelays for next.

@@ -18,12 +18,15 @@ type ShardRecord struct {
 	Head         *protocol.ShardHeader
 	HeadHash     protocol.Hash
 	ProgressTime protocol.Timestamp // Of the root block that recorded Head.
-	Term         Term
-	Nominee      *Nominee                // Drawn to lead next, but not yet known to be live.
-	Successor    *Term                   // Announced, and becomes Term when a closing block is recorded.
-	FailedTerms  int                     // Consecutive terms that ended without a block.
-	Checkpoints  []*protocol.ShardHeader // Newest last.
-	Samples      []Sample                // Those that still accept reports, oldest first.
+	// Term is that of Head, or the next one after a closing block or a forced end. The committee may be further.
+	Term Term
+	// Successors are the next SuccessorCount terms, in order.
+	Successors []Term
+	// IsHandoverDue tells the leader of Term to propose a closing block.
+	IsHandoverDue bool
+	FailedTerms   int                     // Consecutive terms that the root has ended without a block.
+	Checkpoints   []*protocol.ShardHeader // Newest last.
+	Samples       []Sample                // Those that still accept reports, oldest first.
 	// Ready holds the seats of the next epoch's committee that stay or have reported that they are ready.
 	Ready protocol.Bitmap
 	// Absent holds the members whose votes the latest closed sample lacks.
@@ -31,13 +34,10 @@ type ShardRecord struct {
 	// unready holds the members that took their seats without reporting readiness, and have voted in no sample since.
 	// Absent lacks them until a sample of their committee closes, which can take longer than a short epoch.
 	unready []protocol.ValidatorID
-	// Standbys holds the latest leaders that served a full TermDuration and have not failed since, newest last.
-	Standbys []protocol.ValidatorID
 
-	progressed, termStarted, successorAnnounced instant
-	// drawnTermStarted excludes the terms of standbys. They only complete the TermDuration of a failed term, or a
-	// leader could serve nearly all of its own and then resign in favor of a colluder.
-	drawnTermStarted instant
+	progressed, termStarted instant
+	progressHeight          protocol.RootHeight // Of the later of those two.
+	completedTerm           protocol.TermIndex  // The latest with a closing block.
 
 	outboxes outboxHistory
 	inbox    inboxRecord
@@ -68,17 +68,6 @@ func findRecord(s *State, shard protocol.ShardID) (*ShardRecord, error) {
 	return s.Shards[shard], nil
 }
 
-// FindTerm returns Term or Successor, whichever has number.
-func (r *ShardRecord) FindTerm(number protocol.TermNumber) (*Term, bool) {
-	switch {
-	case number == r.Term.Number:
-		return &r.Term, true
-	case r.Successor != nil && number == r.Successor.Number:
-		return r.Successor, true
-	}
-	return nil, false
-}
-
 // applyHeader makes certified the head of its shard (S3).
 func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	s, signers := t.state, certified.Certificate.Signers
@@ -87,8 +76,9 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	}
 	header, record := &certified.Header, t.editRecord(certified.Header.Shard)
 	parent := record.Head
+	followHeader(s, record, header.Term)
 	record.Head, record.HeadHash = header, header.Hash()
-	record.ProgressTime, record.progressed, record.FailedTerms = s.Timestamp, s.now, 0
+	record.ProgressTime, record.progressed, record.progressHeight, record.FailedTerms = s.Timestamp, s.now, s.Height, 0
 	record.outboxes.add(newOutboxRecord(header))
 	recordTreasuryFlow(s, record, parent)
 	record.traffic.addHeader(header)
@@ -100,9 +90,7 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 		openSample(s, record, signers)
 	}
 	if header.Closing {
-		record.evidence.AddCounts(record.Term.Leader, reputation.Counts{LedTerms: 1})
-		record.startTerm(*record.Successor, s.now)
-		record.drawnTermStarted = s.now
+		completeTerm(s, record)
 	}
 	return nil
 }
@@ -113,18 +101,19 @@ func checkHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	if err != nil {
 		return err
 	}
-	head, term := record.Head, &record.Term
+	head := record.Head
+	term, isOpen := record.FindTerm(header.Term)
 	switch {
 	case header.Network != t.state.Network:
 		return fmt.Errorf("%w: %s, expected %s", protocol.ErrWrongNetwork, header.Network, t.state.Network)
-	case header.Term != term.Number || header.Epoch != term.Epoch:
-		return fmt.Errorf("term %d of epoch %d, expected term %d of epoch %d", header.Term, header.Epoch, term.Number, term.Epoch)
+	case !isOpen || header.Epoch != term.Epoch:
+		return fmt.Errorf("term number %d of epoch %d is neither published nor at least %d", header.Term, header.Epoch, record.Term.Number)
 	case header.Height != head.Height+1 || header.Parent != record.HeadHash:
 		return fmt.Errorf("parent %s does not extend head %s at height %d", header.Parent, record.HeadHash, head.Height)
 	case header.Height > t.parent.GetHead(header.Shard).Height+MaxHeadersPerShard:
 		return fmt.Errorf("more than %d headers of one shard in a root block", MaxHeadersPerShard)
-	case header.Closing && record.Successor == nil:
-		return errors.New("closing block before a successor term is announced")
+	case header.Closing && !record.MustClose(term.GetIndex()):
+		return errors.New("closing block before the handover of its term is due")
 	case header.PayloadSize > protocol.MaxPayloadSize:
 		return fmt.Errorf("payload size %d exceeds %d", header.PayloadSize, protocol.MaxPayloadSize)
 	case header.TransferCount > protocol.MaxBlockPayments:
@@ -133,8 +122,8 @@ func checkHeader(t *transition, certified *protocol.CertifiedHeader) error {
 		return fmt.Errorf("cumulative fees decrease from %d to %d", head.Fees, header.Fees)
 	}
 	return errors.Join(
-		checkHeaderSigners(t.state, record, certified),
-		checkRootPosition(t.parent, record, header),
+		checkHeaderSigners(t.state, head, term.Committee, certified),
+		checkRootPosition(t.parent, head, term, header),
 		checkStreams(t.parent, head, header),
 		checkSlotVersion(t.parent, head, header),
 		checkHeaderRules(t.parent, header),
@@ -162,12 +151,15 @@ func (p rootPosition) isAtOrBefore(other rootPosition) bool {
 }
 
 // checkRootPosition checks the root block against which header was executed (S1).
-func checkRootPosition(parent *State, record *ShardRecord, header *protocol.ShardHeader) error {
+func checkRootPosition(parent *State, head *protocol.ShardHeader, term *Term, header *protocol.ShardHeader) error {
 	position := rootPosition{header.RootHeight, header.Timestamp}
-	lower := rootPosition{max(record.Head.RootHeight, record.Term.OpenHeight), max(record.Head.Timestamp, record.Term.OpenTime)}
+	lower := rootPosition{max(head.RootHeight, term.OpenHeight), max(head.Timestamp, term.OpenTime)}
 	upper := rootPosition{parent.Height, parent.Timestamp}
 	if !lower.isAtOrBefore(position) || !position.isAtOrBefore(upper) {
 		return fmt.Errorf("root height and timestamp %v are outside the range from %v to %v", position, lower, upper)
+	}
+	if header.RootHeight < term.GetStartHeight() {
+		return fmt.Errorf("root height %d precedes the start of its attempt at %d", header.RootHeight, term.GetStartHeight())
 	}
 	return nil
 }

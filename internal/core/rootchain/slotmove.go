@@ -89,8 +89,8 @@ func isFreezeTimely(s *State, move *protocol.SlotMove) bool {
 // Over half of a term remains, so the result is sometimes true for any two shards at once.
 func hasStableLeader(s *State, record *ShardRecord) bool {
 	duration := s.Parameters.TermDuration
-	return record.Nominee == nil && record.Successor == nil &&
-		s.getElapsed(record.termStarted) >= min(duration/8, s.Parameters.LeaderTimeout) && s.getElapsed(record.drawnTermStarted) <= duration*3/4
+	return !record.IsHandoverDue &&
+		s.getElapsed(record.termStarted) >= min(duration/8, s.Parameters.LeaderTimeout) && s.getElapsed(record.termStarted) <= duration*3/4
 }
 
 func freezeSlots(s *State, move *protocol.SlotMove) {

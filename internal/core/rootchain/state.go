@@ -69,7 +69,6 @@ type State struct {
 	seedSignature     crypto.BLSSignature // The latest seed.
 	lastView          protocol.View       // 0 at the start of an epoch.
 	assignmentHashes  []AssignmentHash
-	exclusions        []exclusion       // Oldest first.
 	recentHeads       []*headSnapshot   // Of the blocks up to Height.
 	halts             []halt            // Oldest first.
 	recentCommittees  []recentCommittee // Oldest first.
@@ -128,7 +127,9 @@ func NewGenesisState(genesis *protocol.Genesis, schedule Schedule) *State {
 	}
 	openEpoch(s, first)
 	for _, record := range s.Shards {
-		record.startTerm(planTerm(s, record, s.schedule.DrawSuccessor(s, record.Head.Shard, 0, 0)), s.now)
+		publishSuccessors(s, record, keepTerm)
+		record.startNextTerm(s)
+		publishSuccessors(s, record, keepTerm)
 	}
 	s.BlockHash = s.Hash()
 	return s

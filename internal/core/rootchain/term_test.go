@@ -1,7 +1,6 @@
 package rootchain_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -18,128 +17,102 @@ func TestS3SuccessorFollowsTheClosingBlockInOneRootBlock(t *testing.T) {
 	require.NotEqual(t, term.Leader, successor.Leader)
 	closing := d.newNextHeader(0)
 	closing.Closing = true
-	closing.RootHeight, closing.Timestamp = d.State.GetHead(0).RootHeight, d.State.GetHead(0).Timestamp
 
-	early := d.newNextHeader(0)
-	early.Term = successor.Number
-	d.requireRefused(newHeaderBody(d.Certify(early)), "expected term 1")
 	late := d.NewHeader(closing)
 	late.Term = term.Number
-	d.requireRefused(newHeaderBody(d.Certify(closing), d.Certify(late)), "expected term 2")
-	unopened := d.NewHeader(closing)
-	unopened.RootHeight, unopened.Timestamp = closing.RootHeight, closing.Timestamp
-	d.requireRefused(newHeaderBody(d.Certify(closing), d.Certify(unopened)), "root height")
+	d.requireRefused(newHeaderBody(d.Certify(closing), d.Certify(late)), "neither published nor")
+	early := d.NewHeader(closing)
+	early.Closing = true
+	d.requireRefused(newHeaderBody(d.Certify(closing), d.Certify(early)), "before the handover")
 
 	first := d.NewHeader(closing)
 	d.commit(newHeaderBody(d.Certify(first), d.Certify(closing)))
 	require.Equal(t, first, d.State.GetHead(0))
 	require.Equal(t, *successor, d.State.Shards[0].Term)
-	require.Nil(t, d.State.Shards[0].Successor)
+	require.False(t, d.State.Shards[0].IsHandoverDue)
 }
 
-func TestS3ForcedEndInvalidatesBothTerms(t *testing.T) {
+func TestS3TakeoverKeepsCertifiedBlocksAndEndsEveryEarlierTerm(t *testing.T) {
+	d := newDriver(t, newNetwork(20, 1))
+	d.takeOver()
+	record := d.State.Shards[0]
+	kept := d.newNextHeader(0)
+	first, dropped, skipped := d.NewHeader(kept), d.NewHeader(kept), d.NewHeader(kept)
+	first.Term, skipped.Term = record.Successors[1].NewAttempt(d.State.Height).Number, record.Successors[0].Number
+	lowerAttempt := d.NewHeader(first)
+	lowerAttempt.Term--
+	obsolete := []*protocol.CertifiedHeader{d.Certify(dropped), d.Certify(skipped), d.Certify(lowerAttempt)}
+
+	d.commit(newHeaderBody(obsolete[0], d.Certify(first), d.Certify(kept)))
+	require.Equal(t, first, d.State.GetHead(0), "of two blocks at one height, that of the later term is preferred")
+	require.Equal(t, record.Successors[2:], d.State.Shards[0].Successors[:rootchain.SuccessorCount-2])
+	for _, certified := range obsolete {
+		certified.Header.Height, certified.Header.Parent = first.Height+1, first.Hash()
+		require.Empty(t, d.State.Filter(newHeaderBody(certified)))
+		d.requireRefused(newHeaderBody(certified), "neither published nor")
+	}
+	counts := d.State.CountTerms(record.Term.Committee)
+	for seat, id := range record.Term.Committee.Members {
+		require.Equal(t, id == record.Term.Leader || id == record.Successors[0].Leader, counts[seat].FailedTerms == 1, "validator %d", id)
+	}
+}
+
+func TestS3ForcedEndInvalidatesEveryPublishedTerm(t *testing.T) {
 	d := newDriver(t, newNetwork(8, 1))
-	successor, term := d.runUntilSuccessor(), d.State.Shards[0].Term
+	d.runUntilSuccessor()
+	record := d.State.Shards[0]
 	closing := d.newNextHeader(0)
 	closing.Closing = true
 	delayed := newHeaderBody(d.Certify(closing), d.Certify(d.NewHeader(closing)))
-	parameters := d.State.Parameters
-	d.Advance(2 * parameters.LeaderTimeout)
-	d.finishRun(parameters.RootInterval)
-	require.Equal(t, delayed, d.State.Filter(delayed))
-
-	d.Advance(parameters.RootInterval)
-	require.Equal(t, successor.Number+1, d.State.Shards[0].Term.Number)
-	require.NotEqual(t, term.Leader, d.State.Shards[0].Term.Leader)
+	for d.State.Shards[0].Term.Number == record.Term.Number {
+		require.Equal(t, delayed, d.State.Filter(delayed))
+		d.commit(&protocol.RootBody{})
+	}
+	require.Greater(t, d.State.Shards[0].Term.Number, record.Successors[rootchain.SuccessorCount-1].Number)
 	require.Empty(t, d.State.Filter(delayed))
 	require.ErrorIs(t, d.State.VerifySignatures(d.BLS, delayed), rootchain.ErrUnknownCommittee)
-	d.requireRefused(delayed, "expected term 3")
+	d.requireRefused(delayed, "neither published nor")
 }
 
-func TestTimeoutNeedsAQuorumOrTheLeader(t *testing.T) {
+func TestTakeoverByTheLastSuccessorPublishesTheNextOnes(t *testing.T) {
 	d := newDriver(t, newNetwork(20, 1))
-	quorum := protocol.TimeoutQuorum(20)
-	partial := newTimeoutBody(d.SignTimeout(0, d.listFollowers()[:quorum-1]...))
-	require.NoError(t, d.State.VerifySignatures(d.BLS, partial))
-	require.Equal(t, partial, d.State.Filter(partial))
-	d.requireRefused(partial, "9 timeout votes")
-	unverifiable := d.SignTimeout(0)
-	unverifiable.Term++
-	d.requireRefused(newTimeoutBody(d.SignTimeout(0), unverifiable), "term 2 of shard 0 is not open")
-
-	signers := d.listFollowers()[:quorum]
-	d.commit(newTimeoutBody(d.SignTimeout(0, signers...)))
-	require.Contains(t, signers, d.State.Shards[0].Term.Leader)
-	d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader)))
-	require.Equal(t, protocol.TermNumber(3), d.State.Shards[0].Term.Number)
-	require.Equal(t, 2, d.State.Shards[0].FailedTerms)
-	d.CommitHeaders(d.newNextHeader(0))
-	require.Zero(t, d.State.Shards[0].FailedTerms)
+	header, last := d.newNextHeader(0), d.State.Shards[0].Successors[rootchain.SuccessorCount-1]
+	header.Term = last.Number
+	d.commit(newHeaderBody(d.Certify(header)))
+	require.Equal(t, last, d.State.Shards[0].Term)
+	require.Len(t, d.State.Shards[0].Successors, rootchain.SuccessorCount)
 }
 
-func TestL4TimeoutVotesExpire(t *testing.T) {
-	d := newDriver(t, newNetwork(20, 1))
-	votes := newTimeoutBody(d.SignTimeout(0))
-	d.runFor(d.State.Parameters.LeaderTimeout)
-	require.Empty(t, d.State.Filter(votes))
-	d.requireRefused(votes, "is not open")
-}
-
-func TestL4DeadNomineeIsNeverAnnounced(t *testing.T) {
-	d := newDriver(t, newNetwork(20, 1))
-	d.runUntil(func() bool { return d.State.Shards[0].Nominee != nil })
-	term, nominee := d.State.Shards[0].Term, d.State.Shards[0].Nominee.ID
-	d.IsDown[nominee] = true
-	require.NotEqual(t, nominee, d.runUntilSuccessor().Leader)
-	require.Equal(t, term, d.State.Shards[0].Term)
-	require.Empty(t, d.State.ListExcluded())
-}
-
-func TestL3SlowLeaderHandsOverWithoutAnExclusion(t *testing.T) {
-	d := newDriver(t, newNetwork(20, 1))
-	d.commit(newTimeoutBody(d.SignTimeout(0)))
-	d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0)))
-	d.runFor(2 * d.State.Parameters.RootInterval)
-	require.True(t, d.State.GetHead(0).Closing)
-	require.Empty(t, d.State.ListExcluded())
-}
-
-func TestL4ResignationsReachHalfOfTheSeatsBeforeAnyRepeats(t *testing.T) {
-	d := newDriver(t, newNetwork(20, 1))
+func TestL2EachCandidateLeadsOnceBeforeAnyRepeats(t *testing.T) {
+	d := newDriver(t, rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, time.Hour)))
 	var leaders []protocol.ValidatorID
-	for range 60 {
-		d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader)))
-		leader := d.State.Shards[0].Term.Leader
-		require.NotContains(t, leaders[max(len(leaders)-10, 0):], leader)
-		leaders = append(leaders, leader)
+	for range 20 {
+		term := d.State.Shards[0].Term
+		leaders = append(leaders, term.Leader)
+		d.runUntil(func() bool { return d.State.Shards[0].Term.GetIndex() > term.GetIndex() })
 	}
+	require.ElementsMatch(t, d.State.Assignment.Shards[0].Members, leaders)
 }
 
-func TestL4ExclusionDoublesOnRepeats(t *testing.T) {
-	network := newNetwork(1, 1)
-	network.Genesis.Parameters.RootTimeout, network.Genesis.Parameters.LeaderTimeout = time.Hour, 24*time.Hour
-	d := newDriver(t, network)
-	d.commit(newTimeoutBody(d.SignTimeout(0)))
-	for _, expected := range []time.Duration{15 * time.Minute, 30 * time.Minute, time.Hour} {
-		start := d.commit(newTimeoutBody(d.SignTimeout(0))).State.Timestamp
-		for len(d.State.ListExcluded()) > 0 {
-			d.CommitAt(d.State.Timestamp.Add(time.Minute), &protocol.RootBody{})
-		}
-		require.Equal(t, expected, d.State.Timestamp.Sub(start))
-	}
+func TestL4AbsentSuccessorIsWithdrawn(t *testing.T) {
+	d := newDriver(t, rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, time.Hour)))
+	successors := d.State.Shards[0].Successors
+	d.IsDown[successors[0].Leader] = true
+	withdrawn := newHeaderBody(d.Certify(d.NewTakeoverHeader(0)))
+	withdrawn.Headers[0].Header.Height = 1 << 20
+	require.Equal(t, successors[1], *d.runUntilSuccessor())
+	require.Empty(t, d.State.Filter(withdrawn))
 }
 
-func TestColludersThatSignFirstDoNotKeepTheLeadership(t *testing.T) {
-	d := newDriver(t, newNetwork(100, 1))
-	signers := d.State.Assignment.Shards[0].Members[:protocol.TimeoutQuorum(100)]
-	otherLeaderCount := 0
-	for range 40 {
-		d.commit(newTimeoutBody(d.SignTimeout(0, signers...)))
-		if int(d.State.Shards[0].Term.Leader) >= len(signers) {
-			otherLeaderCount++
-		}
+// The successor may already have built on the closing block.
+func TestLostAtTheBoundaryDueSuccessorOutlastsTheEpoch(t *testing.T) {
+	d := newDriver(t, newNetwork(20, 1))
+	d.runFor(time.Second)
+	successor := d.runUntilSuccessor()
+	for epoch := d.State.Epoch; d.State.Epoch == epoch; {
+		d.commit(newHeaderBody(d.Certify(d.newNextHeader(0))))
+		require.Equal(t, successor, d.State.Shards[0].GetNewestTerm())
 	}
-	require.Greater(t, otherLeaderCount, 3, "the expectation is 54% of every second term")
 }
 
 func TestProgressDeadlineBacksOff(t *testing.T) {
@@ -157,10 +130,10 @@ func TestOneRootLeaderCannotEndATerm(t *testing.T) {
 	network.Genesis.Parameters.RootTimeout = time.Hour
 	d := newDriver(t, network)
 	for range protocol.RootRunLength + 1 {
-		require.Equal(t, protocol.TermNumber(1), d.State.Shards[0].Term.Number)
+		require.EqualValues(t, 1, d.State.Shards[0].Term.GetIndex())
 		d.CommitAt(d.State.Timestamp.Add(time.Minute), &protocol.RootBody{})
 	}
-	require.Equal(t, protocol.TermNumber(2), d.State.Shards[0].Term.Number)
+	require.Greater(t, d.State.Shards[0].Term.GetIndex(), protocol.TermIndex(1))
 }
 
 func TestRootStallExpiresNothing(t *testing.T) {
@@ -194,7 +167,9 @@ func TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay(t *testing.T) {
 	for _, update := range d.Updates[detectionHeight:] {
 		state := update.State
 		for _, record := range state.Shards {
-			require.True(t, record.Term.OpenHeight < detectionHeight || record.Term.Leader >= excludedCount)
+			for _, term := range append([]rootchain.Term{record.Term}, record.Successors...) {
+				require.True(t, term.OpenHeight < detectionHeight || term.Leader >= excludedCount)
+			}
 		}
 		if update.Block.Header.Kind == protocol.RootClosing {
 			require.Subset(t, state.Assignment.Root.Members[excludedCount:], state.Assignment.RootLeaders)
@@ -202,8 +177,6 @@ func TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay(t *testing.T) {
 	}
 }
 
-// The term duration and the progress deadline apply only while no successor is announced, and the
-// progress deadline only after two runs of root leaders.
 func TestRootStallEndsNoTermWithoutSuccessor(t *testing.T) {
 	d := newDriver(t, newNetwork(8, 2))
 	d.runUntil(func() bool { return d.State.GetHead(0).Height == 1 })
@@ -211,53 +184,15 @@ func TestRootStallEndsNoTermWithoutSuccessor(t *testing.T) {
 	d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{})
 	d.Advance(2*d.State.Parameters.RootTimeout + d.State.Parameters.RootInterval)
 	require.Equal(t, term, d.State.Shards[0].Term)
-	require.Nil(t, d.State.Shards[0].Successor)
-}
-
-func TestL4FailedTermReturnsToTheNewestLiveStandby(t *testing.T) {
-	d := newDriver(t, rootchaintest.NewNetwork(1, 40, protocol.DefaultParameters(40, 1, time.Hour)))
-	d.runUntil(func() bool { return len(d.State.Shards[0].Standbys) == 3 })
-	standbys := d.State.Shards[0].Standbys
-	d.runUntil(func() bool { return d.State.Shards[0].Term.Leader != standbys[2] })
-	require.NotContains(t, standbys, d.State.Shards[0].Term.Leader)
-	for _, expected := range []protocol.ValidatorID{standbys[1], standbys[0]} {
-		signers := slices.DeleteFunc(d.listFollowers(), func(id protocol.ValidatorID) bool { return id == standbys[2] })
-		d.commit(newTimeoutBody(d.SignTimeout(0, signers...)))
-		require.Equal(t, expected, d.State.Shards[0].Term.Leader)
-	}
-	require.NotContains(t, d.State.Shards[0].Standbys, standbys[1], "its term has failed")
-	d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0)))
-	require.Equal(t, standbys[2:], d.State.Shards[0].Standbys, "a slow leader is no standby")
-}
-
-func TestL2StandbyOnlyCompletesTheFailedTerm(t *testing.T) {
-	d := newDriver(t, rootchaintest.NewNetwork(1, 40, protocol.DefaultParameters(40, 1, time.Hour)))
-	successor, duration := d.runUntilSuccessor(), d.State.Parameters.TermDuration
-	d.runUntil(func() bool { return d.State.Shards[0].Term.Number == successor.Number })
-	d.runFor(duration * 3 / 4)
-	d.commit(newTimeoutBody(d.SignTimeout(0, successor.Leader)))
-	term := d.State.Shards[0].Term
-	require.Contains(t, d.State.Shards[0].Standbys, term.Leader)
-	d.runUntil(func() bool { return d.State.Shards[0].Nominee != nil })
-	require.Equal(t, duration/2, d.State.Timestamp.Sub(term.OpenTime), "a standby gets the minimum term, and not a full one")
+	require.False(t, d.State.Shards[0].IsHandoverDue)
 }
 
 func TestL2ReshuffleLeavesAReplacementItsMinimumTerm(t *testing.T) {
 	d := newDriver(t, newNetwork(20, 1))
 	d.runFor(epochDuration - time.Second)
-	d.commit(newTimeoutBody(d.SignTimeout(0)))
-	term := d.State.Shards[0].Term
-	d.runUntil(func() bool { return d.State.Shards[0].Nominee != nil })
+	d.takeOver()
+	term, start := d.State.Shards[0].Term, d.State.Timestamp
+	d.runUntilSuccessor()
 	require.Equal(t, term.Epoch+1, d.State.Epoch)
-	require.GreaterOrEqual(t, d.State.Timestamp.Sub(term.OpenTime), d.State.Parameters.TermDuration/2)
-	require.Contains(t, d.State.Shards[0].Standbys, term.Leader)
-}
-
-func TestL3SlowDrawnLeaderIsReplacedByAStandbyAtOnce(t *testing.T) {
-	d := newDriver(t, rootchaintest.NewNetwork(1, 40, protocol.DefaultParameters(40, 1, time.Hour)))
-	successor, standby := d.runUntilSuccessor(), d.State.Shards[0].Term.Leader
-	d.runUntil(func() bool { return d.State.Shards[0].Term.Number == successor.Number })
-	d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0)))
-	require.Equal(t, standby, d.State.Shards[0].Term.Leader)
-	require.Empty(t, d.State.ListExcluded())
+	require.GreaterOrEqual(t, d.State.Timestamp.Sub(start), d.State.Parameters.TermDuration/2)
 }

@@ -26,9 +26,9 @@ func IsWithinPipeline(root *rootchain.State, shard protocol.ShardID, height prot
 	return height <= root.GetHead(shard).Height+protocol.MaxPipelineDepth
 }
 
-// IsAbandoned reports whether block is above the head and of an ended term, so it cannot become final (S3).
+// IsAbandoned reports whether block is above the head and of an ended term or attempt, so it cannot become final (S3).
 func IsAbandoned(record *rootchain.ShardRecord, block protocol.BlockReference) bool {
-	return block.Height > record.Head.Height && block.Term < record.Term.Number
+	return block.Height > record.Head.Height && record.IsEnded(block.Term)
 }
 
 // HasSameTermAndHeight reports whether a validator may sign at most one of two blocks of a shard.
@@ -61,8 +61,10 @@ func AuthenticateProposal(view *rootchain.State, block *protocol.ShardBlock, sig
 		return nil, fmt.Errorf("epoch is %d, expected %d", header.Epoch, term.Epoch)
 	case !IsWithinPipeline(view, header.Shard, header.Height):
 		return nil, fmt.Errorf("height is more than %d above the final head", protocol.MaxPipelineDepth)
-	case header.Closing != (record.GetNewestTerm() != term): // The root refuses an early closing block, even if it is certified.
-		return nil, fmt.Errorf("closing is %t, expected true exactly if a successor is announced", header.Closing)
+	case view.Height < term.GetStartHeight():
+		return nil, fmt.Errorf("root height %d precedes the start of its attempt at %d", view.Height, term.GetStartHeight())
+	case header.Closing != record.MustClose(term.GetIndex()): // The root refuses an early closing block, even if it is certified.
+		return nil, fmt.Errorf("closing is %t, expected true exactly if the handover is due", header.Closing)
 	}
 	checked, err := protocol.NewCheckedBlock(block)
 	if err != nil {
@@ -84,14 +86,11 @@ func (e *ForgeryError) Error() string {
 // canFollow reports whether the root can record the block after parent (S3). Certificates for any other block
 // would let a leader stall its shard while the members blame the root.
 func (p *Proposal) canFollow(parent *ledger.State) bool {
-	switch previous, record := parent.Header(), p.view.Shards[p.reference.Shard]; p.term.Number {
-	case previous.Term:
-		return !previous.Closing
-	case record.Term.Number:
-		return parent.HeaderHash() == record.HeadHash
-	default:
-		return previous.Closing && previous.Term == record.Term.Number
+	previous, record := parent.Header(), p.view.Shards[p.reference.Shard]
+	if previous.Term > p.term.Number || previous.Closing && previous.Term.GetIndex() == p.term.GetIndex() {
+		return false
 	}
+	return parent.HeaderHash() == record.HeadHash || previous.Height > record.Head.Height && !record.IsEnded(previous.Term)
 }
 
 // validateBlock checks the rules that execution does not: those that need the root state or a signature.

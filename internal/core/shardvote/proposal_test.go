@@ -11,16 +11,15 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func (f *fixture) announceSuccessor() *rootchain.Term {
-	for _, reason := range []protocol.TimeoutReason{protocol.TimeoutSlow, protocol.TimeoutHandover} {
-		f.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.SignTimeoutFor(reason, 0)}})
-	}
-	return f.State.Shards[0].Successor
+// startHandover returns the successor.
+func (f *fixture) startHandover() *rootchain.Term {
+	f.State.Shards[0].IsHandoverDue = true
+	return f.State.Shards[0].GetNewestTerm()
 }
 
 // proposeChild has the leader of term propose an empty block on parent.
 func (f *fixture) proposeChild(parent *ledger.State, term rootchain.Term) (*ledger.State, error) {
-	execution, _ := parent.Build(f.State, ledger.Draft{Term: term.Number, Closing: term.Number < f.State.Shards[0].GetNewestTerm().Number})
+	execution, _ := parent.Build(f.State, ledger.Draft{Term: term.Number, Closing: f.State.Shards[0].MustClose(term.GetIndex())})
 	signature := f.NewSigner(term.Leader).SignShardProposal(execution.Block.Header.Reference())
 	proposal, err := shardvote.AuthenticateProposal(f.State, execution.Block, signature)
 	if err != nil {
@@ -33,7 +32,7 @@ func TestS1ProposalNeedsTheLeaderOfAnOpenTerm(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.proposeChild(f.states[0], rootchain.Term{Number: f.getTerm().Number, Leader: f.getTerm().Leader ^ 1})
 	require.ErrorContains(t, err, "signature is not from leader")
-	_, err = f.proposeChild(f.states[0], rootchain.Term{Number: f.getTerm().Number + 1, Leader: f.getTerm().Leader})
+	_, err = f.proposeChild(f.states[0], rootchain.Term{Number: f.getTerm().Number - 1, Leader: f.getTerm().Leader})
 	require.ErrorContains(t, err, "is not open")
 	require.Empty(t, f.votes)
 }
@@ -49,7 +48,7 @@ func TestS6VotesStayWithinThePipeline(t *testing.T) {
 }
 
 // The root can record none of the refused blocks, and their certificates would make members blame it for the stall.
-func TestS1TermStartsOnlyWhereItsPredecessorEnds(t *testing.T) {
+func TestS1BlockFollowsOnlyAParentThatTheRootCanRecord(t *testing.T) {
 	f := newFixture(t)
 	requireVote := func(parent *ledger.State, term *rootchain.Term) *ledger.State {
 		state, err := f.proposeChild(parent, *term)
@@ -61,23 +60,21 @@ func TestS1TermStartsOnlyWhereItsPredecessorEnds(t *testing.T) {
 		require.ErrorContains(t, err, "cannot follow")
 	}
 	ordinary := requireVote(f.states[0], f.getTerm())
-	successor := f.announceSuccessor()
-	requireRefusal(f.states[0], successor)
-	requireRefusal(ordinary, successor)
+	successor := f.startHandover()
 	closing := requireVote(ordinary, f.getTerm())
 	requireRefusal(closing, f.getTerm())
 	requireRefusal(requireVote(closing, successor), f.getTerm())
 
 	f.endTerm()
 	requireRefusal(closing, f.getTerm())
-	requireVote(f.states[0], f.getTerm())
-	requireRefusal(closing, f.announceSuccessor())
+	requireRefusal(ordinary, &f.State.Shards[0].Successors[0])
+	requireVote(requireVote(f.states[0], f.getTerm()), &f.State.Shards[0].Successors[0])
 }
 
 func TestS1LateSampleVoteNeedsASeatValidSignaturesAndNoEarlierVote(t *testing.T) {
 	f := newFixture(t)
 	voteOnSample := func(block *protocol.ShardBlock, committee *protocol.Committee) {
-		f.voter.VoteOnFinalSample(&rootchain.ShardRecord{Samples: []rootchain.Sample{{Block: block.Header.Reference(), Committee: committee}}}, block)
+		f.voter.VoteOnFinalSample(&rootchain.ShardRecord{Term: rootchain.Term{Number: f.getTerm().Number, OpenHeight: f.getTerm().OpenHeight, Committee: committee}, Samples: []rootchain.Sample{{Block: block.Header.Reference(), Committee: committee}}}, block)
 	}
 	valid := f.buildBlock(f.State, 0, ledger.Draft{}).Block
 	forged := *valid.Body.Transfers[0]

@@ -23,18 +23,14 @@ func (b *RestartBarrier) ObserveRoot(update *rootchain.Update) {
 // IsSynced reports whether the validator has caught up with the root chain.
 func (b *RestartBarrier) IsSynced() bool { return b.synced != nil }
 
-// IsFreshTerm reports whether the term was announced after this validator caught up.
-func (b *RestartBarrier) IsFreshTerm(shard protocol.ShardID, term protocol.TermNumber) bool {
-	return b.IsSynced() && term > b.synced.Shards[shard].GetNewestTerm().Number
+// IsFreshTerm reports whether the attempt of term started after this validator caught up. Each of its blocks then has a
+// RootHeight that no earlier process has seen.
+func (b *RestartBarrier) IsFreshTerm(term *rootchain.Term) bool {
+	return b.IsSynced() && term.GetStartHeight() > b.synced.Height
 }
 
-// CanExtendHead reports whether this validator may vote for the block that follows the head of record in its current term.
-func (b *RestartBarrier) CanExtendHead(record *rootchain.ShardRecord) bool {
-	return b.isFreshBlock(protocol.BlockReference{Shard: record.Head.Shard, Term: record.Term.Number, Height: record.Head.Height + 1})
-}
-
-// isFreshBlock reports whether no earlier process can have voted at the term and height of block. Every
+// IsFreshBlock reports whether no earlier process can have voted at height in the attempt of term. Every
 // vote is within MaxPipelineDepth of a head that the voter knew.
-func (b *RestartBarrier) isFreshBlock(block protocol.BlockReference) bool {
-	return b.IsFreshTerm(block.Shard, block.Term) || b.IsSynced() && !IsWithinPipeline(b.synced, block.Shard, block.Height)
+func (b *RestartBarrier) IsFreshBlock(shard protocol.ShardID, term *rootchain.Term, height protocol.Height) bool {
+	return b.IsFreshTerm(term) || b.IsSynced() && !IsWithinPipeline(b.synced, shard, height)
 }

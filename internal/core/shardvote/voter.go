@@ -1,7 +1,7 @@
 // Package shardvote owns every rule on which shard blocks a validator may propose and vote for.
 //
 // A member votes only for a block that its term's leader signed, and that the member has validated, executed
-// and stored durably (S1). It signs one block for each term and height, across restarts too (S6). The
+// and stored durably (S1). It signs one block for each term number and height, across restarts too (S6). The
 // package holds no timer and no performance rule.
 package shardvote
 
@@ -44,6 +44,7 @@ type Voter struct {
 
 	votes    []Vote                  // Those at or above the oldest height that can still be voted on.
 	proposed protocol.BlockReference // The latest.
+	timedOut protocol.TermIndex      // See EndTerm.
 }
 
 // NewVoter returns a Voter that passes each new vote to sendVote.
@@ -51,7 +52,7 @@ func NewVoter(signer *voting.Signer, barrier *RestartBarrier, executor Executor,
 	return &Voter{signer: signer, barrier: barrier, executor: executor, sendVote: sendVote}
 }
 
-// VoteOnProposal validates, executes and stores proposal, and then votes if CanVote. parent must be final or a
+// VoteOnProposal validates, executes and stores proposal, and then votes if it may. parent must be final or a
 // result of this Voter. The returned state is nil unless the block is durable.
 func (v *Voter) VoteOnProposal(parent *ledger.State, proposal *Proposal, store Store) (*ledger.State, error) {
 	if err := proposal.validateBlock(parent, v.executor); err != nil {
@@ -68,7 +69,7 @@ func (v *Voter) VoteOnProposal(parent *ledger.State, proposal *Proposal, store S
 // panics unless the term is fresh and block follows every earlier proposal, since that could be equivocation.
 func (v *Voter) SignProposal(term *rootchain.Term, block protocol.BlockReference) [64]byte {
 	isNewer := block.Term > v.proposed.Term || block.Term == v.proposed.Term && block.Height > v.proposed.Height
-	if !isNewer || term.Leader != v.signer.ID() || term.Number != block.Term || !v.barrier.IsFreshTerm(block.Shard, block.Term) {
+	if !isNewer || term.Leader != v.signer.ID() || term.Number != block.Term || !v.barrier.IsFreshTerm(term) {
 		panic(fmt.Sprintf("validator %d may not propose height %d in term %d", v.signer.ID(), block.Height, block.Term))
 	}
 	v.proposed = block
@@ -90,7 +91,12 @@ func (v *Voter) VoteOnFinalSample(record *rootchain.ShardRecord, block *protocol
 	if !isOpen {
 		return
 	}
-	if sample := &record.Samples[index]; v.CanVote(sample.Block, sample.Committee) && len(v.executor.VerifyTransfers(block.Body.Transfers)) == 0 {
+	sample := &record.Samples[index]
+	term, isOpen := record.FindTerm(sample.Block.Term)
+	if !isOpen { // Its start is no longer known.
+		term = &rootchain.Term{Committee: sample.Committee}
+	}
+	if v.canVote(sample.Block, term) && len(v.executor.VerifyTransfers(block.Body.Transfers)) == 0 {
 		v.castVote(sample.Block, sample.Leader)
 	}
 }
@@ -99,15 +105,19 @@ func (v *Voter) persistAndVote(block protocol.BlockReference, term *rootchain.Te
 	if !store.Stage(execution) {
 		return nil
 	}
-	if v.CanVote(block, term.Committee) {
+	if term.GetIndex() > v.timedOut && v.canVote(block, term) {
 		v.castVote(block, term.Leader)
 	}
 	return execution.State
 }
 
-// CanVote reports whether the validator has a seat in committee, and no vote at the term and height of block.
-func (v *Voter) CanVote(block protocol.BlockReference, committee *protocol.Committee) bool {
-	return committee.HasMember(v.signer.ID()) && v.barrier.isFreshBlock(block) &&
+// EndTerm takes a term with a timeout certificate. Later blocks of that term get no vote, so they cannot displace
+// those of its successor.
+func (v *Voter) EndTerm(index protocol.TermIndex) { v.timedOut = max(v.timedOut, index) }
+
+// canVote reports whether the validator has a seat in term, and no vote at the term number and height of block.
+func (v *Voter) canVote(block protocol.BlockReference, term *rootchain.Term) bool {
+	return term.Committee.HasMember(v.signer.ID()) && v.barrier.IsFreshBlock(block.Shard, term, block.Height) &&
 		!slices.ContainsFunc(v.votes, func(vote Vote) bool { return HasSameTermAndHeight(vote.Block, block) })
 }
 

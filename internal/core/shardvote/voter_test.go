@@ -1,6 +1,7 @@
 package shardvote_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// fixture holds the Voter of the leader of shard 0, in a term that was announced after it caught up.
+// fixture holds the Voter of the leader of shard 0, in a term that was published after it caught up.
 type fixture struct {
 	*rootchaintest.Chain
 	states  []*ledger.State
@@ -57,8 +58,20 @@ func (f *fixture) restartValidator() {
 	f.barrier.ObserveRoot(f.Commit(&protocol.RootBody{}))
 }
 
+// endTerm stands in for the root's deadline, and gives the same leader the new term.
 func (f *fixture) endTerm() {
-	f.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.SignTimeout(0)}})
+	f.Commit(&protocol.RootBody{})
+	record := *f.State.Shards[0]
+	record.IsHandoverDue, record.Successors = false, slices.Clone(record.Successors)
+	republish := func(term *rootchain.Term) {
+		term.Number += protocol.NewTermNumber(rootchain.SuccessorCount+1, 0)
+		term.OpenHeight = f.State.Height
+	}
+	republish(&record.Term)
+	for index := range record.Successors {
+		republish(&record.Successors[index])
+	}
+	f.State.Shards[0] = &record
 }
 
 // buildBlock returns the first block of shard, with a payment to the other shard.
@@ -129,6 +142,36 @@ func TestS6OneVoteForEachTermAndHeight(t *testing.T) {
 		require.NoError(t, f.proposeBlock(f.buildBlock(f.State, 0, ledger.Draft{})))
 		require.Len(t, f.votes, 1)
 	}
+}
+
+// No root block is needed for that, so a committee whose members have all restarted does not wait for a deadline.
+func TestS6RestartedMemberVotesOnlyInAnAttemptThatStartsAfterItCaughtUp(t *testing.T) {
+	f := newFixture(t)
+	f.restartValidator()
+	syncedHeight := f.State.Height
+	f.Commit(&protocol.RootBody{})
+	for _, term := range []*rootchain.Term{f.getTerm(), &f.State.Shards[0].Successors[0]} {
+		f.votes = nil
+		_, err := f.proposeChild(f.states[0], *term.NewAttempt(syncedHeight))
+		require.NoError(t, err)
+		require.Empty(t, f.votes, "the earlier process may have voted")
+		_, err = f.proposeChild(f.states[0], *term.NewAttempt(syncedHeight + 2))
+		require.ErrorContains(t, err, "precedes the start of its attempt")
+		_, err = f.proposeChild(f.states[0], *term.NewAttempt(syncedHeight + 1))
+		require.NoError(t, err)
+		require.Len(t, f.votes, 1)
+	}
+}
+
+func TestL3TimedOutTermGetsNoVote(t *testing.T) {
+	f := newFixture(t)
+	f.voter.EndTerm(f.getTerm().GetIndex())
+	parent, err := f.proposeChild(f.states[0], *f.getTerm())
+	require.NoError(t, err)
+	require.Empty(t, f.votes)
+	_, err = f.proposeChild(parent, f.State.Shards[0].Successors[0])
+	require.NoError(t, err)
+	require.Len(t, f.votes, 1)
 }
 
 func TestS6LeaderSignsNoConflictingProposal(t *testing.T) {

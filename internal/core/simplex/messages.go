@@ -209,12 +209,10 @@ func (m *BlockResponse) Code(c *codec.Codec) {
 // GetEpoch returns the epoch of the consensus instance.
 func (m *BlockResponse) GetEpoch() protocol.Epoch { return m.Block.Header.Epoch }
 
-// Omission is an upcoming leader's claim that the block of View omits an overdue item for which payments wait.
+// Omission is an upcoming leader's claim that the block of View omits an overdue header.
 type Omission struct {
 	Epoch protocol.Epoch
 	View  protocol.View
-	// Timeout is the omitted item, or nil if that is a header.
-	Timeout *protocol.TimeoutCertificate
 }
 
 // Kind implements host.Message.
@@ -224,7 +222,6 @@ func (*Omission) Kind() host.Kind { return KindOmission }
 func (m *Omission) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.View)
-	codec.Optional(c, &m.Timeout)
 }
 
 // GetEpoch returns the epoch of the consensus instance.

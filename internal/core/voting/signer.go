@@ -96,10 +96,9 @@ func (s *Signer) SignDelayReport(block protocol.BlockReference, delays []uint16)
 	return s.signVote(s.network.DelayReportMessage(block, delays))
 }
 
-// SignTimeout returns the vote to end a term, if the validator has a seat in committee.
-func (s *Signer) SignTimeout(committee *protocol.Committee, timeout protocol.Timeout) (*protocol.TimeoutCertificate, bool) {
-	certificate, isMember := NewSingleCertificate(committee, s.id, s.signVote(s.network.TimeoutMessage(timeout)))
-	return &protocol.TimeoutCertificate{Timeout: timeout, Certificate: certificate}, isMember
+// SignTimeout signs the vote to end a term.
+func (s *Signer) SignTimeout(timeout protocol.Timeout) crypto.BLSSignature {
+	return s.signVote(s.network.TimeoutMessage(timeout))
 }
 
 // SignReadiness returns the vote that the validator holds the state of shard, if it has a seat in committee.

@@ -52,7 +52,7 @@ func listEmptyMessages() []host.Message {
 		&simplex.BlockResponse{}, &simplex.Omission{}, &simplex.ProposalSignature{}, &simplex.Query{}, &simplex.Poll{}, &simplex.PollVote{}, &simplex.PollResult{},
 		&rootnode.Submission{}, &rootnode.SyncRequest{}, &rootnode.SyncResponse{}, &rootnode.Subscribe{}, &rootnode.BlockShare{}, &rootnode.Unsubscribe{},
 		&shard.SlotPush{}, &shard.Heartbeat{}, &shard.OmittedHeader{}, &shard.Proposal{}, &shard.Vote{}, &shard.CreditPull{}, &shard.Comparison{},
-		&shard.Escalation{}, &shard.InclusionRequest{}, &shard.CreditPush{}, &beacon.Complaints{}, &beacon.Share{},
+		&shard.TimeoutVote{}, &shard.Takeover{}, &shard.ProposalRequest{}, &shard.CreditPush{}, &beacon.Complaints{}, &beacon.Share{},
 		&statesync.BlockRequest{}, &statesync.BlockResponse{}, &statesync.ChunkRequest{}, &statesync.ChunkResponse{},
 		&ingress.Submit{}, &ingress.Forward{}, &ingress.Relay{}, &ingress.Acknowledgement{}, &ingress.Notification{},
 		&archive.Request{}, &archive.Response{}, &archive.HolderRequest{}, &archive.HolderResponse{},
@@ -198,7 +198,7 @@ func makeFuture(message host.Message, random *rand.Rand) host.Message {
 	offsets := map[reflect.Type]uint64{}
 	for _, field := range appendFields(nil, reflect.ValueOf(message)) {
 		switch field.Interface().(type) {
-		case protocol.Epoch, protocol.View, protocol.TermNumber, protocol.Height, protocol.RootHeight, protocol.Timestamp, protocol.KeyNumber, protocol.SlotVersion:
+		case protocol.Epoch, protocol.View, protocol.TermNumber, protocol.TermIndex, protocol.Height, protocol.RootHeight, protocol.Timestamp, protocol.KeyNumber, protocol.SlotVersion:
 			if _, isDrawn := offsets[field.Type()]; !isDrawn {
 				offsets[field.Type()] = []uint64{0, 1, 1 + random.Uint64N(1<<random.IntN(maxFutureOffsetBits))}[random.IntN(3)]
 			}

@@ -82,13 +82,6 @@ func detectReport(matches func(*protocol.VoteReport) bool) detector {
 	})
 }
 
-// hasFaultVote ignores the first term, which its leader resigns (S6).
-func hasFaultVote(submission *rootnode.Submission) bool {
-	return slices.ContainsFunc(submission.Items.Timeouts, func(vote *protocol.TimeoutCertificate) bool {
-		return vote.Term > 1 && vote.Reason == protocol.TimeoutFault
-	})
-}
-
 func listDetectors() map[string]detector {
 	return map[string]detector{
 		"silent": func(n *network) func() bool {
@@ -163,9 +156,11 @@ func listDetectors() map[string]detector {
 		})),
 		"withhold-proposals": detectAbsence(detectMessage(func(*network, hosttest.Packet, *shard.Proposal) bool { return true })),
 		"drop-forwards": func(n *network) func() bool {
-			isEscalated := false
-			observeMessages(n, func(hosttest.Packet, *shard.Escalation) { isEscalated = true })
-			return func() bool { return isEscalated }
+			isShared := false
+			observeMessages(n, func(packet hosttest.Packet, submit *ingress.Submit) {
+				isShared = isShared || submit.Stream == 0 && !n.isColluder(packet.To)
+			})
+			return func() bool { return isShared }
 		},
 		"false-load": detectMessage(func(_ *network, _ hosttest.Packet, proposal *shard.Proposal) bool {
 			return proposal.Block.Header.Load.RefusalRate > 0
@@ -177,11 +172,13 @@ func listDetectors() map[string]detector {
 				return n.world.Elapsed()-requestTimes[response.Nonce] > 100*time.Millisecond
 			})(n)
 		},
-		"resign-in-turn": detectMessage(func(n *network, packet hosttest.Packet, submission *rootnode.Submission) bool {
-			return hasFaultVote(submission) && n.getTerm().Leader == packet.From
+		"resign-in-turn": detectMessage(func(n *network, packet hosttest.Packet, vote *shard.TimeoutVote) bool {
+			term, isOpen := n.getRoot().Shards[vote.Shard].FindTermByIndex(vote.Term)
+			return isOpen && term.Leader == packet.From
 		}),
-		"false-timeouts": detectMessage(func(n *network, _ hosttest.Packet, submission *rootnode.Submission) bool {
-			return hasFaultVote(submission) && !n.isColluder(n.getTerm().Leader)
+		"false-timeouts": detectMessage(func(n *network, _ hosttest.Packet, vote *shard.TimeoutVote) bool {
+			term, isOpen := n.getRoot().Shards[vote.Shard].FindTermByIndex(vote.Term)
+			return isOpen && vote.Term > 1 && !n.isColluder(term.Leader)
 		}),
 		"omit-votes":   detectReport(func(report *protocol.VoteReport) bool { return report.Votes.Signers.Count() == 1 }),
 		"false-delays": detectReport(func(report *protocol.VoteReport) bool { return slices.Contains(report.Delays, 65534) }),

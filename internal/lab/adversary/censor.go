@@ -5,7 +5,6 @@ import (
 
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/rootnode"
-	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -20,9 +19,6 @@ const (
 // its queue is full.
 func censorTransfers(i *interceptor) {
 	isCensored := func(transfer *protocol.Transfer) bool { return transfer.Payer[0]%payerClassCount <= payerRefused }
-	filterReceives(i, func(_ protocol.ValidatorID, request *shard.InclusionRequest) bool {
-		return !isCensored(request.Transfer)
-	})
 	filterReceives(i, func(_ protocol.ValidatorID, forward *ingress.Forward) bool {
 		response := ingress.Acknowledgement{Shard: forward.Shard}
 		forward.Transfers = slices.DeleteFunc(forward.Transfers, func(transfer *protocol.Transfer) bool {
@@ -38,9 +34,14 @@ func censorTransfers(i *interceptor) {
 	})
 }
 
-// censorSubmissions leads the root without any header, timeout or report from an honest validator.
+// censorSubmissions leads the root without any header or report from an honest validator.
 func censorSubmissions(i *interceptor) {
-	filterReceives(i, func(from protocol.ValidatorID, _ *rootnode.Submission) bool { return i.isColluder(from) })
-	// The honest core would submit an omitted header as its own.
-	filterReceives(i, func(from protocol.ValidatorID, _ *shard.OmittedHeader) bool { return i.isColluder(from) })
+	filterReceives(i, func(from protocol.ValidatorID, submission *rootnode.Submission) bool {
+		// The honest core of a colluder submits such headers as a backup.
+		submission.Items.Headers = slices.DeleteFunc(submission.Items.Headers, func(certified *protocol.CertifiedHeader) bool {
+			term, isOpen := i.findTerm(certified.Header.Shard, certified.Header.Term)
+			return isOpen && !i.isColluder(term.Leader)
+		})
+		return i.isColluder(from)
+	})
 }

@@ -62,7 +62,7 @@ func TestCommitteeOneColluderShortOfAQuorumStallsUntilRotated(t *testing.T) {
 		observeMessages(n, func(packet hosttest.Packet, vote *shard.Vote) {
 			if vote.Block.Shard == 0 && vote.Block.Epoch == 0 {
 				if voters[vote.Block] == nil {
-					voters[vote.Block] = map[protocol.ValidatorID]bool{packet.To: true}
+					voters[vote.Block] = map[protocol.ValidatorID]bool{}
 				}
 				voters[vote.Block][packet.From] = true
 				mostVotes = max(mostVotes, len(voters[vote.Block]))

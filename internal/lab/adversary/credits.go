@@ -75,7 +75,7 @@ func buildOnStaleRoot(i *interceptor) {
 }
 
 // pushFalseCredits makes a source leader push batches that their destination can stage, but whose claims the root
-// never confirms. In turn, it invents an amount, names a twin of its block, or names the next term.
+// never confirms. In turn, it invents an amount, names a twin of its block, or names a later attempt.
 func pushFalseCredits(i *interceptor) {
 	var parent *ledger.State
 	pushCount := 0
@@ -89,7 +89,7 @@ func pushFalseCredits(i *interceptor) {
 		case 1:
 			delivery.Batches[0][0].Amount = protocol.MaxAmount
 		case 2:
-			push.Term++
+			push.Term = protocol.NewTermNumber(push.Term.GetIndex(), protocol.MaxAttempt)
 			return
 		}
 		_, start := parent.GetStreamEnds(push.Destination)

@@ -64,7 +64,7 @@ func TestLeaderKeepsItsTrustIfForwardsAreSlowerThanVotes(t *testing.T) {
 // No timeout lowers trust, so it also requires that the delay costs each validator the work share of one failed term at most.
 func measureLeaderTrust(t *testing.T, payerCount int, delay time.Duration, isDelayed func(hosttest.Packet, protocol.ValidatorID) bool) reputation.Trust {
 	n := startNetwork(t, options{validatorCount: 14, accountCount: 512, epochDuration: 24 * time.Second})
-	n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
+	n.awaitSecondTerm()
 	leader, startTime := n.getTerm().Leader, n.world.Elapsed()
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		if packet.From != packet.To && isDelayed(packet, leader) { // A sudden delay would look like silence.

@@ -30,16 +30,15 @@
 //   - forge-credits: Raises the credits that it sends; The destination pulls them from other members.
 //   - withhold-blocks: Gives its blocks to a bare quorum; relays and serves none; Members fetch them from an honest
 //     signer.
-//   - withhold-certificates: Collects votes and publishes no certificate; Shard timeout; backup collectors at the
-//     root.
+//   - withhold-certificates: Collects votes and publishes no certificate; Backup collectors submit it.
 //   - withhold-credits: Neither sends nor applies credits; Pull, or timeout.
 //   - withhold-votes: Votes only for colluders' shard blocks, but still reports sample votes to keep its work share; Pays
 //     while the honest members are a quorum.
-//   - censor: Ignores a quarter of the payers and answers another quarter busy; Inclusion requests, then timeout.
+//   - censor: Ignores a quarter of the payers and answers another quarter busy; Other members forward them, then timeout.
 //   - censor-headers: As root leader, leaves out all that honest validators submit; Its monitors end its run.
 //   - slow-leader, slow-root-leader: Delays its proposals to just within the timeout; Lateness adds up, and ends its
 //     term or run.
-//   - isolate-root-leaders: Sends the next root leaders nothing; Nobody is excluded for a timeout.
+//   - isolate-root-leaders: Sends the next root leaders nothing; No root leader is penalized for a timeout.
 //   - false-omissions: As a monitor, accuses every honest root leader; Five reports halve a run.
 //   - withhold-proposals: Proposes no shard block; Timeout.
 //   - drop-forwards: Ignores forwarded transfers; Timeout.
@@ -50,7 +49,7 @@
 //   - any-leader-fault: Has one of the shard leaders' faults, by its index; As for that fault.
 //   - never-propose: Votes and sends heartbeats at the root, but proposes nothing; Its run is nullified.
 //   - false-timeouts: Votes to end each honest leader's term, and no colluder's; Needs seats - quorum + 1 votes.
-//   - resign-in-turn: Proposes nothing and resigns, so that another colluder is drawn; A standby takes over.
+//   - resign-in-turn: Proposes nothing, and votes to end its own term and each before a colluder's; The order is fixed.
 //   - omit-votes: Reports only its own vote on sample blocks; Members report theirs.
 //   - false-delays: Reports colluders as fastest and all others as slowest; Capacity is a median over leaders.
 //   - mutate-messages: Sends copies of its messages, and signed blocks, with one altered field; No validator stops.

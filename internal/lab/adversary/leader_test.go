@@ -11,12 +11,12 @@ import (
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 
-// startupDuration covers the first term, which its leader resigns (S6).
+// startupDuration covers the first term, whose leader is silent.
 const startupDuration = 2 * time.Second
 
 // findPayer returns an account of shard 0 whose address satisfies matches.
@@ -41,7 +41,7 @@ func TestCensoringLeaderIsReplacedBeforeItsTermEnds(t *testing.T) {
 	}
 }
 
-func TestEscalationsDoNotDeposeAnHonestLeader(t *testing.T) {
+func TestSharedTransfersDoNotDeposeAnHonestLeader(t *testing.T) {
 	for name, alterTransfer := range map[string]func(*network, *protocol.Transfer, *crypto.SigningKey){
 		"never sent to the leader": func(*network, *protocol.Transfer, *crypto.SigningKey) {},
 		"invalid signature":        func(_ *network, transfer *protocol.Transfer, _ *crypto.SigningKey) { transfer.Signature[0]++ },
@@ -54,7 +54,7 @@ func TestEscalationsDoNotDeposeAnHonestLeader(t *testing.T) {
 			transfer.Sign(payer)
 		},
 		"largest batch": func(_ *network, transfer *protocol.Transfer, payer *crypto.SigningKey) {
-			transfer.Payments = slices.Repeat(transfer.Payments, protocol.MaxPayees)
+			transfer.Payments = slices.Repeat([]protocol.Payment{{Payee: payer.Public(), Amount: 1}}, protocol.MaxPayees)
 			transfer.Sign(payer)
 		},
 		"unknown payer": func(_ *network, transfer *protocol.Transfer, _ *crypto.SigningKey) {
@@ -68,7 +68,7 @@ func TestEscalationsDoNotDeposeAnHonestLeader(t *testing.T) {
 			n.world.RunFor(startupDuration)
 			term := n.getTerm()
 			faulty := term.Committee.Members[slices.IndexFunc(term.Committee.Members, func(id protocol.ValidatorID) bool { return id != term.Leader })]
-			observeMessages(n, func(_ hosttest.Packet, submission *rootnode.Submission) { require.Empty(t, submission.Items.Timeouts) })
+			observeMessages(n, func(_ hosttest.Packet, vote *shard.TimeoutVote) { t.Errorf("a member votes to end %+v", vote.Timeout) })
 			// Each member gets another transfer, from payers of both shards.
 			for round := range 12 {
 				for seat, member := range term.Committee.Members {
@@ -76,7 +76,7 @@ func TestEscalationsDoNotDeposeAnHonestLeader(t *testing.T) {
 					transfer := n.newTransfer(payer)
 					alterTransfer(n, transfer, payer)
 					n.model.ObserveTransfer(transfer)
-					n.world.SendMessage(faulty, member, &shard.Escalation{Term: term.Number, Transfer: transfer})
+					n.world.SendMessage(faulty, member, &ingress.Submit{Timeout: 4 * time.Second, Transfers: []*protocol.Transfer{transfer}})
 				}
 				n.world.RunFor(500 * time.Millisecond)
 			}

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/internal/service/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
@@ -64,6 +65,7 @@ type network struct {
 	processes    []*hosttest.Node
 	observers    []func(hosttest.Packet)
 
+	timedOut        protocol.TermIndex // The latest term of shard 0 with a Takeover.
 	isBeaconBlocked bool
 	transferCount   int
 	latencies       []time.Duration // Of the settled transfers.
@@ -87,9 +89,15 @@ func startNetwork(t *testing.T, o options) *network {
 	n.adversaries = make(map[protocol.ValidatorID]*adversary.Adversary)
 	n.handledKinds = map[host.Kind]bool{}
 	n.colluders = selectColluders(n.getRoot(), cmp.Or(o.colluderCount, 2))
+	if slices.Contains(o.behaviors, "equivocate-root") && slices.Contains(o.behaviors, "equivocate-shard") { // The penalty would precede the second term.
+		n.colluders[0] = n.getTerm().Leader
+	}
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		for _, observe := range n.observers {
 			observe(packet)
+		}
+		if n.isFromFirstLeader(packet) {
+			return hosttest.BlockedLink()
 		}
 		if n.isBeaconBlocked && packet.Kind == host.KindBaseBeacon {
 			return hosttest.BlockedLink()
@@ -98,6 +106,11 @@ func startNetwork(t *testing.T, o options) *network {
 			return hosttest.Link{Delay: time.Millisecond} // Their votes are the first in every certificate.
 		}
 		return hosttest.DefaultLink()
+	})
+	observeMessages(n, func(_ hosttest.Packet, takeover *shard.Takeover) {
+		if takeover.Shard == 0 {
+			n.timedOut = max(n.timedOut, takeover.Term)
+		}
 	})
 	for id := range protocol.ValidatorID(validatorCount) {
 		n.startValidator(id, o)
@@ -114,13 +127,15 @@ func startWithEarlyRootLeader(t *testing.T, o options) *network {
 	}
 }
 
-// selectColluders predicts the second term of shard 0: its first leader has just started, and resigns (S6).
+// isFromFirstLeader selects the messages whose loss ends the first term of shard 0.
+func (n *network) isFromFirstLeader(packet hosttest.Packet) bool {
+	term := n.getRoot().Shards[0].Term
+	return term.GetIndex() == 1 && packet.From == term.Leader && !n.isColluder(term.Leader) && (packet.Kind == shard.KindHeartbeat || packet.Kind == shard.KindProposal)
+}
+
+// selectColluders includes the leader of the second term of shard 0.
 func selectColluders(state *rootchain.State, count int) []protocol.ValidatorID {
-	first := state.Shards[0].Term
-	resignation := &protocol.TimeoutCertificate{Timeout: protocol.Timeout{Term: first.Number, Expiry: state.Timestamp.Add(time.Second)}, Certificate: protocol.Certificate{Signers: protocol.NewBitmap(first.Committee.Size())}}
-	resignation.Certificate.Signers.Set(slices.Index(first.Committee.Members, first.Leader))
-	_, state = state.Build(1, 0, state.Timestamp, &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{resignation}})
-	leader := state.Shards[0].Term.Leader
+	first, leader := state.Shards[0].Term, state.Shards[0].Successors[0].Leader
 	others := slices.DeleteFunc(slices.Clone(first.Committee.Members), func(id protocol.ValidatorID) bool { return id == first.Leader || id == leader })
 	// The first two runs of the root have no blocks, and the third has few headers.
 	schedule := slices.Concat(state.Assignment.RootLeaders[3:], others)
@@ -158,8 +173,17 @@ func (n *network) isColluder(id protocol.ValidatorID) bool { return slices.Conta
 
 func (n *network) getRoot() *rootchain.State { return n.chain.GetLatest() }
 
-// getTerm returns the current term of shard 0.
-func (n *network) getTerm() rootchain.Term { return n.getRoot().Shards[0].Term }
+// getTerm returns the current term of shard 0, without its attempt.
+func (n *network) getTerm() rootchain.Term {
+	term := n.getRoot().Shards[0].GetActiveTerm(n.timedOut)
+	return *term.NewAttempt(term.OpenHeight)
+}
+
+// awaitSecondTerm returns the term of the last colluder.
+func (n *network) awaitSecondTerm() rootchain.Term {
+	n.runUntil(func() bool { return n.timedOut > 0 }, 2*startupDuration)
+	return n.getTerm()
+}
 
 func (n *network) runUntil(condition func() bool, timeout time.Duration) {
 	n.t.Helper()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -20,23 +20,17 @@ func TestL3RefusalsForAnIntermittentlyBusyShardCauseNoVoteAgainstTheLeader(t *te
 		t.Run(strconv.Itoa(int(maxCreditBacklog)), func(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t, options{validatorCount: 14, accountCount: 6000, epochDuration: time.Minute, maxCreditBacklog: maxCreditBacklog})
-			n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
+			n.awaitSecondTerm()
 			n.world.RunFor(time.Second)
-			refusalCount, voteCounts := 0, map[protocol.TimeoutReason]int{}
+			refusalCount, voteCount := 0, 0
 			observeMessages(n, func(_ hosttest.Packet, reply *ingress.Acknowledgement) { refusalCount += len(reply.Refusals) })
-			observeMessages(n, func(_ hosttest.Packet, submission *rootnode.Submission) {
-				for _, vote := range submission.Items.Timeouts {
-					if vote.Term > 1 { // Every first term ends by votes (S6).
-						voteCounts[vote.Reason]++
-					}
-				}
-			})
+			observeMessages(n, func(hosttest.Packet, *shard.TimeoutVote) { voteCount++ })
 			for _, payer := range n.accounts {
 				n.submitPayment(payer)
 				n.world.RunFor(time.Millisecond)
 			}
 			require.Positive(t, refusalCount)
-			require.Empty(t, voteCounts)
+			require.Zero(t, voteCount)
 		})
 	}
 }

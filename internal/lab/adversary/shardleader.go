@@ -46,10 +46,10 @@ func reportFalseLoad(i *interceptor) {
 	})
 }
 
-// dropForwards includes only the transfers of inclusion requests.
+// dropForwards includes no transfer.
 func dropForwards(i *interceptor) {
 	filterReceives(i, func(_ protocol.ValidatorID, forward *ingress.Forward) bool {
-		term, isOpen := i.findTerm(forward.Shard, forward.Term)
+		term, isOpen := i.findTerm(forward.Shard, protocol.NewTermNumber(forward.Term.GetIndex(), protocol.MaxAttempt))
 		return isOpen && term.Leader != i.config.ID
 	})
 }

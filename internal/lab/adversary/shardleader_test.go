@@ -13,16 +13,17 @@ import (
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestL3LeaderThatWithholdsWorkIsReplacedAndExcluded(t *testing.T) {
+func TestL3LeaderThatWithholdsWorkIsReplacedAndIsNoCandidate(t *testing.T) {
 	for _, behavior := range []string{"drop-forwards", "censor", "withhold-proposals", "withhold-credits"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t, options{behaviors: []string{behavior}, validatorCount: 26, epochDuration: 24 * time.Second})
-			n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
+			n.awaitSecondTerm()
 			term, deadline := n.getTerm(), n.world.Elapsed()+3*time.Second
 			require.True(t, n.isColluder(term.Leader))
 			for index := 0; n.getTerm().Number == term.Number; index++ {
@@ -30,10 +31,12 @@ func TestL3LeaderThatWithholdsWorkIsReplacedAndExcluded(t *testing.T) {
 				n.submitPayment(n.accounts[index%accountCount])
 				n.world.RunFor(10 * time.Millisecond)
 			}
-			require.Contains(t, n.getRoot().ListExcluded(), term.Leader)
 			n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
 			require.EqualValues(t, 1, n.getRoot().Evidence.GetEvidence(term.Leader).FailedTerms)
-			require.Subset(t, n.colluders, n.getRoot().ListExcluded())
+			require.NotContains(t, schedule.SelectCandidates(n.getRoot(), term.Committee), term.Leader)
+			for _, id := range n.honest {
+				require.Zero(t, n.getRoot().Evidence.GetEvidence(id).FailedTerms, "validator %d", id)
+			}
 		})
 	}
 }
@@ -58,9 +61,7 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 				}
 				return count
 			}
-			if seed < 4 { // About one seed in 30 exceeds the limit, because false delays win extra terms (K28).
-				require.LessOrEqual(t, 100*countTerms(n.colluders), 45*(countTerms(n.colluders)+countTerms(n.honest)))
-			}
+			require.LessOrEqual(t, 100*countTerms(n.colluders), 45*(countTerms(n.colluders)+countTerms(n.honest)))
 			colluderTermCount.Add(countTerms(n.colluders))
 			termCount.Add(countTerms(n.colluders) + countTerms(n.honest))
 			var capacities []reputation.Capacity
@@ -74,25 +75,29 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 	}
 }
 
-// runLeaderThatServesOnlyEscalations returns after that leader's term, or after 3 s. Only a member with clients of its own can
-// see this fault, so all members get clients. With isRefusing, the leader refuses each forward instead of dropping it.
-func runLeaderThatServesOnlyEscalations(t *testing.T, payerCount int, isRefusing bool) (*network, rootchain.Term) {
+// runLeaderThatServesFewTransfers returns after that leader's term, or after 3 s. The leader takes one forward in each
+// block interval. With isRefusing, it refuses the others instead of dropping them.
+func runLeaderThatServesFewTransfers(t *testing.T, payerCount int, isRefusing bool) (*network, rootchain.Term) {
 	n := startNetwork(t, options{validatorCount: 26, accountCount: max(payerCount, accountCount), epochDuration: 24 * time.Second})
-	n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
-	term, deadline := n.getTerm(), n.world.Elapsed()+3*time.Second
+	term := n.awaitSecondTerm()
+	deadline, serviceTime := n.world.Elapsed()+3*time.Second, time.Duration(0)
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var forward ingress.Forward
-		if packet.Kind == forward.Kind() && packet.To == term.Leader && codec.Decode(packet.Payload, &forward) == nil && forward.ID != 0 {
-			if isRefusing {
-				reply := &ingress.Acknowledgement{IDs: []uint64{forward.ID}}
-				for _, transfer := range forward.Transfers {
-					reply.Refusals = append(reply.Refusals, ingress.Refusal{Key: transfer.Key(), Reason: ingress.BusyPayerOverShare})
-				}
-				n.world.After(0, func() { n.world.SendMessage(term.Leader, forward.Origin, reply) })
-			}
-			return hosttest.BlockedLink()
+		if packet.Kind != forward.Kind() || packet.To != term.Leader || codec.Decode(packet.Payload, &forward) != nil {
+			return hosttest.DefaultLink()
 		}
-		return hosttest.DefaultLink()
+		if n.world.Elapsed() >= serviceTime {
+			serviceTime = n.world.Elapsed() + n.Genesis.Parameters.BlockInterval
+			return hosttest.DefaultLink()
+		}
+		if isRefusing {
+			reply := &ingress.Acknowledgement{IDs: []uint64{forward.ID}}
+			for _, transfer := range forward.Transfers {
+				reply.Refusals = append(reply.Refusals, ingress.Refusal{Key: transfer.Key(), Reason: ingress.BusyPayerOverShare})
+			}
+			n.world.After(0, func() { n.world.SendMessage(term.Leader, forward.Origin, reply) })
+		}
+		return hosttest.BlockedLink()
 	})
 	for index := 0; n.getTerm().Number == term.Number && n.world.Elapsed() < deadline; index++ {
 		n.submitPayment(n.accounts[index%payerCount])
@@ -103,15 +108,15 @@ func runLeaderThatServesOnlyEscalations(t *testing.T, payerCount int, isRefusing
 
 func TestLeaderThatRefusesMostTransfersOfEachPayerIsReplaced(t *testing.T) {
 	t.Parallel()
-	n, term := runLeaderThatServesOnlyEscalations(t, 8, true)
-	knownbug.Expect(t, "K28", func(t testing.TB) { require.Greater(t, n.getTerm().Number, term.Number) })
+	n, term := runLeaderThatServesFewTransfers(t, 8, true)
+	require.Greater(t, n.getTerm().Number, term.Number)
 }
 
-// With few payers, escalations serve each one every few blocks.
-func TestL3LeaderThatServesOnlyEscalatedTransfersLosesWorkShare(t *testing.T) {
+// With few payers, every block serves one of them.
+func TestL3LeaderThatServesFewTransfersLosesWorkShare(t *testing.T) {
 	t.Parallel()
 	for _, payerCount := range []int{8, accountCount, 512} {
-		n, term := runLeaderThatServesOnlyEscalations(t, payerCount, false)
+		n, term := runLeaderThatServesFewTransfers(t, payerCount, false)
 		require.Greater(t, n.getTerm().Number, term.Number, "%d payers", payerCount)
 		n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
 		require.Less(t, n.getRoot().Validators[term.Leader].WorkShare, reputation.MaxTrust, "%d payers", payerCount)
@@ -123,7 +128,7 @@ func TestLeaderThatProposesNothingOrPushesFalseCreditsLosesWorkShare(t *testing.
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t, options{behaviors: []string{behavior}, epochDuration: 24 * time.Second})
-			n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
+			n.awaitSecondTerm()
 			leader := n.getTerm().Leader
 			require.True(t, n.isColluder(leader))
 			n.runPayments(6 * time.Second)

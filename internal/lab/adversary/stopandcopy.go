@@ -49,7 +49,7 @@ func installStopAndCopy(i *interceptor) {
 	b := &copyBarrier{interceptor: i}
 	filterSends(i, func(request *statesync.ChunkRequest) bool { return b.getRoot().IsSeated(b.config.ID, request.Shard) })
 	filterSends(i, func(request *statesync.BlockRequest) bool { return b.getRoot().IsSeated(b.config.ID, request.Shard) })
-	dropSends[shard.Escalation](i)
+	filterSends(i, func(submit *ingress.Submit) bool { return submit.Stream != 0 }) // Copies of held forwards.
 	interceptSends(i, b.sendVote)
 	interceptSends(i, b.holdForward)
 	// The loop that forwards transfers is the one that handles their refusals.

@@ -70,9 +70,9 @@ func withholdCredits(i *interceptor) {
 // withholdVotes votes only for colluders' shard blocks. The honest core still sends its votes on
 // sample blocks to the root, so the validator keeps its work share.
 func withholdVotes(i *interceptor) {
-	interceptSends(i, func(vote *shard.Vote, leaders []protocol.ValidatorID) {
-		if slices.ContainsFunc(leaders, i.isColluder) {
-			i.transmitMessage(vote, leaders...)
+	interceptSends(i, func(vote *shard.Vote, collectors []protocol.ValidatorID) {
+		if leader := collectors[0]; i.isColluder(leader) {
+			i.transmitMessage(vote, leader)
 		}
 	})
 }

@@ -120,11 +120,13 @@ func (f *fixture) recordBlocks(counts ...int) *rootchain.Update {
 	return update
 }
 
-// endTerm ends the term of shard by force, which drops its pending blocks.
+// endTerm starts the next term of shard with an empty block on its head, which drops its pending blocks.
 func (f *fixture) endTerm(shard protocol.ShardID) {
-	update := f.chain.CommitAt(0, &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.chain.SignTimeout(shard)}})
-	require.Len(f.t, update.Block.Body.Timeouts, 1)
-	f.pending[shard] = nil
+	execution, _ := f.States[shard].Build(f.chain.State, ledger.Draft{Term: f.chain.State.Shards[shard].Successors[0].Number})
+	f.pending[shard] = []*ledger.Execution{execution}
+	counts := make([]int, len(f.pending))
+	counts[shard] = 1
+	f.recordBlocks(counts...)
 }
 
 func (f *fixture) proveBalance(state *ledger.State) *receipt.BalanceProof {

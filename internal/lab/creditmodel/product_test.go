@@ -239,7 +239,7 @@ func TestS22NoBalanceProofOmitsASettledCredit(t *testing.T) {
 
 	// Enough invented credits make a second bucket.
 	start, _ := f.getTip(destination).GetStreamEnds(source)
-	f.stageCredits(ledgertest.ForgeStagedDelivery(protocol.CreditClaim{Term: 1, Height: 2}, destination, start, make([]protocol.Payment, 16)))
+	f.stageCredits(ledgertest.ForgeStagedDelivery(protocol.CreditClaim{Term: protocol.NewTermNumber(1, 0), Height: 2}, destination, start, make([]protocol.Payment, 16)))
 	ancestor := f.getTip(destination)
 	f.stageCredits()
 	f.recordBlocks(0, 2)

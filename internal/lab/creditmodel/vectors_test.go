@@ -30,7 +30,7 @@ func TestBalanceProofsMatchPublishedVectors(t *testing.T) {
 	addVector("confirmed_proof", f.proveBalance(f.States[destination]))
 
 	start, _ := f.getTip(destination).GetStreamEnds(source)
-	f.stageCredits(ledgertest.ForgeStagedDelivery(protocol.CreditClaim{Term: 1, Height: 3}, destination, start, make([]protocol.Payment, 16)))
+	f.stageCredits(ledgertest.ForgeStagedDelivery(protocol.CreditClaim{Term: protocol.NewTermNumber(1, 0), Height: 3}, destination, start, make([]protocol.Payment, 16)))
 	ancestor := f.getTip(destination)
 	f.stageCredits()
 	f.recordBlocks(0, 2)

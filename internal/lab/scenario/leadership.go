@@ -43,7 +43,7 @@ func (l *Limits) checkLeadership(report *Report) {
 			attackers = *group
 			continue
 		}
-		honest.FailedTerms, honest.LedTerms = honest.FailedTerms+group.FailedTerms, honest.LedTerms+group.LedTerms+group.InterruptedTerms
+		honest.FailedTerms, honest.LedTerms = honest.FailedTerms+group.FailedTerms, honest.LedTerms+group.LedTerms
 		if group.MinTrust < reputation.MaxTrust {
 			report.addViolation("the lowest trust of honest group %q is %d, expected %d", group.Name, group.MinTrust, reputation.MaxTrust)
 		}

@@ -20,15 +20,14 @@ const AttackerGroup = "attacker"
 // Group describes the attackers, or the honest validators of one hardware class. Its term counts cover the
 // window of evidence.
 type Group struct {
-	Name             string           `json:"name"`
-	ValidatorCount   int              `json:"validators"`
-	CandidateCount   int              `json:"candidates"`
-	LedTerms         uint32           `json:"led_terms"`
-	InterruptedTerms uint32           `json:"interrupted_terms"`
-	FailedTerms      uint32           `json:"failed_terms"`
-	MeanTrust        int              `json:"mean_trust"`
-	MinTrust         reputation.Trust `json:"min_trust"`
-	MinWorkShare     reputation.Trust `json:"min_work_share"`
+	Name           string           `json:"name"`
+	ValidatorCount int              `json:"validators"`
+	CandidateCount int              `json:"candidates"`
+	LedTerms       uint32           `json:"led_terms"`
+	FailedTerms    uint32           `json:"failed_terms"`
+	MeanTrust      int              `json:"mean_trust"`
+	MinTrust       reputation.Trust `json:"min_trust"`
+	MinWorkShare   reputation.Trust `json:"min_work_share"`
 
 	capacities []reputation.Capacity
 }
@@ -81,13 +80,12 @@ func (r *Report) getGroup(name string) *Group {
 }
 
 // CountTerms returns the number of terms that the group has led, with any result.
-func (g *Group) CountTerms() uint32 { return g.LedTerms + g.InterruptedTerms + g.FailedTerms }
+func (g *Group) CountTerms() uint32 { return g.LedTerms + g.FailedTerms }
 
 // addValidator sums trust in MeanTrust.
 func (g *Group) addValidator(score reputation.Score, counts reputation.Counts) {
 	g.ValidatorCount++
 	g.LedTerms += counts.LedTerms
-	g.InterruptedTerms += counts.InterruptedTerms
 	g.FailedTerms += counts.FailedTerms
 	g.MeanTrust += int(score.Trust)
 	g.MinTrust, g.MinWorkShare = min(g.MinTrust, score.Trust), min(g.MinWorkShare, score.WorkShare)
@@ -98,9 +96,9 @@ func (g *Group) addValidator(score reputation.Score, counts reputation.Counts) {
 func (r *Report) String() string {
 	lines := []string{fmt.Sprintf("Capacity correlation %.3f; attackers led %.0f%% of the terms", r.CapacityCorrelation, 100*r.AttackerTermShare)}
 	for _, g := range r.Groups {
-		lines = append(lines, fmt.Sprintf("  %s: %d of %d are candidates; %d to %d kB/s, median %d; mean trust %d, lowest %d; lowest work share %d; terms: %d completed, %d shortened, %d failed",
+		lines = append(lines, fmt.Sprintf("  %s: %d of %d are candidates; %d to %d kB/s, median %d; mean trust %d, lowest %d; lowest work share %d; terms: %d completed, %d failed",
 			g.Name, g.CandidateCount, g.ValidatorCount, g.capacities[0], g.capacities[g.ValidatorCount-1], g.capacities[g.ValidatorCount/2],
-			g.MeanTrust, g.MinTrust, g.MinWorkShare, g.LedTerms, g.InterruptedTerms, g.FailedTerms))
+			g.MeanTrust, g.MinTrust, g.MinWorkShare, g.LedTerms, g.FailedTerms))
 	}
 	return strings.Join(lines, "\n")
 }

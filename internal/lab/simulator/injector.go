@@ -41,12 +41,12 @@ func startInjector(s *simulation) *injector {
 	return i
 }
 
-// observeBlock aims extra faults at the moments just after an epoch closes or a term is announced.
+// observeBlock aims extra faults at the moments just after an epoch closes or a term changes.
 func (i *injector) observeBlock(state *rootchain.State) {
 	s := i.simulation
 	i.moves.observeBlock(i, state)
 	isBoundary := state.EpochStart == state.Timestamp || slices.ContainsFunc(state.Shards, func(record *rootchain.ShardRecord) bool {
-		return record.Term.OpenHeight == state.Height || record.Successor != nil && record.Successor.OpenHeight == state.Height
+		return record.IsHandoverDue || record.Successors[rootchain.SuccessorCount-1].OpenHeight == state.Height
 	})
 	if isBoundary && s.random.IntN(4) == 0 {
 		s.world.After(drawDuration(s.random, 0, state.Parameters.RootInterval)>>s.random.IntN(10), i.injectFault)
@@ -93,8 +93,8 @@ func (i *injector) drawTargets() []*machine {
 	case 2:
 		return s.filterMachines(func(m *machine) bool { return record.Term.Committee.HasMember(m.id) })
 	case 3, 4:
-		if record.Successor != nil && s.random.IntN(2) == 0 {
-			return []*machine{s.machines[record.Successor.Leader]}
+		if s.random.IntN(4) == 0 || record.IsHandoverDue && s.random.IntN(2) == 0 {
+			return []*machine{s.machines[record.Successors[0].Leader]}
 		}
 		return []*machine{s.machines[record.Term.Leader]}
 	default:

@@ -77,7 +77,7 @@ func describeShard(root *rootchain.State, shard protocol.ShardID) *salvorav1.Sha
 	status := &salvorav1.ShardStatus{
 		Shard:  uint32(shard),
 		Leader: uint32(record.Term.Leader),
-		Term:   uint64(record.Term.Number),
+		Term:   uint64(record.Term.GetIndex()),
 		Height: uint64(record.Head.Height),
 	}
 	for _, member := range root.Assignment.Shards[shard].Members {

@@ -82,7 +82,7 @@ func (f *fixture) commitBlock() {
 		body.Operations = append(f.beacons[leaderID].ListComplaints(), body.Operations...)
 	}
 	if parent.Shards[0].Term.Epoch != parent.Epoch { // The epoch waits for the end of this term, and no shard runs here.
-		body.Timeouts = append(body.Timeouts, f.SignTimeout(0))
+		body.Headers = append(body.Headers, f.Certify(f.NewTakeoverHeader(0)))
 	}
 	update := f.Commit(body)
 	require.NoError(f.t, parent.VerifySignatures(f.BLS, &update.Block.Body))

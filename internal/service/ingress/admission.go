@@ -29,8 +29,9 @@ var (
 // admitter takes the requests for the shards that this node serves from stageVerifying to stageAdmitted.
 type admitter struct {
 	*table
-	prover     *prover
-	forwarders []*forwarder // By shard; nil unless this node holds it.
+	prover        *prover
+	forwarders    []*forwarder         // By shard; nil unless this node holds it.
+	timedOutTerms []protocol.TermIndex // By shard; see Service.ObserveTakeover.
 
 	verifier         verifier
 	signatureLimiter bounded.CostLimiter[protocol.ValidatorID]
@@ -40,7 +41,7 @@ type admitter struct {
 
 func (a *admitter) getForwarder(shard protocol.ShardID) *forwarder {
 	if a.forwarders[shard] == nil {
-		a.forwarders[shard] = &forwarder{table: a.table, shard: shard, renewWitness: a.renewWitness}
+		a.forwarders[shard] = &forwarder{table: a.table, shard: shard, renewWitness: a.renewWitness, timedOut: &a.timedOutTerms[shard], monitor: inclusionMonitor{environment: a.environment, shard: shard}}
 		a.forwarders[shard].followTerm()
 	}
 	return a.forwarders[shard]
@@ -171,7 +172,7 @@ func (a *admitter) admitIfReady(r *request) {
 		return
 	}
 	forwarder, entries := a.getForwarder(r.Shard), slices.Collect(r.listOpenEntries())
-	r.stage, r.admissionTime, r.admissionTimestamp, r.waitingEntries = stageAdmitted, a.Loop.Elapsed(), a.Loop.Now(), nil
+	r.stage, r.admissionTimestamp, r.waitingEntries = stageAdmitted, a.Loop.Now(), nil
 	var batch witnessBatch
 	admissionErrors := make([]error, len(entries))
 	if !r.WatchOnly {
@@ -251,7 +252,6 @@ func (a *admitter) admitAgain(r *request, entries []*entry) {
 	var batch witnessBatch
 	for _, e := range entries {
 		if e.isOpen && a.admitTransfer(e, state, state.CheckAdmission(a.getRoot(), e.transfer), &batch) {
-			r.admissionTime = a.Loop.Elapsed() // The wait does not count against the leader (L3).
 			a.reportPending(e)
 		}
 	}

@@ -7,7 +7,19 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// helperCount is the number of members that get a copy of a late transfer. One may be faulty.
+	helperCount = 2
+	// witnessDivisor, applied to the seats, gives the members that get one late transfer in each half LeaderTimeout. A
+	// leader that passes over their forwards too is late for a timeout quorum after two such steps.
+	witnessDivisor = 4
+	// helperStream is the RequestOptions.Stream of such copies.
+	helperStream = 0
 )
 
 // forwarder sends a member's admitted transfers to the newest leader of one shard, directly or through other members.
@@ -18,44 +30,142 @@ type forwarder struct {
 	proposedVersion uint32
 	renewWitness    func(*entry) bool // See admitter.renewWitness.
 
-	route       *route
-	term        *rootchain.Term
-	isSuccessor bool
-	startTime   time.Duration // Since when term is the current one.
+	route           *route
+	term            *rootchain.Term
+	timedOut        *protocol.TermIndex // The latest term with a timeout certificate.
+	monitor         inclusionMonitor
+	nextWitnessTime time.Duration
 
 	// Until these times the member refuses for the leader, so that excess load costs no signature check.
 	overloadEndTime time.Duration
 	payerEndTimes   map[protocol.Address]time.Duration
 	refusedCount    uint32 // Since the last Forward.
-	refused         *entry // The next refused transfer for OnOverdue.
+
+	refused *protocol.Transfer // One of those since the last block.
+	// Blocks have passed over a refused transfer at short intervals from refusalStart to refusalEnd.
+	refusalStart, refusalEnd time.Duration
+	nextRetryTime            time.Duration // For a refused transfer that this member follows without its client.
 }
 
-// followTerm sends a new leader every open transfer at once, except those in blocks that it will extend.
+// followTerm sends a new leader every open transfer at once, except those in blocks that it is likely to extend.
 func (f *forwarder) followTerm() {
-	record := f.getRoot().Shards[f.shard]
-	term, isSuccessor := record.GetNewestTerm(), record.Successor != nil
-	if f.term != nil && f.term.Number == term.Number {
-		if f.isSuccessor == isSuccessor {
-			return
-		}
-		if record.Head.Term == term.Number || record.Head.Closing && record.Head.Term+1 == term.Number {
-			f.isSuccessor, f.startTime = false, f.Loop.Elapsed()
-			return
-		}
+	term := f.getRoot().Shards[f.shard].GetRecipientTerm(*f.timedOut)
+	if f.term != nil && f.term.GetIndex() == term.GetIndex() {
+		return
 	}
-	hasDroppedBlocks := f.term == nil || !isSuccessor || f.term.Number != record.Term.Number
-	f.term, f.isSuccessor, f.startTime = term, isSuccessor, f.Loop.Elapsed()
-	f.refused, f.overloadEndTime, f.payerEndTimes = nil, 0, make(map[protocol.Address]time.Duration)
+	f.monitor.startTerm(f.term != nil && f.term.GetIndex() <= *f.timedOut)
+	f.term, f.refused, f.refusalEnd, f.overloadEndTime, f.payerEndTimes = term, nil, 0, 0, make(map[protocol.Address]time.Duration)
 	f.route = newRoute(f.environment, f.listPeers())
 	f.route.paths[0].isDirect = len(f.route.paths) > 1
 	f.route.isNeeded, f.route.sendMessage = f.isNeeded, f.sendForward
+	f.resendEntries(func(*entry) bool { return true })
+}
+
+// resendEntries sends the selected open entries that the newest block and its ancestors lack.
+func (f *forwarder) resendEntries(isSelected func(*entry) bool) {
 	for _, r := range f.listAdmittedRequests(f.shard) {
 		for e := range r.listOpenEntries() {
-			e.isProposed, e.isOffered = !hasDroppedBlocks && f.checkProposed(e), false
-			f.route.queueEntry(e)
+			if isSelected(e) {
+				e.isProposed, e.isShared, e.checkedVersion, e.offerTime = false, false, 0, f.Loop.Elapsed()
+				f.checkProposed(e)
+				f.route.queueEntry(e)
+			}
 		}
 	}
 	f.route.sendUnsent()
+}
+
+// observeBlock takes the newest executed block. A new term or attempt may have dropped earlier ones.
+func (f *forwarder) observeBlock(block ProposedBlock) {
+	previous, header := f.proposed, block.State.Header()
+	f.proposed = block.State
+	f.proposedVersion++
+	if previous != nil && previous.Header().Term != header.Term && previous.HeaderHash() != header.Parent {
+		isSameLeader := previous.Header().Term.GetIndex() == header.Term.GetIndex()
+		f.resendEntries(func(e *entry) bool { return e.isProposed || isSameLeader })
+	}
+	if block.Block != nil {
+		f.monitor.addBlock(block)
+	}
+	if block.Block == nil || header.Term.GetIndex() != f.term.GetIndex() || f.term.Leader == f.Self {
+		return
+	}
+	late, isLate := f.listLateTransfers(block.ArrivalTime)
+	if refused := f.checkRefusals(block.ArrivalTime); refused != nil {
+		late, isLate = append(late, refused), true
+	}
+	if isLate {
+		f.OnLateService(protocol.Timeout{Shard: f.shard, Term: f.term.GetIndex()})
+		f.shareTransfers(late)
+	}
+}
+
+// listLateTransfers returns those that have just become late by the block of arrivalTime, up to the weight of a small
+// block. isLate includes the earlier ones.
+func (f *forwarder) listLateTransfers(arrivalTime time.Duration) (late []*protocol.Transfer, isLate bool) {
+	weight, lastTime := 0, arrivalTime-f.monitor.getBaseLimit()
+	for _, r := range f.requests {
+		if r.Shard != f.shard || r.startTime > lastTime {
+			continue
+		}
+		for _, e := range r.entries {
+			switch {
+			case e.offerTime > lastTime || !f.isNeeded(e) || e.isShared && isLate || f.checkProposed(e):
+			case !f.monitor.isPassedOver(e.transfer):
+				e.offerTime = arrivalTime
+			case !f.monitor.isLate(arrivalTime-e.offerTime) || weight >= proposer.FullBlockPayments:
+				return late, isLate
+			default:
+				if isLate = true; !e.isShared {
+					late, weight = append(late, e.transfer), weight+e.transfer.GetWeight()
+				}
+				for _, other := range f.entries[e.Key] {
+					other.isShared = true
+				}
+			}
+		}
+	}
+	return late, isLate
+}
+
+// checkRefusals returns a refused transfer if blocks have passed over such transfers for too long.
+func (f *forwarder) checkRefusals(arrivalTime time.Duration) *protocol.Transfer {
+	refused, limit := f.refused, f.monitor.getBaseLimit()
+	if f.refused = nil; refused == nil || !f.monitor.isPassedOver(refused) {
+		return nil
+	}
+	if now := f.Loop.Elapsed(); now >= f.nextRetryTime { // The client may not resend, or only after the limit.
+		f.nextRetryTime = now + f.Parameters.LeaderTimeout/2
+		f.sendCopies([]*protocol.Transfer{refused}, []protocol.ValidatorID{f.Self})
+	}
+	if f.refusalEnd == 0 || arrivalTime-f.refusalEnd > limit {
+		f.refusalStart = arrivalTime
+	}
+	if f.refusalEnd = arrivalTime; arrivalTime-f.refusalStart < limit || !f.monitor.isLate(arrivalTime-f.refusalStart) {
+		return nil
+	}
+	return refused
+}
+
+// shareTransfers submits late transfers to other members, which forward and judge them as their own. A leader that
+// censors a minority of the members therefore delays their transfers once, or loses its term.
+func (f *forwarder) shareTransfers(late []*protocol.Transfer) {
+	if len(late) == 0 {
+		return
+	}
+	members := slices.DeleteFunc(slices.Clone(f.term.Committee.Members), func(id protocol.ValidatorID) bool { return id == f.Self || id == f.term.Leader })
+	f.Loop.Random().Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	helpers := f.listCandidates(f.term.Committee, f.term.Leader)
+	f.sendCopies(late, helpers[:min(len(helpers), helperCount)])
+	if now := f.Loop.Elapsed(); now >= f.nextWitnessTime {
+		f.nextWitnessTime = now + f.Parameters.LeaderTimeout/2
+		f.sendCopies(late[:1], members[:min(len(members), f.term.Committee.Size()/witnessDivisor)])
+	}
+}
+
+func (f *forwarder) sendCopies(transfers []*protocol.Transfer, recipients []protocol.ValidatorID) {
+	options := RequestOptions{Stream: helperStream, Shard: f.shard, SlotVersion: f.getRoot().Slots.Version}
+	f.Loop.Send(&Submit{RequestOptions: options, Timeout: min(2*f.Parameters.LeaderTimeout, query.MaxTimeout), Transfers: transfers}, recipients...)
 }
 
 // addEntries sends entries after the current loop iteration, so that the requests of one batch share a Forward.
@@ -64,6 +174,7 @@ func (f *forwarder) addEntries(entries []*entry) {
 		f.Loop.Post(func() { f.route.sendUnsent() })
 	}
 	for _, e := range entries {
+		e.offerTime = f.Loop.Elapsed()
 		f.route.queueEntry(e)
 	}
 }
@@ -83,7 +194,7 @@ func (f *forwarder) isNeeded(e *entry) bool {
 
 // checkProposed reports whether a block that can still become final holds e.
 func (f *forwarder) checkProposed(e *entry) bool {
-	if !e.isProposed && e.checkedVersion != f.proposedVersion && f.proposed.Header().Term >= f.getRoot().Shards[f.shard].Term.Number {
+	if !e.isProposed && e.checkedVersion != f.proposedVersion && !f.getRoot().Shards[f.shard].IsEnded(f.proposed.Header().Term) {
 		e.checkedVersion = f.proposedVersion
 		e.isProposed = f.proposed.IsDecided(e.transfer, e.Key)
 	}
@@ -92,9 +203,7 @@ func (f *forwarder) checkProposed(e *entry) bool {
 
 func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []*entry) {
 	for _, e := range entries {
-		if e.member = peer; !e.isOffered {
-			e.isOffered, e.offerTime = true, f.Loop.Elapsed()
-		}
+		e.member = peer
 	}
 	forward := Forward{ID: id, Origin: f.Self, Shard: f.shard, Term: f.term.Number, Transfers: listTransfers(entries), RefusedCount: f.refusedCount}
 	if f.refusedCount = 0; peer == f.term.Leader {
@@ -125,6 +234,7 @@ func (f *forwarder) refuseUnsent() {
 		if reason := f.getBackoffReason(e.Payer); reason != NotBusy && f.isNeeded(e) && !f.checkProposed(e) {
 			f.refusedCount++
 			f.refuseEntry(e, reason)
+			return true
 		}
 		return !f.isNeeded(e)
 	})
@@ -144,25 +254,28 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 	case reason == BusyPayerOverShare:
 		f.payerEndTimes[e.Payer] = endTime
 	}
-	transfer := e.transfer
-	if f.refuseEntry(e, reason); f.refused == nil {
-		f.refused, e.transfer = e, transfer // A closed entry drops the witness, which an escalation needs.
+	if f.refused == nil || f.Loop.Random().IntN(2) == 0 { // A fixed choice would let the leader show only excused payers.
+		f.refused = e.transfer
 	}
+	f.refuseEntry(e, reason)
 }
 
 // refuseEntry passes the leader's refusal to the requester of e. If that has left, it forwards e again after one
-// delay target.
+// delay target. It does so for another member's late transfer too, whose wait continues.
 func (f *forwarder) refuseEntry(e *entry, reason BusyReason) {
-	e.isOffered = false
-	if !e.request.isUnattended() {
+	delay := delayTargetRounds * f.Parameters.RootInterval
+	switch r := e.request; {
+	case r.stream == nil && r.Stream == helperStream:
+		f.Loop.After(delay/2, func() { f.route.queueEntry(e); f.route.sendUnsent() })
+	case r.isUnattended():
+		e.isForwarded = false
+		f.Loop.After(delay, func() {
+			e.isForwarded = true
+			f.addEntries([]*entry{e})
+		})
+	default:
 		f.reportBusy(e, reason)
-		return
 	}
-	e.isForwarded = false
-	f.Loop.After(delayTargetRounds*f.Parameters.RootInterval, func() {
-		e.isForwarded = true
-		f.addEntries([]*entry{e})
-	})
 }
 
 // getBackoffReason returns what the leader has lately answered for payer.
@@ -179,33 +292,6 @@ func (f *forwarder) getBackoffReason(payer protocol.Address) BusyReason {
 // scanEntries resends what is due. It reports whether another scan is needed.
 func (f *forwarder) scanEntries() (hasWork bool) {
 	maps.DeleteFunc(f.payerEndTimes, func(_ protocol.Address, endTime time.Duration) bool { return endTime <= f.Loop.Elapsed() })
-	f.reportOverdue()
 	f.route.resendOverdue()
-	return f.refused != nil || len(f.route.transmissions) > 0
-}
-
-// reportOverdue passes on the oldest and the newest transfer that the current leader has left out for hedgeRounds,
-// and one that it has refused: a refusal is unproven, so it is no excuse (L3).
-func (f *forwarder) reportOverdue() {
-	lastTime := f.Loop.Elapsed() - hedgeRounds*f.Parameters.RootInterval
-	var overdue []*entry
-	for _, r := range f.listAdmittedRequests(f.shard) {
-		if r.admissionTime > lastTime {
-			continue
-		}
-		for _, e := range r.entries {
-			if f.isNeeded(e) && !f.checkProposed(e) {
-				overdue = append(overdue[:min(len(overdue), 1)], e)
-			}
-		}
-	}
-	if f.isSuccessor || f.startTime > lastTime {
-		return
-	}
-	if f.refused != nil && f.refused.request.admissionTime <= lastTime {
-		overdue, f.refused = append(overdue, f.refused), nil
-	}
-	for _, e := range overdue {
-		f.OnOverdue(f.shard, e.transfer, e.isOffered && e.offerTime <= lastTime)
-	}
+	return len(f.route.transmissions) > 0
 }

@@ -139,19 +139,3 @@ func TestOverloadedLeaderIsNotSentTheBacklog(t *testing.T) {
 	f.Shards[0].IsFrozen, f.Shards[0].Refusal = true, ingress.BusyOverloaded
 	require.Less(t, countForwardedBytes(f, hosttest.DefaultLink(), time.Second), 6*14_600)
 }
-
-func TestL3IgnoredAndRefusedTransfersAreOverdueAfterTwoRounds(t *testing.T) {
-	for _, refusal := range []ingress.BusyReason{ingress.NotBusy, ingress.BusyOverloaded} {
-		f := querytest.NewFixture(t, querytest.Options{})
-		timely := f.NewTransfer(f.Payer, f.Payee, 1)
-		f.SubmitTransfers(f.Member, timely).RequireSettled(timely)
-		f.Shards[0].IsFrozen, f.Shards[0].Refusal = true, refusal
-		transfer := f.NewTransfer(f.Payer, f.Payee, 1)
-		f.SubmitTransfers(f.Member, transfer)
-		f.World.RunFor(490 * time.Millisecond)
-		require.Empty(t, f.Member.Overdue)
-		f.World.RunFor(150 * time.Millisecond)
-		require.Contains(t, f.Member.Overdue, transfer)
-		require.Equal(t, refusal == ingress.NotBusy, len(f.Member.Ignored) > 0)
-	}
-}

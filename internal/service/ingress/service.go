@@ -21,7 +21,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -36,9 +35,8 @@ type Config struct {
 	Network    protocol.NetworkID
 	Parameters protocol.Parameters
 	View       *query.Service
-	// OnOverdue receives a sample of the verified transfers that the current leader has left out of its blocks
-	// for two rounds. isIgnored reports that this node sent transfer at least that long ago, and has had no refusal.
-	OnOverdue func(shard protocol.ShardID, transfer *protocol.Transfer, isIgnored bool)
+	// OnLateService is called for each block that passes over a forward of this node for too long (L3).
+	OnLateService func(protocol.Timeout)
 }
 
 // environment is what all parts of a Service share.
@@ -76,7 +74,7 @@ func New(config Config) *Service {
 	s := &Service{table: t, router: router{t, make([]memberRoute, shardCount)}, settlement: settlementTracker{table: t}}
 	s.admitter = admitter{
 		table: t, prover: &prover{table: t, recent: make([]recentBlocks, shardCount)},
-		forwarders: make([]*forwarder, shardCount), verifier: verifier{loop: config.Loop},
+		forwarders: make([]*forwarder, shardCount), timedOutTerms: make([]protocol.TermIndex, shardCount), verifier: verifier{loop: config.Loop},
 	}
 	s.timer = query.ScanTimer{Loop: config.Loop, Scan: s.scanTimeouts}
 	config.View.SetObserver(query.Observer{OnRoot: s.observeRoot, OnBlock: s.admitter.prover.observeBlock, OnChange: s.advanceRequests, OnClose: s.observeClose})
@@ -87,11 +85,18 @@ func New(config Config) *Service {
 	return s
 }
 
-// ObserveProposed takes the newest executed state of a shard that this node holds, final or not.
-func (s *Service) ObserveProposed(state *ledger.State) {
-	if f := s.admitter.forwarders[state.Header().Shard]; f != nil {
-		f.proposed = state
-		f.proposedVersion++
+// ObserveProposed takes the newest executed block of a shard that this node holds, final or not.
+func (s *Service) ObserveProposed(block ProposedBlock) {
+	if f := s.admitter.forwarders[block.State.Header().Shard]; f != nil {
+		f.observeBlock(block)
+	}
+}
+
+// ObserveTakeover takes a term that a timeout certificate has ended.
+func (s *Service) ObserveTakeover(timeout protocol.Timeout) {
+	s.admitter.timedOutTerms[timeout.Shard] = timeout.Term
+	if f := s.admitter.forwarders[timeout.Shard]; f != nil {
+		f.followTerm()
 	}
 }
 

@@ -38,7 +38,6 @@ type request struct {
 	messageID uint64
 
 	startTime, deadline time.Duration
-	admissionTime       time.Duration
 	stage               stage
 	entries             []*entry
 	reservation         *bounded.Reservation
@@ -66,10 +65,10 @@ type entry struct {
 	isFinished     bool                 // It has had its last event.
 	isForwarded    bool                 // It is verified and admissible.
 	isProposed     bool                 // This node has executed a non-final block with it.
-	isOffered      bool                 // It was sent to the current leader, first at offerTime, and not refused since.
+	isShared       bool                 // It was late, and other members have got a copy.
 	checkedVersion uint32               // The forwarder's proposedVersion when isProposed was last computed.
 	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
-	offerTime      time.Duration
+	offerTime      time.Duration        // Since when it waits for the current leader.
 	// unpaidProofCount is the number of proofs that were fetched for its payees. It becomes 0 if the transfer executes.
 	unpaidProofCount   int
 	reservedProofCount int // In table.witnessQuota.

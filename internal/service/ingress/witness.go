@@ -140,7 +140,7 @@ func (a *admitter) renewWitness(e *entry) bool {
 	if _, isComplete := state.ListWitnessPayees(a.getRoot(), e.transfer); isComplete {
 		return false
 	}
-	e.isForwarded, e.isOffered = false, false
+	e.isForwarded = false
 	a.admitAgain(e.request, []*entry{e})
 	return true
 }

@@ -55,8 +55,8 @@ func newTestNetwork() *testNetwork {
 	return n
 }
 
-func (n *testNetwork) startTerm(number protocol.TermNumber, leader protocol.ValidatorID) {
-	root := &rootchain.State{Shards: []*rootchain.ShardRecord{{Term: rootchain.Term{Number: number, Leader: leader, Committee: n.committee}}}}
+func (n *testNetwork) startTerm(index protocol.TermIndex, leader protocol.ValidatorID) {
+	root := &rootchain.State{Shards: []*rootchain.ShardRecord{{Term: rootchain.Term{Number: protocol.NewTermNumber(index, 0), Leader: leader, Committee: n.committee}}}}
 	for _, service := range n.services {
 		service.ObserveRoot(root)
 	}

@@ -108,9 +108,9 @@ func (s *Service) admitChallenge(from protocol.ValidatorID) bool {
 // isLedBy includes a successor term, whose leader may have seen it start first.
 func (s *Service) isLedBy(leader protocol.ValidatorID) bool {
 	isOwnTerm := func(term *rootchain.Term) bool {
-		return term != nil && term.Leader == leader && term.Committee.HasMember(s.config.Self)
+		return term.Leader == leader && term.Committee.HasMember(s.config.Self)
 	}
 	return s.root != nil && slices.ContainsFunc(s.root.Shards, func(record *rootchain.ShardRecord) bool {
-		return isOwnTerm(&record.Term) || isOwnTerm(record.Successor)
+		return isOwnTerm(&record.Term) || isOwnTerm(record.GetActiveTerm(record.Term.GetIndex()))
 	})
 }

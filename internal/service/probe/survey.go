@@ -60,7 +60,7 @@ func startSurvey(config *Config, shard protocol.ShardID, term rootchain.Term) *s
 }
 
 func (s *survey) isCurrent(root *rootchain.State) bool {
-	return root.Shards[s.shard].Term.Number == s.term.Number
+	return root.Shards[s.shard].Term.GetIndex() == s.term.GetIndex()
 }
 
 func (s *survey) isOverdue(m *measurement) bool {

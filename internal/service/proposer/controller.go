@@ -189,6 +189,9 @@ func (c *Controller) ObserveProposal(block *protocol.ShardBlock, startTime time.
 	c.isProbing, c.isMarkedFull = false, false
 }
 
+// DiscardUncertified forgets the proposals that await a certificate.
+func (c *Controller) DiscardUncertified() { c.uncertified = nil }
+
 // ObserveCertificate takes the certificate of the proposal at height.
 func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duration) {
 	index := slices.IndexFunc(c.uncertified, func(block uncertifiedBlock) bool { return block.height == height })

@@ -8,7 +8,7 @@
 //   - The notarization has not arrived 500 ms after the proposal, or 750 ms after that was due.
 //   - The leader has owed a heartbeat for 250 ms. The next two leaders owe one when a run starts or nears its
 //     end, and when a view times out, so an absent leader costs one round trip and no timeout.
-//   - Enough of the next 15 leaders report an omitted header, or one shows an omitted timeout certificate (omission.go).
+//   - Enough of the next 15 leaders report an omitted header (omission.go).
 //   - Four notarized blocks of the run are not final.
 //   - The leader has resigned, is penalized, or has proposed an invalid block.
 //   - Over a third of the members have voted to nullify.
@@ -41,10 +41,6 @@ type Application interface {
 	// CheckHeaders reports whether block omits a header that its leader has had for minAge. It first sends to
 	// leaders those that they may lack.
 	CheckHeaders(block *protocol.RootBlock, minAge time.Duration, leaders []protocol.ValidatorID) (isOmitted bool)
-	// FindOverdueTimeout returns a certificate that has waited for minAge and that OmitsTimeout accepts, or nil.
-	FindOverdueTimeout(block *protocol.RootBlock, minAge time.Duration) *protocol.TimeoutCertificate
-	// OmitsTimeout reports whether timeout is certified and could have been added to block.
-	OmitsTimeout(block *protocol.RootBlock, timeout *protocol.TimeoutCertificate) bool
 	// IsIdle reports whether no payment waits for the finality of block. It receives the notarized blocks in order.
 	IsIdle(block *protocol.RootBlock) bool
 	// HasDuplicate reports whether another process may be running with this validator's keys.

@@ -54,18 +54,14 @@ func TestL3LeaderThatOmitsHeadersIsReplaced(t *testing.T) {
 }
 
 func TestL3EachMissingOmissionReportDoublesARun(t *testing.T) {
-	certified := &protocol.TimeoutCertificate{Certificate: protocol.Certificate{Signers: protocol.NewBitmap(1)}}
 	for name, test := range map[string]struct {
 		firstRunOffset, senderCount uint64
-		timeout                     *protocol.TimeoutCertificate
 		expectedBlockCount          int
 	}{
-		"a quarter of all":     {2, 4, nil, protocol.RootRunLength},
-		"two below the quorum": {2, 6, nil, 4},
-		"quorum":               {2, 8, nil, 1},
-		"other members":        {2 + MonitorCount, 9, nil, protocol.RootRunLength},
-		"timeout certificate":  {2, 1, certified, 1},
-		"uncertified timeout":  {2, 1, new(protocol.TimeoutCertificate), protocol.RootRunLength},
+		"a quarter of all":     {2, 4, protocol.RootRunLength},
+		"two below the quorum": {2, 6, 4},
+		"quorum":               {2, 8, 1},
+		"other members":        {2 + MonitorCount, 9, protocol.RootRunLength},
 	} {
 		c := startCluster(t, clusterOptions{memberCount: 28})
 		leader, height := c.getLeader(1), c.getHeight()
@@ -73,7 +69,7 @@ func TestL3EachMissingOmissionReportDoublesARun(t *testing.T) {
 			sender := c.getLeader(test.firstRunOffset + index)
 			host.Repeat(sender, testInterval/5, func() {
 				if i := sender.engine.instance; i.getLeader() == leader.id {
-					sender.Send(&simplex.Omission{View: i.chain.GetView(), Timeout: test.timeout}, c.getCommittee(0).Members...)
+					sender.Send(&simplex.Omission{View: i.chain.GetView()}, c.getCommittee(0).Members...)
 				}
 			})
 		}

@@ -12,17 +12,13 @@ import (
 // MonitorCount is the number of upcoming leaders that must receive every header, to report its omission.
 const MonitorCount = 15
 
-// omissionDetector ends the run of a leader that omits headers or timeouts (L3). Members cannot afford to receive
+// omissionDetector ends the run of a leader that omits headers (L3). Members cannot afford to receive
 // those items, and cannot check the age of one, so they count the reports of the monitors. Each report that is missing
 // from a majority doubles the views that the leader keeps. A few faulty monitors thus neither end nor prolong a run.
-//
-// Fewer monitors receive timeout votes, so one omitted certificate counts as a majority. Such certificates are rare.
 type omissionDetector struct {
 	*epochState
 	// reports holds each monitor's latest report.
 	reports map[protocol.ValidatorID]*simplex.Omission
-	// timeoutReports are those whose certificates are not checked yet.
-	timeoutReports []*simplex.Omission
 	// arrivalTimes holds, by view, when the recent proposals first arrived.
 	arrivalTimes map[protocol.View]time.Duration
 }
@@ -57,40 +53,31 @@ func (d *omissionDetector) reportOmission(view protocol.View, hash protocol.Hash
 		return
 	}
 	minAge := d.getMinAge(view)
-	report := &simplex.Omission{Epoch: d.chain.Epoch, View: view, Timeout: d.application.FindOverdueTimeout(block, minAge)}
-	isOmitted := report.Timeout != nil || d.loop.Now().Sub(block.Header.Timestamp) > simplex.MaxTimestampLead+minAge ||
+	report := &simplex.Omission{Epoch: d.chain.Epoch, View: view}
+	isOmitted := d.loop.Now().Sub(block.Header.Timestamp) > simplex.MaxTimestampLead+minAge ||
 		d.application.CheckHeaders(block, minAge, d.listLeaders(d.getRun(), 1+successorCount))
 	if isOmitted && d.addReport(d.self, report) {
 		d.loop.Send(report, d.peers...)
 	}
 }
 
-// addReport accepts, in each run, a monitor's first report and its first with a timeout certificate.
+// addReport accepts a monitor's first report in each run.
 func (d *omissionDetector) addReport(from protocol.ValidatorID, report *simplex.Omission) (isAccepted bool) {
 	run, previous := d.getRun(), d.reports[from]
-	isRepeated := previous != nil && previous.View.GetRun() == run && (previous.Timeout != nil || report.Timeout == nil)
+	isRepeated := previous != nil && previous.View.GetRun() == run
 	if isRepeated || report.View.GetRun() != run || !slices.Contains(d.listMonitors(), from) {
 		return false
 	}
-	if d.reports[from] = report; report.Timeout != nil {
-		d.timeoutReports = append(d.timeoutReports, report)
-	}
+	d.reports[from] = report
 	return true
 }
 
 // checkReports reports whether the current run must end after its highest notarized block.
 func (d *omissionDetector) checkReports() (isOmitted bool) {
-	view, block := d.chain.NotarizedView, d.chain.FindBlock(d.chain.GetNotarizedHash())
+	view := d.chain.NotarizedView
 	maps.DeleteFunc(d.reports, func(_ protocol.ValidatorID, report *simplex.Omission) bool { return report.View.GetRun() != d.getRun() })
-	d.timeoutReports = slices.DeleteFunc(d.timeoutReports, func(report *simplex.Omission) bool {
-		if report.View.GetRun() != d.getRun() {
-			return true
-		}
-		isOmitted = isOmitted || view >= report.View && block != nil && d.application.OmitsTimeout(block, report.Timeout)
-		return view >= report.View
-	})
-	if isOmitted || len(d.reports) == 0 || view.GetRun() != d.getRun() {
-		return isOmitted
+	if len(d.reports) == 0 || view.GetRun() != d.getRun() {
+		return false
 	}
 	quorum := len(d.listMonitors())/2 + 1
 	return view%protocol.RootRunLength >= 1<<max(quorum-len(d.reports), 0)

@@ -183,14 +183,6 @@ func (v *testValidator) CheckHeaders(_ *protocol.RootBlock, minAge time.Duration
 	return v.cluster.pendingHeader != nil && v.cluster.Elapsed()-v.cluster.pendingTime >= minAge
 }
 
-func (*testValidator) FindOverdueTimeout(*protocol.RootBlock, time.Duration) *protocol.TimeoutCertificate {
-	return nil
-}
-
-func (*testValidator) OmitsTimeout(_ *protocol.RootBlock, timeout *protocol.TimeoutCertificate) bool {
-	return len(timeout.Certificate.Signers) > 0
-}
-
 func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isIdle }
 
 func (*testValidator) HasDuplicate() bool { return false }

@@ -269,16 +269,13 @@ func (d *shardDriver) observeState(state *rootchain.State) {
 	c, v := d.cluster, d.validator
 	chain := &rootchaintest.Chain{Network: c.Network, State: state}
 	for _, record := range state.Shards {
-		if record.Nominee != nil && record.Nominee.ID == v.id {
-			v.node.Submit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{chain.SignTimeoutFor(protocol.TimeoutHandover, record.Head.Shard, v.id)}})
-		}
 		parent := protocol.BlockReference{Term: record.Term.Number, Hash: record.HeadHash}
 		if record.Term.Leader != v.id || d.proposed[parent] {
 			continue
 		}
 		d.proposed[parent] = true
 		header := chain.NewHeader(record.Head)
-		header.Closing = record.Successor != nil
+		header.Closing = record.IsHandoverDue
 		d.loop.After(time.Duration(d.loop.Random().Int64N(int64(testRound))), func() {
 			c.submitTimes[header.Hash()] = c.world.Now()
 			v.node.Submit(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{chain.Certify(header)}})

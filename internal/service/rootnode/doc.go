@@ -8,11 +8,11 @@
 //
 // # Submitting items
 //
-// An item is a certified shard header, a timeout vote, a vote report or a mover's readiness. A validator sends all
-// its pending items to the current root leader and the next two, four for a timeout vote, or 16 for a header. Each
+// An item is a certified shard header, a vote report or a mover's readiness. A validator sends all
+// its pending items to the current root leader and the next two, or 16 for a header. Each
 // leader gets an item once, and again after every 3 final blocks that pass over it. A stalled root therefore receives no
 // repeats. In the last 8 rounds of an epoch it also sends to the next epoch's first leaders, which are announced
-// with the seed. Shard leaders, nominees and the next standbys connect to all of them ahead.
+// with the seed. Shard leaders and their next two successors connect to all of them ahead.
 //
 // A leader checks signatures only during its own run and the one before. Until then it stores the items, and
 // checks only those that a block seems to omit (omission.go).

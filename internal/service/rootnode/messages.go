@@ -33,7 +33,7 @@ const (
 	maxResponseItems = 32
 )
 
-// Submission carries a validator's pending items to a root leader. Timeouts, Ready and the
+// Submission carries a validator's pending items to a root leader. Ready and the
 // single-signer Reports without Delays count only as the sender's own vote.
 type Submission struct {
 	Items protocol.RootBody // Seed is not sent: each leader recovers it from beacon shares.
@@ -45,7 +45,6 @@ func (*Submission) Kind() host.Kind { return kindSubmission }
 // Code implements codec.Value.
 func (s *Submission) Code(c *codec.Codec) {
 	codec.PointerList(c, &s.Items.Headers, maxSenderItems)
-	codec.PointerList(c, &s.Items.Timeouts, maxSenderItems)
 	codec.PointerList(c, &s.Items.Reports, maxSenderItems)
 	codec.PointerList(c, &s.Items.Ready, maxSenderItems)
 	codec.PointerList(c, &s.Items.Operations, protocol.MaxBlockOperations)

@@ -174,17 +174,9 @@ func (n *Node) updateProbes() {
 }
 
 // Submit sends items to the root leaders until a final block includes them or makes them obsolete.
-// Timeouts and readiness must carry only this validator's signature, and so must the reports on terms
+// Readiness must carry only this validator's signature, and so must the reports on terms
 // that it did not lead. The items must not change afterwards.
-//
-// While root blocks are full, only shard leaders submit headers: the root has deferred the others, not missed them.
-func (n *Node) Submit(items *protocol.RootBody) {
-	head, submitted := n.store.head, *items
-	if head.block != nil && len(head.block.Body.Headers) >= getHeaderLimit(head.state) && !slices.ContainsFunc(head.state.Shards, n.submitter.isShardLeader) {
-		submitted.Headers = nil
-	}
-	n.submitter.addItems(&submitted)
-}
+func (n *Node) Submit(items *protocol.RootBody) { n.submitter.addItems(items) }
 
 // SubmitAction signs and submits action, unless it is invalid or does not apply to the final state.
 // At most protocol.MaxBlockOperations actions can be pending.

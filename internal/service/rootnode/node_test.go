@@ -84,23 +84,16 @@ func TestS14HeadersContinueWithoutASeed(t *testing.T) {
 	c.runEpochs(1)
 }
 
-func TestTimeoutVotesReplaceACrashedShardLeader(t *testing.T) {
+func TestLostSubmissionOfASuccessorIsRepeated(t *testing.T) {
 	c := startCluster(t, 4)
-	term, chain := c.head.Shards[0].Term, &rootchaintest.Chain{Network: c.Network, State: c.head}
-	c.crashValidators(c.validators[term.Leader])
+	record := c.head.Shards[0]
+	c.crashValidators(c.validators[record.Term.Leader])
+	c.world.RunFor(2 * time.Second)
 	c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == kindSubmission })
-	for _, id := range term.Committee.Members {
-		if id != term.Leader {
-			c.validators[id].node.Submit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{chain.SignTimeout(0, id)}})
-		}
-	}
+	chain, successor := &rootchaintest.Chain{Network: c.Network, State: c.head}, c.validators[record.Successors[0].Leader]
+	successor.node.Submit(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{chain.Certify(chain.NewTakeoverHeader(0))}})
 	c.world.SetLinkHook(nil)
-	c.waitUntil("a timeout certificate", 3*time.Second, func() bool { return len(c.updates[c.head.Height].Block.Body.Timeouts) == 1 })
-	require.NotEqual(t, term.Leader, c.head.Shards[0].Term.Leader)
-	c.waitUntilSynced(3 * time.Second)
-	for _, v := range c.validators {
-		require.Empty(t, v.node.submitter.pending.Timeouts)
-	}
+	c.waitUntil("the takeover", 3*time.Second, func() bool { return c.head.Shards[0].Term.Number == record.Successors[0].Number })
 }
 
 func TestS6AllValidatorsRestartAfterPowerLoss(t *testing.T) {

@@ -24,7 +24,6 @@ type pool struct {
 	final      *rootchain.State
 	headers    *headerCache
 	votes      *votePool
-	timeouts   timeoutPool
 	operations *operationPool
 	inboxes    map[protocol.ValidatorID]*inbox
 	// blocked holds the senders of an invalid signature in this epoch. Each costs one pairing check.
@@ -42,7 +41,7 @@ type inbox struct {
 func newPool(bls crypto.BLS, signer *voting.Signer, final *rootchain.State, headers *headerCache) *pool {
 	verifier := &voteVerifier{bls: bls}
 	return &pool{
-		bls: bls, final: final, headers: headers, votes: newVotePool(verifier), timeouts: timeoutPool{verifier: verifier}, operations: newOperationPool(bls, signer),
+		bls: bls, final: final, headers: headers, votes: newVotePool(verifier), operations: newOperationPool(bls, signer),
 		inboxes: make(map[protocol.ValidatorID]*inbox), blocked: make(map[protocol.ValidatorID]bool),
 	}
 }
@@ -53,9 +52,6 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 	}
 	items = p.final.Filter(items)
 	items.Headers = slices.DeleteFunc(items.Headers, func(header *protocol.CertifiedHeader) bool { return !p.canHoldHeader(from, header) })
-	for _, timeout := range items.Timeouts {
-		p.timeouts.addVote(p.final, from, timeout)
-	}
 	for _, ready := range items.Ready {
 		p.votes.addVote(p.final, from, newReadySubject(ready.Shard, ready.Epoch), ready.Certificate.Signature)
 	}
@@ -86,7 +82,7 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 }
 
 // canHoldHeader bounds the memory of unverified headers. sender must have a seat (other identities cost nothing),
-// no list may exceed the shard count, and the term must be known or the next one, so that its end prunes the header.
+// no list may exceed the shard count, and the term must be published, so that its end prunes the header.
 // An honest sender repeats a header that a lagging pool has dropped. certified must have passed Filter.
 func (p *pool) canHoldHeader(sender protocol.ValidatorID, certified *protocol.CertifiedHeader) bool {
 	header, record := &certified.Header, p.final.Shards[certified.Header.Shard]
@@ -94,9 +90,8 @@ func (p *pool) canHoldHeader(sender protocol.ValidatorID, certified *protocol.Ce
 	hasSeat := func(assignment *rootchain.Assignment) bool {
 		return assignment != nil && (isMember(assignment.Root) || slices.ContainsFunc(assignment.Shards, isMember))
 	}
-	newest := record.GetNewestTerm()
-	return header.Term <= newest.Number+1 && max(len(header.Sent), len(header.Cursors), len(certified.Claims.Listed)) <= len(p.final.Shards) &&
-		(isMember(record.Term.Committee) || isMember(newest.Committee) || hasSeat(p.final.Assignment) || hasSeat(p.final.NextAssignment))
+	return !record.IsUnpublished(header.Term.GetIndex()) && max(len(header.Sent), len(header.Cursors), len(certified.Claims.Listed)) <= len(p.final.Shards) &&
+		(isMember(record.Term.Committee) || hasSeat(p.final.Assignment) || hasSeat(p.final.NextAssignment))
 }
 
 func getHeaderSignature(h *protocol.CertifiedHeader) crypto.BLSSignature {
@@ -124,7 +119,6 @@ func (p *pool) observeFinal(final *rootchain.State) {
 	}
 	p.final, p.finalBlockedCount, p.votes.verifier.finalCount = final, len(p.blocked), p.votes.verifier.Count()
 	p.votes.pruneSubjects(final)
-	p.timeouts.pruneEntries(final)
 	p.operations.pruneOperations(final)
 	maps.DeleteFunc(p.inboxes, func(_ protocol.ValidatorID, held *inbox) bool {
 		held.items = *final.Filter(&held.items)
@@ -136,7 +130,6 @@ func (p *pool) observeFinal(final *rootchain.State) {
 func (p *pool) collectCandidates(parent *rootchain.State) *protocol.RootBody {
 	candidates := p.verifyInboxes(parent)
 	p.votes.appendCertificates(parent, candidates)
-	candidates.Timeouts = p.timeouts.collectCertificates(parent)
 	candidates.Operations = p.operations.collectOperations(parent, p.blocked)
 	return candidates
 }
@@ -185,7 +178,7 @@ func (p *pool) verifyInboxes(parent *rootchain.State) *protocol.RootBody {
 func (p *pool) verifyInbox(parent *rootchain.State, sender protocol.ValidatorID) ([]*protocol.CertifiedHeader, []*protocol.VoteReport) {
 	held := p.inboxes[sender]
 	isLedBySender := func(record *rootchain.ShardRecord) bool {
-		return record.Term.Leader == sender || record.GetNewestTerm().Leader == sender
+		return slices.Contains(record.ListPossibleLeaders(), sender)
 	}
 	if held == nil || len(p.blocked) >= p.finalBlockedCount+maxNewBlockedSenders && !slices.ContainsFunc(p.final.Shards, isLedBySender) {
 		return nil, nil

@@ -92,12 +92,9 @@ func TestPoolCannotBePoisonedOrFilledByOneSender(t *testing.T) {
 	}
 }
 
-func TestPoolKeepsAHeaderOfATermThatIsNotFinalYet(t *testing.T) {
+func TestPoolTakesTheHeaderOfASuccessor(t *testing.T) {
 	f := newPoolFixture()
-	f.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.SignTimeout(0)}})
-	f.pool.addItems(0, newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(0)))))
-	require.Empty(t, f.pool.collectCandidates(f.State).Headers)
-	f.pool.observeFinal(f.State)
+	f.pool.addItems(0, newHeaderBody(f.Certify(f.NewTakeoverHeader(0))))
 	require.Len(t, f.commitCandidates(t).Headers, 1)
 }
 
@@ -106,7 +103,9 @@ func TestUnboundedGrowthPoolDropsHeadersThatCannotBecomeFinal(t *testing.T) {
 		sender protocol.ValidatorID
 		edit   func(*protocol.CertifiedHeader)
 	}{
-		"distant term":          {0, func(h *protocol.CertifiedHeader) { h.Header.Term += 2 }},
+		"distant term": {0, func(h *protocol.CertifiedHeader) {
+			h.Header.Term = protocol.NewTermNumber(rootchain.SuccessorCount+2, 0)
+		}},
 		"oversized cursors":     {0, func(h *protocol.CertifiedHeader) { h.Header.Cursors = make([]protocol.Position, protocol.MaxShards) }},
 		"oversized claims":      {0, func(h *protocol.CertifiedHeader) { h.Claims.Listed = make([]protocol.CreditClaim, protocol.MaxShards) }},
 		"sender without a seat": {testValidatorCount, func(*protocol.CertifiedHeader) {}},
@@ -117,35 +116,6 @@ func TestUnboundedGrowthPoolDropsHeadersThatCannotBecomeFinal(t *testing.T) {
 			test.edit(header)
 			f.pool.addItems(test.sender, newHeaderBody(header))
 			require.Empty(t, f.pool.inboxes)
-		})
-	}
-}
-
-func TestPoolAggregatesTimeoutVotes(t *testing.T) {
-	quorum := protocol.TimeoutQuorum(testValidatorCount / 2)
-	for name, test := range map[string]struct {
-		voterCount                         int
-		isResignationValid, expectsTermEnd bool
-	}{
-		"one vote short": {quorum - 1, false, false},
-		"quorum":         {quorum, false, true},
-		"resignation":    {0, true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newPoolFixture()
-			addVote := func(sender, signer protocol.ValidatorID) {
-				f.pool.addItems(sender, &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.SignTimeout(0, signer)}})
-			}
-			if test.isResignationValid {
-				addVote(f.leader, f.leader)
-			} else {
-				addVote(f.leader, f.others[0])
-			}
-			for _, id := range f.others[:test.voterCount] {
-				addVote(id, id)
-			}
-			require.Equal(t, test.expectsTermEnd, len(f.commitCandidates(t).Timeouts) == 1)
-			require.Equal(t, test.expectsTermEnd, len(f.pool.timeouts.entries) == 0)
 		})
 	}
 }

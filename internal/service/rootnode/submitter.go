@@ -14,8 +14,6 @@ const (
 	// recipientCount is the number of upcoming leaders that receive each item: the current one, the
 	// next one, and one more in case the next is unavailable.
 	recipientCount = 3
-	// timeoutRecipientCount makes it unlikely that all recipients cheat, so that none reports an omission.
-	timeoutRecipientCount = 5
 	// headerRecipientCount covers the leader and its monitors, after a leader change that is not yet final.
 	headerRecipientCount = rootengine.MonitorCount + 2
 	// connectedLeaderCount is the number of upcoming leaders that a shard leader stays connected to.
@@ -48,7 +46,6 @@ func (s *submitter) addItems(items *protocol.RootBody) {
 	}
 	s.pending = *s.state.Filter(&protocol.RootBody{
 		Headers:    mergeItems(s.pending.Headers, items.Headers, getHeaderSignature),
-		Timeouts:   mergeItems(s.pending.Timeouts, items.Timeouts, encodeItem),
 		Reports:    mergeItems(s.pending.Reports, items.Reports, encodeItem),
 		Ready:      mergeItems(s.pending.Ready, items.Ready, encodeItem),
 		Operations: mergeItems(s.pending.Operations, items.Operations, encodeItem),
@@ -61,7 +58,7 @@ func (s *submitter) addItems(items *protocol.RootBody) {
 }
 
 func hasItems(body *protocol.RootBody) bool {
-	return len(body.Headers)+len(body.Timeouts)+len(body.Reports)+len(body.Ready)+len(body.Operations) > 0
+	return len(body.Headers)+len(body.Reports)+len(body.Ready)+len(body.Operations) > 0
 }
 
 func encodeItem[P codec.Value](item P) string { return string(codec.Encode(item)) }
@@ -69,10 +66,7 @@ func encodeItem[P codec.Value](item P) string { return string(codec.Encode(item)
 func (s *submitter) observeFinal(state *rootchain.State) {
 	s.state, s.pending = state, *state.Filter(&s.pending)
 	var leaders []protocol.ValidatorID
-	mayLead := func(record *rootchain.ShardRecord) bool {
-		return slices.Contains(state.ListPossibleLeaders(record), s.self)
-	}
-	if slices.ContainsFunc(state.Shards, mayLead) {
+	if slices.ContainsFunc(state.Shards, s.mayLead) {
 		leaders = s.listLeaders(connectedLeaderCount)
 	}
 	s.loop.KeepConnected("root recipients", leaders)
@@ -93,8 +87,8 @@ func (s *submitter) resendItems() {
 	}
 }
 
-func (s *submitter) isShardLeader(record *rootchain.ShardRecord) bool {
-	return record.Term.Leader == s.self || (record.Successor != nil && record.Successor.Leader == s.self)
+func (s *submitter) mayLead(record *rootchain.ShardRecord) bool {
+	return slices.Contains(record.ListPossibleLeaders(), s.self)
 }
 
 // sendPending also runs on a timer, because the upcoming leaders change while no block becomes final.
@@ -106,8 +100,6 @@ func (s *submitter) sendPending() {
 	leaderCount := recipientCount
 	if len(s.pending.Headers) > 0 {
 		leaderCount = headerRecipientCount
-	} else if len(s.pending.Timeouts) > 0 {
-		leaderCount = timeoutRecipientCount
 	}
 	leaders := s.listLeaders(leaderCount)
 	s.informed = slices.DeleteFunc(s.informed, func(id protocol.ValidatorID) bool { return !slices.Contains(leaders, id) })

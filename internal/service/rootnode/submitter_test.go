@@ -13,11 +13,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestMemberSubmitsEachHeaderOnceAndNoneWhileBlocksAreFull(t *testing.T) {
+func TestMemberSubmitsEachHeaderOnce(t *testing.T) {
 	c := startCluster(t, 1)
-	v := c.validators[slices.IndexFunc(c.validators, func(v *testValidator) bool {
-		return !slices.ContainsFunc(v.last.State.Shards, v.node.submitter.isShardLeader)
-	})]
+	v := c.validators[0]
 	var headerCounts []int
 	c.blockPackets(func(packet hosttest.Packet) bool {
 		var submission Submission
@@ -34,8 +32,6 @@ func TestMemberSubmitsEachHeaderOnceAndNoneWhileBlocksAreFull(t *testing.T) {
 	for range 3 {
 		require.Equal(t, []int{1}, submitNextHeader())
 	}
-	v.node.store.head.block = &FinalBlock{Body: protocol.RootBody{Headers: make([]*protocol.CertifiedHeader, getHeaderLimit(v.last.State))}}
-	require.Empty(t, submitNextHeader())
 }
 
 func TestStalledRootReceivesNoRepeatedSubmission(t *testing.T) {

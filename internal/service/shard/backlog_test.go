@@ -37,18 +37,9 @@ func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
 
 func TestForwardThatOvertakesTheStartOfItsTermIsKept(t *testing.T) {
 	n := startNetwork(t, longEpoch)
-	// The forced end of a term gives its announced successor a fresh term number.
-	n.runUntil(func() bool { return n.root.Shards[0].Successor != nil }, longEpoch)
-	successor := *n.root.Shards[0].Successor
-	n.nodes[n.getTerm().Leader].Crash()
-	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-		if packet.Kind == ingress.KindForward {
-			return hosttest.Link{}
-		}
-		return hosttest.DefaultLink()
-	})
-	n.runUntil(func() bool { return n.getTerm().Number >= successor.Number }, 10*time.Second)
-	require.Greater(t, n.getTerm().Number, successor.Number)
-	n.forwardFrom(n.getTerm().Leader, n.newTransfer())
+	term, successor := n.getTerm(), n.root.Shards[0].Successors[0]
+	n.nodes[term.Leader].Crash()
+	n.world.RunFor(250 * time.Millisecond)
+	n.world.SendMessage(successor.Leader, successor.Leader, &ingress.Forward{Origin: successor.Leader, Term: successor.Number, Transfers: []*protocol.Transfer{n.newTransfer()}})
 	n.runUntil(n.isSettled, 2*time.Second)
 }

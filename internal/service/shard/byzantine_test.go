@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
@@ -90,43 +91,42 @@ func TestRepeatedPullsGetBoundedAnswers(t *testing.T) {
 	require.LessOrEqual(t, answerCount, 10)
 }
 
-func TestS3SuccessorOfAnotherClosingBlockResigns(t *testing.T) {
+func TestS3SuccessorOfAnotherClosingBlockStartsAnotherAttempt(t *testing.T) {
 	n := startNetwork(t, longEpoch)
-	n.runUntil(func() bool { return n.root.Shards[0].Successor != nil }, longEpoch)
-	term, successor := n.getTerm(), *n.root.Shards[0].Successor
-	// The leader hands over one closing block, and gives the root another with a colluders' certificate.
-	var other protocol.ShardHeader
+	n.runUntil(func() bool { return n.root.Shards[0].IsHandoverDue }, longEpoch)
+	term, successor := n.getTerm(), n.root.Shards[0].Successors[0]
+	// The leader hands over one closing block, which gets no votes, and gives the root another with a colluders' certificate.
+	var closing protocol.ShardHeader
 	hasSuccessorBlock := false
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var proposal shard.Proposal
-		switch {
-		case packet.From == term.Leader && (packet.Kind == new(rootnode.Submission).Kind() || packet.Kind == shard.KindOmittedHeader):
-			return hosttest.BlockedLink()
-		case packet.From == term.Leader && packet.Kind == shard.KindProposal:
-			require.NoError(t, codec.Decode(packet.Payload, &proposal))
+		var vote shard.Vote
+		if packet.Kind == shard.KindProposal && codec.Decode(packet.Payload, &proposal) == nil && proposal.Block.Header.Shard == 0 {
 			if proposal.Block.Header.Closing {
-				other = proposal.Block.Header
+				closing = proposal.Block.Header
 			}
-		case packet.From == successor.Leader && packet.Kind == shard.KindProposal:
-			require.NoError(t, codec.Decode(packet.Payload, &proposal))
-			hasSuccessorBlock = proposal.Block.Header.Term == successor.Number
+			hasSuccessorBlock = hasSuccessorBlock || packet.From == successor.Leader
+		}
+		if packet.Kind == shard.KindVote && codec.Decode(packet.Payload, &vote) == nil && vote.Block.Hash == closing.Hash() {
+			return hosttest.BlockedLink()
 		}
 		return hosttest.DefaultLink()
 	})
-	n.runUntil(func() bool { return hasSuccessorBlock }, time.Second)
+	n.runUntil(func() bool { return hasSuccessorBlock && n.final[0].HeaderHash() == closing.Parent }, time.Second)
 
-	n.runUntil(func() bool { return n.root.Height > other.RootHeight }, 2*time.Second)
-	other.Timestamp, other.RootHeight = n.root.Timestamp, n.root.Height
-	message := n.root.Network.ShardVoteMessage(other.Reference())
+	other, _ := n.final[0].Build(n.root, ledger.Draft{Term: term.NewAttempt(n.root.Height).Number, Closing: true})
+	reference := other.Block.Header.Reference()
+	message := n.root.Network.ShardVoteMessage(reference)
 	votes := voting.NewCollector(cryptotest.NewFastBLS(), term.Committee, message)
 	for _, member := range term.Committee.Members {
 		votes.Add(member, cryptotest.NewFastBLS().Sign(n.Keys[member].Voting, message))
+		n.world.SendMessage(term.Leader, member, &shard.Proposal{Block: other.Block, Signature: n.Keys[term.Leader].Identity.Sign(n.root.Network.ShardProposalMessage(reference))})
 	}
 	certificate, _ := votes.Certify(1)
 	for _, member := range n.root.Assignment.Root.Members {
-		items := protocol.RootBody{Headers: []*protocol.CertifiedHeader{{Header: other, Certificate: *certificate}}}
-		n.world.SendMessage(n.root.Shards[1].Term.Committee.Members[0], member, &rootnode.Submission{Items: items})
+		n.world.SendMessage(term.Leader, member, &rootnode.Submission{Items: protocol.RootBody{Headers: []*protocol.CertifiedHeader{other.Block.Certify(certificate)}}})
 	}
-	n.runUntil(func() bool { return n.root.Shards[0].HeadHash == other.Hash() }, 2*time.Second)
-	n.runUntil(func() bool { return n.getTerm().Number > successor.Number }, n.root.Parameters.LeaderTimeout/2)
+	n.runUntil(func() bool { return n.root.Shards[0].HeadHash == reference.Hash }, 2*time.Second)
+	n.runUntil(func() bool { return n.root.GetHead(0).Term.GetIndex() == successor.GetIndex() }, n.root.Parameters.LeaderTimeout/2)
+	require.Empty(t, n.listFailedLeaders())
 }

@@ -65,9 +65,9 @@ func (c *certifier) openTally(
 	return t
 }
 
-// closeTally waits until the block is certified or its term has ended.
+// closeTally waits until the block is certified or cannot become final.
 func (c *certifier) closeTally(t *tally, isSample bool) {
-	if _, isOpen := c.root.Shards[t.block.Shard].FindTerm(t.block.Term); isOpen && !t.isCertified() {
+	if record := c.root.Shards[t.block.Shard]; !t.isCertified() && t.block.Height > record.Head.Height && !record.IsEnded(t.block.Term) {
 		c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
 		return
 	}
@@ -85,17 +85,15 @@ func (c *certifier) closeTally(t *tally, isSample bool) {
 	}
 }
 
-func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
+// addVote reports whether this validator has proposed at the term number and height of vote.
+func (c *certifier) addVote(from protocol.ValidatorID, vote *Vote) bool {
 	t := c.tallies[getTallyKey(vote.Block)]
 	if t == nil || !t.committee.HasMember(from) {
-		return nil
+		return false
 	}
 	c.checkConflict(t, from, vote)
-	if vote.Block != t.block || !t.votes.Add(from, vote.Signature) {
-		return nil
-	}
-	if t.isCertified() {
-		return nil
+	if vote.Block != t.block || !t.votes.Add(from, vote.Signature) || t.isCertified() {
+		return true
 	}
 	if certificate, ok := t.votes.Certify(protocol.ShardQuorum(t.committee.Size())); ok {
 		c.proposals.ConfirmDelivery(getSlot(t.block))
@@ -108,7 +106,7 @@ func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
 		t.onCertified = nil
 		onCertified(certificate)
 	}
-	return nil
+	return true
 }
 
 func (c *certifier) checkConflict(t *tally, from protocol.ValidatorID, vote *Vote) {

@@ -29,7 +29,7 @@ func newBufferFixture() *bufferFixture {
 	f.Genesis, f.chain = signers.Genesis, rootchaintest.NewChain(signers)
 	f.BindGenesis()
 	root := f.chain.State
-	f.buffer = newCreditBuffer(&environment{Config: Config{Loop: f.world.StartNode(0).NewLoop()}, parameters: &root.Parameters, root: root}, 1)
+	f.buffer = newCreditBuffer(&environment{Config: Config{Loop: f.world.StartNode(0).NewLoop()}, parameters: &root.Parameters, root: root, takeovers: make([]Takeover, 2)}, 1)
 	return f
 }
 
@@ -85,8 +85,8 @@ func TestLeaderStagesNoPushOfATermWithARefutedClaim(t *testing.T) {
 	require.Empty(t, f.buildBlock(f.forgePush(2, credits), relabeled).Body.Staged)
 	require.EqualValues(t, 2, f.buildBlock(f.finalizePayment()).Header.Cursors[0])
 
-	f.buffer.root = f.chain.CommitAt(0, &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.chain.SignTimeout(0)}}).State
-	require.NotEmpty(t, f.buildBlock(f.forgePush(3, credits)).Body.Staged)
+	f.buffer.root = f.chain.TakeOver(0).State
+	require.NotEmpty(t, f.buildBlock(f.forgePush(4, credits)).Body.Staged)
 }
 
 func TestLeadersThatFillInTurnDisplaceNoPush(t *testing.T) {

@@ -40,7 +40,9 @@ func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) 
 		return err
 	}
 	final := r.pipeline.chain.GetFinalState()
-	if final == nil || !slices.Contains(listLeaders(r.root.Shards[pull.Destination]), from) {
+	// A member learns of another shard's takeover only from the root.
+	record := r.root.Shards[pull.Destination]
+	if final == nil || from != record.Term.Leader && !slices.Contains(listBackups(record, record.Term.GetIndex()), from) {
 		return errEarly
 	}
 	push := newCreditPush(final, pull.Destination, pull.Start)

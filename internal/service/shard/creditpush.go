@@ -42,8 +42,8 @@ func newCreditPush(state *ledger.State, destination protocol.ShardID, start prot
 
 // outboundStream is a leader's end of the credit stream to one destination.
 type outboundStream struct {
-	unsettled []*CreditPush       // Oldest first.
-	term      protocol.TermNumber // The destination's newest term whose leader was sent unsettled.
+	unsettled []*CreditPush      // Oldest first.
+	term      protocol.TermIndex // The destination's newest term whose leader was sent unsettled.
 }
 
 // followLeader sends the unsettled pushes again if the destination has a new term.
@@ -51,8 +51,8 @@ func (s *outboundStream) followLeader(env *environment, destination protocol.Sha
 	s.unsettled = slices.DeleteFunc(s.unsettled, func(push *CreditPush) bool {
 		return push.Delivery.End() <= env.root.GetSettledPosition(destination, push.Delivery.Source)
 	})
-	if term := env.root.Shards[destination].GetNewestTerm(); term.Number != s.term {
-		s.term = term.Number
+	if term := env.getRecipientTerm(destination); term.GetIndex() != s.term {
+		s.term = term.GetIndex()
 		for _, push := range s.unsettled {
 			env.Loop.Send(push, term.Leader)
 		}
@@ -61,5 +61,5 @@ func (s *outboundStream) followLeader(env *environment, destination protocol.Sha
 
 func (s *outboundStream) sendPush(env *environment, push *CreditPush) {
 	s.unsettled = bounded.Append(s.unsettled, push, rootchain.RetainedOutboxRoots)
-	env.Loop.Send(push, listLeaders(env.root.Shards[push.Destination])...)
+	env.Loop.Send(push, env.listLeaders(push.Destination)...)
 }

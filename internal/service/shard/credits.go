@@ -47,9 +47,9 @@ type inboundStream struct {
 	pulls      []openPull         // Oldest first.
 	nextPull   time.Duration
 	hasNewPush bool // Since the leader's last block.
-	// minStagedTerm follows the newest source term with a refuted claim. Invented credits cost their sender nothing,
+	// refutedTerm is the newest source attempt with a refuted claim. Invented credits cost their sender nothing,
 	// and would displace those of other sources.
-	minStagedTerm protocol.TermNumber
+	refutedTerm protocol.TermNumber
 }
 
 // openPull is a CreditPull that peer has not answered.
@@ -92,7 +92,7 @@ func (b *creditBuffer) addDelivery(from protocol.ValidatorID, push *CreditPush) 
 	switch term, isOpen := b.root.Shards[delivery.Source].FindTerm(push.Term); {
 	case pullIndex >= 0 && b.isFinal(buffered) && delivery.End() > delivery.Start && buffered.getWeight() <= maxAnswerWeight:
 		stream.pulls, buffered.isAnswer = slices.Delete(stream.pulls, pullIndex, pullIndex+1), true
-	case !isOpen || term.Leader != from:
+	case !isOpen || term.Leader != from || term.GetIndex() > b.getRecipientTerm(delivery.Source).GetIndex():
 		return false
 	case b.quota.Reserve(from, buffered.getWeight()) != nil:
 		return true
@@ -151,7 +151,7 @@ func (b *creditBuffer) pruneDeliveries(parentCursors []protocol.Position, state 
 		stream := &b.streams[source]
 		stream.deliveries = slices.DeleteFunc(stream.deliveries, func(d bufferedDelivery) bool {
 			if b.isRefuted(d) {
-				stream.minStagedTerm = max(stream.minStagedTerm, d.Term+1)
+				stream.refutedTerm = max(stream.refutedTerm, d.Term)
 			}
 			wasOffered := b.isFinal(d) && d.Start <= cursor
 			isDeferred := wasOffered && cursor > parentCursors[source] && cursor < d.End() && state.CanDeliver(b.root, &d.Delivery)
@@ -192,7 +192,7 @@ func (b *creditBuffer) fillDraft(parent *ledger.State, draft *ledger.Draft) {
 		for _, d := range stream.deliveries {
 			if b.isFinal(d) {
 				draft.Deliveries = append(draft.Deliveries, &d.Delivery)
-			} else if d.Term >= stream.minStagedTerm {
+			} else if d.Term.GetIndex() > stream.refutedTerm.GetIndex() || d.Term > stream.refutedTerm && d.Term == b.root.Shards[d.Source].Term.Number {
 				draft.Staged = append(draft.Staged, d.StagedDelivery)
 			}
 		}

@@ -17,7 +17,7 @@ import (
 func TestS9CreditOfDroppedBlockIsNeverFinal(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	source, destination := n.getTerm(), n.root.Shards[1].Term
-	// From its certificate on, the source's leader reaches the destination but not the root.
+	// From its certificate on, the source's leader reaches the destination but not the root. No backup gets a vote.
 	isCertified, isStaged := false, false
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		if submission := new(rootnode.Submission); packet.Kind == submission.Kind() {
@@ -26,7 +26,9 @@ func TestS9CreditOfDroppedBlockIsNeverFinal(t *testing.T) {
 			isCertified = isCertified || slices.ContainsFunc(headers, func(h *protocol.CertifiedHeader) bool { return h.Header.TransferCount > 0 })
 			isStaged = isStaged || slices.ContainsFunc(headers, func(h *protocol.CertifiedHeader) bool { return len(h.Claims.Listed) > 0 })
 		}
-		if isCertified && packet.From == source.Leader && packet.Kind != shard.KindCreditPush {
+		var vote shard.Vote
+		isBackupVote := packet.Kind == shard.KindVote && codec.Decode(packet.Payload, &vote) == nil && vote.Block.Shard == 0 && vote.Block.Term == source.Number && packet.To != source.Leader
+		if isBackupVote || isCertified && packet.From == source.Leader && packet.Kind != shard.KindCreditPush {
 			return hosttest.BlockedLink()
 		}
 		return hosttest.DefaultLink()

@@ -66,13 +66,13 @@ func TestUnboundedGrowthBurstOfPaymentsToASlowCommittee(t *testing.T) {
 	require.LessOrEqual(t, backlog, 16_384)
 }
 
-// escalateOmittedPayment returns whether the leader of shard 0 is excluded within 3 s after it has ignored an escalated
-// payment to the slow shard 1. If isWindowFull is set, the credit window is full just before.
-func escalateOmittedPayment(t *testing.T, isWindowFull bool) (isExcluded bool) {
+// omitPayment returns whether the leader of shard 0 is replaced within 3 s after it has ignored every member's payment
+// to the slow shard 1. If isWindowFull is set, the credit window stays full.
+func omitPayment(t *testing.T, isWindowFull bool) (isReplaced bool) {
 	// A destination that gets pushes can settle each block of credits before the window is full.
-	n := startNetworkWithSlowDestination(t, shard.KindInclusionRequest, shard.KindCreditPush)
+	n := startNetworkWithSlowDestination(t, shard.KindCreditPush)
 	first := n.getTerm().Number
-	n.runUntil(func() bool { return n.getTerm().Number > first }, longEpoch)
+	n.runUntil(func() bool { return n.getTerm().Number.GetIndex() > first.GetIndex() }, longEpoch)
 	n.world.RunFor(4 * time.Second)
 	term := n.getTerm()
 	for isWindowFull && !errors.Is(n.final[0].CheckAdmission(n.root, n.newTransfer()), ledger.ErrDestinationBusy) {
@@ -82,37 +82,31 @@ func escalateOmittedPayment(t *testing.T, isWindowFull bool) (isExcluded bool) {
 		}
 		n.world.RunFor(25 * time.Millisecond)
 	}
-	filterMessages(n, func(hosttest.Packet, *ingress.Forward) bool { return true })
 	transfer := n.newTransfer()
-	n.runUntil(func() bool { return n.final[0].CheckAdmission(n.root, transfer) == nil }, 2*time.Second)
+	filterMessages(n, func(_ hosttest.Packet, forward *ingress.Forward) bool { return forward.Transfers[0].ID == transfer.ID })
 	require.True(t, n.root.IsSlow(1))
-	for range 6 {
-		for _, member := range term.Committee.Members {
-			if member != term.Leader {
-				n.world.SendMessage(n.getFollower(), member, &shard.Escalation{Term: term.Number, Transfer: transfer})
-			}
+	n.shareTransfer(n.getFollower(), 0, transfer)
+	for range 120 {
+		if isWindowFull {
+			n.forwardTransfer(n.newLargestTransfer(), n.newLargestTransfer(), n.newLargestTransfer())
 		}
-		n.world.RunFor(250 * time.Millisecond)
+		n.world.RunFor(25 * time.Millisecond)
 	}
-	n.world.RunFor(1500 * time.Millisecond)
-	if isWindowFull {
-		require.Empty(t, n.root.ListExcluded())
-	}
-	return slices.Contains(n.root.ListExcluded(), term.Leader)
+	return n.getTerm().Number > term.Number
 }
 
 // The leader can have refused the transfer while the credit window was full.
 func TestL3OmittedPaymentToASlowCommitteeIsNoFault(t *testing.T) {
-	require.False(t, escalateOmittedPayment(t, true))
+	require.False(t, omitPayment(t, true))
 }
 
 func TestL3OmittedPaymentBesideAFreeCreditWindowIsAFault(t *testing.T) {
-	require.True(t, escalateOmittedPayment(t, false))
+	require.True(t, omitPayment(t, false))
 }
 
 // The root cannot tell the probe delays that these leaders report from invented ones.
 func TestReportsOfLeadersAloneMakeNoCommitteeSlow(t *testing.T) {
-	n := startNetworkWithSlowDestination(t, shard.KindInclusionRequest)
+	n := startNetworkWithSlowDestination(t)
 	n.forwardTransfer(n.newTransfer())
 	n.runUntil(n.isSettled, 2*time.Second)
 	knownbug.Expect(t, "K27", func(t testing.TB) { require.False(t, n.root.IsSlow(1)) })

@@ -9,12 +9,10 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
-	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -27,13 +25,8 @@ func TestL3PayersThatAreCreatedLateCauseNoVoteAgainstTheLeader(t *testing.T) {
 		term, funder, voters := n.getTerm(), n.findAccount(0), make(map[protocol.ValidatorID]bool)
 		lagging := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })[:4]
 		n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-			var submission rootnode.Submission
-			if packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil {
-				for _, vote := range submission.Items.Timeouts {
-					if vote.Reason == protocol.TimeoutFault {
-						voters[packet.From] = true
-					}
-				}
+			if packet.Kind == shard.KindTimeoutVote {
+				voters[packet.From] = true
 			}
 			isBlock := packet.Kind == shard.KindProposal || packet.Kind >= host.KindBaseStateSync && packet.Kind < host.KindBaseProbe
 			if isBlock && slices.Contains(lagging, packet.To) && n.world.Elapsed()%(2*time.Second) < 800*time.Millisecond {
@@ -82,17 +75,12 @@ func TestS23SmallPaymentToANewPayeeDoesNotWaitForAStalledCommittee(t *testing.T)
 }
 
 // The leader refuses the payer's excess, and then drains its backlog into blocks with spare capacity.
-func TestL3BurstOfOnePayerAtEveryMemberCausesNoFaultVote(t *testing.T) {
+func TestL3BurstOfOnePayerAtEveryMemberCausesNoTimeoutVote(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	n.world.RunFor(3 * time.Second)
 	term, busyCount := n.getTerm(), 0
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-		var submission rootnode.Submission
-		if packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil {
-			for _, vote := range submission.Items.Timeouts {
-				require.NotEqual(t, protocol.TimeoutFault, vote.Reason)
-			}
-		}
+		require.NotEqual(t, shard.KindTimeoutVote, packet.Kind)
 		return hosttest.Link{Delay: 20 * time.Millisecond, Jitter: 60 * time.Millisecond}
 	})
 	payer := n.findAccount(0)

@@ -17,6 +17,7 @@ import (
 func (m *Manager) newProposalChannel(loop host.Host) *broadcast.Channel[*Proposal] {
 	return broadcast.NewChannel(broadcast.Config[*Proposal]{
 		Loop: loop, Signer: m.env.Signer, Network: m.env.network, FragmentSize: m.env.parameters.FragmentSize,
+		MaxOriginBytes:   2 * protocol.MaxPipelineDepth * protocol.MaxPayloadSize, // Each attempt has its own slots.
 		GetSlot:          func(proposal *Proposal) broadcast.Slot { return getSlot(proposal.Block.Header.Reference()) },
 		FindParticipants: m.findParticipants,
 	})
@@ -31,7 +32,7 @@ func (m *Manager) findParticipants(slot broadcast.Slot) (*broadcast.Participants
 	if err := m.env.checkShard(block.Shard); err != nil {
 		return nil, err
 	}
-	if m.replicas[block.Shard] == nil || block.Term > m.env.root.Shards[block.Shard].GetNewestTerm().Number {
+	if m.replicas[block.Shard] == nil || block.Term.GetIndex() > m.env.getRecipientTerm(block.Shard).GetIndex() {
 		return nil, errEarly
 	}
 	p := m.replicas[block.Shard].pipeline
@@ -49,7 +50,7 @@ func (m *Manager) findParticipants(slot broadcast.Slot) (*broadcast.Participants
 		},
 		IsLagging: block.Height > headHeight+protocol.MaxPipelineDepth*3/2, // The root blocks arrive far too late.
 	}
-	if !shardvote.IsWithinPipeline(root, p.shard, block.Height) {
+	if !shardvote.IsWithinPipeline(root, p.shard, block.Height) || term.GetStartHeight() > root.Height+protocol.MaxPipelineDepth {
 		return participants, errEarly
 	}
 	participants.IsCurrent = !p.isObsolete(block)
@@ -74,7 +75,7 @@ func (m *Manager) pauseUnusableProposals() {
 		if r == nil {
 			continue
 		}
-		for _, leader := range listLeaders(r.getRecord()) {
+		for _, leader := range r.listLeaders(r.shard) {
 			if !r.pipeline.hasRecentState() || leader == r.getRecord().Term.Leader && r.voter.isTooSlow(r.getRecord()) {
 				m.env.proposals.Pause(leader)
 			}
@@ -99,7 +100,7 @@ func newDistributor(env *environment, term *rootchain.Term) *distributor {
 }
 
 func (d *distributor) sendProposal(proposal *Proposal, votes *tally) *transmission {
-	for _, next := range d.root.ListPossibleLeaders(d.root.Shards[votes.block.Shard]) {
+	for _, next := range d.root.Shards[votes.block.Shard].ListPossibleLeaders() {
 		d.proposals.Resume(next) // The next term cannot start without the closing block.
 	}
 	recipients := slices.Concat(d.term.Committee.Members, listIncomingMembers(d.root, votes.block.Shard, d.term))

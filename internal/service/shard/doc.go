@@ -10,29 +10,31 @@
 //     leaders, which stage them. Package broadcast carries the block to the members.
 //  2. A member checks every payer signature and credit proof, executes the block, fsyncs it and then votes (S1). It
 //     votes once for each term and height, and at most 12 heights above the final head.
-//  3. The leader aggregates the votes and sends the certified header to the root. A leader that lacks final credits
-//     pulls them from several members of the source. It pulls again after each block that leaves some unapplied, and
-//     answers need no buffer quota, so forged pushes cannot block a stream.
+//  3. The leader aggregates the votes and sends the certified header to the root. Its next four successors get the votes
+//     too, and submit a header that two root blocks have lacked (backup.go).
+//  4. A leader that lacks final credits pulls them from several members of the source. It pulls again after each block
+//     that leaves some unapplied, and answers need no buffer quota, so forged pushes cannot block a stream.
 //
-// When the root announces a successor, the leader proposes a closing block. The successor builds on it as soon as it
-// has validated it, without waiting for its certificate, and resigns if the root records another closing block.
+// A member that is no candidate and misses 18 votes in a row only fetches final blocks, until its next trial or the
+// next term (voter.go).
 //
-// # Slow machines
+// # Changes of leader
 //
-// A nominee whose own recent votes were slow declines its term (votemeter.go, L2). A member that is no candidate and
-// misses 18 votes in a row only fetches final blocks, until its next trial or the next term (voter.go).
+// When a handover is due, the leader proposes a closing block. The successor builds on it as soon as it has validated
+// it, without waiting for its certificate.
 //
-// # Censorship
+// A member that sees late service sends a TimeoutVote to the published successors (watchdog.go, L3). Any of them turns a
+// quorum of recent votes into a Takeover (takeover.go). Members then vote for no further block of that term, and the
+// next leader extends the highest block that it can certify.
 //
-// A member whose forwarded transfer is overdue escalates it to its committee. Each member checks the signature and
-// admission itself, and sends the transfer to the leader. It judges only its own request, so false escalations
-// cannot depose an honest leader. Requests bypass the leader's queue and block size limit, so an honest leader can
-// include them under any load (inclusion.go). watchdog.go casts the timeout votes (L3).
+// A leader whose blocks can no longer become final starts another attempt. That has a higher term number, so its
+// blocks conflict with no earlier ones.
 //
 // # Restarts
 //
-// Shard votes are not logged. A restarted validator first catches up with the root (S6). In a term that was
-// announced before then, it votes only above the head at that time plus 12, which no earlier process can have
-// reached, and it resigns instead of leading. An old or empty disk therefore causes no conflicting vote or proposal.
-// While it abstains it votes to end the term, so a committee that needs its votes does not wait for a timeout.
+// Shard votes are not logged. A restarted validator first catches up with the root (S6). An attempt names the root
+// height at which it starts, and its blocks must have at least that RootHeight. In an attempt that started before the
+// validator caught up, it proposes nothing, and votes only above the head at that time plus 12, which no earlier process
+// can have reached. An old or empty disk therefore causes no conflicting vote or proposal. While it abstains it votes to
+// end the term, so a committee that needs its votes gets a fresh attempt without the root.
 package shard

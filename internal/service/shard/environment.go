@@ -27,9 +27,11 @@ type environment struct {
 	rootArrival time.Duration
 	recentRoots []*rootchain.State // Ascending by height, ending with root.
 	barrier     shardvote.RestartBarrier
-	voteMeter   voteMeter
+	takeovers   []Takeover // The latest by shard, or the zero value.
 	// prioritizeVotes runs before and after each scheduled step of a replica.
 	prioritizeVotes func()
+	// retryDeferred schedules the messages that have waited for a later term.
+	retryDeferred func()
 }
 
 func (e *environment) observeRoot(update *rootchain.Update) {
@@ -63,14 +65,7 @@ func (e *environment) drawMembers(shard protocol.ShardID, count int) []protocol.
 	return drawn
 }
 
-// listTerms returns the current term, followed by its successor if one is announced.
-func listTerms(record *rootchain.ShardRecord) []*rootchain.Term {
-	if record.Successor == nil {
-		return []*rootchain.Term{&record.Term}
-	}
-	return []*rootchain.Term{&record.Term, record.Successor}
-}
-
-func listLeaders(record *rootchain.ShardRecord) []protocol.ValidatorID {
-	return slices.Compact([]protocol.ValidatorID{record.Term.Leader, record.GetNewestTerm().Leader})
+// isRootAdvancing reports whether the latest root block has just arrived.
+func (e *environment) isRootAdvancing() bool {
+	return e.Loop.Elapsed()-e.rootArrival <= e.parameters.RootInterval+e.getTickInterval()
 }

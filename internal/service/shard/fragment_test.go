@@ -75,26 +75,21 @@ func TestMemberWithoutRootBlocksDeclinesProposals(t *testing.T) {
 	countPauses := func() int {
 		return n.world.GetTraffic(leader, new(broadcast.Pause[*shard.Proposal]).Kind()).ReceivedMessages
 	}
+	startupCount := countPauses()
 	n.world.RunFor(2 * time.Second)
-	require.Zero(t, countPauses())
+	require.Equal(t, startupCount, countPauses())
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		if packet.To == member && packet.Kind < host.KindBaseShard {
 			return hosttest.BlockedLink()
 		}
 		return hosttest.DefaultLink()
 	})
-	n.runUntil(func() bool { return countPauses() > 0 }, 10*time.Second)
+	n.runUntil(func() bool { return countPauses() > startupCount }, 10*time.Second)
 }
 
-func TestPausedNomineeReceivesTheClosingBlock(t *testing.T) {
-	startFastNetwork := func() *network {
-		return startNetwork(t, 30*time.Second, codeAllBlocks, func(parameters *protocol.Parameters) { parameters.IdleBlockInterval = parameters.BlockInterval })
-	}
-	// An identical network reveals the successor before its nomination.
-	reference, n := startFastNetwork(), startFastNetwork()
-	term := n.getTerm()
-	reference.runUntil(func() bool { return reference.getTerm().Number > term.Number }, time.Minute)
-	successor, startTime := reference.getTerm().Leader, n.world.Elapsed()
+func TestPausedSuccessorReceivesTheClosingBlock(t *testing.T) {
+	n := startNetwork(t, 30*time.Second, codeAllBlocks, func(parameters *protocol.Parameters) { parameters.IdleBlockInterval = parameters.BlockInterval })
+	term, successor, startTime := n.getTerm(), n.root.Shards[0].Successors[0].Leader, n.world.Elapsed()
 	var closingTime, firstBlockTime time.Duration
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		link := hosttest.DefaultLink()

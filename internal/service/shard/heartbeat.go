@@ -15,7 +15,7 @@ const KindHeartbeat = host.KindBaseRoot + 0x14
 // Heartbeat tells a member that the leader of Term is live.
 type Heartbeat struct {
 	Shard protocol.ShardID
-	Term  protocol.TermNumber
+	Term  protocol.TermIndex
 }
 
 // Kind implements host.Message.
@@ -40,7 +40,7 @@ func startHeartbeats(env *environment, shard protocol.ShardID, term *rootchain.T
 		}
 		// A certificate shows that proposals reach the members, so they replace every second heartbeat.
 		if hasSent = !s.hasNewCertificate.Swap(false) || !hasSent; hasSent {
-			loop.Send(&Heartbeat{shard, term.Number}, term.Committee.Members...)
+			loop.Send(&Heartbeat{shard, term.GetIndex()}, term.Committee.Members...)
 		}
 		loop.After(env.getTickInterval(), sendHeartbeat)
 	}

@@ -30,10 +30,10 @@ func listIncomingMembers(view *rootchain.State, shard protocol.ShardID, term *ro
 
 // findClosingState returns the validated state after the closing block of term, or nil. A successor builds
 // on it without waiting for its certificate, which would pause the shard at every term change. If the root
-// records anything else, the successor's blocks extend no final head and are dropped (S3).
-func findClosingState(p *pipeline, term protocol.TermNumber) *ledger.State {
+// records anything else, the successor's blocks extend no final head, and it starts another attempt (S3).
+func findClosingState(p *pipeline, term protocol.TermIndex) *ledger.State {
 	for _, e := range p.entries {
-		if e.reference.Term == term && e.state != nil && e.state.Header().Closing {
+		if e.term.GetIndex() == term && e.state != nil && e.state.Header().Closing {
 			return e.state
 		}
 	}
@@ -55,10 +55,18 @@ func listShardPeers(root *rootchain.State, shard protocol.ShardID, self protocol
 			}
 		}
 	}
-	if slices.Contains(root.ListPossibleLeaders(record), self) {
-		for _, other := range root.Shards {
-			peers = append(peers, root.ListPossibleLeaders(other)...)
-		}
+	if slices.Contains(record.ListPossibleLeaders(), self) {
+		peers = append(peers, listOtherLeaders(root, shard)...)
 	}
 	return peers
+}
+
+// listOtherLeaders returns the possible leaders of every shard except one.
+func listOtherLeaders(root *rootchain.State, except protocol.ShardID) (ids []protocol.ValidatorID) {
+	for _, record := range root.Shards {
+		if record.Head.Shard != except {
+			ids = append(ids, record.ListPossibleLeaders()...)
+		}
+	}
+	return ids
 }

@@ -56,5 +56,5 @@ func TestSuccessorProposesBeforeTheClosingBlockIsCertified(t *testing.T) {
 		}
 		return hosttest.Link{Delay: voteDelay}
 	})
-	n.runUntil(func() bool { return n.root.GetHead(0).Term == closed.Number+1 }, 10*time.Second)
+	n.runUntil(func() bool { return n.root.GetHead(0).Term.GetIndex() > closed.GetIndex() }, 10*time.Second)
 }

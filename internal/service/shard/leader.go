@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,43 +24,45 @@ type leader struct {
 	pipeline    *pipeline
 	certifier   *certifier
 	distributor *distributor
-	omissions   *omissionTracker
+	backup      *backupCollector
 	heartbeats  *heartbeatSender
-	term        *rootchain.Term
+	term        *rootchain.Term // With the number of the latest attempt.
 	queue       *ingress.Queue
-	lane        inclusionLane
 	credits     *creditBuffer
 	importer    slotImporter
 	controller  *proposer.Controller
 
 	stopTimer, cancelBlockTimer func()
 
-	firstParent protocol.Hash // The parent of this term's first block.
-	tip         *ledger.State // After this term's newest block; nil before its first.
-	uncertified []*ownBlock
+	firstParent protocol.Hash // The parent of the attempt's first block.
+	tip         *ledger.State // After the attempt's newest block; nil before its first.
+	hasProposed bool
+	// baseDeadline ends the wait for further certified blocks before an attempt. It is 0 without such a wait.
+	baseDeadline time.Duration
+	uncertified  []*ownBlock
 }
 
 // ownBlock is a proposal that awaits its certificate.
 type ownBlock struct {
 	*transmission
+	*entry
 	parent *protocol.ShardHeader
-	state  *ledger.State
 }
 
-func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTracker, history *proposer.History, term *rootchain.Term) *leader {
-	env := pipeline.environment
+func startLeader(backup *backupCollector, certifier *certifier, history *proposer.History, term *rootchain.Term) *leader {
+	env, pipeline := backup.environment, backup.pipeline
 	l := &leader{
 		environment: env,
 		pipeline:    pipeline,
 		certifier:   certifier,
-		omissions:   omissions,
+		backup:      backup,
 		heartbeats:  startHeartbeats(env, pipeline.shard, term),
 		distributor: newDistributor(env, term),
 		term:        term,
 		credits:     newCreditBuffer(env, pipeline.shard),
 		importer:    slotImporter{environment: env, shard: pipeline.shard},
 	}
-	l.controller = proposer.NewController(env.parameters, history, l.getRecord().FailedTerms, proposer.EstimateRate(env.root, term))
+	l.controller = proposer.NewController(env.parameters, history, countEmptyTerms(l.getRecord(), term), proposer.EstimateRate(env.root, term))
 	l.cancelBlockTimer = func() {}
 	l.queue = newTransferQueue(l)
 	l.stopTimer = host.Repeat(env.Loop, proposer.GetShortInterval(env.parameters)/ticksPerBlock, func() {
@@ -80,37 +83,68 @@ func (l *leader) stop() {
 
 func (l *leader) getRecord() *rootchain.ShardRecord { return l.root.Shards[l.pipeline.shard] }
 
-// findParent returns the state that the next block extends, or nil while it is unknown.
-func (l *leader) findParent() *ledger.State {
-	switch record := l.getRecord(); {
-	case l.tip != nil:
-		return l.tip
-	case record.Term.Number == l.term.Number:
-		return l.pipeline.findState(record.HeadHash)
-	default:
-		return findClosingState(l.pipeline, record.Term.Number)
+func (l *leader) observeTick() {
+	l.backup.showOverdueHeaders(l.term)
+	if l.baseDeadline != 0 {
+		for _, t := range l.backup.listQuorums() {
+			l.backup.requestIfMissing(t)
+		}
 	}
 }
 
-// isOrphaned reports, for the current term, whether its blocks extend a closing block other than the one
-// that the root recorded. Proposing again at their heights would be equivocation.
-func (l *leader) isOrphaned() bool {
-	record := l.getRecord()
-	return l.tip != nil && record.Head.Term != l.term.Number && record.HeadHash != l.firstParent
+// observeTakeover ends an attempt that extends an uncertified closing block, which gets no more votes.
+func (l *leader) observeTakeover(timeout protocol.Timeout) {
+	l.credits.followLeaders()
+	if e := l.pipeline.findEntry(l.firstParent); timeout.Shard == l.pipeline.shard && e != nil && e.reference.Height > l.getRecord().Head.Height && !l.backup.certifyEntry(e) {
+		l.endAttempt()
+	}
+}
+
+// endAttempt forgets the blocks that cannot become final. Members forward their transfers again.
+func (l *leader) endAttempt() {
+	l.tip, l.uncertified = nil, nil
+	l.controller.DiscardUncertified()
+	clear(l.credits.outbound)
+}
+
+// findParent returns the state that the next block extends, or nil while it is unknown.
+func (l *leader) findParent() *ledger.State {
+	p := l.pipeline
+	if l.tip != nil && p.findState(l.getRecord().HeadHash) != nil && !p.extendsHead(l.tip) {
+		l.endAttempt() // The root has recorded a block that this leader did not know.
+	}
+	if l.tip != nil {
+		return l.tip
+	}
+	if next := l.term.NewAttempt(l.root.Height); !l.barrier.IsFreshTerm(next) || l.hasProposed && next.Number <= l.term.Number {
+		return nil
+	}
+	if active := l.getActiveTerm(p.shard); active.GetIndex() != l.term.GetIndex() {
+		return findClosingState(p, active.GetIndex())
+	}
+	state, isGrowing := l.backup.findCertifiedState()
+	if l.baseDeadline = cmp.Or(l.baseDeadline, l.Loop.Elapsed()+l.convertTicks(responseTicks)); isGrowing && l.Loop.Elapsed() < l.baseDeadline {
+		return nil
+	}
+	return state
 }
 
 func (l *leader) proposeIfDue() {
 	parent := l.findParent()
-	if l.tip != nil && l.tip.Header().Closing || !l.pipeline.extendsHead(parent) {
+	if !l.pipeline.extendsHead(parent) || parent.Header().Closing && parent.Header().Term.GetIndex() == l.term.GetIndex() {
 		return
 	}
 	previous := parent.Header()
-	hasWork := l.credits.isBlockNeeded(parent) || l.importer.isBlockNeeded(previous) || l.queue.HasTransfers() || len(l.lane.entries) > 0
-	isClosing := l.getRecord().GetNewestTerm().Number != l.term.Number
+	hasWork := l.credits.isBlockNeeded(parent) || l.importer.isBlockNeeded(previous) || l.queue.HasTransfers() || l.root.IsLoaded(previous.Shard, loadedBlockTransfers)
+	isClosing := l.getRecord().MustClose(l.term.GetIndex())
 	now := l.Loop.Elapsed()
 	l.controller.SetThrottled(l.root.IsThrottled(previous.Shard))
 	isDue := l.tip == nil || isClosing || l.controller.IsBlockDue(now, hasWork, l.queue.CountWaiting(), previous.Height-l.getRecord().Head.Height)
 	if isDue && l.controller.CanPropose() && shardvote.IsWithinPipeline(l.root, previous.Shard, previous.Height+1) {
+		if l.tip == nil {
+			l.term, l.hasProposed, l.firstParent, l.baseDeadline = l.term.NewAttempt(l.root.Height), true, parent.HeaderHash(), 0
+			l.Loop.Logger().Info("leading a term", "shard", previous.Shard, "term", l.term.GetIndex(), "height", previous.Height+1)
+		}
 		l.scheduleProposal()
 		execution := l.buildBlock(parent, isClosing, now)
 		l.controller.ObserveProposal(execution.Block, now)
@@ -129,14 +163,12 @@ func (l *leader) scheduleProposal() {
 }
 
 func (l *leader) buildBlock(parent *ledger.State, isClosing bool, now time.Duration) *ledger.Execution {
-	requested := l.lane.takeTransfers()
 	paymentLimit, creditLimit := l.controller.GetBlockLimits(now, countWaitingCredits(l.root, parent.Header()))
-	paymentLimit = min(paymentLimit, protocol.MaxBlockPayments-proposer.CountPayments(requested))
 	draft := ledger.Draft{
 		Epoch:       l.term.Epoch,
 		Term:        l.term.Number,
 		Closing:     isClosing,
-		Transfers:   append(requested, l.queue.TakeTransfers(parent, paymentLimit)...),
+		Transfers:   l.queue.TakeTransfers(parent, paymentLimit),
 		SlotRecords: l.importer.getRecords(),
 		Load:        l.queue.ReportLoad(),
 		CreditLimit: creditLimit,
@@ -150,28 +182,24 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool, now time.Durat
 	return execution
 }
 
-// proposeBlock sends the block before its own fsync: a restarted leader never resumes a term (S6).
+// proposeBlock sends the block before its own fsync: a restarted leader never resumes an attempt (S6).
 func (l *leader) proposeBlock(own *ownBlock, execution *ledger.Execution) {
 	header := &execution.Block.Header
 	reference := header.Reference()
-	if l.tip == nil {
-		l.Loop.Logger().Info("leading a term", "shard", header.Shard, "term", header.Term, "height", header.Height)
-		l.firstParent = header.Parent
-	}
-	l.tip, own.state = execution.State, execution.State
+	l.tip = execution.State
 	votes := l.certifier.openTally(reference, l.term.Committee, l.parameters.IsSample(own.parent, header),
 		func(certificate *protocol.Certificate) { l.publishCertificate(own, certificate) })
-	own.transmission = l.distributor.sendProposal(
-		&Proposal{Block: execution.Block, Signature: l.pipeline.voter.SignProposal(l.term, reference)}, votes)
+	proposal := &Proposal{Block: execution.Block, Signature: l.pipeline.voter.SignProposal(l.term, reference)}
+	own.transmission = l.distributor.sendProposal(proposal, votes)
 	l.uncertified = append(l.uncertified, own)
-	l.pipeline.addOwnBlock(l.term, execution)
+	own.entry = l.pipeline.addOwnBlock(l.term, proposal, execution)
 }
 
 func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certificate) {
-	l.uncertified = slices.DeleteFunc(l.uncertified, func(other *ownBlock) bool { return other == own })
-	l.controller.ObserveCertificate(own.state.Header().Height, l.Loop.Elapsed())
-	certified := own.proposal.Block.Certify(certificate)
-	l.omissions.headers = append(l.omissions.headers, ownHeader{certified, own.tally.proposed})
+	if index := slices.Index(l.uncertified, own); index >= 0 {
+		l.uncertified = slices.Delete(l.uncertified, index, index+1)
+		l.controller.ObserveCertificate(own.reference.Height, l.Loop.Elapsed())
+	}
 	l.heartbeats.hasNewCertificate.Store(true)
-	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
+	l.pipeline.submitCertificate(own.entry, certificate)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
@@ -29,8 +30,10 @@ type Config struct {
 	SubmitAction func(rootchain.Action)
 	// OnFinal receives each durable final state of an open shard. Block is nil after a snapshot.
 	OnFinal func(*ledger.Execution)
-	// OnProposed, if set, receives the newest executed state of an open shard, final or not, whenever it changes.
-	OnProposed func(*ledger.State)
+	// OnProposed receives the newest executed block of an open shard, final or not, whenever it changes.
+	OnProposed func(ingress.ProposedBlock)
+	// OnTakeover receives each term of an open shard that a timeout certificate has ended.
+	OnTakeover func(protocol.Timeout)
 	// OnClose reports that the validator has left a shard.
 	OnClose func(protocol.ShardID)
 }
@@ -63,7 +66,8 @@ func New(config Config) (*Manager, error) {
 	m.fragmentInbox = newDeferringHost(config.Loop, env.parameters.RootTimeout)
 	env.proposals = m.newProposalChannel(m.fragmentInbox)
 	m.inbox = newDeferringHost(env.proposals, env.parameters.RootTimeout)
-	env.prioritizeVotes = m.prioritizeVotes
+	env.prioritizeVotes, env.takeovers = m.prioritizeVotes, make([]Takeover, env.parameters.ShardCount)
+	env.retryDeferred = func() { config.Loop.Post(m.retryMessages) }
 	for range env.parameters.ShardCount {
 		m.voters = append(m.voters, newVoter(env))
 	}
@@ -72,12 +76,13 @@ func New(config Config) (*Manager, error) {
 	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
 	routeForwards(m)
 	routeMessages(m, func(c *Comparison) protocol.ShardID { return c.Shard }, (*replica).handleComparison)
-	routeMessages(m, func(e *Escalation) protocol.ShardID { return e.Shard }, (*replica).handleEscalation)
-	routeMessages(m, func(r *InclusionRequest) protocol.ShardID { return r.Shard }, (*replica).handleInclusionRequest)
+	routeMessages(m, func(v *TimeoutVote) protocol.ShardID { return v.Shard }, (*replica).handleTimeoutVote)
+	routeMessages(m, func(r *ProposalRequest) protocol.ShardID { return r.Block.Shard }, (*replica).handleProposalRequest)
 	routeMessages(m, func(p *SlotPush) protocol.ShardID { return p.Destination }, (*replica).handleSlotPush)
-	routeMessages(m, func(o *OmittedHeader) protocol.ShardID { return o.Certified.Header.Shard }, handleOmittedHeader)
-	routeMessages(m, func(h *Heartbeat) protocol.ShardID { return h.Shard }, handleHeartbeat)
-	host.Handle(config.Loop, m.certifier.handleVote)
+	routeMessages(m, func(o *OmittedHeader) protocol.ShardID { return o.Certified.Header.Shard }, (*replica).handleOmittedHeader)
+	routeMessages(m, func(h *Heartbeat) protocol.ShardID { return h.Shard }, (*replica).handleHeartbeat)
+	host.Handle(m.inbox, m.handleTakeover)
+	host.Handle(config.Loop, m.handleVote)
 	host.Repeat(config.Loop, env.getTickInterval(), func() {
 		for _, r := range m.replicas {
 			if r != nil {
@@ -120,7 +125,7 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 		switch {
 		case update.State.IsAssigned(m.env.self, shard):
 			if r == nil {
-				r = openReplica(m.env, m.store, m.certifier, m.voters[shard], shard)
+				r = openReplica(m, shard)
 				m.replicas[shard] = r
 			}
 			r.observeRoot()
@@ -136,8 +141,19 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 		m.env.Loop.KeepConnected("shard", peers)
 	}
 	m.pauseUnusableProposals()
+	m.retryMessages()
+}
+
+func (m *Manager) retryMessages() {
 	m.fragmentInbox.retryMessages()
 	m.inbox.retryMessages()
+}
+
+func (m *Manager) handleVote(from protocol.ValidatorID, vote *Vote) error {
+	if !m.certifier.addVote(from, vote) && m.env.checkShard(vote.Block.Shard) == nil && m.replicas[vote.Block.Shard] != nil {
+		m.replicas[vote.Block.Shard].backup.addVote(from, vote)
+	}
+	return nil
 }
 
 // prioritizeVotes lets a mover sync its next shard only between the blocks of its current one. A member that
@@ -151,10 +167,10 @@ func (m *Manager) prioritizeVotes() {
 	}
 }
 
-// ReportOverdue takes a verified transfer that the leader of its shard has ignored or refused.
-func (m *Manager) ReportOverdue(shard protocol.ShardID, transfer *protocol.Transfer, isIgnored bool) {
-	if r := m.replicas[shard]; r != nil {
-		r.watchdog.censorship.reportOverdue(transfer, isIgnored)
+// ReportLateService takes a term whose blocks pass over this validator's forwards.
+func (m *Manager) ReportLateService(timeout protocol.Timeout) {
+	if r := m.replicas[timeout.Shard]; r != nil && r.watchdog.term.GetIndex() == timeout.Term {
+		r.watchdog.voteIfLate("blocks pass over forwarded transfers")
 	}
 }
 

@@ -15,10 +15,11 @@ const (
 	KindCreditPush
 	KindCreditPull
 	KindComparison
-	KindEscalation
-	KindInclusionRequest
+	KindTimeoutVote
+	KindTakeover
 	KindSlotPush
 	KindOmittedHeader
+	KindProposalRequest
 )
 
 // Proposal carries a block. Package broadcast sends a large one as fragments.
@@ -38,7 +39,7 @@ func (p *Proposal) Code(c *codec.Codec) {
 	c.Fixed(p.Signature[:])
 }
 
-// Vote is a member's signature on ShardVoteMessage, sent to the block's leader.
+// Vote is a member's signature on ShardVoteMessage, sent to the block's leader and its backups.
 type Vote struct {
 	Block     protocol.BlockReference
 	Signature crypto.BLSSignature
@@ -100,27 +101,55 @@ func (m *Comparison) Code(c *codec.Codec) {
 	codec.List(c, &m.Proposals, maxRecentProposals)
 }
 
-// Escalation tells a committee about a transfer that the leader of Term has ignored or refused.
-type Escalation struct {
-	Shard    protocol.ShardID
-	Term     protocol.TermNumber
-	Transfer *protocol.Transfer
+// TimeoutVote is a member's signature on TimeoutMessage, sent to the term's successors.
+type TimeoutVote struct {
+	protocol.Timeout
+	Signature crypto.BLSSignature
 }
 
 // Kind implements host.Message.
-func (*Escalation) Kind() host.Kind { return KindEscalation }
+func (*TimeoutVote) Kind() host.Kind { return KindTimeoutVote }
 
 // Code implements codec.Value.
-func (e *Escalation) Code(c *codec.Codec) {
-	codec.Uint(c, &e.Shard)
-	codec.Uint(c, &e.Term)
-	codec.Required(c, &e.Transfer)
-	protocol.CodeWitnesses(c, []*protocol.Transfer{e.Transfer})
+func (v *TimeoutVote) Code(c *codec.Codec) {
+	v.Timeout.Code(c)
+	v.Signature.Code(c)
 }
 
-// InclusionRequest is a member's copy of an Escalation for the leader. The member votes to end the
-// term unless a final block includes the transfer.
-type InclusionRequest struct{ Escalation }
+// Takeover holds a TimeoutQuorum of votes. It ends their term and every earlier one, and starts the next.
+type Takeover struct {
+	protocol.Timeout
+	Certificate protocol.Certificate
+}
 
 // Kind implements host.Message.
-func (*InclusionRequest) Kind() host.Kind { return KindInclusionRequest }
+func (*Takeover) Kind() host.Kind { return KindTakeover }
+
+// Code implements codec.Value.
+func (t *Takeover) Code(c *codec.Codec) {
+	t.Timeout.Code(c)
+	t.Certificate.Code(c)
+}
+
+// OmittedHeader shows a committee that a block is certified, so that the root, and not
+// the leader, delays the shard.
+type OmittedHeader struct {
+	Certified protocol.CertifiedHeader
+}
+
+// Kind implements host.Message.
+func (*OmittedHeader) Kind() host.Kind { return KindOmittedHeader }
+
+// Code implements codec.Value.
+func (m *OmittedHeader) Code(c *codec.Codec) { m.Certified.Code(c) }
+
+// ProposalRequest asks a voter for the Proposal of a block.
+type ProposalRequest struct {
+	Block protocol.BlockReference
+}
+
+// Kind implements host.Message.
+func (*ProposalRequest) Kind() host.Kind { return KindProposalRequest }
+
+// Code implements codec.Value.
+func (r *ProposalRequest) Code(c *codec.Codec) { r.Block.Code(c) }

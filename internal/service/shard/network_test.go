@@ -151,3 +151,26 @@ func filterMessages[T any, P interface {
 		return hosttest.DefaultLink()
 	})
 }
+
+// shareTransfer makes every follower in shard forward transfer and judge its leader by it.
+func (n *network) shareTransfer(sender protocol.ValidatorID, shard protocol.ShardID, transfer *protocol.Transfer) {
+	submit := &ingress.Submit{RequestOptions: ingress.RequestOptions{Shard: shard}, Timeout: 4 * time.Second, Transfers: []*protocol.Transfer{transfer}}
+	term := n.root.Shards[shard].Term
+	for _, member := range term.Committee.Members {
+		if member != term.Leader {
+			n.world.SendMessage(sender, member, submit)
+		}
+	}
+}
+
+// listFailedLeaders returns the members of both shards with a term that has ended without a closing block.
+func (n *network) listFailedLeaders() (ids []protocol.ValidatorID) {
+	for _, committee := range n.root.Assignment.Shards {
+		for seat, counts := range n.root.CountTerms(committee) {
+			if counts.FailedTerms > 0 {
+				ids = append(ids, committee.Members[seat])
+			}
+		}
+	}
+	return ids
+}

@@ -4,37 +4,51 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/service/compute"
-	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 
+// maxAttempts bounds the attempts of one term that have non-final blocks.
+const maxAttempts = 3
+
 // pipeline holds a shard's proposed blocks until they are final or obsolete, and executes them (S1).
-// It accepts one block for each term and height, within MaxPipelineDepth of the final head.
+// It accepts one block for each term number and height, within MaxPipelineDepth of the final head.
 type pipeline struct {
 	*environment
-	shard    protocol.ShardID
-	chain    *statesync.Chain
-	voter    *voter
-	detector *detector
-	watchdog *watchdog
-	entries  []*entry
+	shard      protocol.ShardID
+	chain      *statesync.Chain
+	voter      *voter
+	detector   *detector
+	entries    []*entry
+	closedTerm protocol.TermIndex // The latest whose leader has proposed a closing block.
 }
 
 // entry is an authenticated proposal.
 type entry struct {
-	proposal  *shardvote.Proposal // Nil once processed.
-	reference protocol.BlockReference
-	signature [64]byte
-	view      *rootchain.State // At the block's RootHeight.
-	term      *rootchain.Term
+	proposal    *shardvote.Proposal // Nil once processed.
+	reference   protocol.BlockReference
+	signed      *Proposal
+	view        *rootchain.State // At the block's RootHeight.
+	term        *rootchain.Term
+	arrivalTime time.Duration
 
-	state *ledger.State // Set once the block is validated, executed and durable.
+	state     *ledger.State             // Set once the block is validated, executed and durable.
+	certified *protocol.CertifiedHeader // Set once this validator has submitted it to the root.
+	isShown   bool                      // In an OmittedHeader.
+}
+
+func (p *pipeline) getRecord() *rootchain.ShardRecord { return p.root.Shards[p.shard] }
+
+// getCurrentTerm returns the newest term whose leader may propose. Each earlier one has a timeout certificate or a
+// closing block, or the root has ended it.
+func (p *pipeline) getCurrentTerm() *rootchain.Term {
+	return p.getRecord().GetActiveTerm(max(p.takeovers[p.shard].Term, p.closedTerm))
 }
 
 // addProposal returns the new entry, or nil if the proposal is known or obsolete.
@@ -59,15 +73,49 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) (*
 		}
 		return nil, p.detector.compareProposals(signed)
 	}
+	if term.GetIndex() > p.getCurrentTerm().GetIndex() {
+		return nil, errEarly
+	}
+	if p.countOtherAttempts(header.Term) >= maxAttempts {
+		return nil, nil
+	}
 	authenticated, err := shardvote.AuthenticateProposal(view, proposal.Block, proposal.Signature)
 	if err != nil {
 		return nil, fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
 	}
-	e := &entry{proposal: authenticated, reference: reference, signature: proposal.Signature, view: view, term: term}
-	p.entries = append(p.entries, e)
 	p.detector.addProposal(term.Leader, signed)
-	p.watchdog.observeProposal(term.Leader, proposal.Block)
-	return e, nil
+	return p.addEntry(&entry{proposal: authenticated, reference: reference, signed: proposal, view: view, term: term}), nil
+}
+
+func (p *pipeline) addEntry(e *entry) *entry {
+	e.arrivalTime, p.entries = p.Loop.Elapsed(), append(p.entries, e)
+	if e.signed.Block.Header.Closing {
+		p.closedTerm = max(p.closedTerm, e.term.GetIndex())
+	}
+	return e
+}
+
+func (p *pipeline) countOtherAttempts(number protocol.TermNumber) int {
+	var numbers []protocol.TermNumber
+	for _, e := range p.entries {
+		if other := e.reference.Term; other != number && other.GetIndex() == number.GetIndex() && !slices.Contains(numbers, other) {
+			numbers = append(numbers, other)
+		}
+	}
+	return len(numbers)
+}
+
+func (p *pipeline) findEntry(hash protocol.Hash) *entry {
+	if index := slices.IndexFunc(p.entries, func(e *entry) bool { return e.reference.Hash == hash }); index >= 0 {
+		return p.entries[index]
+	}
+	return nil
+}
+
+// submitCertificate sends the root a valid certificate of e.
+func (p *pipeline) submitCertificate(e *entry, certificate *protocol.Certificate) {
+	e.certified = e.signed.Block.Certify(certificate)
+	p.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{e.certified}})
 }
 
 // isObsolete reports whether a block can never become final, or is far enough behind to be fetched.
@@ -87,7 +135,7 @@ func (p *pipeline) hasRecentState() bool {
 	return final != nil && final.Header().Height+protocol.MaxPipelineDepth >= p.root.GetHead(p.shard).Height
 }
 
-// pruneEntries reports whether the forced end of a term has dropped a block.
+// pruneEntries reports whether the end of a term or attempt has dropped a block.
 func (p *pipeline) pruneEntries() (hasDropped bool) {
 	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool {
 		isObsolete := p.isObsolete(e.reference)
@@ -102,10 +150,8 @@ func (p *pipeline) findState(hash protocol.Hash) *ledger.State {
 	if final := p.chain.GetFinalState(); final != nil && final.HeaderHash() == hash {
 		return final
 	}
-	for _, e := range p.entries {
-		if e.reference.Hash == hash {
-			return e.state
-		}
+	if e := p.findEntry(hash); e != nil {
+		return e.state
 	}
 	return nil
 }
@@ -143,13 +189,9 @@ func (p *pipeline) findExecutable() *entry {
 
 func (p *pipeline) executeEntry(parent *ledger.State, e *entry) (err error) {
 	if e.reference.Height > p.root.GetHead(p.shard).Height {
-		startTime := p.Loop.Elapsed()
 		e.state, err = p.voter.VoteOnProposal(parent, e.proposal, p.chain)
 		if forgery, isForgery := errors.AsType[*shardvote.ForgeryError](err); isForgery {
 			p.SubmitAction(forgery.Proof)
-		} else if e.state != nil {
-			p.voteMeter.addVote(proposer.MeasureSize(e.proposal.GetBlock().ShardBlock), p.Loop.Elapsed()-startTime, p.parameters.BlockInterval)
-			p.watchdog.observeValidBlock(e.view, e.proposal.GetBlock().ShardBlock, e.state)
 		}
 		return err
 	}
@@ -163,8 +205,8 @@ func (p *pipeline) executeEntry(parent *ledger.State, e *entry) (err error) {
 }
 
 // addOwnBlock takes a block that this validator built from verified transfers.
-func (p *pipeline) addOwnBlock(term *rootchain.Term, execution *ledger.Execution) {
-	e := &entry{reference: execution.Block.Header.Reference(), view: p.root, term: term}
-	p.entries = append(p.entries, e)
+func (p *pipeline) addOwnBlock(term *rootchain.Term, proposal *Proposal, execution *ledger.Execution) *entry {
+	e := p.addEntry(&entry{reference: execution.Block.Header.Reference(), signed: proposal, view: p.root, term: term})
 	e.state = p.voter.VoteOnOwnBlock(term, execution, p.chain)
+	return e
 }

@@ -8,17 +8,28 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// loadedBlockTransfers is the mean block from which a leader proposes in every BlockInterval, even without work. Members
+// expect that from twice as many, because their root states differ.
+const loadedBlockTransfers = 8
+
+// finalityFactor, times a progressMonitor's limit, is the time without a final block after which certificates are no excuse.
+const finalityFactor = 3
+
 // progressMonitor checks, for one term, that the leader proposes, has its blocks certified, follows the root
 // and applies credits (L3). Its clock stops while the root is stalled, because no leader can progress then.
 type progressMonitor struct {
 	*environment
 	shard protocol.ShardID
+	term  protocol.TermIndex
 	limit int // In ticks, like every time below.
 
 	now         int
 	rootHeights []protocol.RootHeight // The final height at each of the latest ticks.
 	newest      *protocol.ShardHeader // Proposed or final.
 	newestTime  int
+	isLoaded    bool // newest arrived as a proposal while the shard was loaded, and the pipeline has not been full since.
+	headHeight  protocol.Height
+	headTime    int
 	pending     []pendingBlock
 	streams     []creditWait // By source.
 }
@@ -36,28 +47,45 @@ type creditWait struct {
 	start      int
 }
 
-func newProgressMonitor(env *environment, shard protocol.ShardID, limit int) *progressMonitor {
-	m := &progressMonitor{environment: env, shard: shard, limit: limit, newest: env.root.GetHead(shard), streams: make([]creditWait, len(env.root.Shards))}
-	if m.newest.Closing { // The successor's first block was due a root pass ago. At worst it must fetch the closing block.
-		m.expectBlock()
-	}
-	return m
+func newProgressMonitor(env *environment, shard protocol.ShardID, term protocol.TermIndex, limit int) *progressMonitor {
+	head := env.root.GetHead(shard)
+	return &progressMonitor{environment: env, shard: shard, term: term, limit: limit, newest: head, headHeight: head.Height, streams: make([]creditWait, len(env.root.Shards))}
 }
 
 // expectBlock leaves the leader an input limit for a block that is already due, and so needs no idle interval.
-func (m *progressMonitor) expectBlock() { m.newestTime = m.now - m.limit + m.getInputLimit() }
+func (m *progressMonitor) expectBlock() {
+	m.newestTime, m.isLoaded = m.now-m.limit+m.getInputLimit(), false
+}
 
 // getInputLimit returns the time in which blocks must reflect a final root block and its credits. It allows for a
-// pull over a new connection, or a source that withholds its pushes could have an honest leader excluded (L4).
+// pull over a new connection, or a source that withholds its pushes could end an honest term (L4).
 func (m *progressMonitor) getInputLimit() int { return m.limit - responseTicks }
+
+// getBlockLimit returns the longest time between two blocks. A term's first block has getInputLimit.
+func (m *progressMonitor) getBlockLimit() int {
+	if !m.isLoaded || !m.root.IsLoaded(m.shard, 2*loadedBlockTransfers) {
+		return m.limit
+	}
+	return m.limit/2 + int(m.parameters.BlockInterval/m.getTickInterval()/2)
+}
 
 // observeRoot judges a final header whose proposal has not arrived. Otherwise a leader could send its blocks to
 // only a quorum, whose honest members are too few for a timeout. Finality may take another input limit.
-func (m *progressMonitor) observeRoot() timeoutReason {
+func (m *progressMonitor) observeRoot() (cause string) {
 	head := m.root.GetHead(m.shard)
 	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height <= head.Height })
-	if head.Height <= m.newest.Height {
-		return timeoutReason{}
+	isNew := head.Height > m.headHeight
+	if isNew {
+		m.headHeight, m.headTime = head.Height, m.now
+	}
+	switch {
+	case isNew && head.Term.GetIndex() < m.term: // The leader may have to build on this block.
+		for index := range m.pending {
+			m.pending[index].deadline = max(m.pending[index].deadline, m.now+m.limit)
+		}
+		return ""
+	case !isNew || head.Height <= m.newest.Height:
+		return ""
 	}
 	return m.observeHeader(head, m.getInputLimit())
 }
@@ -74,37 +102,41 @@ func (m *progressMonitor) observeCertificate(height protocol.Height) {
 	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height == height })
 }
 
-func (m *progressMonitor) observeTick() timeoutReason {
-	if m.Loop.Elapsed()-m.rootArrival > m.parameters.RootInterval*3/2 {
-		return timeoutReason{}
+func (m *progressMonitor) observeTick() (cause string) {
+	if !m.isRootAdvancing() {
+		return ""
 	}
 	m.now++
 	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, 2*m.getInputLimit()+1)
 	switch {
+	case m.now-m.headTime >= finalityFactor*m.limit:
+		return "no block becomes final"
 	case len(m.pending) > 0:
 		if m.now >= m.pending[0].deadline {
-			return timeoutReason{protocol.TimeoutFault, "a block has no certificate"}
+			return "a block has no certificate"
 		}
 		if len(m.pending) < proposer.MaxUncertifiedBlocks && m.now-m.newestTime >= m.limit {
-			return timeoutReason{protocol.TimeoutSlow, "no block follows a large one"}
+			return "no block follows a large one"
 		}
 	case m.isPipelineFull(): // Of certified headers.
 		m.expectBlock()
-	case m.newest.Closing && m.newest.Term == m.root.Shards[m.shard].Term.Number: // Only the root can end the term now.
-	case m.now-m.newestTime >= m.limit:
-		return timeoutReason{protocol.TimeoutFault, "the leader proposes no block"}
+	case m.now-m.newestTime >= m.getBlockLimit():
+		return "the leader proposes no block"
 	}
-	return timeoutReason{}
+	return ""
 }
 
 // observeProposal ignores a block that arrives after a higher one or its own finality: this member is the late one.
-func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) timeoutReason {
+func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) (cause string) {
 	header, previous := new(block.Header), m.newest
-	if header.Height <= previous.Height {
-		return timeoutReason{}
+	if header.Height <= previous.Height && header.Term <= previous.Term {
+		return ""
 	}
 	extraTicks := countExtraTicks(proposer.CountPayments(block.Body.Transfers))
-	for height := previous.Height + 1; height <= header.Height; height++ {
+	if header.Height <= previous.Height { // A new attempt keeps the deadlines of the heights that it proposes again.
+		m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height > header.Height })
+	}
+	for height := max(previous.Height, m.headHeight) + 1; height <= header.Height; height++ {
 		m.pending = append(m.pending, pendingBlock{height, m.now + m.limit + extraTicks})
 	}
 	return m.observeHeader(header, 0)
@@ -116,16 +148,16 @@ func countExtraTicks(paymentCount int) int {
 }
 
 // observeHeader takes a header above newest, which may have been proposed delayTicks ago.
-func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks int) timeoutReason {
+func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks int) (cause string) {
 	previous, limit := m.newest, m.getInputLimit()+delayTicks
-	m.newest, m.newestTime = header, m.now
+	m.newest, m.newestTime, m.isLoaded = header, m.now, delayTicks == 0 && m.root.IsLoaded(m.shard, 2*loadedBlockTransfers)
 	if index := len(m.rootHeights) - 1 - limit; index >= 0 && header.RootHeight < m.rootHeights[index] {
-		return timeoutReason{protocol.TimeoutFault, "a block has a stale root height"}
+		return "a block has a stale root height"
 	}
 	if m.countOverdueStreams(previous.Cursors, header, limit) > 0 {
-		return timeoutReason{protocol.TimeoutFault, "the leader passes over final credits"}
+		return "the leader passes over final credits"
 	}
-	return timeoutReason{}
+	return ""
 }
 
 // countOverdueStreams exempts a stream that advances in a block full of credits, and a source without a recent
@@ -138,7 +170,7 @@ func (m *progressMonitor) countOverdueStreams(previous []protocol.Position, head
 	}
 	var appliedCount protocol.Position
 	for source, cursor := range cursors {
-		appliedCount += cursor - previous[source]
+		appliedCount += cursor - min(previous[source], cursor)
 	}
 	for source, cursor := range cursors {
 		wait, record := &m.streams[source], m.root.Shards[source]

@@ -16,25 +16,43 @@ func newTestMonitor() (*progressMonitor, *rootchaintest.Chain, *hosttest.World) 
 	c := rootchaintest.NewChain(rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 4, time.Minute)))
 	world := hosttest.NewWorld(1)
 	env := &environment{Config: Config{Loop: world.StartNode(0).NewLoop()}, parameters: &c.State.Parameters, root: c.State}
-	return newProgressMonitor(env, 0, progressTicks), c, world
+	return newProgressMonitor(env, 0, 1, progressTicks), c, world
 }
 
-func TestL4OnlyACertifiedClosingBlockEndsALeadersDuty(t *testing.T) {
+func TestL3CertificatesExcuseOnlyALimitedWaitForFinality(t *testing.T) {
 	for _, test := range []struct {
-		isClosing, isCertified bool
-		expectedCause          string
-	}{{true, true, ""}, {true, false, "a block has no certificate"}, {false, true, "the leader proposes no block"}} {
+		isCertified, isProposing bool
+		expectedTicks            int
+		expectedCause            string
+	}{
+		{false, true, progressTicks, "a block has no certificate"},
+		{true, false, progressTicks, "the leader proposes no block"},
+		{true, true, finalityFactor * progressTicks, "no block becomes final"},
+	} {
 		m, _, _ := newTestMonitor()
-		actual := m.observeProposal(&protocol.ShardBlock{Header: protocol.ShardHeader{Term: 1, Height: 1, Closing: test.isClosing}})
-		if test.isCertified {
-			m.observeCertificate(1)
-		}
-		for range progressTicks {
+		var actual string
+		for tick := range test.expectedTicks {
 			require.Zero(t, actual)
+			if height := protocol.Height(tick/responseTicks + 1); tick == 0 || test.isProposing {
+				require.Zero(t, m.observeProposal(&protocol.ShardBlock{Header: protocol.ShardHeader{Height: height}}))
+				if test.isCertified {
+					m.observeCertificate(height)
+				}
+			}
 			actual = m.observeTick()
 		}
-		require.Equal(t, test.expectedCause, actual.cause)
+		require.Equal(t, test.expectedCause, actual)
 	}
+}
+
+func TestL3NewAttemptsExtendNoDeadline(t *testing.T) {
+	m, _, _ := newTestMonitor()
+	var actual string
+	for attempt := range protocol.RootHeight(progressTicks) {
+		require.Zero(t, m.observeProposal(&protocol.ShardBlock{Header: protocol.ShardHeader{Term: protocol.NewTermNumber(1, attempt), Height: 1}}))
+		actual = m.observeTick()
+	}
+	require.Equal(t, "a block has no certificate", actual)
 }
 
 func TestL3ProgressTimeoutReasons(t *testing.T) {
@@ -42,28 +60,28 @@ func TestL3ProgressTimeoutReasons(t *testing.T) {
 		editHeader     func(*protocol.ShardHeader)
 		isRootStalled  bool
 		areSourcesDead bool
-		expectedReason timeoutReason
+		expectedReason string
 	}{
 		"honest leader": {editHeader: func(*protocol.ShardHeader) {}},
 		"stale root height": {
-			editHeader: func(h *protocol.ShardHeader) { h.RootHeight = 0 }, expectedReason: timeoutReason{protocol.TimeoutFault, "a block has a stale root height"},
+			editHeader: func(h *protocol.ShardHeader) { h.RootHeight = 0 }, expectedReason: "a block has a stale root height",
 		},
 		"one stream is passed over": {
-			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] = 0 }, expectedReason: timeoutReason{protocol.TimeoutFault, "the leader passes over final credits"},
+			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] = 0 }, expectedReason: "the leader passes over final credits",
 		},
 		"one stream advances too slowly": {
-			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] /= 4 }, expectedReason: timeoutReason{protocol.TimeoutFault, "the leader passes over final credits"},
+			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] /= 4 }, expectedReason: "the leader passes over final credits",
 		},
 		"all streams are passed over": {
 			editHeader:     func(h *protocol.ShardHeader) { clear(h.Cursors) },
-			expectedReason: timeoutReason{protocol.TimeoutFault, "the leader passes over final credits"},
+			expectedReason: "the leader passes over final credits",
 		},
 		"the sources are dead": {editHeader: func(h *protocol.ShardHeader) { clear(h.Cursors) }, areSourcesDead: true},
 		"the root is stalled":  {editHeader: func(h *protocol.ShardHeader) { clear(h.Cursors) }, isRootStalled: true},
 	} {
 		m, c, world := newTestMonitor()
-		var actual timeoutReason
-		for height := protocol.Height(1); height < 4*progressTicks && actual == (timeoutReason{}); height++ {
+		var actual string
+		for height := protocol.Height(1); height < finalityFactor*progressTicks && actual == ""; height++ {
 			world.RunFor(m.getTickInterval())
 			if height == 1 || height%2 == 1 && !test.isRootStalled {
 				var sources []*protocol.ShardHeader
@@ -85,41 +103,11 @@ func TestL3ProgressTimeoutReasons(t *testing.T) {
 	}
 }
 
-func TestL3OnlyABacklogAtALowRateIsSlowness(t *testing.T) {
-	for _, test := range []struct {
-		hasBacklog, isDrained, isPipelineFull bool
-		transferCount                         int
-		isSlow                                bool
-	}{
-		{hasBacklog: true, transferCount: 99, isSlow: true},
-		{hasBacklog: true, transferCount: 100},
-		{hasBacklog: true, isDrained: true, transferCount: 99},
-		{hasBacklog: true, isPipelineFull: true},
-		{},
-	} {
-		m, _, _ := newTestMonitor()
-		d := &censorshipDetector{environment: m.environment, minTransferCount: 100, hasOmission: test.hasBacklog && !test.isDrained}
-		if test.hasBacklog {
-			d.observeBacklog(d.self)
-			d.backlog.transferCount = test.transferCount
-		}
-		if test.isPipelineFull {
-			d.discardBacklog()
-		}
-		var actual timeoutReason
-		for range backlogTicks {
-			actual = d.observeTick()
-		}
-		require.Equal(t, test.isSlow, actual.code == protocol.TimeoutSlow, "%+v", test)
-	}
-}
-
 func TestL3SuccessorGetsNoIdleIntervalForItsFirstBlock(t *testing.T) {
-	m, c, _ := newTestMonitor()
-	c.State.GetHead(0).Closing = true
-	m = newProgressMonitor(m.environment, 0, progressTicks)
+	m, _, _ := newTestMonitor()
+	m.expectBlock()
 	for range m.getInputLimit() - 1 {
 		require.Zero(t, m.observeTick())
 	}
-	require.Equal(t, "the leader proposes no block", m.observeTick().cause)
+	require.Equal(t, "the leader proposes no block", m.observeTick())
 }

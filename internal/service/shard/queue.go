@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"slices"
+	"cmp"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -16,20 +16,38 @@ func newTransferQueue(l *leader) *ingress.Queue {
 	})
 }
 
+// findNewestEntry returns the highest executed block of the latest attempt, or nil.
+func findNewestEntry(p *pipeline) (newest *entry) {
+	for _, e := range p.entries {
+		if e.state != nil && (newest == nil || cmp.Or(cmp.Compare(e.reference.Term, newest.reference.Term), cmp.Compare(e.reference.Height, newest.reference.Height)) > 0) {
+			newest = e
+		}
+	}
+	return newest
+}
+
 // findNewestState returns the state after the newest executed block, or nil.
 func findNewestState(p *pipeline) *ledger.State {
-	for _, e := range slices.Backward(p.entries) {
-		if e.state != nil {
-			return e.state
-		}
+	if e := findNewestEntry(p); e != nil {
+		return e.state
 	}
 	return p.chain.GetFinalState()
 }
 
+// reportProposed dates a final block back by the time to finality. A leader could otherwise send its blocks to only a
+// quorum, whose honest members are too few for a timeout.
 func (r *replica) reportProposed() {
-	if state := findNewestState(r.pipeline); state != r.proposed && state != nil && r.OnProposed != nil {
-		r.proposed = state
-		r.OnProposed(state)
+	block := ingress.ProposedBlock{State: r.pipeline.chain.GetFinalState(), ArrivalTime: r.rootArrival - r.convertTicks(progressTicks-responseTicks)}
+	if e := findNewestEntry(r.pipeline); e != nil {
+		block = ingress.ProposedBlock{State: e.state, Block: e.signed.Block, View: e.view, ArrivalTime: e.arrivalTime}
+	} else if r.finalBlock != nil && r.finalBlock.Header.Height == r.getRecord().Head.Height {
+		if view, isRecent := r.findRoot(r.finalBlock.Header.RootHeight); isRecent {
+			block.Block, block.View = r.finalBlock, view
+		}
+	}
+	if block.State != r.proposed && block.State != nil {
+		r.proposed = block.State
+		r.OnProposed(block)
 	}
 }
 
@@ -45,11 +63,11 @@ func handleForward(r *replica, from protocol.ValidatorID, forward *ingress.Forwa
 		return nil
 	}
 	for _, l := range r.leaders {
-		if l.term.Number == forward.Term {
+		if l.term.GetIndex() == forward.Term.GetIndex() {
 			return l.queue.AddForward(from, forward)
 		}
 	}
-	if forward.Term > r.getRecord().GetNewestTerm().Number {
+	if forward.Term.GetIndex() > r.getRecipientTerm(r.shard).GetIndex() {
 		return errEarly
 	}
 	return nil

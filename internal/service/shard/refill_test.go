@@ -8,20 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
-	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 
-// Each transfer of a burst is admissible alone, but a block admits only the first. An escalated transfer waits behind one burst.
+// Each transfer of a burst is admissible alone, but a block admits only the first. A shared transfer waits behind one burst.
 func TestL3TransfersThatExcludeEachOtherCauseNoVoteAgainstTheLeader(t *testing.T) {
 	for name, hasEqualIDs := range map[string]bool{"equal ids": true, "funds for one": false} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.Fee = 1 })
 			n.world.RunFor(3 * time.Second)
-			term, cheater, funder := n.getTerm(), n.getFollower(), n.findAccount(0)
+			cheater, funder := n.getFollower(), n.findAccount(0)
 			var number uint64
 			signTransfer := func(payer *protocol.SigningKey, payments ...protocol.Payment) *protocol.Transfer {
 				number++
@@ -51,28 +49,21 @@ func TestL3TransfersThatExcludeEachOtherCauseNoVoteAgainstTheLeader(t *testing.T
 			n.world.RunFor(3 * time.Second)
 
 			n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-				var submission rootnode.Submission
-				if packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil {
-					for _, vote := range submission.Items.Timeouts {
-						require.Failf(t, "a member votes against an honest leader", "reason is %s", vote.Reason)
-					}
-				}
+				require.NotEqual(t, shard.KindTimeoutVote, packet.Kind, "a member votes against an honest leader")
 				return hosttest.DefaultLink()
 			})
-			escalated := signBurst(funder, 1, 1, false)[0]
+			shared := signBurst(funder, 1, 1, false)[0]
 			n.forwardFrom(cheater, signBurst(funder, 18, 64, true)...)
 			for round := range roundCount {
 				for _, payer := range payers[round*payersPerRound:][:payersPerRound] {
 					n.forwardFrom(cheater, signBurst(payer, 10, payeeCount, hasEqualIDs)...)
 				}
-				if round >= 4 {
-					for _, member := range term.Committee.Members {
-						n.world.SendMessage(cheater, member, &shard.Escalation{Term: term.Number, Transfer: escalated})
-					}
+				if round == 4 {
+					n.shareTransfer(cheater, 0, shared)
 				}
 				n.world.RunFor(100 * time.Millisecond)
 			}
-			n.runUntil(func() bool { return n.final[0].IsDecided(escalated, escalated.Key()) }, time.Second)
+			n.runUntil(func() bool { return n.final[0].IsDecided(shared, shared.Key()) }, time.Second)
 		})
 	}
 }

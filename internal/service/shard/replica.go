@@ -7,25 +7,26 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/service/proposer"
-	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 
 // replica joins the roles that a validator has in one shard. A learner's roles are all idle.
 type replica struct {
 	*environment
-	shard     protocol.ShardID
-	certifier *certifier
-	pipeline  *pipeline
-	voter     *voter
-	detector  *detector
-	watchdog  *watchdog
-	omissions omissionTracker
-	answers   pullLimiter
-	exporter  slotExporter
-	history   proposer.History
-	proposed  *ledger.State // The latest argument of OnProposed.
-	leaders   []*leader     // For the current term and its successor, where this validator leads them.
+	shard                    protocol.ShardID
+	certifier                *certifier
+	pipeline                 *pipeline
+	voter                    *voter
+	detector                 *detector
+	watchdog                 *watchdog
+	backup                   *backupCollector
+	timeouts                 timeoutCollector
+	answers, proposalAnswers pullLimiter
+	exporter                 slotExporter
+	history                  proposer.History
+	proposed                 *ledger.State        // The latest argument of OnProposed.
+	finalBlock               *protocol.ShardBlock // Of the final state; nil after a snapshot.
+	leaders                  []*leader            // For the current term and its successor, where this validator leads them.
 
 	readyEpoch  protocol.Epoch // The latest epoch for which readiness was reported.
 	unreadyTime time.Duration  // When there was last no readiness to report.
@@ -33,12 +34,14 @@ type replica struct {
 	isClosed    bool
 }
 
-func openReplica(env *environment, store *statesync.Service, certifier *certifier, voter *voter, shard protocol.ShardID) *replica {
-	r := &replica{environment: env, shard: shard, certifier: certifier, voter: voter, answers: pullLimiter{}}
+func openReplica(m *Manager, shard protocol.ShardID) *replica {
+	env := m.env
+	r := &replica{environment: env, shard: shard, certifier: m.certifier, voter: m.voters[shard], answers: pullLimiter{}, proposalAnswers: pullLimiter{}}
 	r.detector = &detector{environment: env, shard: shard}
-	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
-	r.watchdog = &watchdog{environment: env, pipeline: r.pipeline}
-	r.pipeline.watchdog = r.watchdog
+	r.pipeline = &pipeline{environment: env, shard: shard, chain: m.store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
+	r.watchdog, r.backup = &watchdog{pipeline: r.pipeline}, newBackupCollector(r.pipeline)
+	r.timeouts = timeoutCollector{environment: env, onCertified: m.applyTakeover, tallies: make(map[protocol.TermIndex]*timeoutTally)}
+	env.OnTakeover(protocol.Timeout{Shard: shard, Term: env.takeovers[shard].Term})
 	return r
 }
 
@@ -57,27 +60,43 @@ func (r *replica) observeRoot() {
 	if r.pipeline.pruneEntries() {
 		r.detector.sendComparison()
 	}
-	r.watchdog.observeRoot()
-	if !r.barrier.IsSynced() {
-		return
+	r.followTerm()
+	r.watchdog.voteIfLate(r.watchdog.progress.observeRoot())
+	r.backup.observeRoot()
+	if r.barrier.IsSynced() {
+		r.reportReadiness()
 	}
-	r.updateLeaders()
-	if r.mustResign() {
-		r.watchdog.startTimeoutVote(timeoutReason{protocol.TimeoutFault, "this leader can add no block"})
+	r.scheduleWork()
+}
+
+// followTerm runs after each event that can start a term.
+func (r *replica) followTerm() {
+	if r.watchdog.followTerm() {
+		r.retryDeferred()
 	}
-	if !r.barrier.CanExtendHead(r.getRecord()) { // Such members end the term exactly if the others are no quorum.
-		r.watchdog.judgeLeader(timeoutReason{protocol.TimeoutFault, "this member has restarted and abstains"})
+	if r.barrier.IsSynced() {
+		r.updateLeaders()
 	}
-	r.reportReadiness()
+}
+
+// observeTakeover takes a timeout certificate of any shard.
+func (r *replica) observeTakeover(timeout protocol.Timeout) {
+	if timeout.Shard == r.shard {
+		r.OnTakeover(timeout)
+		r.followTerm()
+	}
+	for _, l := range r.leaders {
+		l.observeTakeover(timeout)
+	}
 	r.scheduleWork()
 }
 
 func (r *replica) observeFinal(execution *ledger.Execution) {
 	r.OnFinal(execution)
+	r.finalBlock = execution.Block
 	if execution.Block != nil {
 		r.history.AddBlock(execution.Block, r.Loop.Elapsed())
 		r.detector.observeFinal(execution.Block.Header.Reference())
-		r.watchdog.observeFinalBlock(execution.Block, execution.State)
 		r.voter.observeFinalBlock(r.getRecord(), &execution.Block.Header)
 		r.voter.VoteOnFinalSample(r.getRecord(), execution.Block)
 	}
@@ -117,41 +136,28 @@ func (r *replica) hasVoteDue() bool {
 	return r.getRecord().Term.Committee.HasMember(r.self) && r.pipeline.hasRecentState() && (r.proposals.IsReceiving(uint16(r.shard)) || r.pipeline.findExecutable() != nil)
 }
 
+// updateLeaders keeps a leader after its closing block until the root has that, because it may have to send it again.
 func (r *replica) updateLeaders() {
-	record := r.getRecord()
+	active, recipient := r.getActiveTerm(r.shard), r.getRecipientTerm(r.shard)
 	r.leaders = slices.DeleteFunc(r.leaders, func(l *leader) bool {
-		_, isOpen := record.FindTerm(l.term.Number)
-		if !isOpen {
+		isEnded := l.term.GetIndex() != active.GetIndex() && l.term.GetIndex() != recipient.GetIndex()
+		if isEnded {
 			l.stop()
 		}
-		return !isOpen
+		return isEnded
 	})
-	for _, term := range listTerms(record) {
-		if term.Leader == r.self && r.barrier.IsFreshTerm(r.shard, term.Number) && r.findLeader(term) == nil {
-			r.leaders = append(r.leaders, startLeader(r.pipeline, r.certifier, &r.omissions, &r.history, term))
+	for _, term := range []*rootchain.Term{active, recipient} {
+		if term.Leader == r.self && !slices.ContainsFunc(r.leaders, func(l *leader) bool { return l.term.GetIndex() == term.GetIndex() }) {
+			r.leaders = append(r.leaders, startLeader(r.backup, r.certifier, &r.history, term))
 		}
 	}
 }
 
 func (r *replica) observeTick() {
 	r.watchdog.observeTick()
-	r.omissions.observeTick(r.environment, r.getRecord())
-}
-
-func (r *replica) findLeader(term *rootchain.Term) *leader {
 	for _, l := range r.leaders {
-		if l.term.Number == term.Number {
-			return l
-		}
+		l.observeTick()
 	}
-	return nil
-}
-
-// mustResign reports whether this validator is the current term's leader and can add no block to it.
-func (r *replica) mustResign() bool {
-	term := &r.getRecord().Term
-	l := r.findLeader(term) // Nil for a term that is not fresh (S6).
-	return term.Leader == r.self && (l == nil || l.isOrphaned())
 }
 
 // reportReadiness tells the root once that this mover holds the state of its next shard. The report may end the epoch,
@@ -177,8 +183,19 @@ func (r *replica) handleProposal(from protocol.ValidatorID, proposal *Proposal) 
 	if e == nil {
 		return err
 	}
+	r.watchdog.observeProposal(e)
+	r.followTerm()
 	r.scheduleWork()
 	return nil
+}
+
+func (r *replica) handleHeartbeat(from protocol.ValidatorID, heartbeat *Heartbeat) error {
+	r.watchdog.observeHeartbeat(from, heartbeat.Term)
+	return nil
+}
+
+func (r *replica) handleTimeoutVote(from protocol.ValidatorID, vote *TimeoutVote) error {
+	return r.timeouts.handleVote(from, vote)
 }
 
 func (r *replica) handleComparison(_ protocol.ValidatorID, comparison *Comparison) error {
@@ -193,30 +210,4 @@ func (r *replica) handleSlotPush(_ protocol.ValidatorID, push *SlotPush) error {
 	}
 	r.scheduleWork()
 	return nil
-}
-
-// isCurrentEscalation reports whether escalation names the current term and comes from a member.
-func (r *replica) isCurrentEscalation(from protocol.ValidatorID, escalation *Escalation) (bool, error) {
-	term := &r.getRecord().Term
-	if escalation.Term != term.Number || !term.Committee.HasMember(from) {
-		return false, nil
-	}
-	err := checkEscalatedTransfer(r.network, term.Committee, escalation.Transfer)
-	return err == nil, err
-}
-
-func (r *replica) handleEscalation(from protocol.ValidatorID, escalation *Escalation) error {
-	isCurrent, err := r.isCurrentEscalation(from, escalation)
-	if isCurrent {
-		r.watchdog.censorship.addCandidate(from, escalation.Transfer, findNewestState(r.pipeline))
-	}
-	return err
-}
-
-func (r *replica) handleInclusionRequest(from protocol.ValidatorID, request *InclusionRequest) error {
-	isCurrent, err := r.isCurrentEscalation(from, &request.Escalation)
-	if l := r.findLeader(&r.getRecord().Term); isCurrent && l != nil {
-		return l.lane.addRequest(from, request.Transfer)
-	}
-	return err
 }

@@ -110,7 +110,7 @@ func readDurableShardData(t *testing.T, disk *storagetest.MemoryFS) []byte {
 	return data.Bytes()
 }
 
-func TestS6RestartedLeaderResigns(t *testing.T) {
+func TestS6RestartedLeaderResumesNoAttempt(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	term := n.getTerm()
 	n.startValidator(term.Leader)
@@ -219,10 +219,10 @@ func FuzzVote(f *testing.F)     { codectest.Fuzz(f, &shard.Vote{}) }
 func FuzzCreditPush(f *testing.F) {
 	codectest.Fuzz(f, &shard.CreditPush{Delivery: &protocol.Delivery{}})
 }
-func FuzzEscalation(f *testing.F) {
-	codectest.Fuzz(f, &shard.Escalation{Transfer: &protocol.Transfer{}})
-}
-func FuzzCreditPull(f *testing.F) { codectest.Fuzz(f, &shard.CreditPull{Start: 1}) }
+func FuzzTimeoutVote(f *testing.F)     { codectest.Fuzz(f, &shard.TimeoutVote{}) }
+func FuzzTakeover(f *testing.F)        { codectest.Fuzz(f, &shard.Takeover{}) }
+func FuzzProposalRequest(f *testing.F) { codectest.Fuzz(f, &shard.ProposalRequest{}) }
+func FuzzCreditPull(f *testing.F)      { codectest.Fuzz(f, &shard.CreditPull{Start: 1}) }
 func FuzzComparison(f *testing.F) {
 	codectest.Fuzz(f, &shard.Comparison{Proposals: make([]shard.SignedProposal, 1)})
 }

@@ -54,7 +54,7 @@ func (x *slotExporter) pushSlots(p *pipeline) {
 		x.sentHeights[index] = root.Height
 		var fits bool
 		if push.Copy, fits = state.CopySlots(move.Slots); fits {
-			p.Loop.Send(push, listLeaders(root.Shards[move.Destination])...)
+			p.Loop.Send(push, p.listLeaders(move.Destination)...)
 		}
 	}
 }
@@ -84,8 +84,8 @@ func selectCopiedState(p *pipeline, move *protocol.SlotMove) (state *ledger.Stat
 		return final, signature
 	}
 	for _, e := range p.entries {
-		if e.term.Leader != p.self && p.extendsHead(e.state) && move.IsCompleteAfter(e.state.Header()) { // An own entry has no signature.
-			return e.state, e.signature
+		if p.extendsHead(e.state) && move.IsCompleteAfter(e.state.Header()) {
+			return e.state, e.signed.Signature
 		}
 	}
 	return nil, signature
@@ -111,7 +111,7 @@ func (i *slotImporter) addCopy(push *SlotPush) error {
 	reference := header.Reference()
 	if !slices.ContainsFunc(i.recentRoots, func(root *rootchain.State) bool { return root.Shards[move.Source].HeadHash == reference.Hash }) {
 		term, isOpen := i.root.Shards[move.Source].FindTerm(header.Term)
-		if !isOpen || !move.IsCompleteAfter(header) || shardvote.VerifyProposalSignature(i.root, term.Leader, reference, push.Signature) != nil {
+		if !isOpen || !slices.Contains(i.listLeaders(move.Source), term.Leader) || !move.IsCompleteAfter(header) || shardvote.VerifyProposalSignature(i.root, term.Leader, reference, push.Signature) != nil {
 			return errEarly
 		}
 	}

@@ -9,31 +9,25 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/proposer"
-	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 
-// No download of shard 0 ends until it is throttled. Its demand is then three times the throttled rate, and three members
-// keep escalating transfers, which would end the term of a leader that lowered its rate on its own.
+// No download of shard 0 ends until it is throttled. Its demand is then three times the throttled rate, and every member
+// waits for some transfers, which would end the term of a leader that lowered its rate on its own.
 func TestThrottledLeaderLimitsItsRateAndKeepsItsTerm(t *testing.T) {
 	t.Parallel()
 	const epochDuration, loadDuration, stepDuration = 12 * time.Second, 6 * time.Second, 250 * time.Millisecond
 	n := startNetwork(t, epochDuration)
-	var reasons []protocol.TimeoutReason
+	voteCount := 0
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var request statesync.ChunkRequest
 		if packet.Kind == statesync.KindChunkRequest && codec.Decode(packet.Payload, &request) == nil && request.Shard == 0 {
 			return hosttest.BlockedLink()
 		}
-		var submission rootnode.Submission
-		if packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil {
-			for _, vote := range submission.Items.Timeouts {
-				if vote.Shard == 0 && vote.Reason != protocol.TimeoutHandover {
-					reasons = append(reasons, vote.Reason)
-				}
-			}
+		if packet.Kind == shard.KindTimeoutVote {
+			voteCount++
 		}
 		return hosttest.DefaultLink()
 	})
@@ -43,17 +37,13 @@ func TestThrottledLeaderLimitsItsRateAndKeepsItsTerm(t *testing.T) {
 	runLoad := func(duration time.Duration) (paymentCount int) {
 		payee := n.findAccount(1).Public()
 		startBalance, _ := n.final[1].GetBalance(payee)
-		for step := range int(duration / stepDuration) {
+		for range int(duration / stepDuration) {
 			transfers := make([]*protocol.Transfer, proposer.FullBlockPayments)
 			for index := range transfers {
 				transfers[index] = n.newTransfer()
 			}
 			n.forwardTransfer(transfers...)
-			term := n.getTerm()
-			escalation := &shard.Escalation{Term: term.Number, Transfer: n.newTransfer()}
-			for _, member := range term.Committee.Members {
-				n.world.SendMessage(term.Committee.Members[step%3], member, escalation)
-			}
+			n.shareTransfer(n.getFollower(), 0, n.newTransfer())
 			n.world.RunFor(stepDuration)
 		}
 		balance, _ := n.final[1].GetBalance(payee)
@@ -63,11 +53,11 @@ func TestThrottledLeaderLimitsItsRateAndKeepsItsTerm(t *testing.T) {
 	fullCount := runLoad(loadDuration)
 	runLoad(time.Second)
 	require.True(t, n.root.IsThrottled(0))
-	reasons = nil
+	voteCount = 0
 	throttledCount := runLoad(loadDuration)
 	require.Less(t, throttledCount, fullCount*2/3)
 	require.GreaterOrEqual(t, throttledCount, proposer.FullBlockPayments*int(loadDuration/n.root.Parameters.IdleBlockInterval-1))
-	require.Empty(t, reasons)
+	require.Zero(t, voteCount)
 
 	n.world.SetLinkHook(nil)
 	n.runUntil(func() bool { return n.root.Epoch > epoch }, epochDuration)

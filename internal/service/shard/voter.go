@@ -23,7 +23,7 @@ type voter struct {
 	*shardvote.Voter
 	reported    []protocol.BlockReference // The open samples that reportOmittedVotes has handled.
 	missedCount int                       // Of consecutive blocks of missedTerm that became final before this member's vote.
-	missedTerm  protocol.TermNumber
+	missedTerm  protocol.TermIndex
 }
 
 func newVoter(env *environment) *voter {
@@ -33,7 +33,11 @@ func newVoter(env *environment) *voter {
 }
 
 func (v *voter) sendVote(vote shardvote.Vote, leader protocol.ValidatorID) {
-	v.Loop.Send(new(Vote(vote)), leader)
+	collectors := []protocol.ValidatorID{leader}
+	if record := v.root.Shards[vote.Block.Shard]; vote.Block.Height > record.Head.Height {
+		collectors = append(collectors, listBackups(record, vote.Block.Term.GetIndex())...)
+	}
+	v.Loop.Send(new(Vote(vote)), collectors...)
 }
 
 func (v *voter) resendVote(block protocol.BlockReference, leader protocol.ValidatorID) {
@@ -44,8 +48,8 @@ func (v *voter) resendVote(block protocol.BlockReference, leader protocol.Valida
 
 // observeFinalBlock must precede VoteOnFinalSample.
 func (v *voter) observeFinalBlock(record *rootchain.ShardRecord, header *protocol.ShardHeader) {
-	if header.Term != v.missedTerm {
-		v.missedTerm, v.missedCount = header.Term, 0
+	if header.Term.GetIndex() != v.missedTerm {
+		v.missedTerm, v.missedCount = header.Term.GetIndex(), 0
 	}
 	v.missedCount++
 	if _, hasVoted := v.FindVote(header.Reference()); hasVoted || header.Epoch != record.Term.Epoch || !record.Term.Committee.HasMember(v.self) {
@@ -59,7 +63,7 @@ func (v *voter) observeFinalBlock(record *rootchain.ShardRecord, header *protoco
 func (v *voter) isTooSlow(record *rootchain.ShardRecord) bool {
 	// The last part of a period lets the pause expire.
 	position := v.missedCount % trialPeriod
-	return v.missedTerm == record.Term.Number && position >= trialBlockCount && position < trialPeriod-trialBlockCount &&
+	return v.missedTerm == record.Term.GetIndex() && position >= trialBlockCount && position < trialPeriod-trialBlockCount &&
 		!slices.Contains(schedule.SelectCandidates(v.root, record.Term.Committee), v.self)
 }
 

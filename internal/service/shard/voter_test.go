@@ -33,7 +33,7 @@ func TestL4StarvedMemberDeclinesNoProposalOfTheNextLeader(t *testing.T) {
 		v.observeFinalBlock(record, &protocol.ShardHeader{Term: record.Term.Number})
 	}
 	require.True(t, v.isTooSlow(record))
-	record.Term.Number++
+	record.Term = record.Successors[0]
 	require.False(t, v.isTooSlow(record))
 	v.observeFinalBlock(record, &protocol.ShardHeader{Term: record.Term.Number})
 	require.False(t, v.isTooSlow(record))

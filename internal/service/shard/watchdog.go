@@ -1,18 +1,17 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
-// A member judges its leader in ticks of half a round. It counts only the ticks that its own loop runs, so a
-// starved member waits longer instead of blaming the leader. journal/leader-judgment.md has the measurements.
+// A member judges its leader in ticks. It counts only the ticks that its own loop runs, so a starved member waits
+// longer instead of blaming the leader. journal/leader-takeover.md has the measurements.
 const (
-	// responseTicks is the time for a heartbeat to arrive, and for a block to include a transfer (L3).
+	ticksPerLeaderTimeout = 16
+	// responseTicks is the time for a message to arrive (L3).
 	responseTicks = 4
 	// progressTicks is the time for a step that also depends on a quorum, another committee or the root.
 	progressTicks = 12
@@ -20,26 +19,28 @@ const (
 	maxBackoffFactor = 4
 )
 
-func (e *environment) getTickInterval() time.Duration { return e.parameters.RootInterval / 2 }
-
-// watchdog casts a validator's votes to end the terms of one shard. It detects silence itself, and leaves
-// the leader's work to a progressMonitor and a censorshipDetector.
-type watchdog struct {
-	*environment
-	pipeline *pipeline
-
-	silences   []*silenceTimer // For the current term, then for its successor.
-	rootMeter  rootIntervalMeter
-	progress   *progressMonitor
-	censorship *censorshipDetector
-	// A vote is renewed for as many ticks as remain of its reason, because it counts only with others of equal expiry.
-	remainingTicks [protocol.TimeoutDecline + 1]int
-	latestVotes    [protocol.TimeoutDecline + 1]protocol.Timeout
+func (e *environment) getTickInterval() time.Duration {
+	return e.parameters.LeaderTimeout / ticksPerLeaderTimeout
 }
 
-// silenceTimer counts the ticks since the latest heartbeat or proposal of a term's leader.
+func (e *environment) convertTicks(count int) time.Duration {
+	return time.Duration(count) * e.getTickInterval()
+}
+
+// watchdog casts a validator's timeout votes in one shard. It detects silence itself, and leaves the leader's blocks
+// to a progressMonitor, and the inclusion of transfers to package ingress.
+type watchdog struct {
+	*pipeline
+	term      *rootchain.Term // The one that is being judged.
+	silence   silenceTimer
+	rootMeter rootIntervalMeter
+	progress  *progressMonitor
+
+	nextVoteTime time.Duration // 0 before the first vote in term.
+}
+
+// silenceTimer counts the ticks since the leader's latest heartbeat or proposal.
 type silenceTimer struct {
-	term      protocol.TermNumber
 	tickCount int
 	limit     int
 	isDoubled bool
@@ -66,136 +67,85 @@ func (m *rootIntervalMeter) observeTick(height protocol.RootHeight) {
 	}
 }
 
-func (w *watchdog) getRecord() *rootchain.ShardRecord { return w.root.Shards[w.pipeline.shard] }
-
-func (w *watchdog) findSilenceTimer(term protocol.TermNumber) *silenceTimer {
-	if index := slices.IndexFunc(w.silences, func(t *silenceTimer) bool { return t.term == term }); index >= 0 {
-		return w.silences[index]
+// countEmptyTerms returns the number of consecutive terms before term that have no final block.
+func countEmptyTerms(record *rootchain.ShardRecord, term *rootchain.Term) int {
+	count := record.FailedTerms + len(record.Successors) - len(record.ListTermsAfter(term.GetIndex()))
+	if term.GetIndex() != record.Term.GetIndex() && record.Head.Term == record.Term.Number {
+		count--
 	}
-	return nil
+	return count
 }
 
-func (w *watchdog) observeRoot() {
-	record := w.getRecord()
-	backoffFactor := min(max(record.FailedTerms, 1), maxBackoffFactor)
-	if len(w.silences) == 0 || w.silences[0].term != record.Term.Number {
-		w.progress = newProgressMonitor(w.environment, w.pipeline.shard, backoffFactor*progressTicks)
-		w.censorship = newCensorshipDetector(w.environment, w.pipeline.shard)
-		clear(w.remainingTicks[:])
+// followTerm reports whether a new term has become the current one.
+func (w *watchdog) followTerm() bool {
+	term, record := w.getCurrentTerm(), w.getRecord()
+	if w.term != nil && w.term.GetIndex() == term.GetIndex() {
+		return false
 	}
-	var silences []*silenceTimer
-	for _, term := range listTerms(record) {
-		timer := w.findSilenceTimer(term.Number)
-		if timer == nil { // The leader may learn of its term later than this member.
-			timer = &silenceTimer{term: term.Number, tickCount: -responseTicks, limit: backoffFactor * responseTicks}
-		}
-		silences = append(silences, timer)
+	backoffFactor := min(max(countEmptyTerms(record, term), 1), maxBackoffFactor)
+	w.silence = silenceTimer{limit: backoffFactor * responseTicks}
+	w.progress = newProgressMonitor(w.environment, w.shard, term.GetIndex(), backoffFactor*progressTicks)
+	if term == &record.Term { // The leader may learn of this root block later than this member.
+		w.silence.tickCount = -responseTicks
+	} else {
+		w.progress.expectBlock()
 	}
-	w.silences = silences
-	w.judgeLeader(w.progress.observeRoot())
-	switch {
-	case record.Nominee == nil || record.Nominee.ID != w.self:
-	case w.voteMeter.isTooSlowToLead():
-		w.startTimeoutVote(timeoutReason{protocol.TimeoutDecline, "this validator is too slow to lead at the present load"})
-	case w.pipeline.hasRecentState():
-		w.startTimeoutVote(timeoutReason{protocol.TimeoutHandover, "this validator is ready to lead"})
-	}
+	w.term, w.nextVoteTime = term, 0
+	return true
 }
 
 // observeTick judges nothing while the member is catching up: after a restart or a partition of many members,
 // the leader is catching up too, and another one would be no faster.
 func (w *watchdog) observeTick() {
 	w.rootMeter.observeTick(w.root.Height)
-	if !w.pipeline.hasRecentState() {
+	if !w.hasRecentState() {
 		return
 	}
-	for _, timer := range w.silences {
-		timer.tickCount++
+	if w.silence.tickCount++; w.silence.tickCount > max(w.silence.limit, w.rootMeter.intervalTicks) {
+		w.voteIfLate("the leader is silent")
 	}
-	if timer := w.silences[0]; timer.tickCount >= max(timer.limit, w.rootMeter.intervalTicks) {
-		w.judgeLeader(timeoutReason{protocol.TimeoutFault, "the leader is silent"})
-	}
-	w.judgeLeader(w.progress.observeTick())
-	if w.progress.isPipelineFull() || w.progress.newest.Closing || w.root.IsThrottled(w.pipeline.shard) {
-		w.censorship.discardBacklog()
-	}
-	w.judgeLeader(w.censorship.observeTick())
-	for reason, tickCount := range w.remainingTicks {
-		if tickCount > 0 {
-			w.remainingTicks[reason]--
-			w.castVote(protocol.TimeoutReason(reason))
-		}
-	}
+	w.voteIfLate(w.progress.observeTick())
 }
 
-func (w *watchdog) observeHeartbeat(from protocol.ValidatorID, number protocol.TermNumber) {
-	if term, isOpen := w.getRecord().FindTerm(number); isOpen && term.Leader == from {
-		w.findSilenceTimer(number).observeLeader()
+func (w *watchdog) observeHeartbeat(from protocol.ValidatorID, index protocol.TermIndex) {
+	if index == w.term.GetIndex() && from == w.term.Leader {
+		w.silence.observeLeader()
 	}
 }
 
 // observeProposal takes each authenticated block when it arrives.
-func (w *watchdog) observeProposal(leader protocol.ValidatorID, block *protocol.ShardBlock) {
-	w.observeHeartbeat(leader, block.Header.Term)
-	if block.Header.Term == w.getRecord().Term.Number {
-		w.judgeLeader(w.progress.observeProposal(block))
-	}
-}
-
-// observeValidBlock takes each block that this validator has validated against view, with the state after it.
-func (w *watchdog) observeValidBlock(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) {
-	if block.Header.Term == w.getRecord().Term.Number {
-		w.judgeLeader(w.censorship.observeBlock(view, block, state))
-	}
-}
-
-// observeFinalBlock takes each final block, with the state after it.
-func (w *watchdog) observeFinalBlock(block *protocol.ShardBlock, state *ledger.State) {
-	if view, isRecent := w.findRoot(block.Header.RootHeight); isRecent && w.censorship != nil && block.Header.Term == w.censorship.term.Number && block.Header.Term == w.getRecord().Term.Number {
-		w.judgeLeader(w.censorship.checkRequest(view, block, state))
-	}
-}
-
-// timeoutReason is why this validator votes to end the current term. The zero value stands for none.
-type timeoutReason struct {
-	code  protocol.TimeoutReason
-	cause string
-}
-
-// judgeLeader ignores a reason against this validator itself, whose vote would be a resignation.
-func (w *watchdog) judgeLeader(reason timeoutReason) {
-	if term := &w.getRecord().Term; reason.cause == "" || term.Leader == w.self || !term.Committee.HasMember(w.self) {
+func (w *watchdog) observeProposal(e *entry) {
+	if e.term.GetIndex() != w.term.GetIndex() {
 		return
 	}
-	w.startTimeoutVote(reason)
+	w.silence.observeLeader()
+	w.voteIfLate(w.progress.observeProposal(e.signed.Block))
+	// Abstaining members end the term exactly if the others are no quorum, and the next one is fresh for them (S6).
+	if !w.barrier.IsFreshBlock(w.shard, e.term, e.reference.Height) {
+		w.voteIfLate("this member has restarted and abstains")
+	}
 }
 
-func (w *watchdog) startTimeoutVote(reason timeoutReason) {
-	if !w.barrier.IsSynced() {
+// voteIfLate does nothing without a cause. It also votes on each earlier term that the root has not ended, for the
+// members that are still in one of those. So does the leader, whose vote they may need.
+func (w *watchdog) voteIfLate(cause string) {
+	now, record := w.Loop.Elapsed(), w.getRecord()
+	if cause == "" || now < w.nextVoteTime || !w.barrier.IsSynced() {
 		return
 	}
-	if term := &w.getRecord().Term; w.latestVotes[reason.code].Term != term.Number {
-		w.Loop.Logger().Info("voted to end a term", "shard", w.pipeline.shard, "term", term.Number, "leader", term.Leader, "reason", reason.code, "cause", reason.cause)
+	if w.nextVoteTime == 0 && w.term.Committee.HasMember(w.self) && w.term.Leader != w.self {
+		w.Loop.Logger().Info("voted to end a term", "shard", w.shard, "term", w.term.GetIndex(), "leader", w.term.Leader, "cause", cause)
 	}
-	w.remainingTicks[reason.code] = responseTicks
-	w.castVote(reason.code)
-}
-
-// castVote dates the vote by the root's clock, on which members agree even if their own clocks differ.
-func (w *watchdog) castVote(reason protocol.TimeoutReason) {
-	now := w.root.Timestamp.Add(min(w.Loop.Elapsed()-w.rootArrival, w.parameters.LeaderTimeout))
-	timeout := protocol.Timeout{Shard: w.pipeline.shard, Term: w.getRecord().Term.Number, Reason: reason, Expiry: w.parameters.GetTimeoutExpiry(now)}
-	voters, err := w.root.FindTimeoutVoters(timeout)
-	if err != nil || w.latestVotes[reason] == timeout {
-		return
+	w.nextVoteTime = now + w.convertTicks(responseTicks)
+	for term, later := &record.Term, record.Successors; len(later) > 0 && term.GetIndex() <= w.term.GetIndex(); term, later = &later[0], later[1:] {
+		if !term.Committee.HasMember(w.self) || term.Leader == w.self && term.GetIndex() == w.term.GetIndex() {
+			continue
+		}
+		timeout := protocol.Timeout{Shard: w.shard, Term: term.GetIndex()}
+		var collectors []protocol.ValidatorID
+		for _, successor := range later {
+			collectors = append(collectors, successor.Leader)
+		}
+		w.Loop.Send(&TimeoutVote{timeout, w.Signer.SignTimeout(timeout)}, collectors...)
 	}
-	w.latestVotes[reason] = timeout
-	if vote, isVoter := w.Signer.SignTimeout(voters.Committee, timeout); isVoter {
-		w.SubmitToRoot(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{vote}})
-	}
-}
-
-func handleHeartbeat(r *replica, from protocol.ValidatorID, heartbeat *Heartbeat) error {
-	r.watchdog.observeHeartbeat(from, heartbeat.Term)
-	return nil
 }

@@ -8,13 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/ingress"
-	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -35,13 +32,13 @@ func TestL3DeadLeaderIsReplacedWithinOneSecond(t *testing.T) {
 	}
 }
 
-func TestL4DeadNomineeInterruptsNoTerm(t *testing.T) {
+func TestL4DeadSuccessorIsWithdrawnBeforeItsTerm(t *testing.T) {
 	n := startNetwork(t, longEpoch)
-	term, dead := n.getTerm(), schedule.Rules{}.DrawSuccessor(n.root, 0, 0, 0)
+	term, dead := n.getTerm(), n.root.Shards[0].Successors[0].Leader
 	n.nodes[dead].Crash()
 	n.runUntil(func() bool { return n.getTerm().Number > term.Number }, longEpoch)
 	require.NotEqual(t, dead, n.getTerm().Leader)
-	require.Empty(t, n.root.ListExcluded())
+	require.Empty(t, n.listFailedLeaders())
 }
 
 // Each member in turn hears nothing from its leader for 750 ms, so that all of them vote within one term.
@@ -71,15 +68,15 @@ func checkLongAndUnevenDelays(t *testing.T, seed uint64) {
 	n.world.SetLinkHook(func(hosttest.Packet) hosttest.Link {
 		return hosttest.Link{Delay: 300 * time.Millisecond, Jitter: time.Second}
 	})
-	firstTerm := n.getTerm().Number
+	first := n.getTerm()
 	n.world.RunFor(20 * time.Second)
 	height := n.root.GetHead(0).Height
 	n.world.RunFor(30 * time.Second)
 	require.Greater(t, n.root.GetHead(0).Height, height+15)
-	require.LessOrEqual(t, n.getTerm().Number, firstTerm+4)
+	require.LessOrEqual(t, n.root.Shards[0].Term.GetIndex(), first.GetIndex()+4)
 }
 
-func TestL3EscalationOfAnImportedPayerEndsNoTerm(t *testing.T) {
+func TestL3SharedTransferOfAnImportedPayerEndsNoTerm(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	var payers []*protocol.SigningKey
 	for index := range uint64(accountCount) {
@@ -99,16 +96,12 @@ func TestL3EscalationOfAnImportedPayerEndsNoTerm(t *testing.T) {
 	n.runUntil(func() bool { _, exists := n.final[1].GetBalance(payer.Public()); return exists }, 5*time.Second)
 	n.world.RunFor(50 * time.Millisecond)
 	require.Zero(t, n.root.Slots.GetOwner(payer.Public()))
-	filterMessages(n, func(hosttest.Packet, *shard.InclusionRequest) bool {
-		t.Error("a member requested a transfer that its shard may not debit")
+	filterMessages(n, func(hosttest.Packet, *shard.TimeoutVote) bool {
+		t.Error("a member expects a transfer that its shard may not debit")
 		return false
 	})
-	term := n.root.Shards[1].Term
-	for _, member := range term.Committee.Members {
-		n.world.SendMessage(term.Committee.Members[0], member, &shard.Escalation{Shard: 1, Term: term.Number, Transfer: n.newTransferFrom(payer)})
-	}
+	n.shareTransfer(n.root.Shards[1].Term.Committee.Members[0], 1, n.newTransferFrom(payer))
 	n.world.RunFor(3 * time.Second)
-	require.Empty(t, n.root.ListExcluded())
 }
 
 func FuzzHeartbeat(f *testing.F) { codectest.Fuzz(f, &shard.Heartbeat{Shard: 1, Term: 2}) }
@@ -122,20 +115,15 @@ func TestL3MembersJudgeTheFinalBlocksThatALeaderWithholds(t *testing.T) {
 			followers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })
 			recipients := followers[:protocol.ShardQuorum(term.Committee.Size())-1]
 			n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-				var submission rootnode.Submission
-				isTimeoutVote := packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil && len(submission.Items.Timeouts) > 0
 				if packet.Kind == shard.KindProposal && slices.Contains(followers[len(recipients):], packet.To) ||
-					packet.Kind == ignoredKind && packet.To == term.Leader || isTimeoutVote && slices.Contains(recipients[:len(recipients)/3], packet.From) {
+					packet.Kind == ignoredKind && packet.To == term.Leader || packet.Kind == shard.KindTimeoutVote && slices.Contains(recipients[:len(recipients)/3], packet.From) {
 					return hosttest.BlockedLink()
 				}
 				return hosttest.DefaultLink()
 			})
 			n.forwardTransfer(n.newTransfer())
-			escalation := &shard.Escalation{Shard: 1, Term: term.Number, Transfer: n.newTransferFrom(n.findAccount(1))}
-			for _, member := range followers {
-				n.world.SendMessage(followers[0], member, escalation)
-			}
-			n.runUntil(func() bool { return slices.Contains(n.root.ListExcluded(), term.Leader) }, 5*time.Second)
+			n.shareTransfer(followers[0], 1, n.newTransferFrom(n.findAccount(1)))
+			n.runUntil(func() bool { return n.root.Shards[1].Term.GetIndex() > term.GetIndex() }, 5*time.Second)
 		})
 	}
 }

@@ -159,7 +159,7 @@ func TestS23MemberRenewsAnExpiredWitness(t *testing.T) {
 			height := forward.Transfers[0].Witness.GetProofs()[0].RootHeight
 			rootHeights[height], firstHeight = true, cmp.Or(firstHeight, height)
 		}
-		if (packet.Kind == forward.Kind() || packet.Kind == shard.KindEscalation) && n.root.Height <= firstHeight+protocol.MaxPayeeProofAge {
+		if (packet.Kind == forward.Kind() || packet.Kind == ingress.KindSubmit && packet.From != packet.To) && n.root.Height <= firstHeight+protocol.MaxPayeeProofAge {
 			return hosttest.BlockedLink()
 		}
 		return hosttest.DefaultLink()
@@ -181,15 +181,9 @@ func TestL3CopyWithoutAWitnessDoesNotDelayTheTransfer(t *testing.T) {
 // The leader acknowledges transfers with a witness, and drops them.
 func TestL3LeaderThatOmitsTransfersWithAWitnessLosesItsTerm(t *testing.T) {
 	n := startPricedNetwork(t)
-	term, escalationCount := n.getTerm(), 0
+	term := n.getTerm()
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var forward ingress.Forward
-		if packet.Kind == shard.KindEscalation {
-			escalationCount++
-			if packet.To == term.Leader {
-				return hosttest.BlockedLink()
-			}
-		}
 		if packet.To != term.Leader || packet.Kind != forward.Kind() || codec.Decode(packet.Payload, &forward) != nil {
 			return hosttest.DefaultLink()
 		}
@@ -199,7 +193,6 @@ func TestL3LeaderThatOmitsTransfersWithAWitnessLosesItsTerm(t *testing.T) {
 		return hosttest.BlockedLink()
 	})
 	n.requireSettled(n.getFollower(), n.signPayments(n.findAccount(0), fee, protocol.Payment{Payee: n.findAccount(1).Public(), Amount: 5}))
-	require.Positive(t, escalationCount)
 	require.NotEqual(t, term.Leader, n.getTerm().Leader)
 }
 
@@ -249,7 +242,10 @@ func TestMemberBoundsTheProofsThatItHoldsForOneClient(t *testing.T) {
 		if packet.Kind == request.Kind() && codec.Decode(packet.Payload, &request) == nil {
 			proofCount += len(request.Payees)
 		}
-		if packet.Kind == ingress.KindForward || packet.Kind == ingress.KindRelay || packet.Kind == shard.KindEscalation {
+		if forward := new(ingress.Forward); packet.Kind == forward.Kind() && codec.Decode(packet.Payload, forward) == nil { // The send buffer must not fill.
+			n.world.After(0, func() { n.world.SendMessage(packet.To, member, &ingress.Acknowledgement{IDs: []uint64{forward.ID}}) })
+		}
+		if packet.Kind == ingress.KindForward || packet.Kind == ingress.KindRelay || packet.Kind == ingress.KindSubmit {
 			return hosttest.BlockedLink()
 		}
 		return hosttest.DefaultLink()
@@ -265,12 +261,12 @@ func TestMemberBoundsTheProofsThatItHoldsForOneClient(t *testing.T) {
 }
 
 // The leader refuses the transfer, so its entry is closed before the member checks it against blocks.
-func TestL3RefusedTransferIsEscalatedWithItsWitness(t *testing.T) {
+func TestL3RefusedTransferWithAWitnessIsShared(t *testing.T) {
 	n := startPricedNetwork(t)
-	leader, isEscalated := n.getTerm().Leader, false
+	leader, isShared := n.getTerm().Leader, false
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var forward ingress.Forward
-		if isEscalated = isEscalated || packet.Kind == shard.KindEscalation; packet.Kind != forward.Kind() || codec.Decode(packet.Payload, &forward) != nil {
+		if isShared = isShared || packet.Kind == ingress.KindSubmit && packet.From != packet.To; packet.Kind != forward.Kind() || codec.Decode(packet.Payload, &forward) != nil {
 			return hosttest.DefaultLink()
 		}
 		refusal := ingress.Refusal{Key: forward.Transfers[0].Key(), Reason: ingress.BusyOverloaded}
@@ -280,6 +276,6 @@ func TestL3RefusedTransferIsEscalatedWithItsWitness(t *testing.T) {
 		return hosttest.BlockedLink()
 	})
 	result := n.submitTransfer(n.getFollower(), n.signPayments(n.findAccount(0), fee, protocol.Payment{Payee: n.findAccount(1).Public(), Amount: 5}))
-	n.runUntil(func() bool { return isEscalated }, 3*time.Second)
+	n.runUntil(func() bool { return isShared }, 3*time.Second)
 	require.Equal(t, receipt.StatusBusy, result.Status)
 }

@@ -126,7 +126,7 @@ func (s *Service) ObserveRoot(root *rootchain.State) {
 }
 
 func (r *replica) recordCertifier(term *rootchain.Term, head *protocol.ShardHeader) {
-	if term.Number == head.Term && !slices.Contains(r.certifyingCommittees, term.Committee) {
+	if term.GetIndex() == head.Term.GetIndex() && !slices.Contains(r.certifyingCommittees, term.Committee) {
 		r.certifyingCommittees = bounded.Append(r.certifyingCommittees, term.Committee, maxCertifyingCommittees)
 	}
 }

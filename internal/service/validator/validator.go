@@ -190,9 +190,7 @@ func (v *Validator) buildArchiveConfig(config *Config, ledgerConfig *ledger.Conf
 func (v *Validator) buildIngressConfig(config *Config, ledgerConfig *ledger.Config) ingress.Config {
 	return ingress.Config{
 		Loop: config.QueryLoop, Self: config.ID, Network: ledgerConfig.Network, Parameters: ledgerConfig.Parameters, View: v.Query,
-		OnOverdue: func(id protocol.ShardID, transfer *protocol.Transfer, isIgnored bool) {
-			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer, isIgnored) })
-		},
+		OnLateService: func(timeout protocol.Timeout) { config.ShardLoop.Post(func() { v.Shards.ReportLateService(timeout) }) },
 	}
 }
 
@@ -234,7 +232,8 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 				config.OnFinal(execution)
 			}
 		},
-		OnProposed: func(state *ledger.State) { config.QueryLoop.Post(func() { v.Ingress.ObserveProposed(state) }) },
+		OnProposed: func(block ingress.ProposedBlock) { config.QueryLoop.Post(func() { v.Ingress.ObserveProposed(block) }) },
+		OnTakeover: func(timeout protocol.Timeout) { config.QueryLoop.Post(func() { v.Ingress.ObserveTakeover(timeout) }) },
 		OnClose:    func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
 	}
 }

@@ -16,8 +16,6 @@ type Chain struct {
 	Updates []*rootchain.Update // Indexed by root height.
 	// SyncedHeight is copied to each new Update. It starts at 1.
 	SyncedHeight protocol.RootHeight
-	// IsDown holds the validators that do not answer their nomination as a successor.
-	IsDown map[protocol.ValidatorID]bool
 
 	view protocol.View
 }
@@ -25,7 +23,7 @@ type Chain struct {
 // NewChain returns the chain of network at genesis.
 func NewChain(network *Network) *Chain {
 	state := network.NewGenesisState()
-	return &Chain{Network: network, State: state, Updates: []*rootchain.Update{{State: state}}, SyncedHeight: 1, IsDown: map[protocol.ValidatorID]bool{}}
+	return &Chain{Network: network, State: state, Updates: []*rootchain.Update{{State: state}}, SyncedHeight: 1}
 }
 
 // Commit calls CommitAt with a time that is one RootInterval after the last block.
@@ -35,7 +33,7 @@ func (c *Chain) Commit(candidates *protocol.RootBody) *rootchain.Update {
 
 // CommitAt finalizes a block with those of candidates that apply.
 func (c *Chain) CommitAt(now protocol.Timestamp, candidates *protocol.RootBody) *rootchain.Update {
-	block, state := c.State.Build(c.view+1, c.view, now, c.withHandoverVotes(*candidates))
+	block, state := c.State.Build(c.view+1, c.view, now, candidates)
 	header := block.Header
 	message := state.Network.RootMessage(protocol.RootFinalize, header.Epoch, header.View, state.BlockHash)
 	proof := &protocol.RootProof{Header: header, Certificate: c.Sign(c.State.Assignment.Root, message)}
@@ -90,9 +88,11 @@ func (c *Chain) CloseEpoch() []*rootchain.Update {
 // belongs to the successor term if parent is a closing block that is not yet final.
 func (c *Chain) NewHeader(parent *protocol.ShardHeader) *protocol.ShardHeader {
 	record := c.State.Shards[parent.Shard]
-	term := &record.Term
-	if parent.Term > term.Number || parent.Term == term.Number && parent.Closing {
-		term = record.Successor
+	term, isOpen := record.FindTerm(parent.Term)
+	if !isOpen {
+		term = &record.Term
+	} else if parent.Closing {
+		term = record.GetActiveTerm(term.GetIndex())
 	}
 	return &protocol.ShardHeader{
 		Network: parent.Network, Shard: parent.Shard, Epoch: term.Epoch, Term: term.Number,
@@ -109,35 +109,22 @@ func (c *Chain) NewHeader(parent *protocol.ShardHeader) *protocol.ShardHeader {
 func (c *Chain) Certify(header *protocol.ShardHeader, signers ...protocol.ValidatorID) *protocol.CertifiedHeader {
 	term, isKnown := c.State.Shards[header.Shard].FindTerm(header.Term)
 	if !isKnown {
-		panic(fmt.Sprintf("term %d of shard %d is neither current nor announced", header.Term, header.Shard))
+		panic(fmt.Sprintf("term %d of shard %d is not published", header.Term, header.Shard))
 	}
 	message := c.State.Network.ShardVoteMessage(header.Reference())
 	return &protocol.CertifiedHeader{Header: *header, Certificate: c.Sign(term.Committee, message, signers...)}
 }
 
-// SignTimeout is SignTimeoutFor with protocol.TimeoutFault.
-func (c *Chain) SignTimeout(shard protocol.ShardID, signers ...protocol.ValidatorID) *protocol.TimeoutCertificate {
-	return c.SignTimeoutFor(protocol.TimeoutFault, shard, signers...)
+// NewTakeoverHeader is NewHeader for the first block of the first successor, on the head of shard.
+func (c *Chain) NewTakeoverHeader(shard protocol.ShardID) *protocol.ShardHeader {
+	header, term := c.NewHeader(c.State.GetHead(shard)), &c.State.Shards[shard].Successors[0]
+	header.Term, header.Epoch = term.Number, term.Epoch
+	return header
 }
 
-// SignTimeoutFor returns the votes of signers, or else of all voters, to end the current term of shard.
-func (c *Chain) SignTimeoutFor(reason protocol.TimeoutReason, shard protocol.ShardID, signers ...protocol.ValidatorID) *protocol.TimeoutCertificate {
-	s := c.State
-	timeout := protocol.Timeout{Shard: shard, Term: s.Shards[shard].Term.Number, Reason: reason, Expiry: s.Parameters.GetTimeoutExpiry(s.Timestamp)}
-	voters, err := s.FindTimeoutVoters(timeout)
-	panicOnError(err)
-	return &protocol.TimeoutCertificate{Timeout: timeout, Certificate: c.Sign(voters.Committee, s.Network.TimeoutMessage(timeout), signers...)}
-}
-
-// withHandoverVotes returns candidates with the vote of the nominee of each shard that has a header in them.
-func (c *Chain) withHandoverVotes(candidates protocol.RootBody) *protocol.RootBody {
-	for _, certified := range candidates.Headers {
-		shard := certified.Header.Shard
-		if int(shard) < len(c.State.Shards) && c.State.Shards[shard].Nominee != nil && !c.IsDown[c.State.Shards[shard].Nominee.ID] {
-			candidates.Timeouts = append(slices.Clip(candidates.Timeouts), c.SignTimeoutFor(protocol.TimeoutHandover, shard))
-		}
-	}
-	return &candidates
+// TakeOver ends the current term of shard as a timeout quorum does: it finalizes NewTakeoverHeader.
+func (c *Chain) TakeOver(shard protocol.ShardID) *rootchain.Update {
+	return c.CommitHeaders(c.NewTakeoverHeader(shard))
 }
 
 // SignReport returns the votes of signers, or else of all members, for sample. delays may be nil.

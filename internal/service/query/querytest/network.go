@@ -159,7 +159,7 @@ func (s *Shard) QueueTransfer(transfer *protocol.Transfer) error {
 func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 	root, shard := n.Chain.State, n.Shards[id]
 	record := root.Shards[id]
-	draft := ledger.Draft{Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.Successor != nil}
+	draft := ledger.Draft{Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.IsHandoverDue}
 	draft.Transfers, shard.Queue = shard.Queue, nil
 	for source, cursor := range record.Head.Cursors {
 		head := root.Shards[source].Head

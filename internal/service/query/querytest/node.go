@@ -24,8 +24,6 @@ type Node struct {
 	Loop    host.Host
 	Service *query.Service
 	Ingress *ingress.Service
-	Overdue []*protocol.Transfer // The arguments of OnOverdue.
-	Ignored []*protocol.Transfer // Those with isIgnored.
 	Archive *archive.Service
 	FS      *storagetest.MemoryFS // Of Archive.
 
@@ -71,11 +69,7 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 	})
 	n.Ingress = ingress.New(ingress.Config{
 		Loop: editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, View: n.Service,
-		OnOverdue: func(_ protocol.ShardID, transfer *protocol.Transfer, isIgnored bool) {
-			if n.Overdue = append(n.Overdue, transfer); isIgnored {
-				n.Ignored = append(n.Ignored, transfer)
-			}
-		},
+		OnLateService: func(protocol.Timeout) {},
 	})
 	n.FS = storagetest.NewMemoryFS()
 	n.Archive, _ = archive.New(archive.Config{ // It cannot fail on an empty FS.
@@ -137,7 +131,7 @@ func (n *Node) observeShards(root *rootchain.State) {
 
 func (n *Node) handleForward(_ protocol.ValidatorID, message *ingress.Forward) error {
 	shard, record := n.network.Shards[message.Shard], n.network.Chain.State.Shards[message.Shard]
-	if record.Term.Leader != n.ID() && (record.Successor == nil || record.Successor.Leader != n.ID()) {
+	if record.Term.Leader != n.ID() && record.Successors[0].Leader != n.ID() {
 		return nil
 	}
 	reply := &ingress.Acknowledgement{Shard: message.Shard, IDs: []uint64{message.ID}}

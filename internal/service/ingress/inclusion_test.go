@@ -1,0 +1,123 @@
+package ingress
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/protocol"
+)
+
+// monitorFixture is the inclusionMonitor of a member of shard 0.
+type monitorFixture struct {
+	*ledgertest.Network
+	*inclusionMonitor
+	world *hosttest.World
+}
+
+func newMonitorFixture() *monitorFixture {
+	n, world := ledgertest.NewNetwork(2, 1, 0), hosttest.NewWorld(1)
+	signers := rootchaintest.NewNetwork(1, 8, n.Genesis.Parameters)
+	signers.Genesis.Shards = n.Genesis.Shards
+	n.Genesis = signers.Genesis
+	root := rootchaintest.NewChain(signers).State
+	n.BindGenesis()
+	loop := world.StartNode(0).NewLoop()
+	view := query.New(query.Config{Loop: loop, Network: root.Network, Parameters: root.Parameters})
+	config := Config{Loop: loop, Network: root.Network, Parameters: root.Parameters, View: view}
+	New(config) // It observes view.
+	view.ObserveRoot(&rootchain.Update{State: root})
+	f := &monitorFixture{n, &inclusionMonitor{environment: &environment{config}}, world}
+	f.startTerm(false)
+	return f
+}
+
+func (f *monitorFixture) addExecution(execution *ledger.Execution) {
+	f.world.RunFor(f.Parameters.BlockInterval)
+	f.addBlock(ProposedBlock{State: execution.State, Block: execution.Block, View: f.getRoot()})
+}
+
+// addPayments adds a block with count payments of the first account.
+func (f *monitorFixture) addPayments(count int) {
+	payer, transfers := f.Accounts[0][0], make([]*protocol.Transfer, count)
+	for index := range transfers {
+		transfers[index] = f.NewTransfer(payer, payer.Address, 1)
+	}
+	f.addExecution(f.CommitBlock(0, transfers...))
+}
+
+// Every second block stages a credit for the payer, which the next one drops. A transfer that needs the credit is then
+// inadmissible either before or after each block, so an honest leader includes it in none.
+func TestL3TransferThatAwaitsCreditsIsNotPassedOver(t *testing.T) {
+	for amount, expected := range map[protocol.Amount]bool{1: true, protocol.DevelopmentBalance + 1: false} {
+		f := newMonitorFixture()
+		payer, funder := f.Accounts[0][0], f.Accounts[1][0]
+		transfer := f.NewTransfer(payer, funder.Address, amount)
+		for index := range 4 * maxRecentBlocks {
+			var draft ledger.Draft
+			if index%2 == 0 {
+				source := f.BuildBlock(1, f.NewTransfer(funder, payer.Address, 1))
+				delivery, _ := source.State.GetDelivery(0, 0, 1)
+				draft.Staged = []*protocol.StagedDelivery{{Delivery: *delivery, Term: source.Block.Header.Term, OutboxRoot: source.Block.Header.OutboxRoot}}
+			} else {
+				f.CommitBlock(1)
+			}
+			execution, _ := f.States[0].Build(f.Root, draft)
+			require.Len(t, execution.Block.Body.Staged, len(draft.Staged))
+			f.FinalizeBlock(execution)
+			f.addExecution(execution)
+			require.Equal(t, expected, f.isPassedOver(transfer), "amount %d", amount)
+		}
+	}
+}
+
+// A lagging member forwards a transfer whose payer does not exist yet, and the leader refuses it.
+func TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock(t *testing.T) {
+	f := newMonitorFixture()
+	funder, key := f.Accounts[0][0], ledgertest.FindAccount(f.getRoot().Slots.SlotTable, 0, 100)
+	transfer := ledgertest.SignTransfer(f.getRoot().Network, key, 1, f.Root.Timestamp.Add(ledgertest.MaxValidity), protocol.Payment{Payee: funder.Address, Amount: 1})
+	f.addPayments(0)
+	f.addExecution(f.CommitBlock(0, f.NewTransfer(funder, key.Public(), 1)))
+	for delay, expected := range []bool{false, false, false, false, false, true} {
+		require.Equal(t, expected, f.isPassedOver(transfer), "delay %d", delay)
+		f.addPayments(0)
+	}
+}
+
+func TestL3OnlyALargeBlockExcusesThePayersBacklog(t *testing.T) {
+	for count, expected := range map[int]bool{1: true, proposer.FullBlockPayments/2 - 1: true, proposer.FullBlockPayments / 2: false} {
+		f := newMonitorFixture()
+		f.addPayments(count)
+		payer := f.Accounts[0][0]
+		require.Equal(t, expected, f.isPassedOver(f.NewTransfer(payer, payer.Address, 1)), "%d payments", count)
+	}
+}
+
+func TestL5LimitDoublesWithLateTermsAndFallsWithTimelyService(t *testing.T) {
+	f := newMonitorFixture()
+	requireFactor := func(factor time.Duration) {
+		t.Helper()
+		require.False(t, f.isLate(factor*f.getBaseLimit()-1))
+		require.True(t, f.isLate(factor*f.getBaseLimit()))
+	}
+	for _, factor := range []time.Duration{1, 1, 2, 4, 8, 16, 32, 32} {
+		f.addPayments(proposer.FullBlockPayments)
+		f.world.RunFor(f.Parameters.LeaderTimeout)
+		requireFactor(factor)
+		f.startTerm(true)
+	}
+	f.addPayments(0)
+	requireFactor(maxSpareFactor)
+	for range 2 * f.Parameters.LeaderTimeout / f.Parameters.BlockInterval {
+		f.addPayments(0)
+	}
+	requireFactor(1)
+}

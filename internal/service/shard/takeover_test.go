@@ -1,0 +1,123 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/shard"
+	"github.com/salvora/salvora/protocol"
+)
+
+// signTakeover returns a certificate of signers for the current term of shard 0.
+func (n *network) signTakeover(signers []protocol.ValidatorID) *shard.Takeover {
+	term := n.getTerm()
+	timeout := protocol.Timeout{Term: term.GetIndex()}
+	message := n.root.Network.TimeoutMessage(timeout)
+	votes := voting.NewCollector(cryptotest.NewFastBLS(), term.Committee, message)
+	for _, id := range signers {
+		votes.Add(id, cryptotest.NewFastBLS().Sign(n.Keys[id].Voting, message))
+	}
+	certificate, _ := votes.Certify(1)
+	return &shard.Takeover{Timeout: timeout, Certificate: *certificate}
+}
+
+// measureSettlement returns the time that one payment takes.
+func (n *network) measureSettlement() time.Duration {
+	start := n.world.Elapsed()
+	n.forwardTransfer(n.newTransfer())
+	n.runUntil(n.isSettled, 5*time.Second)
+	return n.world.Elapsed() - start
+}
+
+func TestL3SuccessorProposesWhileTheRootStalls(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, successor, hasVote := n.getTerm(), n.root.Shards[0].Successors[0], false
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var vote shard.Vote
+		if packet.Kind == shard.KindVote && codec.Decode(packet.Payload, &vote) == nil && vote.Block.Shard == 0 {
+			hasVote = hasVote || vote.Block.Term.GetIndex() == successor.GetIndex()
+		}
+		if packet.Kind < host.KindBaseRoot {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+	n.nodes[term.Leader].Crash()
+	n.runUntil(func() bool { return hasVote }, time.Second)
+}
+
+// The leader gets a block certified, shows it to neither the root nor its successor, and stops.
+func TestL3SuccessorKeepsACertifiedBlockThatItMustFetch(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, successor := n.getTerm(), n.root.Shards[0].Successors[0]
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var submission rootnode.Submission
+		if packet.From == term.Leader && packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil &&
+			slices.ContainsFunc(submission.Items.Headers, func(h *protocol.CertifiedHeader) bool { return h.Header.TransferCount > 0 }) {
+			n.nodes[term.Leader].Crash()
+			return hosttest.BlockedLink()
+		}
+		isProposal := packet.From == term.Leader && packet.Kind == shard.KindProposal && packet.To == successor.Leader
+		if isProposal || packet.Kind == shard.KindVote && term.Committee.HasMember(packet.To) && packet.To != term.Leader && packet.To != successor.Leader {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+	n.measureSettlement() // Nobody forwards the transfer again.
+	n.runUntil(func() bool { return n.root.GetHead(0).Term.GetIndex() == successor.GetIndex() }, time.Second)
+}
+
+func TestL3BackupsSubmitTheCertificatesThatALeaderWithholds(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, normal := n.getTerm(), n.measureSettlement()
+	filterMessages(n, func(packet hosttest.Packet, _ *rootnode.Submission) bool { return packet.From == term.Leader })
+	n.measureSettlement()
+	for range 5 {
+		require.LessOrEqual(t, n.measureSettlement(), normal+n.root.Parameters.RootInterval)
+	}
+	require.Equal(t, term.Number, n.getTerm().Number)
+}
+
+func TestL4SuccessorGetsNoVoteWithoutATimeoutQuorum(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, successor := n.getTerm(), n.root.Shards[0].Successors[0]
+	takeover := n.signTakeover(term.Committee.Members[:protocol.TimeoutQuorum(term.Committee.Size())-1])
+	filterMessages(n, func(_ hosttest.Packet, vote *shard.Vote) bool {
+		require.False(t, vote.Block.Shard == 0 && vote.Block.Term >= successor.Number)
+		return false
+	})
+	execution, _ := n.final[0].Build(n.root, ledger.Draft{Term: successor.NewAttempt(n.root.Height).Number})
+	signature := n.Keys[successor.Leader].Identity.Sign(n.root.Network.ShardProposalMessage(execution.Block.Header.Reference()))
+	for _, member := range term.Committee.Members {
+		n.world.SendMessage(successor.Leader, member, takeover)
+		n.world.SendMessage(successor.Leader, member, &shard.Proposal{Block: execution.Block, Signature: signature})
+	}
+	n.measureSettlement()
+	require.Len(t, n.world.GetHandlerErrors(), term.Committee.Size())
+	require.Equal(t, term.Number, n.getTerm().Number)
+}
+
+// A faulty successor shows its certificate to too few members for a timeout, and leaves too few for a block.
+func TestL4MembersInTwoTermsReachTheSameOne(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, successor := n.getTerm(), n.root.Shards[0].Successors[0]
+	takeover := n.signTakeover(term.Committee.Members)
+	others := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader || id == successor.Leader })
+	for _, member := range others[:len(others)/2] {
+		n.world.SendMessage(successor.Leader, member, takeover)
+	}
+	n.world.RunFor(20 * time.Millisecond)
+	n.nodes[successor.Leader].Crash()
+	n.nodes[term.Leader].Crash()
+	n.runUntil(func() bool { return n.root.GetHead(0).Term.GetIndex() > successor.GetIndex() }, 2*n.root.Parameters.LeaderTimeout)
+}
