@@ -66,13 +66,13 @@ type service struct {
 	refusals   *refusalLimiter
 	getGenesis func() (*salvorav1.GetGenesisResponse, error)
 
-	membershipLimiter *membershipLimiter
+	membershipLimiter, statusLimiter *turnLimiter
 }
 
 // NewHandler returns the handler of all public endpoints.
 func NewHandler(config Config) http.Handler {
 	s := &service{Config: config, refusals: newRefusalLimiter(), network: config.Genesis.NetworkID(), getGenesis: newGenesisResponse(config.Genesis)}
-	s.membershipLimiter = newMembershipLimiter()
+	s.membershipLimiter, s.statusLimiter = newMembershipLimiter(), newStatusLimiter()
 	_, handler := salvorav1connect.NewLedgerServiceHandler(s, newHandlerOptions())
 	mux := newLedgerMux(handler)
 	AddArchiveRoute(mux, len(config.Genesis.Shards), s.fetchSegment)

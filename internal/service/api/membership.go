@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -19,31 +16,8 @@ import (
 // maxMembershipRate bounds the membership requests per second whose signatures the root loop verifies.
 const maxMembershipRate = 4
 
-// membershipLimiter serves clients in turn at maxMembershipRate. It is safe for concurrent use.
-type membershipLimiter struct {
-	waitingClients sync.Map            // Bounded by the concurrent calls.
-	turn           *semaphore.Weighted // It admits waiters in arrival order.
-	limiter        *rate.Limiter
-}
-
-func newMembershipLimiter() *membershipLimiter {
-	return &membershipLimiter{turn: semaphore.NewWeighted(1), limiter: rate.NewLimiter(maxMembershipRate, maxMembershipRate)}
-}
-
-// awaitTurn waits for at most one request of each other client. It fails at once if another request of client waits.
-func (l *membershipLimiter) awaitTurn(ctx context.Context, client string) error {
-	if _, isWaiting := l.waitingClients.LoadOrStore(client, nil); isWaiting {
-		return fmt.Errorf("%w: the node takes %d membership requests a second, and one of this client already waits", query.ErrBusy, maxMembershipRate)
-	}
-	defer l.waitingClients.Delete(client)
-	if err := l.turn.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer l.turn.Release(1)
-	if err := l.limiter.Wait(ctx); err != nil {
-		return fmt.Errorf("%w: the node takes %d membership requests a second: %w", query.ErrBusy, maxMembershipRate, err)
-	}
-	return nil
+func newMembershipLimiter() *turnLimiter {
+	return newTurnLimiter("membership requests", maxMembershipRate, 1)
 }
 
 func (s *service) SubmitMembership(ctx context.Context, request *salvorav1.SubmitMembershipRequest) (*salvorav1.SubmitMembershipResponse, error) {
@@ -71,7 +45,7 @@ func (s *service) SubmitMembership(ctx context.Context, request *salvorav1.Submi
 	case err != nil:
 		return nil, newInvalidArgument(err)
 	}
-	if err := s.membershipLimiter.awaitTurn(ctx, getClient(ctx)); err != nil {
+	if err := s.membershipLimiter.awaitTurn(ctx, getClient(ctx), 1); err != nil {
 		return nil, convertError(err)
 	}
 	return callLoop(ctx, s.RootLoop, func(done func(*salvorav1.SubmitMembershipResponse, error)) {

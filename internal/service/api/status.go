@@ -8,10 +8,20 @@ import (
 	"strings"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/service/query"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
+
+const (
+	// maxStatusRate keeps the status reads of all clients to a few percent of a core, so that they delay no block.
+	maxStatusRate = 500
+	// validatorsPerStatusRead is the number of listed validators that cost as much as a read without them.
+	validatorsPerStatusRead = 100
+)
+
+func newStatusLimiter() *turnLimiter { return newTurnLimiter("status reads", maxStatusRate, maxCalls) }
 
 // FetchHealth asks the query loop for its view of the network.
 func (c *Config) FetchHealth(ctx context.Context) (*query.Health, error) {
@@ -20,10 +30,17 @@ func (c *Config) FetchHealth(ctx context.Context) (*query.Health, error) {
 	return callLoop(ctx, c.QueryLoop, func(done func(*query.Health, error)) { done(c.Query.GetHealth()) })
 }
 
+func (s *service) fetchHealthInTurn(ctx context.Context, client string) (*query.Health, error) {
+	if err := s.statusLimiter.awaitTurn(ctx, client, 1); err != nil {
+		return nil, convertError(err)
+	}
+	return s.FetchHealth(ctx)
+}
+
 // serveReady answers 200 with the worst committee, or 503 with one problem on each line. An overloaded
 // committee is no problem: a load balancer would drop every validator while most payments work.
 func (s *service) serveReady(writer http.ResponseWriter, request *http.Request) {
-	switch health, err := s.FetchHealth(request.Context()); {
+	switch health, err := s.fetchHealthInTurn(request.Context(), connlimit.IdentifyClient(request.RemoteAddr)); {
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case len(health.Problems) > 0:
@@ -34,7 +51,7 @@ func (s *service) serveReady(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNetworkStatusRequest) (*salvorav1.GetNetworkStatusResponse, error) {
-	health, err := s.FetchHealth(ctx)
+	health, err := s.fetchHealthInTurn(ctx, getClient(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +79,11 @@ func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNe
 	}
 	for _, committee := range health.Ranking {
 		response.Health = append(response.Health, describeHealth(&committee))
+	}
+	if listWeight := len(root.Validators) / validatorsPerStatusRead; listWeight > 0 && (request.GetIncludeValidators() || request.GetDescribeValidator() != "") {
+		if err := s.statusLimiter.awaitTurn(ctx, getClient(ctx), listWeight); err != nil {
+			return nil, convertError(err)
+		}
 	}
 	if request.GetIncludeValidators() {
 		response.Validators = describeValidators(root)
