@@ -12,7 +12,10 @@ loses its only call, so honest streams do not end each other in turn.
 
 **Cost.** On a node whose slots are all taken, a client with several calls loses one as if its connection had failed.
 
-**What remains.** 96 addresses with one call each still take all bulk reads, and 384 all streams. A node knows only addresses, so
+**Networks.** One IPv6 site has 65,536 client prefixes, so addresses were nearly free. The slots now use the common `bounded.Quota`, whose owners are
+paths: provider, site and client. A first call from a small network evicts one from a network that holds twice as many, even a client's only one.
+
+**What remains.** 96 addresses of different providers, or of the caller's own site, with one call each still take all bulk reads, and 384 all streams. A node knows only addresses, so
 every rule gives n of them n shares. The options that remain were rejected on paper:
 
 | Option | Why not |
@@ -22,5 +25,5 @@ every rule gives n of them n shares. The options that remain were rejected on pa
 | Admit every first call | 4,096 connections with a bulk response of 1 MiB each hold 4 GiB |
 | Queue the callers | A stream never ends, and a slow bulk read takes 40 s. Another node answers sooner |
 
-**Tests.** `TestFewerAddressesThanSlotsCannotTakeAllSlots`. `TestManyAddressesCannotTakeAllSlots` is expected to fail, for bulk reads and for streams.
+**Tests.** `TestFewerAddressesThanSlotsCannotTakeAllSlots`, `TestAddressesOfOneNetworkCannotTakeTheSlotsOfAnother`. `TestManyAddressesCannotTakeAllSlots` is expected to fail, for bulk reads and for streams.
 The pins have [their own argument and test](bug-ledger-3-one-client-holds-pins.md).

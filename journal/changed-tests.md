@@ -284,3 +284,6 @@ The [new leader queue](leader-queue.md) has no background verifier, so its tests
 | `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | Stricter: every seed must meet the limit. |
 | The leader that serves only escalated transfers | It now takes one forward in each block interval. Its refusing variant is no longer an expected failure. |
 | The adversary tests | Their network silences the first leader, which used to resign. |
+
+`TestManyAddressesCannotTakeAllSlots` and its neighbors use the prefixes of one IPv6 site, because [addresses of other networks now get shares](limiters.md).
+The fake connection of `TestLargePageOfTransitionsCrossesASlowLink` treats an unset deadline as none. `TestFairQueuePopFuncSkipsIneligibleOwners` went with that method.

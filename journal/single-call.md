@@ -34,3 +34,19 @@ Any gain is below the noise, and the patch adds a timer, so we rejected it. Thes
 
 Caching encoded proofs could save at most 9 us, and larger initial stacks 3 us. Neither was built. Another HTTP/2 server, which
 handles all frames of one read on one goroutine, is the remaining option. It was not built.
+
+## A second attempt
+
+Measured once each at 3,000 calls/s on 2 committees of 4, on 4 cores of a busy machine. The figure is the CPU time of all validators for each call, less that of the same load in batches.
+
+| Build | For each call |
+|---|---|
+| 7f7894a | 220 us |
+| No second goroutine or context for a call, and deadlines only after a timeout | 190 us |
+| And each connection reads only every 10 ms (rejected: it delays every call) | 165 us |
+| And HTTP/1.1 instead (rejected) | 240 us |
+
+The profile is flat, and mostly cache misses: 65 us in the handler's goroutine, 33 in the connection's, 33 in the frame reader, 16 in writes, 25 in the scheduler
+and 16 in the collector. **Half of the earlier cost is not reached.** A server of our own on `x/net/http2`'s framer, without a goroutine for each call, would need about 100 us
+(estimated from those parts). We did not build it: every public call would depend on our own flow control and defenses against frame floods, for a gain only
+where thousands of single calls share a connection. Such a caller can use `SubmitBatch`, which costs about a tenth.

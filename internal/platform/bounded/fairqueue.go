@@ -2,7 +2,6 @@ package bounded
 
 import (
 	"container/heap"
-	"iter"
 	"slices"
 )
 
@@ -63,20 +62,8 @@ func (q *FairQueue[Owner, Item]) Push(owner Owner, item Item, weight int) {
 }
 
 // Pop removes the next item. The queue must not be empty.
-func (q *FairQueue[Owner, Item]) Pop() Item { return q.popAtIndex(0) }
-
-// PopFunc removes the next item of the owners for which isEligible returns true. Its time is linear in the other owners.
-func (q *FairQueue[Owner, Item]) PopFunc(isEligible func(Owner) bool) (item Item, found bool) {
-	if index := q.waiting.findEligible(0, isEligible); index >= 0 {
-		return q.popAtIndex(index), true
-	}
-	return item, false
-}
-
-// popAtIndex removes the first item of waiting[index].
-func (q *FairQueue[Owner, Item]) popAtIndex(index int) Item {
-	queue := q.waiting[index]
-	heap.Remove(&q.waiting, index)
+func (q *FairQueue[Owner, Item]) Pop() Item {
+	queue := heap.Pop(&q.waiting).(*ownerQueue[Owner, Item])
 	next := queue.items[0]
 	clear(queue.items[:1])
 	queue.items = queue.items[1:]
@@ -161,34 +148,8 @@ func (q *FairQueue[Owner, Item]) GetWeight(owner Owner) int {
 // CountOwners returns the number of owners that have an item.
 func (q *FairQueue[Owner, Item]) CountOwners() int { return len(q.waiting) }
 
-// ListFirstItems yields the oldest item of each owner.
-func (q *FairQueue[Owner, Item]) ListFirstItems() iter.Seq[Item] {
-	return func(yield func(Item) bool) {
-		for _, queue := range q.waiting {
-			if !yield(queue.items[0].item) {
-				return
-			}
-		}
-	}
-}
-
 // ownerHeap implements heap.Interface.
 type ownerHeap[Owner comparable, Item any] []*ownerQueue[Owner, Item]
-
-// findEligible returns the index of the least eligible owner in the subtree at index, or -1.
-func (h *ownerHeap[Owner, Item]) findEligible(index int, isEligible func(Owner) bool) int {
-	if index >= len(*h) {
-		return -1
-	}
-	if isEligible((*h)[index].owner) {
-		return index
-	}
-	left, right := h.findEligible(2*index+1, isEligible), h.findEligible(2*index+2, isEligible)
-	if left < 0 || right >= 0 && h.Less(right, left) {
-		return right
-	}
-	return left
-}
 
 func (h *ownerHeap[Owner, Item]) Len() int { return len(*h) }
 

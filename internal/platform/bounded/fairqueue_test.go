@@ -73,28 +73,3 @@ func TestFairQueueKeepsEachOwnersOrderThroughDeletions(t *testing.T) {
 		require.Equal(t, totalWeight, queue.GetTotalWeight())
 	}
 }
-
-func TestQuotaLeavesAsMuchFreeAsAnOwnerHolds(t *testing.T) {
-	quota := bounded.NewQuota[string]("client", 100)
-	require.NoError(t, quota.Reserve("a", 50))
-	require.ErrorIs(t, quota.Reserve("a", 1), bounded.ErrFull)
-	require.ErrorIs(t, quota.Reserve("b", 26), bounded.ErrFull)
-	quota.Release("a", 50)
-	require.NoError(t, quota.Reserve("b", 50))
-}
-
-func TestFairQueuePopFuncSkipsIneligibleOwners(t *testing.T) {
-	var queue bounded.FairQueue[int, int]
-	for owner := range 10 {
-		queue.Push(owner, owner, 1)
-	}
-	isOdd := func(owner int) bool { return owner%2 == 1 }
-	var order []int
-	for item, found := queue.PopFunc(isOdd); found; item, found = queue.PopFunc(isOdd) {
-		order = append(order, item)
-	}
-	for queue.GetTotalWeight() > 0 {
-		order = append(order, queue.Pop())
-	}
-	require.Equal(t, []int{1, 3, 5, 7, 9, 0, 2, 4, 6, 8}, order)
-}

@@ -2,23 +2,9 @@ package connlimit
 
 import (
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 )
-
-// clientPrefixBits is the part of an IPv6 address that one subscriber usually holds.
-const clientPrefixBits = 64
-
-// IdentifyClient returns the IPv4 address or IPv6 prefix of remoteAddress, which has a port.
-func IdentifyClient(remoteAddress string) string {
-	parsed, err := netip.ParseAddrPort(remoteAddress)
-	if err != nil {
-		return remoteAddress
-	}
-	address := parsed.Addr().Unmap()
-	return netip.PrefixFrom(address, min(address.BitLen(), clientPrefixBits)).Masked().String()
-}
 
 // Table bounds a set of connections. When it is full, it evicts the oldest connection of the clients that hold
 // the most, so no number of held connections locks out another client. It is safe for concurrent use.

@@ -52,3 +52,24 @@ func TestTableEvictsFromTheClientWithTheMostConnections(t *testing.T) {
 		require.Empty(t, table.clients)
 	}
 }
+
+func TestClientPathsDivergeAtTheProviderTheSiteOrTheClient(t *testing.T) {
+	for _, test := range []struct {
+		first, second string
+		commonCount   int
+	}{
+		{"192.0.2.1:80", "[::ffff:192.0.2.1]:81", 3},
+		{"192.0.2.1:80", "192.0.2.2:80", 2},
+		{"192.0.2.1:80", "192.0.3.1:80", 1},
+		{"192.0.2.1:80", "[0:c000::1]:80", 0},
+		{"[2001:db8:0:1::1]:80", "[2001:db8:0:1:2::1]:80", 3},
+		{"[2001:db8:0:1::1]:80", "[2001:db8:0:2::1]:80", 2},
+		{"[2001:db8:0:1::1]:80", "[2001:db8:1:1::1]:80", 1},
+		{"[2001:db8:0:1::1]:80", "[2001:db9:0:1::1]:80", 0},
+	} {
+		first, second := GetClientPath(test.first), GetClientPath(test.second)
+		for level := range 3 {
+			require.Equal(t, level < test.commonCount, first[level] == second[level], "%v at level %d", test, level)
+		}
+	}
+}

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"hash/maphash"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/service/query"
 )
@@ -34,74 +34,44 @@ func getClientID(client string) query.ClientID {
 	return query.ClientID(maphash.String(pseudonymSeed, client))
 }
 
-// clientSlots divides a number of concurrent uses among clients. One client gets at most half of what the others leave
-// free, and a reserve of half as many again serves the first use of each further client. Beyond that, a first use evicts
-// the newest one of the largest client, so it fails only if each slot has its own client. It is safe for concurrent use.
+// clientSlots divides a number of concurrent uses among clients, by connlimit.GetClientPath. One client gets at most half
+// of what the others leave free, and an overdraft of half as many again serves the first use of each further client. Beyond
+// that, a first use evicts one of the largest network or client. It is safe for concurrent use.
 type clientSlots struct {
-	count int
-
-	mutex    sync.Mutex
-	uses     map[string][]*slotUse // By client, oldest first. An evicted use has passed its slot on.
-	useCount int
-}
-
-type slotUse struct {
-	onEvict  func()
-	released chan struct{}
+	mutex   sync.Mutex
+	quota   *bounded.Quota
+	evicted chan struct{} // Closed when the use that the current acquireSlot has evicted is released.
 }
 
 func newClientSlots(count int) *clientSlots {
-	return &clientSlots{count: count, uses: make(map[string][]*slotUse)}
+	slots := &clientSlots{quota: bounded.NewEvictingQuota(count)}
+	slots.quota.Overdraft = count / 2
+	return slots
 }
 
 // acquireSlot returns nil if the client at remoteAddress has used up its share. onEvict must make the caller release the
 // slot soon, because the next use waits for that. It runs under the mutex, and never after release.
 func (s *clientSlots) acquireSlot(remoteAddress string, onEvict func()) (release func()) {
-	client, use := connlimit.IdentifyClient(remoteAddress), &slotUse{onEvict, make(chan struct{})}
-	evicted, isAdded := s.addUse(client, use)
-	if !isAdded {
+	released := make(chan struct{})
+	s.mutex.Lock()
+	reservation, err := s.quota.Reserve(1, func() {
+		s.evicted = released
+		onEvict()
+	}, connlimit.GetClientPath(remoteAddress)...)
+	evicted := s.evicted
+	s.evicted = nil
+	s.mutex.Unlock()
+	if err != nil {
 		return nil
 	}
 	if evicted != nil {
-		<-evicted.released
+		<-evicted
 	}
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.removeUse(client, use)
-		close(use.released)
-	}
-}
-
-func (s *clientSlots) addUse(client string, use *slotUse) (evicted *slotUse, isAdded bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	switch ownCount := len(s.uses[client]); {
-	case ownCount > 0 && ownCount+1 > s.count-s.useCount-1:
-		return nil, false
-	case s.useCount < s.count+s.count/2:
-	case s.useCount == len(s.uses):
-		return nil, false
-	default:
-		var largest string
-		for other, uses := range s.uses {
-			if len(uses) > len(s.uses[largest]) {
-				largest = other
-			}
-		}
-		evicted = s.uses[largest][len(s.uses[largest])-1]
-		s.removeUse(largest, evicted)
-		evicted.onEvict()
-	}
-	s.uses[client], s.useCount = append(s.uses[client], use), s.useCount+1
-	return evicted, true
-}
-
-func (s *clientSlots) removeUse(client string, use *slotUse) {
-	if index := slices.Index(s.uses[client], use); index >= 0 {
-		if s.uses[client], s.useCount = slices.Delete(s.uses[client], index, index+1), s.useCount-1; len(s.uses[client]) == 0 {
-			delete(s.uses, client)
-		}
+		reservation.Release()
+		close(released)
 	}
 }
 

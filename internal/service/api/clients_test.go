@@ -58,7 +58,7 @@ func TestInvalidTransfersSuspendOnlyTheirClient(t *testing.T) {
 
 // callBesideOtherClients lets each of addressCount clients hold as many calls of blockCall as it can, and returns
 // the response to one call of a further client, and the number of the other calls that have ended for it.
-func callBesideOtherClients(t *testing.T, slotCount, addressCount int, blockCall http.HandlerFunc) (statusCode, endedCount int) {
+func callBesideOtherClients(t *testing.T, slotCount, addressCount int, newAddress string, blockCall http.HandlerFunc) (statusCode, endedCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		var activeCount atomic.Int64
 		limited := limitConcurrency(limitWriteTime(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -74,19 +74,19 @@ func callBesideOtherClients(t *testing.T, slotCount, addressCount int, blockCall
 			request.RemoteAddr = request.URL.RawQuery
 			limited.ServeHTTP(writer, request)
 		}), 1)
-		sendCall := func(path string, index int) int {
-			response, err := client.Post(fmt.Sprintf("http://localhost/%s?192.0.%d.%d:1", path, index/256, index%256), "application/json", nil)
+		sendCall := func(path, address string) int {
+			response, err := client.Post(fmt.Sprintf("http://localhost/%s?%s:1", path, address), "application/json", nil)
 			require.NoError(t, err)
 			t.Cleanup(func() { _ = response.Body.Close() })
 			return response.StatusCode
 		}
 		for index := 0; index < addressCount; {
-			if sendCall("block", index) != http.StatusOK {
+			if sendCall("block", fmt.Sprintf("[2001:db8:0:%x::1]", index)) != http.StatusOK {
 				index++
 			}
 		}
 		startTime, startCount := time.Now(), activeCount.Load()
-		statusCode = sendCall("return", addressCount)
+		statusCode = sendCall("return", newAddress)
 		synctest.Wait()
 		endedCount = int(startCount - activeCount.Load())
 		require.Zero(t, time.Since(startTime))
@@ -103,8 +103,18 @@ func TestFewerAddressesThanSlotsCannotTakeAllSlots(t *testing.T) {
 	writeUnread := func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 1<<16)) }
 	for _, blockCall := range []http.HandlerFunc{awaitCancellation, writeUnread} {
 		for slotCount, addressCount := range map[int]int{maxBulkReads: 95, maxStreams: 383} {
-			statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, blockCall)
+			statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, "[2001:db8:0:ffff::1]", blockCall)
 			require.Equal(t, http.StatusOK, statusCode)
+			require.Equal(t, 1, endedCount)
+		}
+	}
+}
+
+func TestAddressesOfOneNetworkCannotTakeTheSlotsOfAnother(t *testing.T) {
+	for slotCount, addressCount := range map[int]int{maxBulkReads: 96, maxStreams: 384} {
+		for _, address := range []string{"[2001:db8:1::1]", "[2001:db9::1]", "198.51.100.1"} {
+			statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, address, awaitCancellation)
+			require.Equal(t, http.StatusOK, statusCode, address)
 			require.Equal(t, 1, endedCount)
 		}
 	}
@@ -112,7 +122,7 @@ func TestFewerAddressesThanSlotsCannotTakeAllSlots(t *testing.T) {
 
 func TestManyAddressesCannotTakeAllSlots(t *testing.T) {
 	for slotCount, addressCount := range map[int]int{maxBulkReads: 96, maxStreams: 384} {
-		statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, awaitCancellation)
+		statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, "[2001:db8:0:ffff::1]", awaitCancellation)
 		knownbug.Expect(t, "K25", func(t testing.TB) { require.Equal(t, http.StatusOK, statusCode) })
 		require.Zero(t, endedCount, "a client has lost its only call")
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"sync"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -18,38 +19,29 @@ const (
 // relayQuota gives each shard an equal part of a limit, so that a stalled one delays no other. A client gets half of what
 // other clients leave free of that part. It is safe for concurrent use.
 type relayQuota struct {
-	shardLimit int
-
-	mutex       sync.Mutex
-	shardBytes  []int
-	clientBytes map[relayQuotaKey]int
-}
-
-type relayQuotaKey struct {
-	client string
-	shard  protocol.ShardID
+	mutex  sync.Mutex
+	shards []*bounded.Quota
 }
 
 func newRelayQuota(limit, shardCount int) *relayQuota {
-	return &relayQuota{shardLimit: limit / shardCount, shardBytes: make([]int, shardCount), clientBytes: make(map[relayQuotaKey]int)}
+	q := new(relayQuota)
+	for range shardCount {
+		q.shards = append(q.shards, bounded.NewQuota(limit/shardCount))
+	}
+	return q
 }
 
-// reserveBytes returns nil if byteCount exceeds the share of client. Otherwise the caller must call release once.
+// reserveBytes returns nil if byteCount exceeds the share of client. Otherwise the caller must call release.
 func (q *relayQuota) reserveBytes(client string, shard protocol.ShardID, byteCount int) (release func()) {
-	key := relayQuotaKey{client, shard}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.clientBytes[key]+byteCount > q.shardLimit-q.shardBytes[shard]-byteCount {
+	reservation, err := q.shards[shard].Reserve(byteCount, nil, uint64(getClientID(client)))
+	if err != nil {
 		return nil
 	}
-	q.clientBytes[key] += byteCount
-	q.shardBytes[shard] += byteCount
 	return func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.shardBytes[shard] -= byteCount
-		if q.clientBytes[key] -= byteCount; q.clientBytes[key] == 0 {
-			delete(q.clientBytes, key)
-		}
+		reservation.Release()
 	}
 }

@@ -15,5 +15,5 @@ func TestRelayQuotaLeavesCapacityForOtherClientsAndShards(t *testing.T) {
 		require.NotNil(t, release)
 		release()
 	}
-	require.Equal(t, newRelayQuota(200, 2), quota)
+	require.Zero(t, quota.shards[0].GetReserved()+quota.shards[1].GetReserved())
 }

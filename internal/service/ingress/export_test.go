@@ -14,5 +14,5 @@ func (s *Service) CountEntries() int {
 	return count
 }
 
-// CountGuarantees returns the number of clients that hold a guarantee.
-func (s *Service) CountGuarantees() int { return s.guarantees.quota.CountOwners() }
+// CountGuarantees returns the weight of all guarantees.
+func (s *Service) CountGuarantees() int { return s.guarantees.quota.GetReserved() }

@@ -2,14 +2,13 @@ package ingress
 
 import (
 	"github.com/salvora/salvora/internal/platform/bounded"
-	"github.com/salvora/salvora/internal/service/query"
 )
 
 // guarantee is the capacity behind a StatusPending for this node's client, which may leave on that answer. Unlike the
 // request's reservation, it cannot be evicted, and it passes to the requests that follow a slot move.
 type guarantee struct {
-	release  func()
-	useCount int
+	reservation *bounded.Reservation
+	useCount    int
 }
 
 // addUse does nothing if g is nil.
@@ -25,17 +24,17 @@ func (g *guarantee) endUse() {
 		return
 	}
 	if g.useCount--; g.useCount == 0 {
-		g.release()
+		g.reservation.Release()
 	}
 }
 
 // guaranteeTable bounds the guarantees. Clients that exhaust it deny others only StatusPending, and no outcome.
 type guaranteeTable struct {
-	quota *bounded.Quota[query.ClientID]
+	quota *bounded.Quota
 }
 
 func newGuaranteeTable() guaranteeTable {
-	return guaranteeTable{bounded.NewQuota[query.ClientID]("client", maxOpenPayments)}
+	return guaranteeTable{bounded.NewQuota(maxOpenPayments)}
 }
 
 // coverRequest gives r a guarantee if it needs one, and reports whether its requester may be told StatusPending.
@@ -43,10 +42,9 @@ func (t guaranteeTable) coverRequest(r *request) bool {
 	if r.stream == nil || r.WatchOnly || r.guarantee != nil {
 		return true
 	}
-	client, weight := r.Client, r.weight
-	if t.quota.Reserve(client, weight) != nil {
-		return false
+	reservation, err := t.quota.Reserve(r.weight, nil, uint64(r.Client))
+	if err == nil {
+		r.guarantee = &guarantee{reservation: reservation, useCount: 1}
 	}
-	r.guarantee = &guarantee{release: func() { t.quota.Release(client, weight) }, useCount: 1}
-	return true
+	return err == nil
 }

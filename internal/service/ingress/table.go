@@ -70,8 +70,8 @@ type entry struct {
 	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
 	offerTime      time.Duration        // Since when it waits for the current leader.
 	// unpaidProofCount is the number of proofs that were fetched for its payees. It becomes 0 if the transfer executes.
-	unpaidProofCount   int
-	reservedProofCount int // In table.witnessQuota.
+	unpaidProofCount int
+	proofReservation *bounded.Reservation // In table.witnessQuota.
 }
 
 // listOpenEntries yields the entries that are open when their turn comes.
@@ -90,18 +90,18 @@ type table struct {
 	*environment
 	entries      map[protocol.TransferKey][]*entry
 	requests     []*request // In arrival order. A finished one stays until the next scan.
-	quota        *bounded.EvictingQuota
+	quota        *bounded.Quota
 	outbox       outbox
 	guarantees   guaranteeTable
 	proofBudget  proofBudget
-	witnessQuota *bounded.Quota[query.ClientID]
+	witnessQuota *bounded.Quota
 }
 
 func newTable(env *environment) *table {
 	return &table{
 		environment: env, entries: make(map[protocol.TransferKey][]*entry), quota: bounded.NewEvictingQuota(maxOpenPayments),
 		outbox: outbox{loop: env.Loop, pending: make(map[outboxKey]*Notification)}, guarantees: newGuaranteeTable(),
-		proofBudget: proofBudget{environment: env}, witnessQuota: bounded.NewQuota[query.ClientID]("client", maxWitnessProofs),
+		proofBudget: proofBudget{environment: env}, witnessQuota: bounded.NewQuota(maxWitnessProofs),
 	}
 }
 

@@ -40,11 +40,13 @@ func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBat
 	if len(payees) == 0 {
 		return false
 	}
-	if a.proofBudget.isExceeded(e.request, false) || a.witnessQuota.Reserve(a.getCaller(e.request).ID, len(payees)) != nil {
+	if !a.proofBudget.isExceeded(e.request, false) {
+		e.proofReservation, _ = a.witnessQuota.Reserve(len(payees), nil, uint64(a.getCaller(e.request).ID)) // Nil beyond the share.
+	}
+	if e.proofReservation == nil {
 		a.getForwarder(e.request.Shard).refuseEntry(e, BusyNodeFull)
 		return true
 	}
-	e.reservedProofCount = len(payees)
 	if batch.waiters == nil {
 		*batch = witnessBatch{make([][]protocol.Address, len(root.Shards)), make(map[protocol.Address][]*pendingWitness)}
 	}
@@ -72,10 +74,8 @@ func (a *admitter) fetchWitnesses(r *request, batch *witnessBatch) {
 
 // releaseWitness frees the proofs of e, and their share of maxWitnessProofs.
 func (t *table) releaseWitness(e *entry) {
-	if e.reservedProofCount > 0 {
-		t.witnessQuota.Release(t.getCaller(e.request).ID, e.reservedProofCount)
-		e.reservedProofCount = 0
-	}
+	e.proofReservation.Release()
+	e.proofReservation = nil
 	if e.transfer.Witness != nil {
 		e.transfer = e.transfer.WithWitness()
 	}

@@ -21,7 +21,7 @@ func (c Caller) hasLeft() bool {
 	}
 }
 
-// GetQuotaPath returns the owner in a bounded.EvictingQuota of the node self for one flow of a client of peer. At the
+// GetQuotaPath returns the owner in a bounded.Quota of the node self for one flow of a client of peer. At the
 // first level, all other validators together compete with the clients of self.
 func GetQuotaPath(self, peer protocol.ValidatorID, client ClientID, flow uint64) []uint64 {
 	const localGroup, remoteGroup = 0, 1

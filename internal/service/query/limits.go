@@ -29,7 +29,7 @@ const (
 
 // reserveWeight takes the weight of request from the share of its client at peer. Each shard is a separate flow, so
 // that a stalled one leaves capacity for the others. The only error is ErrBusy.
-func (c *Config) reserveWeight(quota *bounded.EvictingQuota, peer protocol.ValidatorID, request *Request, onEvict func()) (release func(), err error) {
+func (c *Config) reserveWeight(quota *bounded.Quota, peer protocol.ValidatorID, request *Request, onEvict func()) (release func(), err error) {
 	reservation, err := quota.Reserve(request.getWeight(), onEvict, GetQuotaPath(c.Self, peer, request.Client, uint64(request.Shard))...)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBusy, err)

@@ -38,7 +38,7 @@ type router struct {
 	roots  *rootHistory
 	server *server
 
-	quota  *bounded.EvictingQuota
+	quota  *bounded.Quota
 	routes []route // By shard.
 	calls  []*call // In arrival order.
 	byID   map[uint64]*call

@@ -26,7 +26,7 @@ type server struct {
 	leases   leaseTable
 	observer Observer
 
-	quota        *bounded.EvictingQuota
+	quota        *bounded.Quota
 	tasks        []*task // In arrival order.
 	timer        ScanTimer
 	bulkQueue    taskQueue

@@ -26,7 +26,7 @@ const (
 type operationPool struct {
 	bls          crypto.BLS
 	signer       *voting.Signer
-	quota        *bounded.EvictingQuota
+	quota        *bounded.Quota
 	reservations map[*protocol.Operation]*bounded.Reservation
 	pending      []*protocol.Operation
 

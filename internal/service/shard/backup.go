@@ -198,8 +198,8 @@ func (r *replica) handleOmittedHeader(from protocol.ValidatorID, message *Omitte
 func (r *replica) handleProposalRequest(from protocol.ValidatorID, request *ProposalRequest) error {
 	e, record := r.pipeline.findEntry(request.Block.Hash), r.getRecord()
 	isLeader := from == record.Term.Leader || slices.ContainsFunc(record.Successors, func(term rootchain.Term) bool { return term.Leader == from })
-	if e != nil && isLeader && !r.proposalAnswers.isLimited(r.environment, from) {
-		r.proposalAnswers[from] = r.Loop.Elapsed()
+	if e != nil && isLeader && !r.proposalAnswers.IsExceeded(from, r.Loop.Elapsed()) {
+		r.proposalAnswers.AddCost(from, r.getPullCost(), r.Loop.Elapsed())
 		r.Loop.Send(e.signed, from)
 	}
 	return nil

@@ -93,7 +93,7 @@ func TestLeadersThatFillInTurnDisplaceNoPush(t *testing.T) {
 	f := newBufferFixture()
 	for faulty := range protocol.ValidatorID(16) {
 		for count := maxBufferedCredits; count > 0; count /= 2 {
-			_ = f.buffer.quota.Reserve(100+faulty, count) // Each takes all that it can get.
+			_, _ = f.buffer.quota.Reserve(count, func() {}, uint64(100+faulty)) // Each takes all that it can get.
 		}
 	}
 	require.NotEmpty(t, f.buildBlock(f.forgePush(1, []protocol.Payment{{Amount: 9}})).Body.Staged)

@@ -1,25 +1,21 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/protocol"
 )
 
-// pullLimiter holds the time of the latest answer to each peer that had one recently. A pull has a few
-// bytes and its answer up to 500 kB, so unlimited pulls would fill a member's uplink and delay its votes.
-type pullLimiter map[protocol.ValidatorID]time.Duration
-
-// isLimited allows twice the rate at which an honest leader pulls.
-func (l pullLimiter) isLimited(env *environment, peer protocol.ValidatorID) bool {
-	maps.DeleteFunc(l, func(_ protocol.ValidatorID, answered time.Duration) bool {
-		return env.Loop.Elapsed()-answered >= env.parameters.RootInterval/2
-	})
-	_, isRecent := l[peer]
-	return isRecent
+// newPullLimiter returns a limiter without a burst. A pull has a few bytes and its answer up to 500 kB, so unlimited pulls
+// would fill a member's uplink and delay its votes.
+func newPullLimiter() bounded.CostLimiter[protocol.ValidatorID] {
+	return bounded.CostLimiter[protocol.ValidatorID]{BurstCost: time.Nanosecond}
 }
+
+// getPullCost allows twice the rate at which an honest leader pulls.
+func (env *environment) getPullCost() time.Duration { return env.parameters.RootInterval / 2 }
 
 func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) error {
 	if err := r.checkShard(push.Delivery.Source); err != nil {
@@ -36,7 +32,7 @@ func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) 
 }
 
 func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) error {
-	if err := r.checkShard(pull.Destination); err != nil || r.answers.isLimited(r.environment, from) {
+	if err := r.checkShard(pull.Destination); err != nil || r.answers.IsExceeded(from, r.Loop.Elapsed()) {
 		return err
 	}
 	final := r.pipeline.chain.GetFinalState()
@@ -50,6 +46,6 @@ func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) 
 		return errEarly
 	}
 	r.Loop.Send(push, from)
-	r.answers[from] = r.Loop.Elapsed()
+	r.answers.AddCost(from, r.getPullCost(), r.Loop.Elapsed())
 	return nil
 }

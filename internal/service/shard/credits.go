@@ -31,7 +31,7 @@ const (
 type creditBuffer struct {
 	*environment
 	shard    protocol.ShardID
-	quota    *bounded.Quota[protocol.ValidatorID]
+	quota    *bounded.Quota
 	streams  []inboundStream  // By source.
 	outbound []outboundStream // By destination.
 
@@ -60,9 +60,10 @@ type openPull struct {
 
 type bufferedDelivery struct {
 	*protocol.StagedDelivery
-	from     protocol.ValidatorID
-	deadline time.Duration
-	isAnswer bool
+	from        protocol.ValidatorID
+	deadline    time.Duration
+	isAnswer    bool
+	reservation *bounded.Reservation // Nil for an answer.
 }
 
 func (d bufferedDelivery) getWeight() int {
@@ -70,12 +71,10 @@ func (d bufferedDelivery) getWeight() int {
 }
 
 func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
-	quota := bounded.NewQuota[protocol.ValidatorID]("peer", maxBufferedCredits)
-	quota.MinShare = maxBufferedCredits / (2 * env.parameters.ShardCount) // A source has at most two open terms.
 	return &creditBuffer{
 		environment: env,
 		shard:       shard,
-		quota:       quota,
+		quota:       bounded.NewEvictingQuota(maxBufferedCredits),
 		streams:     make([]inboundStream, env.parameters.ShardCount),
 		outbound:    make([]outboundStream, env.parameters.ShardCount),
 	}
@@ -94,8 +93,14 @@ func (b *creditBuffer) addDelivery(from protocol.ValidatorID, push *CreditPush) 
 		stream.pulls, buffered.isAnswer = slices.Delete(stream.pulls, pullIndex, pullIndex+1), true
 	case !isOpen || term.Leader != from || term.GetIndex() > b.getRecipientTerm(delivery.Source).GetIndex():
 		return false
-	case b.quota.Reserve(from, buffered.getWeight()) != nil:
-		return true
+	default:
+		var err error
+		buffered.reservation, err = b.quota.Reserve(buffered.getWeight(), func() {
+			stream.deliveries = slices.DeleteFunc(stream.deliveries, func(d bufferedDelivery) bool { return d.StagedDelivery == delivery })
+		}, uint64(from))
+		if err != nil {
+			return true
+		}
 	}
 	index, _ := slices.BinarySearchFunc(stream.deliveries, delivery.Start, func(d bufferedDelivery, start protocol.Position) int {
 		return cmp.Compare(d.Start, start)
@@ -156,8 +161,8 @@ func (b *creditBuffer) pruneDeliveries(parentCursors []protocol.Position, state 
 			wasOffered := b.isFinal(d) && d.Start <= cursor
 			isDeferred := wasOffered && cursor > parentCursors[source] && cursor < d.End() && state.CanDeliver(b.root, &d.Delivery)
 			isObsolete := wasOffered && !isDeferred || b.Loop.Elapsed() >= d.deadline
-			if isObsolete && !d.isAnswer {
-				b.quota.Release(d.from, d.getWeight())
+			if isObsolete {
+				d.reservation.Release()
 			}
 			return isObsolete
 		})

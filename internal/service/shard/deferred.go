@@ -25,7 +25,7 @@ var errEarly = errors.New("message depends on an unknown root block")
 type deferringHost struct {
 	host.Host
 	timeout  time.Duration
-	quota    *bounded.EvictingQuota
+	quota    *bounded.Quota
 	messages []*deferredMessage
 }
 

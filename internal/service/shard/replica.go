@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
@@ -21,7 +22,7 @@ type replica struct {
 	watchdog                 *watchdog
 	backup                   *backupCollector
 	timeouts                 timeoutCollector
-	answers, proposalAnswers pullLimiter
+	answers, proposalAnswers bounded.CostLimiter[protocol.ValidatorID]
 	exporter                 slotExporter
 	history                  proposer.History
 	proposed                 *ledger.State        // The latest argument of OnProposed.
@@ -36,7 +37,7 @@ type replica struct {
 
 func openReplica(m *Manager, shard protocol.ShardID) *replica {
 	env := m.env
-	r := &replica{environment: env, shard: shard, certifier: m.certifier, voter: m.voters[shard], answers: pullLimiter{}, proposalAnswers: pullLimiter{}}
+	r := &replica{environment: env, shard: shard, certifier: m.certifier, voter: m.voters[shard], answers: newPullLimiter(), proposalAnswers: newPullLimiter()}
 	r.detector = &detector{environment: env, shard: shard}
 	r.pipeline = &pipeline{environment: env, shard: shard, chain: m.store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
 	r.watchdog, r.backup = &watchdog{pipeline: r.pipeline}, newBackupCollector(r.pipeline)

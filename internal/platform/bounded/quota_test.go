@@ -48,3 +48,16 @@ func TestEvictingQuotaIsBoundedAndServesSmallOwners(t *testing.T) {
 	_, err = quota.Reserve(1, nil, 0, 0)
 	require.ErrorIs(t, err, bounded.ErrFull)
 }
+
+func TestQuotaLeavesAsMuchFreeAsAnOwnerHolds(t *testing.T) {
+	quota := bounded.NewQuota(100)
+	first, err := quota.Reserve(50, nil, 1)
+	require.NoError(t, err)
+	_, err = quota.Reserve(1, nil, 1)
+	require.ErrorIs(t, err, bounded.ErrFull)
+	_, err = quota.Reserve(26, nil, 2)
+	require.ErrorIs(t, err, bounded.ErrFull)
+	first.Release()
+	_, err = quota.Reserve(50, nil, 2)
+	require.NoError(t, err)
+}

@@ -1,0 +1,51 @@
+# Flow control under overload
+
+## Problem
+
+The aim is 90% of the peak goodput at four times the capacity. One committee of 9 machines with 0.15 cores and `wan` got 2,000/s of `retail`,
+and 20,000/s for 25 s. At 7f7894a it then settled about 1,400/s, and had not recovered 15 s after the overload (measured).
+
+## Causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A member verified and queued whatever the route to the leader could not send. The leader refuses only what reaches it. | Scans of those transfers took 25% of the members' CPU, which delayed their votes and acknowledgements, which shrank the route further. | A send buffer of four windows. Beyond it the member refuses before the signature check. |
+| Each payer that was refused once got a flow, with its own window of 1,024 and its own hedges. | 600 flows. The shared flow had nothing in flight. | Only a payer with 64 new or refused transfers in one flush gets one. |
+| The shard's window lost 1 for each late transfer, from 131,072. | It closed after 10 s, and then too far: the leader's queue was empty. | One window for each flow (below) |
+| Each term reopened every window to 32,768. | 20,000 transfers and 10,000 hedges after each handover | 8,000 for each second of a pause |
+| A saturated member looked silent, and all of its transfers were sent again. | 17,000 hedges in one second | Such a hedge shrinks the window, like a refusal. |
+| The oldest transfer of a long backlog is always about to expire. | The committee was idle beside a backlog, and proofs of expiry delayed new payments to 5 s. | Transfers with under 4 s left go last. |
+
+## The client's window
+
+| Version | Result |
+|---|---|
+| Shrink by 1 for each refusal or late proof, with a floor of 1.5 s of the proven rate | Good goodput, but a committee that accepts less than that floor refused each transfer four times. An [earlier patch](committee-peak-window-floor.patch) failed in the same way. |
+| Retries before new transfers | The backlog's retries then delayed new transfers by 8 s. |
+| A fixed latency threshold | A network with a latency above it would throttle itself to the least window for good. |
+| **A floor of 1.05 times the proven rate times the measured latency, and a size that settles at 1.25 times the base latency** | Chosen. By Little's law the floor is what the committee has accepted, plus a probe. A backlog gets no floor, so it cannot keep the committee saturated after the overload. |
+
+Explicit credits from the leader were not built. They need a message to each throttled member at each tick and a second limit for each payer, and would not reach a client.
+
+## Results
+
+Simulated with the same committee, whose capacity there is about 4,850/s, at 20,000/s for 17 s. One figure for each seed. These runs precede the committee's own takeovers.
+
+| Build, each adding to the previous | Settled per second | p99 from 5 s after the overload |
+|---|---|---|
+| The new queue and the send buffer | 3,451 | 1.5 s |
+| And a route that ignores late acknowledgements (rejected) | 3,267 | 1.5 s |
+| One window for each flow, and few flows | 4,243 | Over 30 s |
+| The chosen window | 4,630, 4,356, 4,252 | 2.5, **3.8**, 3.0 s |
+
+Measured on real processes, once each, with the generator on the same 4 cores. Other changes of the ledger landed between the rows.
+
+| Build | Settled per second, by 5 s of the overload | p99 from 5 s after it |
+|---|---|---|
+| 7f7894a | 1,556, 1,396, 1,612, 845, 2,142 | **37 s** |
+| The new queue | 2,297, 2,159, 2,398, 2,571, 4,250 | 1.8 s |
+| The send buffer | 2,598, 3,064, 5,290, 4,842, 4,315 | 1.6 s |
+| The client's window | 3,983, 6,449, 7,042, 6,927, 9,423 | **5.1 s** |
+| Expiring transfers last | 2,623, 6,638, 6,363, 5,122, 6,328 | 2.6 s |
+
+The first seconds of a step are lost: the window is open until the first refusal, so that a legitimate step waits for no slow start.
