@@ -75,7 +75,7 @@ linters:
             - "!$test"
             - "${base-path}/internal/{core,schedule}/**"
             - "!${base-path}/internal/core/genesis/**"
-            - "${base-path}/internal/service/{ancestry,archive,beacon,broadcast,ingress,probe,proposer,query,rootnode,shard,statesync,validator}/**"
+            - "${base-path}/internal/service/{ancestry,archive,beacon,broadcast,ingress,probe,proposer,query,restart,rootnode,shard,statesync,validator}/**"
           deny:
             - pkg: crypto/rand
             - pkg: net

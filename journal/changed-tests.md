@@ -287,3 +287,6 @@ The [new leader queue](leader-queue.md) has no background verifier, so its tests
 
 `TestManyAddressesCannotTakeAllSlots` and its neighbors use the prefixes of one IPv6 site, because [addresses of other networks now get shares](limiters.md).
 The fake connection of `TestLargePageOfTransitionsCrossesASlowLink` treats an unset deadline as none. `TestFairQueuePopFuncSkipsIneligibleOwners` went with that method.
+| `TestS6UnusedKeysFileAppliesToNoCopyAndNoOtherKeys` | Its cases are in `restart/testdata/scripts/first-start`. `TestS6RewrittenFileHasAnotherID` keeps the part that needs a real filesystem. |
+| `TestS6RevertedQuorumWaitsForAConnectedHolder`, `TestFaultyFifthDelaysARestartByAtMostTheAnswerTimeout`, `TestS6CollectorCannotForgeOrReplayAVote` | They set private fields of what is now another package. The holder restarts at its unregistered address, the liars claim a later epoch, and results arrive as packets. |
+| `TestEveryShardResumesAfterAllValidatorsAreKilled` and its variants | A kill now keeps the machine's memory, so they also or instead cut the power. K30's expected failure is the power loss. |

@@ -17,7 +17,7 @@ The head poll now works whether the chain runs or not:
 | Change | Why |
 |---|---|
 | Each validator signs its own position, and the vote counts once the requester has reached it | No common position has to stand still. A result has one aggregate for each position, at most 16. |
-| The collector of a running chain first requests a root poll for a nonce of its own, and asks everybody only after 3 root timeouts without a result | A fifth cannot make 17 leaders dial every validator, unless another 13% are offline or unconfirmed. |
+| The collector of a running chain first requests a root poll for a nonce of its own, and asks everybody only after 4 root timeouts without a result. It waits for one first: immediate probes took the leaders' rate-limited polls from the restarted validator itself | A fifth cannot make 17 leaders dial every validator, unless another 13% are offline or unconfirmed. |
 | A relay that a collector has queried tells the outbound-only validators that renew a lease at it | They dial the collectors only in a stall otherwise. |
 | The 30 s for the collectors count from the two thirds | A member that starts alone would have used them up before any collector runs. |
 | A poll keeps its collectors across epochs | With epochs under 30 s, the wait would never end. |

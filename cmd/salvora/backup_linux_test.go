@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/restart"
 )
 
 // runDocumentedBackup runs the manual's command, and returns the directory with the archive. GNU tar runs changeCommand
@@ -21,7 +21,7 @@ func runDocumentedBackup(t *testing.T, changeCommand string) (directory string, 
 	match := regexp.MustCompile("(?s)## Back up and restore.*?```sh\n(.*?)```").FindSubmatch(manual)
 	require.NotNil(t, match)
 	directory = t.TempDir()
-	for _, name := range []string{"validator.json", "data/LOCK", rootnode.MarkerDirectoryName + "/0.epoch"} {
+	for _, name := range []string{"validator.json", "data/LOCK", restart.MarkerDirectoryName + "/0.epoch"} {
 		path := filepath.Join(directory, "validator", name)
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, []byte("content"), 0o600))
@@ -37,7 +37,7 @@ func runDocumentedBackup(t *testing.T, changeCommand string) (directory string, 
 
 func TestDocumentedBackupSucceedsWhileTheEpochMarkerIsReplaced(t *testing.T) {
 	t.Parallel()
-	directory, err := runDocumentedBackup(t, "cd validator/"+rootnode.MarkerDirectoryName+" && printf replaced >0.tmp && mv 0.tmp 0.epoch && : >0.tmp")
+	directory, err := runDocumentedBackup(t, "cd validator/"+restart.MarkerDirectoryName+" && printf replaced >0.tmp && mv 0.tmp 0.epoch && : >0.tmp")
 	require.NoError(t, err)
 	restoredDirectory := t.TempDir()
 	require.NoError(t, exec.CommandContext(t.Context(), "tar", "-xzf", filepath.Join(directory, "validator-backup.tar.gz"), "-C", restoredDirectory).Run())

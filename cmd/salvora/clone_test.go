@@ -19,7 +19,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/node"
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -31,7 +31,7 @@ const cloneCommand = "clone"
 type leaselessHost struct{ host.Host }
 
 func (h leaselessHost) Send(message host.Message, peers ...protocol.ValidatorID) {
-	if kind := message.Kind(); kind != rootnode.KindLeaseRenewal && kind != rootnode.KindLeaseQuery {
+	if kind := message.Kind(); kind != restart.KindLeaseRenewal && kind != restart.KindLeaseQuery {
 		h.Host.Send(message, peers...)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/service/node"
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -37,7 +37,7 @@ func TestS6RestoredFirstStartFileStartsNoSecondChain(t *testing.T) {
 
 			paths, err := filepath.Glob(filepath.Join(validator.GetDataDirectory(), "*"))
 			require.NoError(t, err)
-			for _, path := range append(paths, filepath.Join(validator.Directory, "keys", rootnode.MarkerDirectoryName)) {
+			for _, path := range append(paths, filepath.Join(validator.Directory, "keys", restart.MarkerDirectoryName)) {
 				if !isInPlace || path != permissionPath {
 					require.NoError(t, os.RemoveAll(path))
 				}
@@ -84,7 +84,7 @@ func TestS6CopiedResumePermitIsRefusedUntilTheCommandIsRepeated(t *testing.T) {
 		require.NoError(t, node.PermitResume(validator.GetDataDirectory(), 2, nil))
 		require.EventuallyWithT(t, func(t *assert.CollectT) { require.NoFileExists(t, path) }, time.Minute, 50*time.Millisecond)
 	}))
-	require.NoError(t, os.RemoveAll(filepath.Join(validator.Directory, "keys", rootnode.MarkerDirectoryName)))
+	require.NoError(t, os.RemoveAll(filepath.Join(validator.Directory, "keys", restart.MarkerDirectoryName)))
 	var height string
 	require.True(t, t.Run("lost marker", func(t *testing.T) {
 		startValidator(t)

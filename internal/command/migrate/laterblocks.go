@@ -15,7 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -66,7 +66,7 @@ func (n *network) checkEpochMarkers(dataDirectories []string, exported *export.L
 	end := simplex.Position{Epoch: *exported.Epoch, View: exported.View}
 	for _, dataDirectory := range dataDirectories {
 		// Formats 1 and 2 have no directory for the markers.
-		for _, subdirectory := range []string{".", "keys", rootnode.MarkerDirectoryName, filepath.Join("keys", rootnode.MarkerDirectoryName)} {
+		for _, subdirectory := range []string{".", "keys", restart.MarkerDirectoryName, filepath.Join("keys", restart.MarkerDirectoryName)} {
 			directory := filepath.Join(dataDirectory, "..", subdirectory)
 			names, _ := fs.Glob(os.DirFS(directory), fmt.Sprintf("%x-*.epoch", n.id[:8])) // The pattern is valid.
 			for _, name := range names {

@@ -38,8 +38,8 @@ type Application interface {
 	// SyncFinalBlocks makes the final blocks durable, and reports whether it succeeded. Until then, the
 	// vote log keeps their certificates.
 	SyncFinalBlocks() bool
-	// IsHeadConfirmed reports whether the head poll has shown that this validator holds every block that was final at its start (S6).
-	IsHeadConfirmed() bool
+	// GetPermission returns what this validator may sign now (S6).
+	GetPermission() Permission
 	// ReportConflict passes two unverified statements that signer must not both have signed.
 	ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *SignedStatement)
 }
@@ -53,10 +53,6 @@ type Config struct {
 	Logger      *slog.Logger
 	// InvalidVoters outlives the epochs.
 	InvalidVoters voting.InvalidVoters
-	// HasLostVotes is true while Log may lack a vote that can still matter (S6).
-	HasLostVotes bool
-	// IsSuspended forbids every vote and proposal, while another process may have this member's keys.
-	IsSuspended bool
 	// Fail stops the validator.
 	Fail func(error)
 }

@@ -29,7 +29,7 @@ func newChainFixture(t *testing.T) *chainFixture {
 	return f
 }
 
-func (*chainFixture) IsHeadConfirmed() bool                        { return true }
+func (*chainFixture) GetPermission() Permission                    { return SignAll }
 func (*chainFixture) SyncFinalBlocks() bool                        { return false }
 func (f *chainFixture) VerifyBlock(*protocol.RootBlock) error      { return f.blockErr }
 func (f *chainFixture) VerifySignatures(*protocol.RootBlock) error { return f.signatureErr }

@@ -17,6 +17,21 @@ const (
 	minAbstentionViews = 4
 )
 
+// Permission limits what a validator signs, besides the voting rules. Package restart decides it.
+type Permission uint8
+
+const (
+	// SignNothing applies while another process may have the keys, or the epoch is known to have ended.
+	SignNothing Permission = iota
+	// SignAboveHorizon permits only the votes that no earlier process can have cast. The log may be a snapshot, and a faulty
+	// peer can replay any prefix of the lost chain, so no block shows by itself that the log is current.
+	SignAboveHorizon
+	// SignAll also permits poll votes, and nullify votes from the log while a quorum is blocked.
+	SignAll
+)
+
+func (v *Voter) getPermission() Permission { return v.chain.config.Application.GetPermission() }
+
 // Restart holds the rules for a validator that may have lost signed votes (S6).
 //
 // The validator draws a nonce. A collector asks the committee to sign a PollSubject that covers the nonce,
@@ -73,7 +88,7 @@ func (c *Chain) VerifyPoll(result *PollResult, nonce protocol.Hash) (isValid boo
 //
 // If a quorum is blocked, the other members cannot pass the horizon, so a confirmed voter resumes from its log.
 func (r *Restart) ImportResult(result *PollResult) error {
-	canResume := result.IsBlocked && r.IsConfirmed()
+	canResume := result.IsBlocked && r.voter.getPermission() == SignAll
 	if r.IsFinished() || r.HasHorizon() && !canResume {
 		return nil
 	}
@@ -87,15 +102,6 @@ func (r *Restart) ImportResult(result *PollResult) error {
 	return nil
 }
 
-// IsConfirmed reports whether the log is intact, and the validator holds every block that was final at its start.
-//
-// The log may be a snapshot, and a faulty peer can replay any prefix of the lost chain, so no block shows that by itself. Only
-// a quorum of confirmed members does, or the head poll of all validators.
-func (r *Restart) IsConfirmed() bool {
-	config := r.voter.chain.config
-	return !config.HasLostVotes && (r.IsCaughtUp() || config.Application.IsHeadConfirmed())
-}
-
 // LowerHorizon shortens the abstention by a run once the run of the polled view plus 1 has a finalization above the
 // polled view. A nullification in that run from before the nonce would cover the finalized view, so none exists. The
 // earlier process could therefore not leave the run, unless the run ends at the polled view plus 1.
@@ -107,9 +113,9 @@ func (r *Restart) LowerHorizon() {
 }
 
 // SignPoll attests that the member has accepted no certificate above the view of subject. With isBlocked, it also
-// attests that the member abstains or sees no progress. A member that has lost votes attests nothing.
+// attests that the member abstains or sees no progress.
 func (v *Voter) SignPoll(subject PollSubject, isBlocked bool) *PollVote {
-	if v.chain.config.HasLostVotes || v.chain.Epoch < v.log.recoveredEpoch || subject.Epoch != v.chain.Epoch ||
+	if v.getPermission() != SignAll || v.chain.Epoch < v.log.recoveredEpoch || subject.Epoch != v.chain.Epoch ||
 		subject.View < v.chain.CertifiedView || subject.View > v.chain.GetHighestView()+PollViews {
 		return nil
 	}

@@ -31,7 +31,7 @@ type Voter struct {
 // PermitsVote reports whether a signature of the given kind in view is consistent with all earlier ones.
 func (v *Voter) PermitsVote(kind protocol.RootVoteKind, view protocol.View) bool {
 	// The log may have pruned this epoch's votes once it holds a later epoch.
-	if v.chain.Epoch < v.log.recoveredEpoch || v.chain.config.IsSuspended {
+	if v.chain.Epoch < v.log.recoveredEpoch || v.getPermission() == SignNothing {
 		return false
 	}
 	if v.IsAbstaining(view) && (kind != protocol.RootNullify || !v.isResumed) {

@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/probe"
 	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/internal/service/statesync"
@@ -51,6 +52,7 @@ func listEmptyMessages() []host.Message {
 		&simplex.Proposal{}, &simplex.Vote{}, &simplex.Certificates{}, &simplex.Status{}, &simplex.Resignation{}, &simplex.Request{},
 		&simplex.BlockResponse{}, &simplex.Omission{}, &simplex.ProposalSignature{}, &simplex.Query{}, &simplex.Poll{}, &simplex.PollVote{}, &simplex.PollResult{},
 		&rootnode.Submission{}, &rootnode.SyncRequest{}, &rootnode.SyncResponse{}, &rootnode.Subscribe{}, &rootnode.BlockShare{}, &rootnode.Unsubscribe{},
+		&restart.HeadRequest{}, &restart.HeadQuery{}, &restart.HeadVote{}, &restart.HeadResult{}, &restart.HeadAlert{}, &restart.LeaseReport{},
 		&shard.SlotPush{}, &shard.Heartbeat{}, &shard.OmittedHeader{}, &shard.Proposal{}, &shard.Vote{}, &shard.CreditPull{}, &shard.Comparison{},
 		&shard.TimeoutVote{}, &shard.Takeover{}, &shard.ProposalRequest{}, &shard.CreditPush{}, &beacon.Complaints{}, &beacon.Share{},
 		&statesync.BlockRequest{}, &statesync.BlockResponse{}, &statesync.ChunkRequest{}, &statesync.ChunkResponse{},

@@ -163,7 +163,7 @@ func (n *network) startValidator(id protocol.ValidatorID, o options) {
 		config.OnFinal = func(execution *ledger.Execution) { require.NoError(n.t, n.model.ObserveFinal(execution)) }
 	}
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
-	config.IsPeerConnected = node.IsConnected
+	config.Machine.IsPeerConnected = node.IsConnected
 	cores, err := validator.New(config)
 	require.NoError(n.t, err)
 	n.validators = append(n.validators, cores)

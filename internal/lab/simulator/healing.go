@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -66,7 +66,7 @@ func resumeWithoutAdversaries(s *simulation) (hasResumed bool) {
 		}
 		health, err := m.process.Query.GetHealth()
 		if err == nil && strings.Contains(strings.Join(health.Problems, "; "), "because this one has lost its votes") {
-			m.recordViolation(rootnode.WriteResumePermit(m.disk, &rootnode.ResumePermit{Height: health.Root.Height, Excluded: s.adversaries}))
+			m.recordViolation(restart.PermitResume(m.disk, &restart.ResumePermit{Height: health.Root.Height, Excluded: s.adversaries}))
 			hasResumed = true
 		}
 	}

@@ -19,7 +19,8 @@ func TestEveryShardResumesAfterAllValidatorsAreKilled(t *testing.T) {
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			require.Less(t, measureResumeTime(t, seed, 10*time.Millisecond), killAllResumeLimit)
+			require.Less(t, measureResumeTime(t, seed, 10*time.Millisecond, (*machine).stopProcess), killAllResumeLimit)
+			require.Less(t, measureResumeTime(t, seed, 10*time.Millisecond, injectPowerLoss), killAllResumeLimit)
 		})
 	}
 }
@@ -27,8 +28,8 @@ func TestEveryShardResumesAfterAllValidatorsAreKilled(t *testing.T) {
 // Round trips take 100 to 200 ms, at which about one seed in 60 misses the limit, and then twice as long.
 func TestEveryShardResumesAfterAllValidatorsAreKilledOnAWideAreaNetwork(t *testing.T) {
 	t.Parallel()
-	require.Less(t, measureResumeTime(t, 27, 50*time.Millisecond), killAllResumeLimit)
-	resumeTime := measureResumeTime(t, 27, 100*time.Millisecond)
+	require.Less(t, measureResumeTime(t, 27, 50*time.Millisecond, injectPowerLoss), killAllResumeLimit)
+	resumeTime := measureResumeTime(t, 27, 100*time.Millisecond, injectPowerLoss)
 	require.Less(t, resumeTime, 2*killAllResumeLimit)
 	knownbug.Expect(t, "K14", func(t testing.TB) { require.Less(t, resumeTime, killAllResumeLimit) })
 }
@@ -36,7 +37,8 @@ func TestEveryShardResumesAfterAllValidatorsAreKilledOnAWideAreaNetwork(t *testi
 // The validator accepts connections and answers nothing, as a paused holder of a later block does.
 func TestEveryShardResumesAfterAllValidatorsAreKilledBesideASilentValidator(t *testing.T) {
 	t.Parallel()
-	resumeTime := measureResumeTime(t, 1, 10*time.Millisecond, 0)
+	require.Less(t, measureResumeTime(t, 1, 10*time.Millisecond, (*machine).stopProcess, 0), killAllResumeLimit)
+	resumeTime := measureResumeTime(t, 1, 10*time.Millisecond, injectPowerLoss, 0)
 	require.Less(t, resumeTime, 30*time.Second+killAllResumeLimit)
 	knownbug.Expect(t, "K30", func(t testing.TB) { require.Less(t, resumeTime, killAllResumeLimit) })
 }
@@ -44,7 +46,7 @@ func TestEveryShardResumesAfterAllValidatorsAreKilledBesideASilentValidator(t *t
 const killAllResumeLimit = 5 * time.Second
 
 // measureResumeTime kills and restarts all validators, and returns the time from the last start until every shard has a new final block.
-func measureResumeTime(t *testing.T, seed uint64, linkDelay time.Duration, pausedIDs ...protocol.ValidatorID) time.Duration {
+func measureResumeTime(t *testing.T, seed uint64, linkDelay time.Duration, stopMachine func(*machine) (restart func()), pausedIDs ...protocol.ValidatorID) time.Duration {
 	const epochDuration = 6 * time.Second
 	world := hosttest.NewWorld(seed)
 	s := &simulation{
@@ -58,7 +60,7 @@ func measureResumeTime(t *testing.T, seed uint64, linkDelay time.Duration, pause
 	runFor(drawDuration(s.random, 0, time.Second))
 	var restarts []func()
 	for _, m := range s.machines {
-		restarts = append(restarts, m.stopProcess())
+		restarts = append(restarts, stopMachine(m))
 	}
 	for _, id := range pausedIDs {
 		s.machines[id].pauseProcess()

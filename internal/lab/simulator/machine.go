@@ -34,6 +34,7 @@ type machine struct {
 	disk       *storagetest.MemoryFS
 	backup     *storagetest.MemoryFS // An earlier copy of disk.
 	keyDisk    *storagetest.MemoryFS // Survives the loss of disk.
+	memory     *storagetest.MemoryFS // Survives a process, but no power loss.
 	signer     *invariant.Signer     // nil for an attacker.
 	process    *process
 
@@ -54,7 +55,7 @@ type process struct {
 func newMachine(s *simulation, id protocol.ValidatorID) *machine {
 	m := &machine{
 		simulation: s, id: id, endpoint: endpoint(len(s.machines)),
-		disk: storagetest.NewMemoryFS(), backup: storagetest.NewMemoryFS(), keyDisk: storagetest.NewMemoryFS(),
+		disk: storagetest.NewMemoryFS(), backup: storagetest.NewMemoryFS(), keyDisk: storagetest.NewMemoryFS(), memory: storagetest.NewMemoryFS(),
 		clockSkew: drawDuration(s.random, -maxClockSkew, maxClockSkew),
 	}
 	if !slices.Contains(s.twins, id) && !slices.Contains(s.adversaries, id) {
@@ -103,9 +104,9 @@ func (m *machine) newValidatorConfig() validator.Config {
 	s := m.simulation
 	newLoop := func() host.Host { return &routedHost{Host: m.process.NewLoop(), machine: m} }
 	config := validatortest.NewConfig(s.genesis, m.id, m.disk)
-	config.IsPeerConnected = m.process.IsConnected
+	config.Machine.Markers, config.Machine.Memory, config.Machine.IsPeerConnected = m.keyDisk, m.memory, m.process.IsConnected
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
-	config.KeyFS, config.BLS = m.keyDisk, observedBLS{config.BLS, m}
+	config.BLS = observedBLS{config.BLS, m}
 	config.OnUpdate = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }
 	config.OnCommit = config.OnUpdate // A suspended validator may crash before it announces a block.
 	config.OnFinal = func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) }

@@ -9,7 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/broadcast/broadcasttest"
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -61,7 +61,7 @@ type routedHost struct {
 
 // Send implements host.Host. A message to the sender's own validator does not reach its twin.
 func (h *routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
-	if kind := message.Kind(); (kind == rootnode.KindLeaseRenewal || kind == rootnode.KindLeaseQuery) && slices.Contains(h.machine.simulation.twins, h.machine.id) {
+	if kind := message.Kind(); (kind == restart.KindLeaseRenewal || kind == restart.KindLeaseQuery) && slices.Contains(h.machine.simulation.twins, h.machine.id) {
 		return // A twin that detected the other would exit, and end the attack.
 	}
 	if proposal := h.shardProposals.ObserveSend(message); proposal != nil && h.machine.isHonest() {

@@ -15,19 +15,19 @@ import (
 	"github.com/salvora/salvora/internal/platform/transport"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/metrics"
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
 // unassignedID is outside every registry. Peers identify a connection by its key, so the ID is only local.
 const unassignedID = protocol.ValidatorID(protocol.MaxValidators)
 
-// startJoinerReports runs a rootnode.JoinerReporter on its own transport until stop is called, and sets the callbacks of
+// startJoinerReports runs a restart.JoinerReporter on its own transport until stop is called, and sets the callbacks of
 // discovery that update it.
 func startJoinerReports(ctx context.Context, config *Config, identity *Identity, data storage.FS, discovery *peerDiscovery, logger *slog.Logger) (stop func(), err error) {
 	keyFS := newMarkerDirectory(config)
 	signer := voting.NewSigner(crypto.NewBLS(), identity.Network, unassignedID, identity.Keys.Identity, identity.Keys.Voting)
-	reporter, err := rootnode.NewJoinerReporter(identity.Network, signer, identity.Genesis.Parameters.RootInterval, data, keyFS)
+	reporter, err := restart.NewJoinerReporter(identity.Network, signer, identity.Genesis.Parameters.RootInterval, data, keyFS)
 	if reporter == nil {
 		return func() {}, err
 	}

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"syscall"
@@ -33,6 +32,7 @@ import (
 	"github.com/salvora/salvora/internal/service/metrics"
 	"github.com/salvora/salvora/internal/service/probe"
 	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/protocol"
@@ -59,7 +59,7 @@ const (
 
 // Options holds optional hooks through which fault injection wraps an honest validator.
 type Options struct {
-	// IsNewNetwork is that of rootnode.Config.
+	// IsNewNetwork is that of restart.Machine.
 	IsNewNetwork bool
 	// Release is that of validator.Config.
 	Release protocol.Release
@@ -281,8 +281,10 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		// Backpressure on routed reads would also stall the consensus messages on their connection.
 		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow),
 		FS:        directory,
-		KeyFS:     newMarkerDirectory(n.config),
-		PermitFS:  newPermitDirectory(n.config.DataDirectory),
+		Machine: restart.Machine{
+			Data: newIdentifyingDirectory(n.config.DataDirectory), Markers: newMarkerDirectory(n.config), Memory: openSharedMemory(),
+			LockID: directory.GetLockID(), IsNewNetwork: n.options.IsNewNetwork, IsPeerConnected: n.transport.IsConnected,
+		},
 		Release:   n.options.Release,
 		Genesis:   n.identity.Genesis,
 		ID:        n.identity.ID,
@@ -296,32 +298,12 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,
 		OnAddressHint:   n.transport.SetAddressHint,
 		OnProbes:        n.transport.SetProbes,
-		IsNewNetwork:    n.options.IsNewNetwork,
-		IsPeerConnected: n.transport.IsConnected,
+		OnUpdate:        n.observeRoot,
 	}
 	config.HeartbeatLoop = n.addLoop(HeartbeatLoop, transport.DropOnOverflow)
-	config.IsFirstStartPermitted, config.LockID = isFirstStartPermitted(n.config.DataDirectory), directory.GetLockID()
-	hasFirstStartFile := config.IsFirstStartPermitted
-	config.OnUpdate = func(update *rootchain.Update) {
-		if hasFirstStartFile && update.State.Height > 0 {
-			hasFirstStartFile = false
-			if err := rootnode.RevokeFile(directory, firstStartFileName); err != nil {
-				config.RootLoop.Fail(fmt.Errorf("data_directory: %w", err))
-			}
-		}
-		if err := rootnode.RevokeExpiredPermit(config.PermitFS, update.State.Height); err != nil {
-			config.RootLoop.Fail(fmt.Errorf("data_directory: %w", err))
-		}
-		n.observeRoot(update)
-	}
-	config.DirectoryID = getFileID(filepath.Join(n.config.DataDirectory, networkFileName))
-	config.HasUnusedKeys = hasUnusedKeys(n.config.DataDirectory, n.identity.Keys.Identity.Public())
 	cores, err := validator.New(config)
 	if err != nil {
 		return nil, err
-	}
-	if err := markKeysUsed(directory); err != nil {
-		return nil, fmt.Errorf("data_directory: %w", err)
 	}
 	n.discovery.genesis, n.discovery.urls = n.identity.Genesis, n.config.listBootstrapURLs(n.identity.Genesis)
 	n.discovery.onState = func(state *rootchain.State) {

@@ -43,12 +43,12 @@ type Application interface {
 	CheckHeaders(block *protocol.RootBlock, minAge time.Duration, leaders []protocol.ValidatorID) (isOmitted bool)
 	// IsIdle reports whether no payment waits for the finality of block. It receives the notarized blocks in order.
 	IsIdle(block *protocol.RootBlock) bool
-	// HasDuplicate reports whether another process may be running with this validator's keys.
-	HasDuplicate() bool
 	// ReportMissingVote reports that a certificate holds a vote of this validator that its log lacks.
-	ReportMissingVote()
+	ReportMissingVote() (isNew bool)
 	// ReportClockGap reports a gap over MaxClockGap, after which no earlier answer of a peer counts.
 	ReportClockGap()
+	// ReportStep receives the time of the latest check for such a gap, in each round and before each vote is signed.
+	ReportStep(stepTime protocol.Timestamp)
 }
 
 // EpochConfig describes one consensus instance, and this validator's part in it.
@@ -56,8 +56,6 @@ type EpochConfig struct {
 	simplex.EpochConfig
 	// Relays are the members that receive each certificate first, because followers wait for them.
 	Relays []protocol.ValidatorID
-	// HasEnded is true if this validator reached a later epoch before it lost data. It then never votes.
-	HasEnded bool
 	// IsAmongSlowest lets this member stop voting while it is overloaded. It must hold for well under
 	// a third of the members.
 	IsAmongSlowest bool
@@ -116,6 +114,7 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 		timeout:  timeoutEstimator{minimum: parameters.RootTimeout / 2, current: parameters.RootTimeout / 2},
 		overload: overloadDetector{maxVoteDuration: parameters.RootInterval / 2, stallTimeout: parameters.RootTimeout},
 	}}
+	log.OnSync = func() { application.ReportStep(e.stepTime) }
 	registerHandler(e, (*instance).handleProposal)
 	registerHandler(e, (*instance).handleVote)
 	registerHandler(e, (*instance).handleStatus)
@@ -155,6 +154,7 @@ func (e *Engine) StartEpoch(config EpochConfig) {
 		e.instance.isReplaced, e.previousChain = true, e.instance.chain
 	}
 	e.instance, e.laterEpochPeers = startInstance(&e.environment, &config, e.IsCaughtUp()), map[protocol.ValidatorID]bool{}
+	e.instance.checkClockGap()
 	e.conflicts.startEpoch(config.Committee)
 	for _, redeliver := range e.early.takeAll() {
 		e.loop.Post(redeliver)

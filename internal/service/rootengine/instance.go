@@ -49,7 +49,7 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 	i.collector = &collector{epochState: state, isBuffered: map[voteSlot]bool{}}
 	i.fetcher = &fetcher{epochState: state, heartbeats: i.heartbeats, responseCounts: map[protocol.ValidatorID]int{}}
 	i.recovery = &recovery{epochState: state, pacemaker: i.pacemaker}
-	i.poller = &poller{epochState: state, pacemaker: i.pacemaker, nonces: map[protocol.ValidatorID]protocol.Hash{}, startTime: -i.parameters.RootTimeout}
+	i.poller = &poller{epochState: state, pacemaker: i.pacemaker, nonces: map[protocol.ValidatorID]protocol.Hash{}, startTime: -2 * i.parameters.RootTimeout}
 
 	// An immediate first proposal would miss the headers that the shards are building on the anchor.
 	i.pacemaker.scheduleRoundAfter(config.Anchor.Timestamp)
@@ -72,6 +72,7 @@ func (i *instance) isVoting() bool {
 func (i *instance) runTick() {
 	i.startTimer(i.parameters.RootInterval, i.runTick)
 	i.checkClockGap()
+	i.application.ReportStep(i.stepTime)
 	i.recovery.lowerHorizon()
 	i.recovery.sendQuery()
 	clear(i.fetcher.responseCounts)

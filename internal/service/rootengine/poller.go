@@ -44,10 +44,11 @@ func (p *poller) handleQuery(from protocol.ValidatorID, query *simplex.Query) {
 
 // updatePoll starts a poll, or repeats the open one. A poll stays open until the views pass it, however slow
 // the network is. While they advance, queries cost each member at most one signature per RootTimeout and collector.
+// One more poll may follow a pause at once, for the queries that have just missed the first.
 func (p *poller) updatePoll() {
-	now, interval := p.loop.Elapsed(), p.parameters.RootTimeout
+	now, interval, burst := p.loop.Elapsed(), p.parameters.RootTimeout, p.parameters.RootTimeout
 	if p.pacemaker.isBlocked() {
-		interval = p.parameters.RootInterval
+		interval, burst = p.parameters.RootInterval, 0
 	}
 	if p.open != nil && p.chain.CertifiedView > p.open.subject.View {
 		p.open = nil
@@ -55,8 +56,10 @@ func (p *poller) updatePoll() {
 	switch {
 	case now-p.queryTime > p.parameters.RootTimeout: // A validator that still waits repeats its query.
 		clear(p.nonces)
+	case p.application.GetPermission() != simplex.SignAll:
+		// After a restart of all, no member signs before this one does. A poll that opened now would lack the later nonces.
 	case len(p.nonces) > 0 && p.open == nil && now-p.startTime >= interval:
-		p.open, p.startTime, p.sendTime = p.newPoll(), now, now
+		p.open, p.startTime, p.sendTime = p.newPoll(), max(p.startTime+interval, now-burst), now
 		p.sendPoll(p.chain.Committee.Members...)
 	case p.open != nil && now-p.sendTime >= p.getRetryInterval():
 		p.sendTime = now

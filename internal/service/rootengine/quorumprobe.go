@@ -8,23 +8,27 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// probeTimeoutCount is the number of RootTimeouts after which a quorumProbe without a result has failed.
-const probeTimeoutCount = 3
+// Ages of a quorumProbe, in RootTimeouts.
+const (
+	// probeDelayCount leaves the collectors' polls to the validator that has caused the probe.
+	probeDelayCount   = 1
+	probeTimeoutCount = probeDelayCount + 3
+)
 
 // quorumProbe requests a poll for a nonce of its own, to learn whether restarted validators can get a result.
 type quorumProbe struct {
-	nonce               protocol.Hash // Zero while no probe is open.
-	startTime, sendTime time.Duration
+	nonce                         protocol.Hash // Zero while no probe is open.
+	startTime, callTime, sendTime time.Duration
 }
 
 // ProbeQuorum reports whether polls lack a quorum although views advance, as when faulty members vote but sign no poll (S6).
 // The probe lasts while the caller repeats the call.
 func (e *Engine) ProbeQuorum() (isLacking bool) {
 	i, probe, now := e.instance, &e.probe, e.loop.Elapsed()
-	if probe.nonce == (protocol.Hash{}) || now-probe.sendTime > 2*e.parameters.RootTimeout {
+	if probe.nonce == (protocol.Hash{}) || now-probe.callTime > 2*e.parameters.RootTimeout {
 		probe.nonce, probe.startTime = host.DrawNonce(e.loop), now
 	}
-	if now-probe.sendTime >= e.getRetryInterval() {
+	if probe.callTime = now; now-probe.startTime >= probeDelayCount*e.parameters.RootTimeout && now-probe.sendTime >= e.getRetryInterval() {
 		probe.sendTime = now
 		e.loop.Send(&simplex.Query{Epoch: i.chain.Epoch, Nonce: probe.nonce}, i.listLeaders(i.getRun(), successorCount+1)...)
 	}

@@ -32,11 +32,11 @@ func (r *recovery) hasHorizon() bool { return r.restart == nil || r.restart.HasH
 // checkSuspended reports whether this validator must sign nothing. A nonce bounds the votes of another
 // process only if it is drawn after that process has stopped.
 func (r *recovery) checkSuspended() bool {
-	if !r.isCaughtUp() && r.application.HasDuplicate() {
+	isSuspended := r.application.GetPermission() == simplex.SignNothing
+	if isSuspended && !r.isCaughtUp() {
 		r.resetRestart()
-		return true
 	}
-	return r.config.HasEnded
+	return isSuspended
 }
 
 // sendQuery asks the successors for a poll while views advance, and all collectors otherwise.
@@ -65,11 +65,7 @@ func (r *recovery) lowerHorizon() {
 	}
 }
 
-// answerPoll signs subject once this member is confirmed, so no result rests on a reverted log.
 func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.PollSubject) {
-	if r.checkSuspended() || r.restart != nil && !r.restart.IsConfirmed() {
-		return
-	}
 	sendVote := func(isBlocked bool) {
 		if vote := r.voter.SignPoll(subject, isBlocked); vote != nil {
 			r.loop.Send(vote, collector)
@@ -83,21 +79,11 @@ func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.Po
 	}
 }
 
-// ObserveConfirmedHead repeats the query at once, which makes each collector repeat the poll that this member could not sign.
-func (e *Engine) ObserveConfirmedHead() {
-	e.instance.recovery.nextQueryTime = 0
-	e.instance.recovery.sendQuery()
-}
-
 func (r *recovery) describeWait() string {
 	quorum := fmt.Sprintf("%d of the %d root members of epoch %d", r.chain.GetQuorum(), r.chain.Committee.Size(), r.chain.Epoch)
 	collectors := r.listCollectors(false)
-	switch {
-	case !r.isCaughtUp() && r.application.HasDuplicate():
-		return "another process with this validator's keys to stop"
-	case !r.hasHorizon():
+	if !r.hasHorizon() {
 		return fmt.Sprintf("%s to confirm this start through one of validators %v", quorum, collectors)
-	default:
-		return fmt.Sprintf("%s to vote in view %d through one of validators %v", quorum, r.chain.GetView(), collectors)
 	}
+	return fmt.Sprintf("%s to vote in view %d through one of validators %v", quorum, r.chain.GetView(), collectors)
 }

@@ -35,7 +35,7 @@ type testValidator struct {
 	forgedSeed   *crypto.BLSSignature // Goes into each block that the validator builds.
 	isPenalized  bool
 	omitsHeaders bool
-	// headPollDuration is the time from a start until IsHeadConfirmed holds.
+	// headPollDuration is the time from a start until the head poll confirms this validator.
 	headPollDuration time.Duration
 	// conflictSigners holds the signers that ReportConflict received.
 	conflictSigners []protocol.ValidatorID
@@ -185,12 +185,16 @@ func (v *testValidator) CheckHeaders(_ *protocol.RootBlock, minAge time.Duration
 
 func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isIdle }
 
-func (*testValidator) HasDuplicate() bool { return false }
+func (v *testValidator) GetPermission() simplex.Permission {
+	if v.Elapsed() >= v.headPollDuration || v.engine.IsCaughtUp() {
+		return simplex.SignAll
+	}
+	return simplex.SignAboveHorizon
+}
 
-func (v *testValidator) IsHeadConfirmed() bool { return v.Elapsed() >= v.headPollDuration }
-
-func (*testValidator) ReportMissingVote() {}
-func (*testValidator) ReportClockGap()    {}
+func (*testValidator) ReportMissingVote() bool       { return true }
+func (*testValidator) ReportStep(protocol.Timestamp) {}
+func (*testValidator) ReportClockGap()               {}
 
 // ReportLag copies the peer's height after one round trip, if both directions are open.
 func (v *testValidator) ReportLag(peer protocol.ValidatorID) {

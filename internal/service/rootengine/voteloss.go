@@ -5,23 +5,17 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// SetVoteLoss sets simplex.Config.HasLostVotes.
-func (e *Engine) SetVoteLoss(hasLostVotes bool) { e.core.HasLostVotes = hasLostVotes }
+// GetVoteLog returns the log of this validator's votes.
+func (e *Engine) GetVoteLog() *simplex.VoteLog { return e.core.Log }
 
-// SetSuspended sets simplex.Config.IsSuspended. Call it after StartEpoch.
-func (e *Engine) SetSuspended(isSuspended bool) {
-	e.core.IsSuspended = isSuspended
-	e.instance.postAdvance()
+// ObservePermission must follow each rise of Application.GetPermission. Like the methods below, it requires StartEpoch.
+// The repeated query makes each collector repeat the poll that this member could not sign.
+func (e *Engine) ObservePermission() {
+	i := e.instance
+	i.recovery.nextQueryTime = 0
+	i.startTimer(0, i.recovery.sendQuery)
+	i.postAdvance()
 }
-
-// GetLoggedPosition returns the highest position of a durable record in the vote log.
-func (e *Engine) GetLoggedPosition() simplex.Position { return e.core.Log.GetSyncedPosition() }
-
-// SyncVoteLog reports whether all logged certificates are durable.
-func (e *Engine) SyncVoteLog() bool { return e.core.Log.Sync() }
-
-// IsStarted reports whether StartEpoch has run, which the methods below require.
-func (e *Engine) IsStarted() bool { return e.instance != nil }
 
 // HasPassedHorizon reports whether a final block follows every vote that an earlier process can have cast.
 func (e *Engine) HasPassedHorizon() bool {
@@ -65,8 +59,7 @@ func (i *instance) checkHighestSigners() {
 
 // checkSigners relies on S5: a vote is in the log before it is sent.
 func (i *instance) checkSigners(committee *protocol.Committee, position simplex.Position, signers protocol.Bitmap) {
-	if seat, isMember := committee.FindSeat(i.self); isMember && !i.core.HasLostVotes && signers.Has(seat) && i.core.Log.LacksVote(position) {
+	if seat, isMember := committee.FindSeat(i.self); isMember && signers.Has(seat) && i.core.Log.LacksVote(position) && i.application.ReportMissingVote() {
 		i.recovery.resetRestart()
-		i.application.ReportMissingVote()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -135,7 +136,7 @@ func TestAddressHintCannotBeForgedOrReplacedByAnOlderOne(t *testing.T) {
 	require.Equal(t, []string{"new.invalid:1"}, addresses)
 
 	exchange.hints[moved] = storedHint{exchange.hints[moved].addressHint, "replaced.invalid:1"}
-	c.world.RunFor(leaseInterval)
+	c.world.RunFor(restart.LeaseInterval)
 	require.Equal(t, []string{"new.invalid:1", ""}, addresses, "a change of the registry ends the hint")
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/beacon"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -18,15 +19,13 @@ const idleDelay = 10 * time.Second
 
 // application implements rootengine.Application on the root state machine.
 type application struct {
-	*duplicateDetector
-	*headPoller
-	voteLoss *voteLossTracker
-	loop     host.Host
-	store    *store
-	pool     *pool
-	headers  *headerCache
-	beacon   *beacon.Beacon
-	follower *follower
+	*restart.Guard
+	*proofTracker
+	loop    host.Host
+	store   *store
+	pool    *pool
+	headers *headerCache
+	beacon  *beacon.Beacon
 	// commitBlock returns false after Host.Fail.
 	commitBlock func(finalState) bool
 	conflicts   conflictQueue
@@ -71,9 +70,6 @@ func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootPr
 	}
 }
 
-// SyncFinalBlocks implements rootengine.Application.
-func (a *application) SyncFinalBlocks() bool { return checkDisk(a.loop, a.store.blocks.Sync()) }
-
 // IsPenalized implements rootengine.Application.
 func (a *application) IsPenalized(member protocol.ValidatorID) bool {
 	final := a.store.head.state
@@ -90,12 +86,6 @@ func (a *application) IsIdle(block *protocol.RootBlock) bool {
 	}
 	return a.loop.Elapsed()-a.paymentTime > idleDelay
 }
-
-// ReportLag implements rootengine.Application.
-func (a *application) ReportLag(peer protocol.ValidatorID) { a.follower.observeLagHint(peer) }
-
-// ReportMissingVote implements rootengine.Application.
-func (a *application) ReportMissingVote() { a.voteLoss.beginLoss() }
 
 // ReportConflict implements rootengine.Application.
 func (a *application) ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *simplex.SignedStatement) {

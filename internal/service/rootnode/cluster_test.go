@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -25,6 +26,7 @@ const (
 	testFragmentSize   = 400 // Blocks with shard headers take several fragments.
 	testEpochDuration  = 8 * time.Second
 	testRound          = 250 * time.Millisecond
+	leaseDuration      = 2 * restart.LeaseInterval
 )
 
 func newTestNetwork(seed uint64) *rootchaintest.Network {
@@ -51,19 +53,21 @@ type cluster struct {
 }
 
 type testValidator struct {
-	id          protocol.ValidatorID
-	fs          *storagetest.MemoryFS
-	keyFS       *storagetest.MemoryFS
-	process     *hosttest.Node
-	node        *Node
-	last        *rootchain.Update
-	wait        string
-	probes      map[host.Kind]host.Message
-	peerAddress string // Empty unless the validator has moved.
-	isRestored  bool   // The validator has no permission for a first start.
-	lockID      uint64
-	directoryID uint64
-	fileIDs     map[string]uint64 // Of the files in keyFS.
+	id            protocol.ValidatorID
+	fs            *storagetest.MemoryFS
+	keyFS         *storagetest.MemoryFS
+	process       *hosttest.Node
+	node          *Node
+	last          *rootchain.Update
+	wait          string
+	probes        map[host.Kind]host.Message
+	peerAddress   string // Empty unless the validator has moved.
+	isRestored    bool   // The validator has no permission for a first start.
+	isOnLostChain bool   // The cluster ignores its updates.
+	lockID        uint64
+	directoryID   uint64 // Changes the ID of each file in fs, as a copy does.
+	fileIDs       map[string]uint64
+	memory        storage.FS // nil unless the machine keeps its memory across processes.
 	// omitted holds the validators that a faulty collector treats as absent.
 	omitted []protocol.ValidatorID
 	// lags holds, for each update, the time since any validator first announced that height.
@@ -75,8 +79,11 @@ type testValidator struct {
 // identifyingFS gives each created file a random ID, as a creation time does.
 type identifyingFS struct {
 	*storagetest.MemoryFS
-	ids map[string]uint64
+	ids    map[string]uint64
+	offset uint64
 }
+
+func (v *testValidator) getData() identifyingFS { return identifyingFS{v.fs, v.fileIDs, v.directoryID} }
 
 func (f identifyingFS) Create(name string) (storage.File, error) {
 	f.ids[name] = rand.Uint64()
@@ -88,7 +95,7 @@ func (f identifyingFS) Rename(oldName, newName string) error {
 	return f.MemoryFS.Rename(oldName, newName)
 }
 
-func (f identifyingFS) GetFileID(name string) uint64 { return f.ids[name] }
+func (f identifyingFS) GetFileID(name string) uint64 { return f.ids[name] + f.offset }
 
 type interceptingHost struct {
 	host.Host
@@ -151,17 +158,17 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		v.process, v.last = c.world.StartNode(v.id), nil
 		loop, startHeight := interceptingHost{v.process.NewLoop(), c, v}, c.head.Height
 		shards := &shardDriver{cluster: c, validator: v, loop: loop, proposed: map[protocol.BlockReference]bool{}}
+		if !v.isRestored {
+			require.NoError(c.t, restart.PermitFirstStart(v.getData()))
+		}
 		var err error
 		v.node, err = New(Config{
-			Loop: loop, FS: v.fs, KeyFS: identifyingFS{v.keyFS, v.fileIDs}, Genesis: schedule.NewGenesisState(c.Genesis),
-			Signer:                c.NewSigner(v.id),
-			IsFirstStartPermitted: !v.isRestored,
-			IsNewNetwork:          c.head.Height == 0,
-			LockID:                v.lockID,
-			DirectoryID:           v.directoryID,
-			PeerAddress:           v.peerAddress,
-			IsPeerConnected: func(id protocol.ValidatorID) bool {
-				return !slices.Contains(v.omitted, id) && v.process.IsConnected(id)
+			Loop: loop, FS: v.fs, Genesis: schedule.NewGenesisState(c.Genesis), Signer: c.NewSigner(v.id), PeerAddress: v.peerAddress,
+			Machine: restart.Machine{
+				Data: v.getData(), Markers: identifyingFS{v.keyFS, v.fileIDs, 0}, Memory: v.memory, LockID: v.lockID, IsNewNetwork: c.head.Height == 0,
+				IsPeerConnected: func(id protocol.ValidatorID) bool {
+					return !slices.Contains(v.omitted, id) && v.process.IsConnected(id)
+				},
 			},
 			OnAddressHint: func(id protocol.ValidatorID, peerAddress string) {
 				v.process.SetDialable(id, peerAddress != "" && peerAddress == c.validators[id].peerAddress)
@@ -169,6 +176,9 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 			OnProbes: func(requests map[host.Kind]host.Message) { v.probes = requests },
 			OnWait:   func(description string) { v.wait = description },
 			OnUpdate: func(update *rootchain.Update) {
+				if v.isOnLostChain {
+					return
+				}
 				c.checkUpdate(v, update, startHeight)
 				shards.observeState(update.State)
 			},

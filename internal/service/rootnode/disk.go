@@ -10,14 +10,10 @@ import (
 )
 
 const (
-	rootDirectory       = "root"
 	blockDirectory      = "root/blocks"      // blockRecord records by height.
 	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
 	checkpointFile      = "root/checkpoint"  // The Checkpoints of the latest epochs, oldest first.
 	snapshotFile        = "root/snapshot"    // One Checkpoint from within an epoch.
-	continuityFile      = "root/continuity"  // One continuityRecord.
-	leaseFile           = "root/lease"       // The timestamps of the newest leases.
-	resumePermitFile    = "root/resume"      // One ResumePermit.
 
 	diskFormatVersion uint8 = 4
 )
@@ -29,18 +25,6 @@ type diskRecord struct{ value codec.Value }
 func (r diskRecord) Code(c *codec.Codec) {
 	c.Version("root store", diskFormatVersion)
 	r.value.Code(c)
-}
-
-func readRecordFile(fs storage.FS, name string, value codec.Value) error {
-	data, err := storage.ReadFile(fs, name)
-	if err != nil {
-		return err
-	}
-	return codec.Decode(data, diskRecord{value})
-}
-
-func writeRecordFile(fs storage.FS, name string, value codec.Value) error {
-	return storage.WriteFile(fs, name, codec.Encode(diskRecord{value}))
 }
 
 // blockRecord is a FinalBlock, compressed against the blocks before it. Idle shards repeat most of each header.

@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -19,9 +20,9 @@ func TestSecondProcessSignsNothingAndExits(t *testing.T) {
 	require.Zero(t, v.last.SyncedHeight)
 	require.Contains(t, v.wait, "another process")
 
-	first.ObservedID = v.node.application.own.ProcessID
-	c.world.RunFor(2 * leaseInterval)
-	require.ErrorIs(t, v.process.Err(), ErrDuplicateProcess)
+	first.ObservedID = v.node.guard.GetLease().ProcessID
+	c.world.RunFor(2 * restart.LeaseInterval)
+	require.ErrorIs(t, v.process.Err(), restart.ErrDuplicateProcess)
 }
 
 func TestProcessOnAClonedMachineAwaitsAnAnswer(t *testing.T) {
@@ -29,7 +30,7 @@ func TestProcessOnAClonedMachineAwaitsAnAnswer(t *testing.T) {
 	c := startCluster(t, 1)
 	v := c.findValidator(false)
 	startClone := takeSnapshots([]*testValidator{v})
-	c.world.RunFor(2 * leaseInterval)
+	c.world.RunFor(2 * restart.LeaseInterval)
 	startClone()
 	c.startValidators(v)
 	c.world.RunFor(2500 * time.Millisecond)
@@ -51,7 +52,7 @@ func TestSecondProcessAwaitsAnAnswerWhateverTheClockOrTheLeaseAge(t *testing.T) 
 			v := c.findValidator(false)
 			v.process.SetClockOffset(test.clockOffset)
 			c.world.RunFor(6 * time.Second)
-			first, signer := v.node.application.own, v.node.application.signer
+			first, signer := v.node.guard.GetLease(), v.node.signer
 			v.process.Crash()
 			c.world.RunFor(test.leaseAge)
 			v.lockID++
@@ -59,11 +60,11 @@ func TestSecondProcessAwaitsAnAnswerWhateverTheClockOrTheLeaseAge(t *testing.T) 
 			c.world.RunFor(2500 * time.Millisecond)
 			require.Zero(t, v.last.SyncedHeight)
 
-			first.ObservedID = v.node.application.own.ProcessID
+			first.ObservedID = v.node.guard.GetLease().ProcessID
 			signer.SignLease(&first)
-			v.process.NewLoop().Send(&leaseRenewal{first}, listConnectedRelays(c.head.Assignment, v.id)...)
+			v.process.NewLoop().Send(&restart.LeaseRenewal{Lease: first}, listConnectedRelays(c.head.Assignment, v.id)...)
 			c.world.RunFor(testRound)
-			require.ErrorIs(t, v.process.Err(), ErrDuplicateProcess)
+			require.ErrorIs(t, v.process.Err(), restart.ErrDuplicateProcess)
 		})
 	}
 }
@@ -72,24 +73,24 @@ func TestRestartUnderTheSameLockDoesNotWait(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	v := c.findValidator(true)
-	c.world.RunFor(maxLeaseLogSize / leaseRecordSize * leaseInterval)
+	c.world.RunFor(32 * restart.LeaseInterval) // The lease log starts again.
 	c.startValidators(v)
-	require.False(t, c.world.RunUntil(v.node.application.HasDuplicate, 3*leaseInterval))
+	require.False(t, c.world.RunUntil(v.node.guard.HasDuplicate, 3*restart.LeaseInterval))
 }
 
 // startSecondProcess restarts a validator, and renews the lease of its first process for two epochs.
 func startSecondProcess(t *testing.T, lockID uint64, clockOffset time.Duration) (*cluster, *testValidator, *protocol.Lease) {
 	c := startCluster(t, 1)
 	v := c.findValidator(true)
-	first, signer := v.node.application.own, v.node.application.signer
+	first, signer := v.node.guard.GetLease(), v.node.signer
 	v.lockID = lockID
 	c.startValidators(v)
 	v.process.SetClockOffset(clockOffset)
 	loop := v.process.NewLoop()
-	host.Repeat(loop, leaseInterval, func() {
+	host.Repeat(loop, restart.LeaseInterval, func() {
 		first.Timestamp = c.world.Now()
 		signer.SignLease(&first)
-		loop.Send(&leaseRenewal{first}, listConnectedRelays(c.head.Assignment, v.id)...)
+		loop.Send(&restart.LeaseRenewal{Lease: first}, listConnectedRelays(c.head.Assignment, v.id)...)
 	})
 	c.runEpochs(2)
 	return c, v, &first
@@ -101,8 +102,8 @@ func TestReplayedAndForgedLeasesDoNotStopARestartedValidator(t *testing.T) {
 	v, faultyPeer := c.findValidator(true), c.findValidator(false)
 	var leases []protocol.Lease
 	c.blockPackets(func(packet hosttest.Packet) bool {
-		var renewal leaseRenewal
-		if packet.From == v.id && packet.Kind == KindLeaseRenewal && codec.Decode(packet.Payload, &renewal) == nil {
+		var renewal restart.LeaseRenewal
+		if packet.From == v.id && packet.Kind == restart.KindLeaseRenewal && codec.Decode(packet.Payload, &renewal) == nil {
 			leases = append(leases, renewal.Lease)
 		}
 		return false
@@ -114,8 +115,8 @@ func TestReplayedAndForgedLeasesDoNotStopARestartedValidator(t *testing.T) {
 	loop := faultyPeer.process.NewLoop()
 	host.Repeat(loop, testRound, func() {
 		forged := leases[0]
-		forged.Timestamp, forged.ObservedID = loop.Now(), v.node.application.own.ProcessID
-		loop.Send(&leaseReport{[]protocol.Lease{leases[0], forged}}, v.id)
+		forged.Timestamp, forged.ObservedID = loop.Now(), v.node.guard.GetLease().ProcessID
+		loop.Send(&restart.LeaseReport{Leases: []protocol.Lease{leases[0], forged}}, v.id)
 		leases = leases[1:]
 	})
 	c.waitUntilSynced(5 * time.Second)
@@ -129,8 +130,8 @@ func TestSecondProcessSignsNothingWhileItsReportsAreLost(t *testing.T) {
 	v := c.findValidator(false) // A member could be its own witness.
 	v.lockID++
 	c.startValidators(v)
-	c.waitUntil("the first report", leaseInterval, v.node.application.HasDuplicate)
-	c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == KindLeaseReport })
+	c.waitUntil("the first report", restart.LeaseInterval, v.node.guard.HasDuplicate)
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == restart.KindLeaseReport })
 	c.world.RunFor(6 * time.Second)
 	require.Zero(t, v.last.SyncedHeight)
 }
@@ -138,9 +139,9 @@ func TestSecondProcessSignsNothingWhileItsReportsAreLost(t *testing.T) {
 // reportSecondProcess reports the lease of a new process to v, as a witness does.
 func (c *cluster) reportSecondProcess(v *testValidator, processID uint64, clockOffset time.Duration) {
 	now := c.world.Now().Add(clockOffset)
-	lease := protocol.Lease{ProcessID: processID, LockID: processID, ObservedID: v.node.application.own.ProcessID, StartTime: now, Timestamp: now}
-	v.node.application.signer.SignLease(&lease)
-	c.world.SendMessage(c.listOthers(v)[0].id, v.id, &leaseReport{[]protocol.Lease{lease}})
+	lease := protocol.Lease{ProcessID: processID, LockID: processID, ObservedID: v.node.guard.GetLease().ProcessID, StartTime: now, Timestamp: now}
+	v.node.signer.SignLease(&lease)
+	c.world.SendMessage(c.listOthers(v)[0].id, v.id, &restart.LeaseReport{Leases: []protocol.Lease{lease}})
 	c.world.RunFor(testRound)
 }
 
@@ -152,7 +153,7 @@ func TestFirstProcessAnswersEverySecondProcessWhateverItsClock(t *testing.T) {
 		for index, clockOffset := range clockOffsets {
 			c.reportSecondProcess(v, uint64(index+1), clockOffset)
 			require.NoError(t, v.process.Err())
-			require.EqualValues(t, index+1, v.node.application.own.ObservedID)
+			require.EqualValues(t, index+1, v.node.guard.GetLease().ObservedID)
 		}
 	}
 }
@@ -195,10 +196,10 @@ func TestRestartedSecondProcessWaitsWhateverTheClocks(t *testing.T) {
 				renewLease := func() {
 					first.Timestamp = c.world.Now().Add(test.firstOffset)
 					v.node.signer.SignLease(&first)
-					loop.Send(&leaseRenewal{first}, listConnectedRelays(c.head.Assignment, v.id)...)
+					loop.Send(&restart.LeaseRenewal{Lease: first}, listConnectedRelays(c.head.Assignment, v.id)...)
 				}
 				renewLease()
-				host.Repeat(loop, leaseInterval, renewLease)
+				host.Repeat(loop, restart.LeaseInterval, renewLease)
 				c.runEpochs(2)
 				require.Zero(t, v.last.SyncedHeight, "start %d", startIndex)
 			}

@@ -13,7 +13,7 @@ import (
 // members silent, the rest are still a quorum.
 const slowestPercent = 12
 
-func buildEpochConfig(opening *rootchain.State, self protocol.ValidatorID, marker *epochMarker) rootengine.EpochConfig {
+func buildEpochConfig(opening *rootchain.State, self protocol.ValidatorID) rootengine.EpochConfig {
 	slowestFirst := rootchain.RankByCapacity(opening, opening.Assignment.Root)
 	slices.Reverse(slowestFirst)
 	return rootengine.EpochConfig{
@@ -23,7 +23,6 @@ func buildEpochConfig(opening *rootchain.State, self protocol.ValidatorID, marke
 			Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
 		},
 		Relays:         listSourcePool(opening.Assignment),
-		HasEnded:       opening.Epoch < marker.Final.Epoch,
 		IsAmongSlowest: opening.Assignment.Root.HasMember(self) && isAmongSlowest(opening, self),
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/restart"
 )
 
 func TestS6QuorumWithEmptyDisksWaitsForASurvivor(t *testing.T) {
@@ -103,7 +104,7 @@ func TestS6OneMemberCannotResumeTheFirstEpochWithRestoredKeys(t *testing.T) {
 		if c.head.Assignment.Root.HasMember(v.id) {
 			require.Contains(t, v.wait, "salvora validator resume")
 		}
-		require.NoError(t, WriteResumePermit(v.fs, &ResumePermit{Height: c.head.Height}))
+		require.NoError(t, restart.PermitResume(v.getData(), &restart.ResumePermit{Height: c.head.Height}))
 	}
 	c.waitUntilSynced(30 * time.Second)
 }
@@ -132,10 +133,10 @@ func TestHaltedValidatorNamesTheMissingQuorum(t *testing.T) {
 	c := startCluster(t, 1)
 	v := c.findValidator(true)
 	c.crashValidators(slices.DeleteFunc(slices.Clone(c.validators), func(other *testValidator) bool { return other == v })...)
-	c.world.RunFor(4 * leaseInterval)
+	c.world.RunFor(4 * restart.LeaseInterval)
 	require.Contains(t, v.wait, "5 of the 7 root members of epoch 0 to vote in view")
 	c.startValidators(v)
-	c.world.RunFor(4 * leaseInterval)
+	c.world.RunFor(4 * restart.LeaseInterval)
 	require.Contains(t, v.wait, "over two thirds of the seated validators to confirm root height")
 	require.Contains(t, v.node.engine.DescribeWait(), "5 of the 7 root members of epoch 0 to confirm this start")
 }
@@ -144,31 +145,11 @@ func TestLossOfVotesLogsTheRequiredEpoch(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.runEpochs(2)
-	c.world.RunFor(2 * leaseInterval)
+	c.world.RunFor(2 * restart.LeaseInterval)
 	var log strings.Builder
 	c.world.SetLogger(slog.New(slog.NewTextHandler(&log, nil)))
 	v := c.findValidator(true)
 	v.fs = storagetest.NewMemoryFS()
 	c.startValidators(v)
 	require.Contains(t, log.String(), " epoch=0 required_epoch=2")
-}
-
-// interleavingFS runs beforeRename once, in the middle of a write.
-type interleavingFS struct {
-	*storagetest.MemoryFS
-	beforeRename func()
-}
-
-func (f interleavingFS) Rename(oldName, newName string) error {
-	f.beforeRename()
-	return f.MemoryFS.Rename(oldName, newName)
-}
-
-func TestSecondProcessWithTheSameKeyFileFailsNoMarkerWrite(t *testing.T) {
-	network, keyFS := newTestNetwork(1), storagetest.NewMemoryFS()
-	config := Config{KeyFS: keyFS, Genesis: network.NewGenesisState(), Signer: network.NewSigner(0), DirectoryID: 1}
-	second := loadEpochMarker(&config)
-	config.KeyFS, config.DirectoryID = interleavingFS{keyFS, func() { require.NoError(t, second.writeRecord(epochRecord{})) }}, 2
-	require.NoError(t, loadEpochMarker(&config).writeRecord(epochRecord{}))
-	require.Len(t, keyFS.ListFiles(), 1)
 }

@@ -2,7 +2,6 @@ package rootnode
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -49,7 +49,7 @@ func TestS6FaultyCollectorsCannotSkipTheHeadCheck(t *testing.T) {
 		c, holder := revertAllButOneFollower(t, seed, lag)
 		reverted := c.listOthers(holder)
 		c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-			if packet.From == holder.id && packet.Kind == KindLeaseRenewal || // Its relays are faulty too.
+			if packet.From == holder.id && packet.Kind == restart.KindLeaseRenewal || // Its relays are faulty too.
 				packet.To == holder.id && c.validators[packet.From].omitted != nil {
 				return hosttest.BlockedLink()
 			}
@@ -60,10 +60,7 @@ func TestS6FaultyCollectorsCannotSkipTheHeadCheck(t *testing.T) {
 		})
 		c.world.RunFor(5 * time.Second)
 		c.startValidators(reverted...)
-		c.waitUntil("the engines start", testRound, func() bool {
-			return !slices.ContainsFunc(reverted, func(v *testValidator) bool { return !v.node.engine.IsStarted() })
-		})
-		for _, id := range reverted[0].node.headPoller.collectors[:5] {
+		for _, id := range restart.ListCollectors(reverted[0].node.store.opening.state)[:5] {
 			c.validators[id].omitted = []protocol.ValidatorID{holder.id}
 		}
 		c.waitUntilSynced(30 * time.Second)
@@ -77,7 +74,7 @@ func (c *cluster) hideFromCollectors(holder *testValidator) {
 		v.omitted = []protocol.ValidatorID{holder.id}
 	}
 	c.blockPackets(func(packet hosttest.Packet) bool {
-		return packet.To == holder.id && packet.Kind == kindHeadQuery && c.validators[packet.From].node.store.head.state.Height < holder.last.State.Height
+		return packet.To == holder.id && packet.Kind == restart.KindHeadQuery && c.validators[packet.From].node.store.head.state.Height < holder.last.State.Height
 	})
 }
 
@@ -104,7 +101,7 @@ func TestS6RevertedQuorumWaitsForAHolderWithASlowUplink(t *testing.T) {
 	})
 }
 
-// startClusterWithAbsentCollector stops one of 10 root members, so every head poll lasts for dialTimeout.
+// startClusterWithAbsentCollector stops one of 10 root members, so every head poll lasts for restart.DialTimeout.
 func startClusterWithAbsentCollector(t *testing.T, seed uint64) (*cluster, *testValidator) {
 	const validatorCount = 10
 	parameters := protocol.DefaultParameters(validatorCount, 1, time.Minute)
@@ -119,7 +116,7 @@ func startClusterWithAbsentCollector(t *testing.T, seed uint64) (*cluster, *test
 // The members start 50 ms apart, so the first poll of each collector lacks the nonces of the later ones.
 func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 	t.Parallel()
-	const checkDuration = dialTimeout + 2*testRound
+	const checkDuration = restart.DialTimeout + 2*testRound
 	for seed := range uint64(10) {
 		for _, restartedCount := range []int{5, 9} {
 			t.Run(fmt.Sprintf("seed %d, %d restarted", seed, restartedCount), func(t *testing.T) {
@@ -135,7 +132,7 @@ func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 				startTime, startTimestamp := c.world.Elapsed(), c.world.Now()
 				c.waitUntil("a new block is final", 30*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
 				haltDuration := c.world.Elapsed() - startTime
-				require.GreaterOrEqual(t, haltDuration, dialTimeout, "a holder of a later block gets the whole timeout")
+				require.GreaterOrEqual(t, haltDuration, restart.DialTimeout, "a holder of a later block gets the whole timeout")
 				require.Less(t, haltDuration, checkDuration+5*testRound)
 			})
 		}
@@ -156,9 +153,9 @@ func TestAbsentMemberAddsLittleToTheRestartOfAQuorum(t *testing.T) {
 		c.waitUntil("a new block is final", 30*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
 		return c.world.Elapsed() - startTime
 	}
-	require.Less(t, measureHalt(false), dialTimeout+testRound)
+	require.Less(t, measureHalt(false), restart.DialTimeout+testRound)
 	haltDuration := measureHalt(true)
-	require.Less(t, haltDuration, dialTimeout+3*testRound)
+	require.Less(t, haltDuration, restart.DialTimeout+3*testRound)
 	knownbug.Expect(t, "operator-9", func(t testing.TB) { require.Less(t, haltDuration, 2*time.Second) })
 }
 

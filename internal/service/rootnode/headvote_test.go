@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -37,13 +38,23 @@ func TestS6CollectorCannotForgeOrReplayAVote(t *testing.T) {
 	c := startCluster(t, 1)
 	restored, absent := c.restoreWithoutNonMember()
 	member := restored[slices.IndexFunc(restored, func(v *testValidator) bool { return c.head.Assignment.Root.HasMember(v.id) })]
-	poller, collector := member.node.headPoller, c.listOthers(member, absent)[0]
-	request, later := headRequest{poller.poll.nonce, member.node.engine.GetNotarizedPosition()}, simplex.Position{Epoch: c.head.Epoch + 1}
-	signResult := func(signer protocol.ValidatorID, nonce protocol.Hash, position simplex.Position) *headResult {
+	var request restart.HeadRequest
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		return packet.From == member.id && packet.Kind == request.Kind() && codec.Decode(packet.Payload, &request) != nil
+	})
+	c.world.RunFor(time.Second)
+	collector, later := c.listOthers(member, absent)[0], simplex.Position{Epoch: c.head.Epoch + 1}
+	deliverResult := func(result *restart.HeadResult) (isRefused bool) {
+		errorCount := len(c.world.GetHandlerErrors())
+		c.world.DeliverPacket(hosttest.Packet{From: collector.id, To: member.id, Kind: result.Kind(), Payload: codec.Encode(result)})
+		c.world.RunFor(testRound / 5)
+		return len(c.world.GetHandlerErrors()) > errorCount
+	}
+	signResult := func(signer protocol.ValidatorID, nonce protocol.Hash, position simplex.Position) *restart.HeadResult {
 		tree := merkle.NewTree([]protocol.Hash{nonce})
 		votes := protocol.Certificate{Signers: protocol.NewBitmap(64), Signature: c.NewSigner(signer).SignHeadVote(tree.Root(), position.Epoch, position.View)}
 		votes.Signers.Set(int(absent.id))
-		return &headResult{NonceRoot: tree.Root(), Path: tree.Prove(0), Certificates: []headCertificate{{position, votes}}}
+		return &restart.HeadResult{NonceRoot: tree.Root(), Path: tree.Prove(0), Certificates: []restart.HeadCertificate{{Position: position, Votes: votes}}}
 	}
 	valid := signResult(absent.id, request.Nonce, request.Position)
 	lowered := signResult(absent.id, request.Nonce, later)
@@ -53,7 +64,7 @@ func TestS6CollectorCannotForgeOrReplayAVote(t *testing.T) {
 	extended := signResult(absent.id, request.Nonce, request.Position)
 	extended.Certificates[0].Votes.Signers.Set(testValidatorCount)
 	for name, test := range map[string]struct {
-		result   *headResult
+		result   *restart.HeadResult
 		isForged bool
 	}{
 		"other signer":        {signResult(collector.id, request.Nonce, request.Position), true},
@@ -63,10 +74,10 @@ func TestS6CollectorCannotForgeOrReplayAVote(t *testing.T) {
 		"altered nonce":       {renewed, true},
 		"unregistered signer": {extended, false},
 	} {
-		require.Equal(t, test.isForged, poller.handleResult(collector.id, test.result) != nil, name)
+		require.Equal(t, test.isForged, deliverResult(test.result), name)
 		require.True(t, member.node.HasLostVotes(), name)
 	}
-	require.NoError(t, poller.handleResult(collector.id, valid))
+	require.False(t, deliverResult(valid))
 	require.False(t, member.node.HasLostVotes())
 }
 
@@ -75,17 +86,17 @@ func TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	paused, collector := c.findValidator(false), c.findValidator(true)
-	var votes []headVote
+	var votes []restart.HeadVote
 	c.blockPackets(func(packet hosttest.Packet) bool {
-		if vote := new(headVote); packet.From == paused.id && packet.Kind == kindHeadVote && codec.Decode(packet.Payload, vote) == nil {
+		if vote := new(restart.HeadVote); packet.From == paused.id && packet.Kind == restart.KindHeadVote && codec.Decode(packet.Payload, vote) == nil {
 			votes = append(votes, *vote)
 		}
-		return packet.To == paused.id && packet.Kind != kindHeadQuery
+		return packet.To == paused.id && packet.Kind != restart.KindHeadQuery
 	})
-	c.world.RunFor(dialTimeout)
+	c.world.RunFor(restart.DialTimeout)
 	paused.process.Pause()
 	height := paused.last.State.Height
-	c.world.SendMessage(collector.id, paused.id, &headQuery{headSubject{Position: paused.node.headPoller.getKnownPosition()}})
+	c.world.SendMessage(collector.id, paused.id, &restart.HeadQuery{HeadSubject: restart.HeadSubject{Position: paused.node.engine.GetNotarizedPosition()}})
 	c.world.RunFor(time.Second)
 	paused.process.Resume()
 	c.world.RunFor(testRound / 5)
@@ -114,24 +125,24 @@ func TestL7FloodOfHeadMessagesCostsBoundedWork(t *testing.T) {
 		return c.world.GetTraffic(target, kind).SentMessages - previousCount
 	}
 	newQuery := func(nonce protocol.Hash) host.Message {
-		return &headQuery{headSubject{nonce, simplex.Position{Epoch: 9}}}
+		return &restart.HeadQuery{HeadSubject: restart.HeadSubject{NonceRoot: nonce, Position: simplex.Position{Epoch: 9}}}
 	}
-	newRequest := func(nonce protocol.Hash) host.Message { return &headRequest{Nonce: nonce} }
-	c.world.RunFor(dialTimeout)
-	voteCount := c.world.GetTraffic(target, kindHeadVote).SentMessages
-	require.Zero(t, countReactions(kindHeadVote, faulty, newQuery)+countReactions(kindHeadVote, follower, newQuery), "the chain runs")
+	newRequest := func(nonce protocol.Hash) host.Message { return &restart.HeadRequest{Nonce: nonce} }
+	c.world.RunFor(restart.DialTimeout)
+	voteCount := c.world.GetTraffic(target, restart.KindHeadVote).SentMessages
+	require.Zero(t, countReactions(restart.KindHeadVote, faulty, newQuery)+countReactions(restart.KindHeadVote, follower, newQuery), "the chain runs")
 	for range 10 {
-		require.Zero(t, countReactions(kindHeadQuery, faulty, newRequest), "the chain runs")
+		require.Zero(t, countReactions(restart.KindHeadQuery, faulty, newRequest), "the chain runs")
 	}
-	require.Equal(t, voteCount+1, c.world.GetTraffic(target, kindHeadVote).SentMessages, "one for the collector")
+	require.Equal(t, voteCount+1, c.world.GetTraffic(target, restart.KindHeadVote).SentMessages, "one for the collector")
 	for _, id := range members[4:] {
 		c.crashValidators(c.validators[id])
 	}
 	c.world.RunFor(4 * time.Second)
 	for _, from := range []protocol.ValidatorID{faulty, follower} {
-		require.Equal(t, maxVotesPerCollector, countReactions(kindHeadVote, from, newQuery))
+		require.Equal(t, 8, countReactions(restart.KindHeadVote, from, newQuery))
 	}
-	require.Equal(t, testValidatorCount-1, countReactions(kindHeadQuery, faulty, newRequest), "one batch")
+	require.Equal(t, testValidatorCount-1, countReactions(restart.KindHeadQuery, faulty, newRequest), "one batch")
 }
 
 func TestL8RestoredOutboundOnlyMembersReachEachOther(t *testing.T) {
@@ -162,15 +173,25 @@ func TestS6JoinerReportsOnlyWithoutRootDataAndCountsItsMarker(t *testing.T) {
 			c := startCluster(t, 1)
 			restored, absent := c.restoreWithoutNonMember()
 			signer := c.NewSigner(absent.id)
-			reporter, err := NewJoinerReporter(c.head.Network, signer, testRound, absent.fs, absent.keyFS)
+			reporter, err := restart.NewJoinerReporter(c.head.Network, signer, testRound, absent.fs, absent.keyFS)
 			require.NoError(t, err)
 			require.Nil(t, reporter)
-			reporter, err = NewJoinerReporter(c.head.Network, signer, testRound, storagetest.NewMemoryFS(), absent.keyFS)
+			reporter, err = restart.NewJoinerReporter(c.head.Network, signer, testRound, storagetest.NewMemoryFS(), absent.keyFS)
 			require.NoError(t, err)
-			require.Equal(t, c.head.Epoch, reporter.position.Epoch)
 
 			loop := c.world.StartNode(absent.id).NewLoop()
 			reporter.RegisterHandlers(loop)
+			var vote restart.HeadVote
+			c.blockPackets(func(packet hosttest.Packet) bool {
+				if sent := new(restart.HeadVote); packet.From == absent.id && codec.Decode(packet.Payload, sent) == nil && sent.Subject.NonceRoot == (protocol.Hash{}) {
+					vote = *sent
+				}
+				return packet.From == absent.id
+			})
+			c.world.SendMessage(restored[0].id, absent.id, &restart.HeadQuery{})
+			c.world.RunFor(restart.DialTimeout + 2*testRound)
+			require.Equal(t, c.head.Epoch, vote.Subject.Position.Epoch)
+			c.world.SetLinkHook(nil)
 			switch mode {
 			case "outbound-only":
 				c.world.SetOutboundOnly([]protocol.ValidatorID{absent.id})

@@ -24,22 +24,22 @@ func isOfLaterChain(header *protocol.RootHeader, head *rootchain.State) bool {
 }
 
 // sendLiveProof shows the head of a running chain to a peer that claims a head which that chain cannot have reached.
-func (t *headTracker) sendLiveProof(peer protocol.ValidatorID, request *SyncRequest) {
+func (t *proofTracker) sendLiveProof(peer protocol.ValidatorID, request *SyncRequest) {
 	head := t.store.head
 	isAhead := request.Height > head.state.Height+protocol.RootRunLength || request.Epoch > head.state.Epoch && request.Height <= head.state.Height
-	if isAhead && head.block != nil && !t.isHalted() {
+	if isAhead && head.block != nil && t.engine.IsCaughtUp() && !t.guard.IsStalled() {
 		t.loop.Send(&proofResponse{*head.block.Proof}, peer)
 	}
 }
 
 // stopOnLaterChain takes a proof for which isOfLaterChain holds. It trusts only the committees of the retained epochs.
-func (t *headTracker) stopOnLaterChain(proof *protocol.RootProof) error {
+func (t *proofTracker) stopOnLaterChain(proof *protocol.RootProof) error {
 	openings, header := append(slices.Clone(t.store.previous), t.store.opening), &proof.Header
 	index := slices.IndexFunc(openings, func(opening finalState) bool { return opening.state != nil && opening.state.Epoch == header.Epoch })
 	if index < 0 {
 		return nil
 	}
-	if err := proof.Verify(t.signer.BLS(), openings[index].state.Network, openings[index].state.Assignment.Root); err != nil {
+	if err := proof.Verify(t.bls, openings[index].state.Network, openings[index].state.Assignment.Root); err != nil {
 		return fmt.Errorf("proof of root height %d: %w", header.Height, err)
 	}
 	t.loop.Fail(fmt.Errorf("%w: it ends at height %d of epoch %d, but height %d of epoch %d is newer; move it aside, because it may be the only record of the lost payments, and start again",

@@ -53,7 +53,7 @@ func startSecondChainAfter(t *testing.T, seed uint64, epochDuration, clockLag ti
 // restartHolder starts holder on the lost chain, whose updates the cluster ignores.
 func (c *cluster) restartHolder(holder *testValidator) {
 	c.startValidators(holder)
-	holder.node.returnGuard.onUpdate = func(*rootchain.Update) {}
+	holder.isOnLostChain = true
 }
 
 func TestHolderOfALostEpochStopsAndLeavesTheSecondChainRunning(t *testing.T) {
@@ -66,7 +66,7 @@ func TestHolderOfALostEpochStopsAndLeavesTheSecondChainRunning(t *testing.T) {
 			c.restartHolder(holder)
 			c.world.RunFor(2 * lostDuration)
 			require.ErrorIs(t, holder.process.Err(), ErrLostChain)
-			holder.fs = storagetest.NewMemoryFS()
+			holder.fs, holder.isOnLostChain = storagetest.NewMemoryFS(), false
 			c.startValidators(holder)
 			c.waitUntilSynced(30 * time.Second)
 		})

@@ -14,11 +14,6 @@ const (
 	kindUnsubscribe
 	kindSubscribe
 	kindBlockShare
-	kindHeadQuery
-	kindHeadAlert
-	kindHeadVote
-	kindHeadRequest
-	kindHeadResult
 	kindProofRequest
 	kindProofResponse
 	kindHintQuery
@@ -164,3 +159,18 @@ func (p *Checkpoint) Code(c *codec.Codec) {
 	codec.Required(c, &p.Block)
 	c.Bytes(&p.State, protocol.MaxMessageSize)
 }
+
+// proofRequest asks for the newest finality proof of Epoch. A proof is small, whereas a holder with a slow uplink may
+// need long to send its blocks.
+type proofRequest struct{ Epoch protocol.Epoch }
+
+// Kind implements host.Message.
+func (*proofRequest) Kind() host.Kind { return kindProofRequest }
+
+// Code implements codec.Value.
+func (r *proofRequest) Code(c *codec.Codec) { codec.Uint(c, &r.Epoch) }
+
+type proofResponse struct{ protocol.RootProof }
+
+// Kind implements host.Message.
+func (*proofResponse) Kind() host.Kind { return kindProofResponse }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/service/broadcast"
@@ -30,22 +29,6 @@ func FuzzSubmission(f *testing.F) {
 
 func FuzzSyncRequest(f *testing.F) {
 	codectest.Fuzz(f, &SyncRequest{Height: 300, Epoch: 2})
-}
-
-func FuzzHeadRequest(f *testing.F) { codectest.Fuzz(f, &headRequest{Nonce: protocol.Hash{1}}) }
-
-func FuzzHeadQuery(f *testing.F) {
-	codectest.Fuzz(f, &headQuery{headSubject{NonceRoot: protocol.Hash{1}}})
-}
-
-func FuzzHeadVote(f *testing.F) {
-	codectest.Fuzz(f, &headVote{Subject: headSubject{NonceRoot: protocol.Hash{1}}})
-}
-
-func FuzzHeadResult(f *testing.F) {
-	codectest.Fuzz(f, &headResult{
-		Certificates: []headCertificate{{Votes: protocol.Certificate{Signers: protocol.Bitmap{5}}}}, Completion: new(simplex.Position), Ahead: []protocol.ValidatorID{1},
-	})
 }
 
 func FuzzBlockShare(f *testing.F) {

@@ -3,6 +3,7 @@ package rootnode
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
@@ -11,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/beacon"
 	"github.com/salvora/salvora/internal/service/broadcast"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
@@ -22,7 +24,7 @@ const verificationsPerRound = 4
 type Config struct {
 	Loop    host.Host
 	FS      storage.FS
-	KeyFS   storage.FS       // The directory of the epoch marker, which outlives FS.
+	Machine restart.Machine
 	Genesis *rootchain.State // At height 0.
 	// Release holds the protocol versions that the node runs. It fails its loop at the first state with a newer one.
 	Release protocol.Release
@@ -40,21 +42,6 @@ type Config struct {
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnProbes, if set, regularly receives the requests for peers that the registry lacks, by the kind of their responses.
 	OnProbes func(requests map[host.Kind]host.Message)
-	// IsPeerConnected, if set, reports whether the process of a validator has or accepts a connection, even if it does not answer.
-	IsPeerConnected func(protocol.ValidatorID) bool
-	// IsFirstStartPermitted lets the validator help to start the chain from genesis (S6).
-	IsFirstStartPermitted bool
-	// IsNewNetwork states that the caller has just created the genesis, so no holder of a block can exist. It shortens the
-	// first start, and must never be read from a file.
-	IsNewNetwork bool
-	// HasUnusedKeys states that no earlier process has signed a vote with the keys of Signer (S6).
-	HasUnusedKeys bool
-	// LockID is equal only for processes that cannot run at the same time.
-	LockID uint64
-	// DirectoryID differs for a copy of FS.
-	DirectoryID uint64
-	// PermitFS, if set, is FS with the file IDs that reveal a copied ResumePermit.
-	PermitFS IdentifyingFS
 }
 
 // Node is the root chain of one validator. All methods but GetTransitions must run on Config.Loop.
@@ -64,8 +51,8 @@ type Node struct {
 	signer *voting.Signer
 
 	store        *store
-	voteLoss     *voteLossTracker
-	headPoller   *headPoller
+	guard        *restart.Guard
+	proofs       *proofTracker
 	checkpointer *checkpointer
 	server       *server
 	follower     *follower
@@ -76,7 +63,7 @@ type Node struct {
 	proposals    *broadcast.Channel[*simplex.Proposal]
 	engine       *rootengine.Engine
 	stalls       *stallReporter
-	returnGuard  *returnGuard
+	onCommit     func(*rootchain.Update)
 	hints        *hintExchange
 	onProbes     func(map[host.Kind]host.Message)
 
@@ -97,7 +84,7 @@ func New(config Config) (*Node, error) {
 	}
 	state, headers := store.head.state, newHeaderCache(bls)
 	n := &Node{
-		loop: loop, self: self, signer: config.Signer, store: store, onProbes: config.OnProbes,
+		loop: loop, self: self, signer: config.Signer, store: store, onProbes: config.OnProbes, onCommit: config.OnCommit,
 		server:   newServer(loop, self, store),
 		follower: newFollower(loop, self, store),
 	}
@@ -106,70 +93,60 @@ func New(config Config) (*Node, error) {
 		Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction,
 		ListRelays: func() []protocol.ValidatorID { return n.engine.GetUpcomingLeaders(rootengine.MonitorCount) },
 	})
+	n.proofs = &proofTracker{loop: loop, self: self, bls: bls, store: store, follower: n.follower, subscribers: map[protocol.ValidatorID]simplex.Position{}}
 	n.application = &application{
-		loop: loop, store: store, pool: newPool(bls, config.Signer, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
+		proofTracker: n.proofs, loop: loop, store: store, pool: newPool(bls, config.Signer, state, headers), headers: headers, beacon: n.beacon,
 		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
-		states: make(map[protocol.Hash]*rootchain.State), duplicateDetector: newDuplicateDetector(&config, store),
+		states: make(map[protocol.Hash]*rootchain.State),
 	}
 	n.proposals = n.newProposalChannel(&config)
 	if n.engine, err = rootengine.New(n.proposals, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
-	n.returnGuard = &returnGuard{duplicateDetector: n.application.duplicateDetector, engine: n.engine, onUpdate: config.OnUpdate, onCommit: config.OnCommit}
-	host.Handle(loop, n.returnGuard.handleReport)
-	if n.voteLoss, err = openVoteLossTracker(&config, store, n.engine); err != nil {
+	n.guard, err = restart.New(restart.Config{
+		Machine: config.Machine, Loop: loop, Signer: config.Signer, Chain: n.proofs, Engine: n.engine, PeerAddress: config.PeerAddress, OnUpdate: config.OnUpdate,
+	})
+	if err != nil {
 		return nil, err
 	}
-	if !n.voteLoss.IsComplete { // leaseFile is as old as the other data.
-		n.application.predecessorTime = loop.Now()
-	}
-	tracker := &headTracker{
-		loop: loop, signer: config.Signer, store: store, engine: n.engine, marker: n.voteLoss.marker, follower: n.follower,
-		isNewNetwork: config.IsNewNetwork, peerAddress: config.PeerAddress, isPeerConnected: config.IsPeerConnected, subscribers: map[protocol.ValidatorID]simplex.Position{},
-	}
-	n.headPoller = newHeadPoller(&config, tracker, n.voteLoss, n.application.HasDuplicate)
-	n.application.voteLoss, n.application.headPoller, n.application.onRenewal = n.voteLoss, n.headPoller, tracker.observeLease
+	n.application.Guard, n.proofs.guard, n.proofs.engine = n.guard, n.guard, n.engine
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
-	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, headPoller: n.headPoller, onWait: config.OnWait}
-	n.hints = newHintExchange(&config, store, n.stalls.isStalled)
-	n.follower.onWalk, n.server.onRequest = n.hints.requestHints, tracker.sendLiveProof
+	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, guard: n.guard, onWait: config.OnWait}
+	n.hints = newHintExchange(&config, store, n.guard.IsStalled)
+	n.follower.onWalk, n.server.onRequest = n.hints.requestHints, n.proofs.sendLiveProof
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower, release: config.Release,
-		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: tracker.notifySubscribers,
+		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: n.proofs.notifySubscribers,
 	}
 	assembler := newAssembler(n.importer)
 	host.Handle(loop, assembler.handleResponse)
 	host.HandleShared(loop, assembler.handleShare)
 	host.Handle(loop, n.handleSubmission)
+	host.Handle(loop, n.proofs.handleProofRequest)
+	host.Handle(loop, n.proofs.handleProofResponse)
 	return n, nil
 }
 
 // Start announces the recovered state, and begins to follow the chain.
 func (n *Node) Start() {
-	n.headPoller.startTime = n.loop.Elapsed()
 	n.announceState(n.store.head)
 	n.startEpoch()
 	n.observeHead()
 	n.follower.observeProgress()
 	n.importer.isStarted = true
+	n.guard.Start()
 	n.updateProbes()
-	n.headPoller.checkPoll()
-	host.Repeat(n.loop, leaseInterval, func() {
-		n.returnGuard.checkPause()
-		n.application.renewLease()
-		n.returnGuard.resumeIfAlone()
-		n.headPoller.runTick()
-		n.voteLoss.updateMarker()
+	host.Repeat(n.loop, time.Second, func() {
 		n.stalls.checkProgress()
 		n.updateProbes()
-		n.hints.runTick(n.application.HasDuplicate())
+		n.hints.runTick(n.guard.HasDuplicate())
 		n.checkpointer.saveIfDue()
 	})
 }
 
 func (n *Node) updateProbes() {
 	if n.onProbes != nil {
-		n.onProbes(n.headPoller.listProbes())
+		n.onProbes(n.proofs.listProbes())
 	}
 }
 
@@ -207,7 +184,7 @@ func (n *Node) ObserveLaterEpoch(state *rootchain.State) {
 }
 
 // HasLostVotes reports whether the vote log may lack a vote that can still matter (S6).
-func (n *Node) HasLostVotes() bool { return !n.voteLoss.IsComplete }
+func (n *Node) HasLostVotes() bool { return n.guard.HasLostVotes() }
 
 func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submission) error {
 	n.application.pool.addItems(from, &submission.Items)
@@ -263,7 +240,7 @@ func (n *Node) commitCheckpoint(next finalState) {
 
 func (n *Node) announceState(final finalState) {
 	if n.syncedHeight == 0 && n.engine.IsCaughtUp() {
-		n.syncedHeight, n.application.own.HasCaughtUp = final.state.Height, true
+		n.syncedHeight = final.state.Height
 		n.follower.pollIndex = 0 // The polls of a halted root say nothing about its sources.
 		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
 	}
@@ -275,16 +252,18 @@ func (n *Node) announceState(final finalState) {
 	if final.block != nil {
 		update.Block, update.Proof = final.block.getBlock(), final.block.Proof
 	}
-	n.returnGuard.announceUpdate(update)
+	if n.onCommit != nil {
+		n.onCommit(update)
+	}
+	n.guard.AnnounceUpdate(update)
 }
 
 // startEpoch derives the consensus instance from the epoch-opening state, on which all validators agree.
 func (n *Node) startEpoch() {
 	opening := n.store.opening.state
 	n.loop.KeepConnected("root relays", listConnectedRelays(opening.Assignment, n.self))
-	n.application.renewLease()
-	n.headPoller.collectors = listHeadCollectors(opening)
-	n.engine.StartEpoch(buildEpochConfig(opening, n.self, n.voteLoss.marker))
+	n.guard.ObserveEpoch()
+	n.engine.StartEpoch(buildEpochConfig(opening, n.self))
 }
 
 // observeHead passes the stored head to the components that depend on it.
@@ -294,10 +273,9 @@ func (n *Node) observeHead() {
 		n.engine.ObserveFinal(block.Proof)
 		n.observeQuorum(block.Proof)
 	}
-	if !n.voteLoss.IsComplete && n.engine.HasPassedHorizon() {
-		n.voteLoss.endLoss()
+	if n.guard.ObserveHead(); n.engine.IsCaughtUp() {
+		clear(n.proofs.subscribers)
 	}
-	n.headPoller.observeHead()
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)
 	n.application.conflicts.submitConflicts(state, protocol.MaxBlockOperations-1-len(n.submitter.pending.Operations))

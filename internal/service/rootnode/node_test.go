@@ -24,7 +24,7 @@ func (c *cluster) checkTransitions(v *testValidator) {
 	c.t.Helper()
 	// A validator that has caught up quickly holds its updates until its witnesses answer.
 	c.waitUntil("the validator announces the current epoch", leaseDuration+testRound, func() bool {
-		return len(v.node.returnGuard.held) == 0 && v.last.State.Epoch == c.head.Epoch
+		return !v.node.guard.GetLease().IsReturning && v.last.State.Epoch == c.head.Epoch
 	})
 	transitions, committee := v.node.GetTransitions(0, 1000), c.updates[0].State.Assignment.Root
 	require.Len(c.t, transitions, int(c.head.Epoch))

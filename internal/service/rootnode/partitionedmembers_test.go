@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -47,7 +48,7 @@ func (c *cluster) replayToPartitionedMembers(holders []*testValidator, replayInt
 			c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: packet.To, Kind: packet.Kind, Payload: codec.Encode(vote)})
 			return hosttest.BlockedLink()
 		case packet.From == faulty.id && packet.Kind == simplex.KindPoll,
-			hasHolder && (isPartitioned(packet) || packet.Kind == KindLeaseRenewal || packet.Kind == kindSyncResponse):
+			hasHolder && (isPartitioned(packet) || packet.Kind == restart.KindLeaseRenewal || packet.Kind == kindSyncResponse):
 			return hosttest.BlockedLink() // No member fetches the holder's blocks by chance.
 		case hasHolder:
 			return hosttest.Link{Delay: 300 * time.Millisecond}
@@ -87,7 +88,7 @@ func TestS6PartitionedMembersWaitForAPausedHolder(t *testing.T) {
 	c, holder := startLargeCluster(t, 0, 30*time.Second)
 	quorum := c.replayToPartitionedMembers([]*testValidator{holder}, slowReplayInterval, func() {
 		holder.process.Pause()
-		c.world.After(answerTimeout, holder.process.Resume) // 25 s after the restart.
+		c.world.After(restart.AnswerTimeout, holder.process.Resume) // 25 s after the restart.
 	})
 	c.world.SetLinkHook(nil)
 	c.startValidators(c.listOthers(append(quorum, holder)...)...)
@@ -106,7 +107,7 @@ func TestS6PartitionedMembersWaitForTwoThirdsOfAllValidators(t *testing.T) {
 			hasForked = hasForked || update.State.BlockHash != c.updates[update.State.Height].State.BlockHash
 		}
 	})
-	c.world.RunFor(2 * answerTimeout)
+	c.world.RunFor(2 * restart.AnswerTimeout)
 	require.False(t, hasForked)
 }
 
@@ -116,7 +117,7 @@ func TestL8RestartedFifthCatchesUpWhileAFifthSignsNoPoll(t *testing.T) {
 	t.Parallel()
 	const validatorCount, rootSize = 60, 30
 	for _, epochDuration := range []time.Duration{time.Hour, testEpochDuration} {
-		for isSilent, timeout := range map[bool]time.Duration{false: 12 * time.Second, true: answerTimeout + 12*time.Second} {
+		for isSilent, timeout := range map[bool]time.Duration{false: 12 * time.Second, true: restart.AnswerTimeout + 12*time.Second} {
 			t.Run(fmt.Sprintf("epochs of %s, silent %t", epochDuration, isSilent), func(t *testing.T) {
 				t.Parallel()
 				parameters := protocol.DefaultParameters(validatorCount, 2, epochDuration)
@@ -130,7 +131,7 @@ func TestL8RestartedFifthCatchesUpWhileAFifthSignsNoPoll(t *testing.T) {
 				members := c.head.Assignment.Root.Members
 				faulty, restarted := members[:rootSize/5], members[rootSize/5:2*rootSize/5]
 				c.blockPackets(func(packet hosttest.Packet) bool {
-					return slices.Contains(faulty, packet.From) && (packet.Kind == simplex.KindPollVote || isSilent && packet.Kind == kindHeadVote)
+					return slices.Contains(faulty, packet.From) && (packet.Kind == simplex.KindPollVote || isSilent && packet.Kind == restart.KindHeadVote)
 				})
 				for _, id := range restarted {
 					c.startValidators(c.validators[id])

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -39,7 +40,7 @@ func TestS6ReplayedBlocksCannotSkipTheHeadCheck(t *testing.T) {
 				faulty, lastHeight := c.findValidator(true), c.head.Height-3
 				reverted, delay := c.listOthers(holder, faulty), holderDelay
 				c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-					if packet.From == holder.id && packet.Kind == KindLeaseRenewal { // Its relays are faulty too.
+					if packet.From == holder.id && packet.Kind == restart.KindLeaseRenewal { // Its relays are faulty too.
 						return hosttest.BlockedLink()
 					}
 					if packet.From == holder.id || packet.To == holder.id {
@@ -76,7 +77,7 @@ func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 		c.startValidators(c.listOthers(holder)...)
 		c.world.RunFor(testRound / 5)
 		sample := c.listOthers(holder)[0].node
-		root, collectors := sample.store.head.state.Assignment.Root, sample.headPoller.collectors
+		root, collectors := sample.store.head.state.Assignment.Root, restart.ListCollectors(sample.store.opening.state)
 		others := slices.DeleteFunc(slices.Clone(root.Members), func(id protocol.ValidatorID) bool { return slices.Contains(collectors, id) })
 		var late []*testValidator // The root has no quorum without them.
 		for _, id := range slices.Backward(slices.Concat(collectors, others)) {
@@ -89,16 +90,16 @@ func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 		faulty := c.validators[collectors[slices.IndexFunc(collectors, func(id protocol.ValidatorID) bool { return id != holder.id })]]
 		position := faulty.node.engine.GetNotarizedPosition()
 		for range 10 {
-			for _, collector := range faulty.node.headPoller.collectors {
-				c.world.SendMessage(faulty.id, collector, &headRequest{protocol.Hash{1}, position})
+			for _, collector := range restart.ListCollectors(faulty.node.store.opening.state) {
+				c.world.SendMessage(faulty.id, collector, &restart.HeadRequest{Nonce: protocol.Hash{1}, Position: position})
 			}
 			c.world.RunFor(500 * time.Millisecond)
 		}
-		require.Positive(t, c.world.GetTraffic(faulty.id, kindHeadResult).ReceivedMessages)
+		require.Positive(t, c.world.GetTraffic(faulty.id, restart.KindHeadResult).ReceivedMessages)
 		require.Empty(t, c.world.GetHandlerErrors())
 		c.startValidators(append(late, holder)...)
 		c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-			if packet.From == holder.id && (packet.Kind == KindLeaseRenewal || packet.Kind == simplex.KindQuery) { // Their recipients are faulty too.
+			if packet.From == holder.id && (packet.Kind == restart.KindLeaseRenewal || packet.Kind == simplex.KindQuery) { // Their recipients are faulty too.
 				return hosttest.BlockedLink()
 			}
 			if packet.From == holder.id || packet.To == holder.id {
@@ -112,7 +113,7 @@ func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 	})
 }
 
-// The holder's blocks or checkpoint take longer than dialTimeout, and no collector can dial it.
+// The holder's blocks or checkpoint take longer than restart.DialTimeout, and no collector can dial it.
 func TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink(t *testing.T) {
 	t.Parallel()
 	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
@@ -166,8 +167,12 @@ func TestS6NextRootCannotSkipTheHeadCheck(t *testing.T) {
 		c.startValidators(c.validators[id])
 	}
 	c.startValidators(nextMembers...)
-	c.world.RunFor(time.Second)
-	require.Positive(t, c.world.GetTraffic(faulty.id, simplex.KindPoll).ReceivedMessages)
+	c.world.RunFor(testRound)
+	for _, id := range root.Members {
+		position := c.validators[id].node.engine.GetNotarizedPosition()
+		c.world.SendMessage(faulty.id, id, &simplex.Poll{Subject: simplex.PollSubject{Epoch: position.Epoch, View: position.View + 1}})
+	}
+	c.world.RunFor(time.Second - testRound)
 	c.startValidators(holder)
 	c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		if packet.From == holder.id || packet.To == holder.id {

@@ -8,14 +8,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
+
+func listWitnesses(state *rootchain.State, id protocol.ValidatorID) []protocol.ValidatorID {
+	relays := listConnectedRelays(state.Assignment, id)
+	return slices.Clone(relays[:min(len(relays), 4)])
+}
 
 // The replacement is only its leases, which it sends under the ID of the first process.
 func TestReturningProcessSignsNoNewBlockAndYieldsToItsReplacement(t *testing.T) {
@@ -29,8 +36,8 @@ func TestReturningProcessSignsNoNewBlockAndYieldsToItsReplacement(t *testing.T) 
 				v, isCutOff := c.findValidator(isMember), true
 				var signed simplex.Position
 				c.blockPackets(func(packet hosttest.Packet) bool {
-					var renewal leaseRenewal
-					if packet.Kind == KindLeaseRenewal && codec.Decode(packet.Payload, &renewal) == nil && renewal.ProcessID == replacementID {
+					var renewal restart.LeaseRenewal
+					if packet.Kind == restart.KindLeaseRenewal && codec.Decode(packet.Payload, &renewal) == nil && renewal.ProcessID == replacementID {
 						return false
 					}
 					var vote simplex.Vote
@@ -39,21 +46,21 @@ func TestReturningProcessSignsNoNewBlockAndYieldsToItsReplacement(t *testing.T) 
 					}
 					return isCutOff && (packet.From == v.id || packet.To == v.id)
 				})
-				loop, detector := v.process.NewLoop(), v.node.application.duplicateDetector
-				lease := protocol.Lease{ProcessID: replacementID, LockID: 1, ObservedID: detector.own.ProcessID, HasCaughtUp: true, StartTime: loop.Now()}
-				host.Repeat(loop, leaseInterval, func() {
+				loop := v.process.NewLoop()
+				lease := protocol.Lease{ProcessID: replacementID, LockID: 1, ObservedID: v.node.guard.GetLease().ProcessID, HasCaughtUp: true, StartTime: loop.Now()}
+				host.Repeat(loop, restart.LeaseInterval, func() {
 					lease.Timestamp = loop.Now()
-					detector.signer.SignLease(&lease)
-					loop.Send(&leaseRenewal{lease}, slices.DeleteFunc(slices.Clone(detector.listWitnesses(c.head)), func(id protocol.ValidatorID) bool { return id == v.id })...)
+					v.node.signer.SignLease(&lease)
+					loop.Send(&restart.LeaseRenewal{Lease: lease}, slices.DeleteFunc(listWitnesses(c.head, v.id), func(id protocol.ValidatorID) bool { return id == v.id })...)
 				})
 				height := c.head.Height
 				c.world.RunFor(absence)
 				isCutOff = false
 				returnPosition := simplex.Position{Epoch: c.head.Epoch, View: c.updates[c.head.Height].Proof.Header.View}
 				c.world.RunFor(10 * time.Second)
-				require.Less(t, v.last.State.Height, height+protocol.RootHeight(challengeDuration/testRound)+2)
+				require.Less(t, v.last.State.Height, height+protocol.RootHeight(3*restart.LeaseInterval/testRound)+2)
 				require.True(t, signed.IsBefore(returnPosition), "it has voted for the block of %+v", signed)
-				require.ErrorIs(t, v.process.Err(), ErrDuplicateProcess)
+				require.ErrorIs(t, v.process.Err(), restart.ErrDuplicateProcess)
 			})
 		}
 	}
@@ -66,7 +73,7 @@ func TestReturningProcessWithoutAReplacementResumes(t *testing.T) {
 		v := c.findValidator(false)
 		c.blockPackets(func(packet hosttest.Packet) bool { return packet.From == v.id || packet.To == v.id })
 		c.world.RunFor(5 * time.Second)
-		c.blockPackets(func(packet hosttest.Packet) bool { return areWitnessesSilent && packet.Kind == KindLeaseReport })
+		c.blockPackets(func(packet hosttest.Packet) bool { return areWitnessesSilent && packet.Kind == restart.KindLeaseReport })
 		height := c.head.Height
 		c.waitUntil("it has the blocks", 5*time.Second, func() bool { return v.node.store.head.state.Height >= height })
 		c.waitUntil("it announces them", timeout, func() bool { return v.last.State.Height >= height })
@@ -79,7 +86,7 @@ func TestHaltOfTheWholeRootSuspendsNoProcess(t *testing.T) {
 	c.blockPackets(func(hosttest.Packet) bool { return true })
 	c.world.RunFor(time.Minute)
 	c.blockPackets(func(packet hosttest.Packet) bool {
-		require.NotEqual(t, KindLeaseQuery, packet.Kind)
+		require.NotEqual(t, restart.KindLeaseQuery, packet.Kind)
 		return false
 	})
 	c.runEpochs(2)
@@ -94,7 +101,7 @@ func TestProcessThatWasPausedDuringAHaltAsksItsWitnesses(t *testing.T) {
 	v.process.Pause()
 	c.world.RunFor(10 * time.Second)
 	c.blockPackets(func(packet hosttest.Packet) bool {
-		hasAsked = hasAsked || packet.From == v.id && packet.Kind == KindLeaseQuery
+		hasAsked = hasAsked || packet.From == v.id && packet.Kind == restart.KindLeaseQuery
 		return false
 	})
 	height := c.head.Height
@@ -122,7 +129,7 @@ func TestFastBlocksOfAFaultyLeaderSuspendNoMember(t *testing.T) {
 		timestamp := firstRound.Add(time.Duration(min(getView()-runEnd+1, 14))*testRound - 5*time.Millisecond)
 		fast.process.SetClockOffset(timestamp.Sub(c.world.Now()))
 		c.world.RunFor(time.Millisecond)
-		isSuspended = isSuspended || honest.node.application.own.IsReturning
+		isSuspended = isSuspended || honest.node.guard.GetLease().IsReturning
 	}
 	require.GreaterOrEqual(t, getView(), runEnd+14)
 	require.False(t, isSuspended)
@@ -146,10 +153,10 @@ func runFastLeaders(t *testing.T, seed uint64, round, clockLag time.Duration, ru
 	firstRound, firstHeight := parameters.GetNextRoundStart(c.head.Timestamp), c.head.Height
 	c.waitUntil("the fast runs end", time.Minute, func() bool {
 		for _, v := range faulty[1:] {
-			blockCount := v.node.engine.GetLoggedPosition().View + 1 - runEnd
+			blockCount := v.node.engine.GetVoteLog().GetSyncedPosition().View + 1 - runEnd
 			v.process.SetClockOffset(firstRound.Add(time.Duration(blockCount)*round - 5*time.Millisecond).Sub(c.world.Now()))
 		}
-		isSuspended = honest.node.application.own.IsReturning
+		isSuspended = honest.node.guard.GetLease().IsReturning
 		return isSuspended || getView() >= runEnd+protocol.View(runCount*protocol.RootRunLength)
 	})
 	require.True(t, isSuspended || c.head.Height >= firstHeight+protocol.RootRunLength/2, "the members nullified the fast runs")

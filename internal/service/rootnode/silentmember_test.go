@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -30,7 +31,7 @@ func TestRootResumesWithASilentMemberAndAThirdWiped(t *testing.T) {
 
 	for _, v := range wiped {
 		require.Contains(t, v.wait, "salvora validator resume")
-		require.NoError(t, WriteResumePermit(v.fs, &ResumePermit{c.head.Height, []protocol.ValidatorID{silent.id}}))
+		require.NoError(t, restart.PermitResume(v.getData(), &restart.ResumePermit{Height: c.head.Height, Excluded: []protocol.ValidatorID{silent.id}}))
 	}
 	c.waitUntilSynced(30 * time.Second)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -54,11 +55,12 @@ func TestS6RevertedQuorumWaitsForAConnectedHolder(t *testing.T) {
 					c.setHolderDelay(holder, 12*time.Second)
 				case "paused and outbound-only":
 					c.world.SetOutboundOnly([]protocol.ValidatorID{holder.id})
-					holder.node.headPoller.peerAddress = "unregistered:1"
-					c.world.RunFor(2 * time.Second) // It dials the collectors of the stalled root.
+					holder.peerAddress = "unregistered:1"
+					c.startValidators(holder)
+					c.world.RunFor(3 * time.Second) // It dials the collectors of the stalled root.
 					holder.process.Pause()
 				case "paused, with a faulty collector":
-					collectors := slices.DeleteFunc(slices.Clone(holder.node.headPoller.collectors), func(id protocol.ValidatorID) bool { return id == holder.id })
+					collectors := slices.DeleteFunc(slices.Clone(restart.ListCollectors(holder.node.store.opening.state)), func(id protocol.ValidatorID) bool { return id == holder.id })
 					c.validators[collectors[0]].omitted = []protocol.ValidatorID{holder.id}
 					fallthrough
 				default:
@@ -84,7 +86,7 @@ func TestS6RevertedQuorumWaitsForTwoThirdsOfAllValidators(t *testing.T) {
 	c.crashValidators(holders[1:]...)
 	holders[0].process.Crash()
 	c.startValidators(reverted...)
-	c.world.RunFor(3 * answerTimeout)
+	c.world.RunFor(3 * restart.AnswerTimeout)
 	c.requireHalt(reverted)
 	require.Contains(t, c.findValidator(true).wait, "over two thirds of the seated validators to confirm root height")
 	require.Contains(t, c.findValidator(true).wait, "7 have not answered")
@@ -105,7 +107,7 @@ func TestHaltedRootResumesWithTwoThirdsOfAllValidatorsOrAPermit(t *testing.T) {
 			c.startValidators(absent[0])
 		} else {
 			for _, id := range c.head.Assignment.Root.Members {
-				require.NoError(t, WriteResumePermit(c.validators[id].fs, &ResumePermit{c.head.Height, []protocol.ValidatorID{absent[0].id}}))
+				require.NoError(t, restart.PermitResume(c.validators[id].getData(), &restart.ResumePermit{Height: c.head.Height, Excluded: []protocol.ValidatorID{absent[0].id}}))
 			}
 		}
 		c.waitUntilSynced(5 * time.Second)
@@ -126,7 +128,7 @@ func TestS6ResumePermitDoesNotSkipAConnectedHolder(t *testing.T) {
 	c.world.RunFor(5 * time.Second)
 	for _, v := range reverted {
 		require.True(t, v.node.HasLostVotes())
-		require.NoError(t, WriteResumePermit(v.fs, &ResumePermit{v.last.State.Height, []protocol.ValidatorID{holder.id}}))
+		require.NoError(t, restart.PermitResume(v.getData(), &restart.ResumePermit{Height: v.last.State.Height, Excluded: []protocol.ValidatorID{holder.id}}))
 	}
 	c.requireHalt(reverted)
 	holder.process.Resume()
@@ -139,26 +141,26 @@ func TestFaultyFifthDelaysARestartByAtMostTheAnswerTimeout(t *testing.T) {
 	t.Parallel()
 	for _, claimsLaterBlock := range []bool{false, true} {
 		c, followers := startClusterWithOneEpoch(t)
-		collectors := followers[0].node.headPoller.collectors
+		collectors := restart.ListCollectors(followers[0].node.store.opening.state)
 		faulty := []*testValidator{followers[0], followers[1], c.validators[collectors[0]], c.validators[collectors[1]]}
 		absent := followers[2:4]
 		c.crashValidators(c.validators...)
 		c.startValidators(c.listOthers(absent...)...)
 		for _, v := range faulty {
 			if claimsLaterBlock {
-				v.node.voteLoss.marker.Final.View = 1 << 40
+				v.node.follower.laterSources.epoch = 1
 			} else {
 				v.process.Pause()
 			}
 		}
 		height := c.head.Height
-		c.world.RunFor(answerTimeout / 2)
+		c.world.RunFor(restart.AnswerTimeout / 2)
 		member := c.validators[collectors[2]].node
 		view := member.engine.GetNotarizedPosition().View
 		require.Equal(t, member.store.getHeadPosition().View, view)
 		block, _ := member.store.head.state.Build(view+1, view, c.head.Timestamp+1, &protocol.RootBody{})
 		c.replayNotarizedBlock(block, faulty[2], c.listOthers(followers...))
-		c.world.RunFor(answerTimeout / 2)
+		c.world.RunFor(restart.AnswerTimeout / 2)
 		require.Equal(t, view+1, member.engine.GetNotarizedPosition().View)
 		c.waitUntil("the root resumes", 5*time.Second, func() bool { return c.head.Height > height+1 })
 	}
@@ -173,7 +175,7 @@ func TestHaltedRootResumesWithoutTheRegularCollectors(t *testing.T) {
 	c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, validatorCount, parameters))
 	c.crashValidators(c.validators...)
 	for _, v := range c.validators {
-		if !slices.Contains(v.node.headPoller.collectors, v.id) {
+		if !slices.Contains(restart.ListCollectors(v.node.store.opening.state), v.id) {
 			c.startValidators(v)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -112,7 +113,7 @@ func TestS6QuickRevertWaitsForTheDialOfAJoiner(t *testing.T) {
 
 func TestS6QuickRevertWaitsForTheLateDialOfAJoiner(t *testing.T) {
 	t.Parallel()
-	requireOneChain(t, prepareRevertWithJoiner(testRound, dialTimeout-2*testRound))
+	requireOneChain(t, prepareRevertWithJoiner(testRound, restart.DialTimeout-2*testRound))
 }
 
 // startLargeCluster returns early in epoch 1. The network is so large that a member rarely asks the holder for blocks by chance.
@@ -139,7 +140,7 @@ func (c *cluster) restartWithReplay(holder, faulty *testValidator, replayBlocks 
 		switch vote := new(simplex.PollVote); {
 		case isReplaying && packet.From == faulty.id && packet.Kind == simplex.KindPoll,
 			isReplaying && packet.From == faulty.id && packet.Kind == simplex.KindPollVote && codec.Decode(packet.Payload, vote) == nil && vote.IsBlocked,
-			packet.From == holder.id && packet.Kind == KindLeaseRenewal: // Its relays are faulty too.
+			packet.From == holder.id && packet.Kind == restart.KindLeaseRenewal: // Its relays are faulty too.
 			return hosttest.BlockedLink()
 		case packet.From == holder.id || packet.To == holder.id:
 			return hosttest.Link{Delay: 300 * time.Millisecond}

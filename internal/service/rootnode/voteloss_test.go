@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -91,7 +92,7 @@ func TestS6ResumePermitAppliesOnlyToItsHeightAndValidators(t *testing.T) {
 	c.startValidators(c.listOthers(absent)...)
 	writePermits := func(height protocol.RootHeight, excluded protocol.ValidatorID) {
 		for _, v := range restored {
-			require.NoError(t, WriteResumePermit(v.fs, &ResumePermit{height, []protocol.ValidatorID{excluded}}))
+			require.NoError(t, restart.PermitResume(v.getData(), &restart.ResumePermit{Height: height, Excluded: []protocol.ValidatorID{excluded}}))
 		}
 	}
 	writePermits(height, survivor.id)

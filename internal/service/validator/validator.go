@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/probe"
 	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
@@ -30,18 +31,13 @@ type Config struct {
 	HeartbeatLoop host.Host
 
 	FS          storage.FS
-	KeyFS       storage.FS             // rootnode.Config.KeyFS
-	PermitFS    rootnode.IdentifyingFS // rootnode.Config.PermitFS
+	Machine     restart.Machine
 	Genesis     *protocol.Genesis
 	ID          protocol.ValidatorID
 	Keys        *keys.Validator
 	Addresses   Addresses
 	BLS         crypto.BLS
 	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
-	// IsFirstStartPermitted, HasUnusedKeys, LockID and DirectoryID are those of rootnode.Config.
-	IsFirstStartPermitted bool
-	HasUnusedKeys         bool
-	LockID, DirectoryID   uint64
 	// Release holds the protocol versions that the validator runs.
 	Release protocol.Release
 	// RootGenesis, if set, replaces the root state that New derives from Genesis.
@@ -58,10 +54,6 @@ type Config struct {
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnProbes is that of rootnode.Config.
 	OnProbes func(requests map[host.Kind]host.Message)
-	// IsNewNetwork is that of rootnode.Config.
-	IsNewNetwork bool
-	// IsPeerConnected is that of rootnode.Config.
-	IsPeerConnected func(protocol.ValidatorID) bool
 	// OnFinal, if set, receives each final shard state on ShardLoop.
 	OnFinal func(*ledger.Execution)
 }
@@ -106,24 +98,17 @@ func New(config Config) (*Validator, error) {
 	}
 	heartbeats := startHeartbeatService(&config, signer, func(action rootchain.Action) error { return v.Root.SubmitAction(action) })
 	v.Root, err = rootnode.New(rootnode.Config{
-		Loop:                  config.RootLoop,
-		FS:                    config.FS,
-		KeyFS:                 config.KeyFS,
-		PermitFS:              config.PermitFS,
-		Genesis:               config.RootGenesis,
-		Release:               config.Release,
-		Signer:                signer,
-		IsFirstStartPermitted: config.IsFirstStartPermitted,
-		HasUnusedKeys:         config.HasUnusedKeys,
-		LockID:                config.LockID,
-		DirectoryID:           config.DirectoryID,
-		PeerAddress:           config.Addresses.ApplyTo(protocol.ValidatorInfo{}).PeerAddress,
-		OnCommit:              config.OnCommit,
-		OnAddressHint:         config.OnAddressHint,
-		OnProbes:              config.OnProbes,
-		IsNewNetwork:          config.IsNewNetwork,
-		IsPeerConnected:       config.IsPeerConnected,
-		OnWait:                func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
+		Loop:          config.RootLoop,
+		FS:            config.FS,
+		Machine:       config.Machine,
+		Genesis:       config.RootGenesis,
+		Release:       config.Release,
+		Signer:        signer,
+		PeerAddress:   config.Addresses.ApplyTo(protocol.ValidatorInfo{}).PeerAddress,
+		OnCommit:      config.OnCommit,
+		OnAddressHint: config.OnAddressHint,
+		OnProbes:      config.OnProbes,
+		OnWait:        func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() {
 				v.Ancestry.ObserveRoot(update.State)

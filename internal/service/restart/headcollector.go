@@ -1,4 +1,4 @@
-package rootnode
+package restart
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/protocol"
 )
@@ -46,21 +47,27 @@ type headBatch struct {
 	queryTime time.Duration
 	registry  *protocol.Committee
 	// received holds the votes that no element of collectors has yet. Those for a position that this validator lacks stay there.
-	received   map[protocol.ValidatorID]*headVote
+	received   map[protocol.ValidatorID]*HeadVote
 	collectors map[simplex.Position]*voting.Collector
 	missing    []protocol.ValidatorID // The validators that have no vote in result.
-	result     headResult             // Without the path.
+	result     HeadResult             // Without the path.
+}
+
+func registerHeadCollector(tracker *headTracker) {
+	c := &headCollector{headTracker: tracker, requests: map[protocol.ValidatorID]*collectedRequest{}}
+	host.Handle(c.loop, c.handleRequest)
+	host.Handle(c.loop, c.handleVote)
 }
 
 // isPollNeeded is false while a quorum of the root confirms each start, so no peer can make the collectors of a running chain dial everybody.
-func (c *headCollector) isPollNeeded() bool { return c.isHalted() || c.engine.ProbeQuorum() }
+func (c *headCollector) isPollNeeded() bool { return c.IsHalted() || c.engine.ProbeQuorum() }
 
-func (c *headCollector) handleRequest(from protocol.ValidatorID, message *headRequest) error {
-	if !c.engine.IsStarted() {
+func (c *headCollector) handleRequest(from protocol.ValidatorID, message *HeadRequest) error {
+	if !c.isStarted {
 		return nil
 	}
-	if c.subscribePeer(from, message.Position); c.getKnownPosition().IsBefore(message.Position) {
-		c.follower.observeLagHint(from)
+	if c.chain.SubscribePeer(from, message.Position); c.getKnownPosition().IsBefore(message.Position) {
+		c.chain.ReportLag(from)
 	}
 	request := c.requests[from]
 	if request == nil || request.nonce != message.Nonce {
@@ -102,7 +109,7 @@ func (c *headCollector) runTick() {
 	for _, batch := range c.batches {
 		if c.updateResult(batch); now >= batch.queryTime {
 			batch.queryTime = now + c.getRetryInterval()
-			c.loop.Send(&headQuery{headSubject{batch.result.NonceRoot, c.engine.GetNotarizedPosition()}}, batch.missing...)
+			c.loop.Send(&HeadQuery{HeadSubject{batch.result.NonceRoot, c.engine.GetNotarizedPosition()}}, batch.missing...)
 		}
 	}
 	if c.isTicking = len(c.requests) > 0; c.isTicking {
@@ -111,7 +118,7 @@ func (c *headCollector) runTick() {
 }
 
 func (c *headCollector) openBatch(requests []*collectedRequest) {
-	batch := &headBatch{wait: newPeerWait(c.dialTime, c.loop.Elapsed(), c.getRound(), c.isFirstStart()), received: map[protocol.ValidatorID]*headVote{}}
+	batch := &headBatch{wait: newPeerWait(c.dialTime, c.loop.Elapsed(), c.getRound(), c.isFirstStart()), received: map[protocol.ValidatorID]*HeadVote{}}
 	var nonces []protocol.Hash
 	for index, request := range requests {
 		request.batch, request.leafIndex, nonces = batch, index, append(nonces, request.nonce)
@@ -121,13 +128,13 @@ func (c *headCollector) openBatch(requests []*collectedRequest) {
 	c.batches = append(c.batches, batch)
 }
 
-func (c *headCollector) handleVote(from protocol.ValidatorID, vote *headVote) error {
+func (c *headCollector) handleVote(from protocol.ValidatorID, vote *HeadVote) error {
 	for _, batch := range c.batches {
 		if _, isMissing := slices.BinarySearch(batch.missing, from); !isMissing || batch.result.NonceRoot != vote.Subject.NonceRoot {
 			continue
 		}
 		if c.engine.GetNotarizedPosition().IsBefore(vote.Subject.Position) {
-			c.follower.observeLagHint(from)
+			c.chain.ReportLag(from)
 		}
 		isNew := batch.received[from] == nil
 		if batch.received[from] = vote; isNew && len(batch.received) == len(batch.missing) {
@@ -139,7 +146,7 @@ func (c *headCollector) handleVote(from protocol.ValidatorID, vote *headVote) er
 
 // aggregateVotes treats the claim of a later block like silence, until this validator holds that block.
 func (c *headCollector) aggregateVotes(batch *headBatch) {
-	state, result := c.store.head.state, &batch.result
+	state, result := c.chain.GetHead(), &batch.result
 	if batch.registry == nil || batch.registry.Size() != len(state.Validators) {
 		batch.registry, batch.collectors = buildRegistryCommittee(state), map[simplex.Position]*voting.Collector{}
 	} else if len(batch.received) == 0 {
@@ -166,7 +173,7 @@ func (c *headCollector) aggregateVotes(batch *headBatch) {
 		if index >= maxHeadCertificates {
 			delete(batch.collectors, position)
 		} else if votes, isCertified := batch.collectors[position].Certify(1); isCertified {
-			result.Certificates = append(result.Certificates, headCertificate{position, *votes})
+			result.Certificates = append(result.Certificates, HeadCertificate{position, *votes})
 			addVoters(voters, votes.Signers)
 		}
 	}

@@ -1,4 +1,4 @@
-package rootnode
+package restart
 
 import (
 	"slices"
@@ -29,18 +29,18 @@ type headVoter struct {
 	isCollector      func(protocol.ValidatorID) bool
 
 	// queued holds the subjects that wait for a signature, by their sender.
-	queued     map[protocol.ValidatorID][]headSubject
+	queued     map[protocol.ValidatorID][]HeadSubject
 	otherCount int
 }
 
 // answerQuery signs for only one query of each collector in runningVoteRounds, unless isHalted.
-func (v *headVoter) answerQuery(from protocol.ValidatorID, subject headSubject, isHalted bool) {
+func (v *headVoter) answerQuery(from protocol.ValidatorID, subject HeadSubject, isHalted bool) {
 	queued, isOther, delay := v.queued[from], !v.isCollector(from), v.round
 	if !isHalted {
 		delay *= runningVoteRounds
 	}
 	if len(queued) >= maxVotesPerCollector || isOther && v.otherCount >= maxOtherVotes || !isHalted && (isOther || len(queued) > 0) ||
-		slices.ContainsFunc(queued, func(other headSubject) bool { return other.NonceRoot == subject.NonceRoot }) {
+		slices.ContainsFunc(queued, func(other HeadSubject) bool { return other.NonceRoot == subject.NonceRoot }) {
 		return
 	}
 	if v.queued[from] = append(queued, subject); isOther {
@@ -48,26 +48,26 @@ func (v *headVoter) answerQuery(from protocol.ValidatorID, subject headSubject, 
 	}
 	now := v.loop.Elapsed()
 	v.loop.After(getVoteTime(v.startTime, now, delay, v.isFirstStart)-now, func() {
-		if v.queued[from] = slices.DeleteFunc(v.queued[from], func(other headSubject) bool { return other == subject }); isOther {
+		if v.queued[from] = slices.DeleteFunc(v.queued[from], func(other HeadSubject) bool { return other == subject }); isOther {
 			v.otherCount--
 		}
 		position := subject.Position.Max(v.getPosition())
-		v.loop.Send(&headVote{headSubject{subject.NonceRoot, position}, v.signer.SignHeadVote(subject.NonceRoot, position.Epoch, position.View)}, from)
+		v.loop.Send(&HeadVote{HeadSubject{subject.NonceRoot, position}, v.signer.SignHeadVote(subject.NonceRoot, position.Epoch, position.View)}, from)
 	})
 }
 
 func registerHeadVoter(tracker *headTracker) {
 	voter := &headVoter{
 		loop: tracker.loop, signer: tracker.signer, round: tracker.getRound(), getPosition: tracker.getKnownPosition,
-		isCollector: tracker.isCollector, queued: map[protocol.ValidatorID][]headSubject{},
+		isCollector: tracker.isCollector, queued: map[protocol.ValidatorID][]HeadSubject{},
 	}
-	host.Handle(tracker.loop, func(from protocol.ValidatorID, query *headQuery) error {
-		if tracker.engine.IsStarted() {
+	host.Handle(tracker.loop, func(from protocol.ValidatorID, query *HeadQuery) error {
+		if tracker.isStarted {
 			voter.startTime, voter.isFirstStart = tracker.startTime, tracker.isFirstStart()
-			if tracker.subscribePeer(from, query.Position); tracker.isCollector(from) {
-				tracker.queryEnd = tracker.loop.Elapsed() + answerTimeout
+			if tracker.chain.SubscribePeer(from, query.Position); tracker.isCollector(from) {
+				tracker.queryEnd = tracker.loop.Elapsed() + AnswerTimeout
 			}
-			voter.answerQuery(from, query.headSubject, tracker.isHalted())
+			voter.answerQuery(from, query.HeadSubject, tracker.IsHalted())
 		}
 		return nil
 	})

@@ -1,4 +1,4 @@
-package rootnode
+package restart
 
 import (
 	"slices"
@@ -27,14 +27,15 @@ const (
 )
 
 const (
+	testRound        = 250 * time.Millisecond
 	promptAnswerTime = 100 * time.Millisecond
-	joinerDialTime   = dialTimeout - time.Millisecond
-	slowAnswerTime   = answerTimeout - time.Millisecond
+	joinerDialTime   = DialTimeout - time.Millisecond
+	slowAnswerTime   = AnswerTimeout - time.Millisecond
 	never            = time.Hour
 )
 
 // modelTimes are the times at which an input or a timeout changes.
-var modelTimes = []time.Duration{0, promptAnswerTime, joinerDialTime, dialTimeout, slowAnswerTime, answerTimeout, never / 2}
+var modelTimes = []time.Duration{0, promptAnswerTime, joinerDialTime, DialTimeout, slowAnswerTime, AnswerTimeout, never / 2}
 
 // modelRules holds the mutations. The zero value is the protocol.
 type modelRules struct {
@@ -166,7 +167,7 @@ func (r *modelRun) findViolation() string {
 	mustResume := holderCount == 0 && !r.hasJoiner && hasHonestCollector && r.countRoles(r.rootSize, roleReverted) >= rootQuorum &&
 		3*r.countRoles(validatorCount, roleReverted, roleWiped) > 2*validatorCount
 	isDelayed := r.areCheatersSilent && r.countRoles(validatorCount, roleCheater) > 0
-	if mustResume && (resumeTime > answerTimeout || !isDelayed && resumeTime > dialTimeout) {
+	if mustResume && (resumeTime > AnswerTimeout || !isDelayed && resumeTime > DialTimeout) {
 		return "late restart"
 	}
 	return ""

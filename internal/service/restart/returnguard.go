@@ -1,4 +1,4 @@
-package rootnode
+package restart
 
 import (
 	"slices"
@@ -6,15 +6,14 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/host"
-	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
 
-// leaseQuery is a leaseRenewal that the witness always answers with a leaseReport.
-type leaseQuery struct{ protocol.Lease }
+// LeaseQuery is a LeaseRenewal that the witness always answers with a LeaseReport.
+type LeaseQuery struct{ protocol.Lease }
 
 // Kind implements host.Message.
-func (*leaseQuery) Kind() host.Kind { return KindLeaseQuery }
+func (*LeaseQuery) Kind() host.Kind { return KindLeaseQuery }
 
 // returnGuard suspends a process that returns from a pause or a partition, until its witnesses show that no other process
 // has replaced it meanwhile.
@@ -24,9 +23,6 @@ func (*leaseQuery) Kind() host.Kind { return KindLeaseQuery }
 // whole root suspends nobody. But the root may have halted for lack of this process, so a pause of its own loop counts too.
 type returnGuard struct {
 	*duplicateDetector
-	engine   *rootengine.Engine
-	onUpdate func(*rootchain.Update)
-	onCommit func(*rootchain.Update) // May be nil.
 
 	latest     *rootchain.State
 	latestTime time.Duration
@@ -42,10 +38,20 @@ type returnGuard struct {
 	deadline         time.Duration // For pendingWitnesses.
 }
 
+func newReturnGuard(config *Config, hasLostVotes bool, onRenewal func(protocol.ValidatorID)) *returnGuard {
+	g := &returnGuard{duplicateDetector: newDuplicateDetector(config, hasLostVotes, onRenewal)}
+	host.Handle(g.loop, g.handleReport)
+	return g
+}
+
+func (g *returnGuard) runTick() {
+	g.checkPause()
+	g.renewLease()
+	g.resumeIfAlone()
+}
+
 func (g *returnGuard) announceUpdate(update *rootchain.Update) {
-	if g.onCommit != nil {
-		g.onCommit(update)
-	}
+	g.own.HasCaughtUp = update.SyncedHeight != 0
 	now, state := g.loop.Elapsed(), update.State
 	if update.SyncedHeight != 0 && state.Height > update.SyncedHeight {
 		chainTime := min(time.Duration(state.Height-g.latest.Height)*state.Parameters.RootInterval, state.Timestamp.Sub(g.latest.Timestamp))
@@ -58,11 +64,11 @@ func (g *returnGuard) announceUpdate(update *rootchain.Update) {
 	if g.checkPause(); g.own.IsReturning {
 		g.held = append(g.held, update)
 	} else {
-		g.onUpdate(update)
+		g.config.OnUpdate(update)
 	}
 }
 
-// checkPause must run at least once in each leaseInterval. It extends no suspension, so a starved process makes progress.
+// checkPause must run at least once in each LeaseInterval. It extends no suspension, so a starved process makes progress.
 func (g *returnGuard) checkPause() {
 	now := g.loop.Elapsed()
 	if g.own.HasCaughtUp && !g.own.IsReturning && g.tickTime > 0 && now-g.tickTime >= challengeDuration {
@@ -77,17 +83,16 @@ func (g *returnGuard) suspendProcess() {
 		clear(g.otherTimes)
 		clear(g.renewalTimes)
 		g.replayLimit = g.own.StartTime
-		g.engine.SetSuspended(true)
 	}
-	g.lead, g.deadline, g.pendingWitnesses = 0, g.loop.Elapsed()+leaseDuration, slices.Clone(g.listWitnesses(g.latest))
+	g.lead, g.deadline, g.pendingWitnesses = 0, g.loop.Elapsed()+leaseDuration, slices.Clone(g.listWitnesses())
 	if g.signLease() {
 		g.queryTimestamp = g.own.Timestamp
-		g.loop.Send(&leaseQuery{g.own}, g.listWitnesses(g.latest)...)
+		g.loop.Send(&LeaseQuery{g.own}, g.listWitnesses()...)
 		g.loop.After(leaseDuration, g.resumeIfAlone)
 	}
 }
 
-func (g *returnGuard) handleReport(from protocol.ValidatorID, report *leaseReport) error {
+func (g *returnGuard) handleReport(from protocol.ValidatorID, report *LeaseReport) error {
 	if err := g.duplicateDetector.handleReport(from, report); err != nil {
 		return err
 	}
@@ -99,13 +104,13 @@ func (g *returnGuard) handleReport(from protocol.ValidatorID, report *leaseRepor
 }
 
 func (g *returnGuard) resumeIfAlone() {
-	if !g.own.IsReturning || len(g.pendingWitnesses) > 0 && g.loop.Elapsed() < g.deadline || g.HasDuplicate() {
+	if !g.own.IsReturning || len(g.pendingWitnesses) > 0 && g.loop.Elapsed() < g.deadline || g.hasDuplicate() {
 		return
 	}
 	g.own.IsReturning = false
-	g.engine.SetSuspended(false)
+	g.config.Engine.ObservePermission()
 	for _, update := range g.held {
-		g.onUpdate(update)
+		g.config.OnUpdate(update)
 	}
 	g.held = nil
 }

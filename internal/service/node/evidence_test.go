@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
 )
 
 func TestS6ReplacedMarkerIsEmptiedOnlyInHardLinks(t *testing.T) {
@@ -33,4 +35,18 @@ func TestS6ReplacedMarkerIsEmptiedOnlyInHardLinks(t *testing.T) {
 	actual, err = storage.ReadFile(directory, "marker")
 	require.NoError(t, err)
 	require.Equal(t, "third", string(actual))
+}
+
+func TestS6RewrittenFileHasAnotherID(t *testing.T) {
+	t.Parallel()
+	directory := newIdentifyingDirectory(filepath.Join(t.TempDir(), "data"))
+	require.NoError(t, MarkKeysUnused(directory.path, protocol.Address{1}))
+	originalID := directory.GetFileID("unused-keys")
+	require.NotZero(t, originalID)
+	require.NoError(t, directory.Rename("unused-keys", "moved"))
+	require.Equal(t, originalID, directory.GetFileID("moved"))
+	// Files that are created within one tick of the kernel's clock have equal IDs.
+	require.Eventually(t, func() bool {
+		return MarkKeysUnused(directory.path, protocol.Address{1}) == nil && directory.GetFileID("unused-keys") != originalID
+	}, time.Minute, time.Millisecond)
 }

@@ -1,4 +1,4 @@
-package rootnode
+package restart
 
 import (
 	"slices"
@@ -11,24 +11,24 @@ import (
 const (
 	// headCollectorCount makes it improbable that no collector is both honest and online.
 	headCollectorCount = 17
-	// dialTimeout is the time for a connection to open in either direction, and to deliver a proof. The transport repeats a
+	// DialTimeout is the time for a connection to open in either direction, and to deliver a proof. The transport repeats a
 	// failed dial within 1 s.
-	dialTimeout = 2 * time.Second
-	// answerTimeout is the time for a connected validator to answer. It bounds the delay that a faulty one causes.
-	answerTimeout = 30 * time.Second
+	DialTimeout = 2 * time.Second
+	// AnswerTimeout is the time for a connected validator to answer. It bounds the delay that a faulty one causes.
+	AnswerTimeout = 30 * time.Second
 	// firstStartRounds replaces both timeouts at the genesis of a Config.IsNewNetwork.
 	firstStartRounds = 2
 )
 
 // getVoteTime returns when a validator that started at startTime answers a query that arrives now.
 //
-// A reverted registry lacks the validators that joined later, so they get dialTimeout to dial this process. And a process
+// A reverted registry lacks the validators that joined later, so they get DialTimeout to dial this process. And a process
 // that resumes from a pause may read the query before its queued blocks, so it always waits for a round.
 func getVoteTime(startTime, now, round time.Duration, isFirstStart bool) time.Duration {
 	if isFirstStart {
 		return now + round
 	}
-	return max(now+round, startTime+dialTimeout)
+	return max(now+round, startTime+DialTimeout)
 }
 
 // peerWait is the rule by which a requester waits for the collectors, and a collector for the validators.
@@ -39,7 +39,7 @@ func newPeerWait(dialTime, askTime, round time.Duration, isFirstStart bool) peer
 	if isFirstStart {
 		return peerWait{askTime + firstStartRounds*round, askTime + firstStartRounds*round}
 	}
-	return peerWait{dialTime + dialTimeout, askTime + answerTimeout}
+	return peerWait{dialTime + DialTimeout, askTime + AnswerTimeout}
 }
 
 // isOver takes the peers that have not answered.
@@ -83,9 +83,9 @@ func buildRegistryCommittee(state *rootchain.State) *protocol.Committee {
 	return committee
 }
 
-// listHeadCollectors returns the first distinct root members with a peer address, in the order of the leaders. opening
+// ListCollectors returns the first distinct root members with a peer address, in the order of the leaders. opening
 // is the state that opened the epoch, so validators at different heights agree.
-func listHeadCollectors(opening *rootchain.State) (collectors []protocol.ValidatorID) {
+func ListCollectors(opening *rootchain.State) (collectors []protocol.ValidatorID) {
 	for _, id := range slices.Concat(opening.Assignment.RootLeaders, opening.Assignment.Root.Members) {
 		if len(collectors) < headCollectorCount && opening.Validators[id].PeerAddress != "" && !slices.Contains(collectors, id) {
 			collectors = append(collectors, id)
@@ -98,5 +98,5 @@ func listHeadCollectors(opening *rootchain.State) (collectors []protocol.Validat
 // offline. Nobody waits for it, so a wrong clock delays nothing.
 func getSpareCollector(opening *rootchain.State, now protocol.Timestamp) protocol.ValidatorID {
 	members := opening.Assignment.Root.Members
-	return members[uint64(now)/uint64(2*answerTimeout.Milliseconds())%uint64(len(members))]
+	return members[uint64(now)/uint64(2*AnswerTimeout.Milliseconds())%uint64(len(members))]
 }

@@ -1,4 +1,4 @@
-package rootnode
+package restart
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -27,12 +26,13 @@ const (
 )
 
 const (
-	leaseInterval = time.Second
-	leaseDuration = 2 * leaseInterval
+	// LeaseInterval is the time between two renewals.
+	LeaseInterval = time.Second
+	leaseDuration = 2 * LeaseInterval
 	// challengeDuration is the time for another process to receive this one's lease, and to sign its ID.
-	challengeDuration = 3 * leaseInterval
+	challengeDuration = 3 * LeaseInterval
 	// witnessDuration is how long a witness remembers a lease. It outlasts the renewals of an overloaded process.
-	witnessDuration = 15 * leaseInterval
+	witnessDuration = 15 * LeaseInterval
 	// maxLeaseWait bounds the effect of replayed leases that were signed while the clock was ahead.
 	maxLeaseWait = time.Minute
 	witnessCount = 4
@@ -40,19 +40,20 @@ const (
 	storedLeaseCount = 2
 )
 
-type leaseRenewal struct{ protocol.Lease }
+// LeaseRenewal shows a witness that a process runs.
+type LeaseRenewal struct{ protocol.Lease }
 
 // Kind implements host.Message.
-func (*leaseRenewal) Kind() host.Kind { return KindLeaseRenewal }
+func (*LeaseRenewal) Kind() host.Kind { return KindLeaseRenewal }
 
-// leaseReport returns the leases of several processes to their validator.
-type leaseReport struct{ Leases []protocol.Lease }
+// LeaseReport returns the leases of several processes to their validator.
+type LeaseReport struct{ Leases []protocol.Lease }
 
 // Kind implements host.Message.
-func (*leaseReport) Kind() host.Kind { return KindLeaseReport }
+func (*LeaseReport) Kind() host.Kind { return KindLeaseReport }
 
 // Code implements codec.Value.
-func (r *leaseReport) Code(c *codec.Codec) { codec.List(c, &r.Leases, storedLeaseCount) }
+func (r *LeaseReport) Code(c *codec.Codec) { codec.List(c, &r.Leases, storedLeaseCount) }
 
 // duplicateDetector finds another process with this validator's keys, on any machine.
 //
@@ -64,12 +65,14 @@ func (r *leaseReport) Code(c *codec.Codec) { codec.List(c, &r.Leases, storedLeas
 type duplicateDetector struct {
 	loop   host.Host
 	signer *voting.Signer
-	store  *store
+	config *Config
 	// onRenewal receives each validator that renews a lease at this one.
 	onRenewal func(protocol.ValidatorID)
 
 	own protocol.Lease
-	log leaseLog
+	// log holds the timestamp of the last lease, and caughtUpTime: that of the last one of a process that had caught up.
+	log          recordLog
+	caughtUpTime protocol.Timestamp
 	// predecessorTime bounds the timestamps of the leases that earlier processes have signed under this lock. A later
 	// one with the same LockID comes from a clone of this machine.
 	predecessorTime protocol.Timestamp
@@ -97,38 +100,42 @@ type witnessedLease struct {
 	expiryTime time.Duration
 }
 
-func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
-	loop, record := config.Loop, readLeaseRecord(store.fs)
-	d := &duplicateDetector{
-		loop: loop, signer: config.Signer, store: store, witnessed: map[protocol.ValidatorID][]witnessedLease{},
-		renewalTimes:    map[uint64]protocol.Timestamp{},
-		otherTimes:      map[uint64]protocol.Timestamp{},
-		own:             protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
-		log:             leaseLog{leaseRecord: record, fs: store.fs},
-		replayLimit:     min(record.caughtUpTime, store.head.state.Timestamp.Add(leaseDuration)),
-		predecessorTime: cmp.Or(record.leaseTime, loop.Now()),
+func newDuplicateDetector(config *Config, hasLostVotes bool, onRenewal func(protocol.ValidatorID)) *duplicateDetector {
+	loop, log := config.Loop, recordLog{fs: config.Data, name: leaseFile}
+	leaseTime, caughtUpTime := log.readLast()
+	if leaseTime == 0 || hasLostVotes { // The log is as old as the other data.
+		leaseTime = uint64(loop.Now())
 	}
-	host.Handle(loop, func(from protocol.ValidatorID, renewal *leaseRenewal) error {
+	d := &duplicateDetector{
+		loop: loop, signer: config.Signer, config: config, onRenewal: onRenewal, log: log, caughtUpTime: protocol.Timestamp(caughtUpTime),
+		witnessed: map[protocol.ValidatorID][]witnessedLease{}, renewalTimes: map[uint64]protocol.Timestamp{}, otherTimes: map[uint64]protocol.Timestamp{},
+		own:             protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
+		replayLimit:     min(protocol.Timestamp(caughtUpTime), config.Chain.GetHead().Timestamp.Add(leaseDuration)),
+		predecessorTime: protocol.Timestamp(leaseTime),
+	}
+	host.Handle(loop, func(from protocol.ValidatorID, renewal *LeaseRenewal) error {
 		return d.handleRenewal(from, renewal, false)
 	})
-	host.Handle(loop, func(from protocol.ValidatorID, query *leaseQuery) error {
-		return d.handleRenewal(from, (*leaseRenewal)(query), true)
+	host.Handle(loop, func(from protocol.ValidatorID, query *LeaseQuery) error {
+		return d.handleRenewal(from, (*LeaseRenewal)(query), true)
 	})
 	return d
 }
 
 // signLease returns false after Host.Fail.
 func (d *duplicateDetector) signLease() bool {
-	d.own.Timestamp = d.loop.Now()
-	if !checkDisk(d.loop, d.log.appendLease(&d.own)) {
+	if d.own.Timestamp = d.loop.Now(); d.own.HasCaughtUp && !d.own.IsReturning {
+		d.caughtUpTime = d.own.Timestamp
+	}
+	if !d.config.checkDisk(d.log.appendRecord(uint64(d.own.Timestamp), uint64(d.caughtUpTime))) {
 		return false
 	}
 	d.signer.SignLease(&d.own)
 	return true
 }
 
-func (d *duplicateDetector) listWitnesses(state *rootchain.State) []protocol.ValidatorID {
-	relays := listConnectedRelays(state.Assignment, d.signer.ID())
+func (d *duplicateDetector) listWitnesses() []protocol.ValidatorID {
+	relays := d.config.Chain.ListRelays()
 	return relays[:min(len(relays), witnessCount)]
 }
 
@@ -136,9 +143,14 @@ func (d *duplicateDetector) renewLease() {
 	if !d.signLease() {
 		return
 	}
-	d.loop.Send(&leaseRenewal{d.own}, d.listWitnesses(d.store.head.state)...)
-	if d.isAwaitingReporter() { // It may have forgotten the other lease, or be no witness in this epoch.
-		d.loop.Send(&leaseQuery{d.own}, d.reporter)
+	d.loop.Send(&LeaseRenewal{d.own}, d.listWitnesses()...)
+	d.queryReporter()
+}
+
+// queryReporter gets an answer even if the reporter has forgotten the other lease, or is no witness in this epoch.
+func (d *duplicateDetector) queryReporter() {
+	if d.isAwaitingReporter() {
+		d.loop.Send(&LeaseQuery{d.own}, d.reporter)
 	}
 }
 
@@ -146,29 +158,29 @@ func (d *duplicateDetector) isAwaitingReporter() bool {
 	return d.renewalEnd > 0 && d.loop.Elapsed() < d.suspicionEnd
 }
 
-func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *leaseRenewal, mustReport bool) error {
+func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *LeaseRenewal, mustReport bool) error {
 	d.onRenewal(from)
 	now := d.loop.Elapsed()
 	others := slices.DeleteFunc(d.witnessed[from], func(old witnessedLease) bool { return old.ProcessID == renewal.ProcessID || now > old.expiryTime })
 	// Either process may hold the connection that carries the report.
 	if len(others) > 0 {
-		d.loop.Send(&leaseReport{[]protocol.Lease{others[len(others)-1].Lease, renewal.Lease}}, from)
+		d.loop.Send(&LeaseReport{[]protocol.Lease{others[len(others)-1].Lease, renewal.Lease}}, from)
 	} else if mustReport {
-		d.loop.Send(&leaseReport{[]protocol.Lease{renewal.Lease}}, from)
+		d.loop.Send(&LeaseReport{[]protocol.Lease{renewal.Lease}}, from)
 	}
 	d.witnessed[from] = bounded.Append(others, witnessedLease{renewal.Lease, now + witnessDuration}, storedLeaseCount)
 	return nil
 }
 
-func (d *duplicateDetector) handleReport(from protocol.ValidatorID, report *leaseReport) error {
+func (d *duplicateDetector) handleReport(from protocol.ValidatorID, report *LeaseReport) error {
 	isReporter := from == d.reporter && d.isAwaitingReporter()
-	isWitness := isReporter || slices.Contains(d.listWitnesses(d.store.head.state), from)
+	isWitness := isReporter || slices.Contains(d.listWitnesses(), from)
 	hasOtherLease := false
 	for _, other := range report.Leases {
 		if other.ProcessID == d.own.ProcessID || other.LockID == d.own.LockID && other.Timestamp <= d.predecessorTime {
 			continue
 		}
-		if !crypto.VerifySignature(d.signer.GetIdentity(), d.store.head.state.Network.LeaseMessage(&other), other.Signature) {
+		if !crypto.VerifySignature(d.signer.GetIdentity(), d.config.Chain.GetHead().Network.LeaseMessage(&other), other.Signature) {
 			return fmt.Errorf("lease of process %x: %w", other.ProcessID, protocol.ErrInvalidSignature)
 		}
 		isOlder := cmp.Or(cmp.Compare(other.StartTime, d.own.StartTime), cmp.Compare(other.ProcessID, d.own.ProcessID)) < 0
@@ -210,11 +222,11 @@ func (d *duplicateDetector) recordLease(other *protocol.Lease, from protocol.Val
 	}
 	if isFromWitness && other.Timestamp > max(d.replayLimit, d.renewalTimes[other.ProcessID]) {
 		d.renewalTimes[other.ProcessID], d.renewalEnd, d.reporter = other.Timestamp, d.loop.Elapsed()+challengeDuration, from
+		d.loop.After(challengeDuration, d.queryReporter)
 	}
 }
 
-// HasDuplicate implements rootengine.Application.
-func (d *duplicateDetector) HasDuplicate() bool {
+func (d *duplicateDetector) hasDuplicate() bool {
 	waitTime := d.loop.Elapsed() - d.detectionTime
 	return len(d.otherTimes) > 0 && waitTime < challengeDuration || d.loop.Elapsed() < d.suspicionEnd && waitTime < maxLeaseWait
 }

@@ -1,0 +1,170 @@
+package restart
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxListedValidators bounds the IDs in a description.
+const maxListedValidators = 16
+
+// headPoller confirms that a restarted member holds every final block, when no quorum of confirmed members can (S6).
+//
+// A reverted disk looks like a power loss, so only another validator can show that the chain has gone further:
+//
+//	requester -HeadRequest-> collectors -HeadQuery-> every validator -HeadVote-> collectors -HeadResult-> requester
+//
+// Each validator signs its position, and its vote counts once the requester has reached that position. So the poll ends whether
+// the chain runs, is halted or is replayed. The proof of a later block travels the same way. The head is confirmed once:
+//
+//  1. The votes on a fresh nonce satisfy hasHeadQuorum. They are signed, so this rule trusts no collector and no clock.
+//  2. The peerWait for the collectors is over. An honest one completes its result only after its own peerWait for the validators,
+//     so a faulty collector cannot omit a holder that an honest one can connect to.
+//  3. No later block is known.
+//
+// journal/head-poll.md has the proofs, and headmodel_test.go the model.
+type headPoller struct {
+	*headTracker
+	evidence *evidence
+	poll     *headPoll // nil while none is open.
+}
+
+// headPoll lasts until the validator is confirmed.
+type headPoll struct {
+	nonce       protocol.Hash
+	epoch       protocol.Epoch // Of the keys of voters.
+	requestTime time.Duration
+	// startTime is when the poll opened, and quorumTime when it first had two thirds of the seats. The collectors may have
+	// been absent until then.
+	startTime, quorumTime time.Duration
+	hadQuorum             bool
+	// pending holds the collectors whose result is not complete. A later epoch does not replace them, so no replay restarts the wait.
+	pending []protocol.ValidatorID
+	// voters holds the validators whose vote a result has proved, and ahead those that claim a later block according to some collector.
+	voters, ahead map[protocol.ValidatorID]bool
+}
+
+// advancePoll opens the poll, repeats its request, and returns its outcome, or "".
+func (p *headPoller) advancePoll() event {
+	now, epoch := p.loop.Elapsed(), p.chain.GetHead().Epoch
+	if p.poll == nil {
+		p.poll = &headPoll{nonce: host.DrawNonce(p.loop), startTime: now, quorumTime: now, pending: slices.Clone(p.collectors), ahead: map[protocol.ValidatorID]bool{}}
+	}
+	poll := p.poll
+	if poll.voters == nil || poll.epoch != epoch { // An ID may have passed to a joiner.
+		poll.epoch, poll.voters = epoch, map[protocol.ValidatorID]bool{}
+	}
+	if now >= poll.requestTime {
+		poll.requestTime = now + p.getRetryInterval()
+		collectors := slices.Compact(slices.Sorted(slices.Values(slices.Concat(poll.pending, p.listAllCollectors()))))
+		p.loop.Send(&HeadRequest{poll.nonce, p.engine.GetNotarizedPosition()}, collectors...)
+	}
+	hasSeats := p.hasQuorum(false)
+	if poll.hadQuorum = poll.hadQuorum || hasSeats; !poll.hadQuorum && !p.isFirstStart() {
+		poll.quorumTime = now
+	}
+	switch {
+	case !hasSeats || p.LacksBlocks() || !p.isWaitOver():
+		return ""
+	case p.hasQuorum(true) && !p.evidence.lacksChain() && !p.evidence.needsPermit():
+		return eventAllConfirmed
+	}
+	return eventSeatsConfirmed
+}
+
+func (p *headPoller) importResult(from protocol.ValidatorID, result *HeadResult) error {
+	poll := p.poll
+	if poll == nil || result.Path.Verify(poll.nonce, result.NonceRoot) != nil {
+		return nil
+	}
+	for _, certificate := range result.Certificates {
+		if err := p.importVotes(from, result.NonceRoot, &certificate); err != nil {
+			return err
+		}
+	}
+	for _, id := range result.Ahead {
+		if int(id) < len(p.chain.GetHead().Validators) {
+			poll.ahead[id] = true
+		}
+	}
+	if result.Completion != nil && !p.engine.GetNotarizedPosition().IsBefore(*result.Completion) {
+		poll.pending = slices.DeleteFunc(poll.pending, func(id protocol.ValidatorID) bool { return id == from })
+	}
+	return nil
+}
+
+// importVotes verifies only a certificate that adds a voter.
+func (p *headPoller) importVotes(from protocol.ValidatorID, nonceRoot protocol.Hash, certificate *HeadCertificate) error {
+	state, position, signers := p.chain.GetHead(), certificate.Position, certificate.Votes.Signers
+	var keys []crypto.BLSPublicKey
+	hasNewVoter := false
+	for id := range state.Validators {
+		if signers.Has(id) {
+			keys, hasNewVoter = append(keys, state.Validators[id].VotingKey), hasNewVoter || !p.poll.voters[protocol.ValidatorID(id)]
+		}
+	}
+	if p.engine.GetNotarizedPosition().IsBefore(position) || len(keys) < signers.Count() {
+		p.chain.ReportLag(from)
+	} else if hasNewVoter {
+		if err := p.signer.BLS().Verify(keys, state.Network.HeadVoteMessage(nonceRoot, position.Epoch, position.View), certificate.Votes.Signature); err != nil {
+			return fmt.Errorf("head poll of view %d of epoch %d: %w", position.View, position.Epoch, err)
+		}
+		addVoters(p.poll.voters, signers)
+	}
+	return nil
+}
+
+// listMissing omits the validators that the operator has excluded. The collectors still wait for those.
+func (p *headPoller) listMissing() []protocol.ValidatorID {
+	missing := listMissingVoters(p.chain.GetHead(), p.poll.voters)
+	if permit := p.evidence.getPermit(); permit != nil {
+		return slices.DeleteFunc(missing, func(id protocol.ValidatorID) bool { return slices.Contains(permit.Excluded, id) })
+	}
+	return missing
+}
+
+func (p *headPoller) hasQuorum(hasLostVotes bool) bool {
+	isSeated := map[protocol.ValidatorID]bool{}
+	for _, committee := range p.chain.GetHead().Assignment.Shards {
+		for _, id := range committee.Members {
+			isSeated[id] = true
+		}
+	}
+	return hasHeadQuorum(p.listMissing(), len(isSeated), func(id protocol.ValidatorID) bool { return isSeated[id] }, hasLostVotes)
+}
+
+// isWaitOver needs no collector once every validator has voted, because none can have omitted anybody.
+func (p *headPoller) isWaitOver() bool {
+	wait := newPeerWait(p.poll.startTime, p.poll.quorumTime, p.getRound(), p.isFirstStart())
+	return wait.isOver(p.loop.Elapsed(), p.poll.pending, p.isConnected) || len(listMissingVoters(p.chain.GetHead(), p.poll.voters)) == 0
+}
+
+func (p *headPoller) describeWait(hasLostVotes bool) string {
+	height := p.chain.GetHead().Height
+	if !p.isWaitOver() && (p.poll.hadQuorum || p.loop.Elapsed() < p.poll.startTime+DialTimeout) {
+		return fmt.Sprintf("validators %v to ask every validator for a block above root height %d, for at most %s", p.poll.pending, height, AnswerTimeout)
+	}
+	var silent, ahead []protocol.ValidatorID
+	for _, id := range p.listMissing() {
+		if p.poll.ahead[id] {
+			ahead = append(ahead, id)
+		} else {
+			silent = append(silent, id)
+		}
+	}
+	requirement := fmt.Sprintf("over two thirds of the seated validators to confirm root height %d", height)
+	if hasLostVotes {
+		requirement = fmt.Sprintf("every validator to confirm root height %d, because this one has lost its votes", height)
+	}
+	return fmt.Sprintf(`%s: %d have not answered %v, and %d claim a later block %v; start them, or run "salvora validator resume" if their data is lost`,
+		requirement, len(silent), truncateList(silent), len(ahead), truncateList(ahead))
+}
+
+func truncateList(ids []protocol.ValidatorID) []protocol.ValidatorID {
+	return ids[:min(len(ids), maxListedValidators)]
+}
