@@ -184,7 +184,7 @@ func (c *Chain) importState(state *ledger.State) {
 
 func (c *Chain) continueDownload() {
 	current := c.download
-	if current != nil && !current.isStarted() {
+	if current != nil && !current.isStarted() || c.store.partial.isAheadOf(c.service.root) {
 		return
 	}
 	if current != nil && current.importer.IsComplete() {
@@ -196,7 +196,11 @@ func (c *Chain) continueDownload() {
 		c.discardDownload()
 		return
 	}
-	switch checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), c.service.root, c.store.shard, current, c.getNextHeight()); {
+	checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), c.service.root, c.store.shard, current, c.getNextHeight())
+	if resumable := c.store.partial.findResumable(c.getRecord()); resumable != nil && resumable.Height >= c.getNextHeight() {
+		checkpoint = resumable // Its sources still hold their leases.
+	}
+	switch {
 	case current != nil && current.header.Height == checkpoint.Height:
 		current.requestChunks()
 	case checkpoint.Height == 0 && !c.hasTriedGenesis:

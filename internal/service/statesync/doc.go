@@ -88,8 +88,8 @@
 // chunk.
 //
 // Each verified chunk is appended to download.partial, and the complete file becomes the snapshot. After a restart,
-// the stored chunks are verified again and only the missing ones are requested, unless there is a newer checkpoint
-// by then.
+// the stored chunks are verified again and only the missing ones are requested, if the root chain still records
+// that checkpoint.
 //
 // Sources. A shard sends its first six chunk requests, or twelve block requests, to different peers. A download adds
 // six more for every 256 chunks of the snapshot, up to 36, but only to peers that answer within 400 ms. Peers that

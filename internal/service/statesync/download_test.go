@@ -32,7 +32,8 @@ func TestDownloadResumesAfterRestart(t *testing.T) {
 		{"intact", func(*testNetwork, *testValidator) {}, storedCount, storedCount + 1},
 		{"damaged chunk", func(_ *testNetwork, v *testValidator) { v.fs.FlipBit(v.listFiles(partialFileName)[0], 8*300_000) }, 1, storedCount - 1},
 		{"damaged header", func(_ *testNetwork, v *testValidator) { v.fs.FlipBit(v.listFiles(partialFileName)[0], 1) }, 0, 0},
-		{"newer checkpoint", func(n *testNetwork, _ *testValidator) { n.runEpochs(1, 1, n.validators[0]) }, 0, 0},
+		{"newer checkpoint", func(n *testNetwork, _ *testValidator) { n.runEpochs(1, 1, n.validators[0]) }, storedCount, storedCount + 1},
+		{"forgotten checkpoint", func(n *testNetwork, _ *testValidator) { n.runEpochs(3, 1, n.validators[0]) }, 0, 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			n, _, joiner := startPartialDownload(t, 1)
@@ -57,6 +58,21 @@ func TestDownloadResumesAfterRestart(t *testing.T) {
 			require.Empty(t, joiner.listFiles(partialFileName))
 		})
 	}
+}
+
+// After a power loss, the validator sees earlier root states, in which it has no seat or an older checkpoint is the newest.
+func TestDownloadSurvivesARestartOnAnOlderRootState(t *testing.T) {
+	n, _, joiner := startPartialDownload(t, 1)
+	require.True(t, n.world.RunUntil(func() bool { return joiner.chain.download.firstMissing > 5 && !joiner.chain.store.isWriting() }, time.Second))
+	joiner.node.Crash()
+	joiner.startService(n.rootsByHead[1])
+	n.world.RunFor(time.Second)
+	joiner.openChain()
+	n.world.RunFor(time.Second)
+	joiner.service.ObserveRoot(n.root)
+	require.True(t, n.world.RunUntil(func() bool { return joiner.chain.download != nil && joiner.chain.download.isStarted() }, time.Second))
+	require.True(t, joiner.chain.download.importer.Has(5))
+	n.requireSynced(time.Second, joiner)
 }
 
 func TestUnboundedGrowthFromAbandonedDownload(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"path"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -24,6 +25,8 @@ type partialFile struct {
 	file   *storage.ChunkFile // used only by operations
 	queue  []fileOperation
 	exists bool // once the queue is empty
+	// recovered is the unverified header of the file that an earlier process has left, until a download starts.
+	recovered *protocol.ShardHeader
 	isBusy bool
 }
 
@@ -34,11 +37,41 @@ type fileOperation struct {
 
 func (p *partialFile) getName() string { return path.Join(p.store.directory, partialFileName) }
 
+// recoverHeader reads the manifest of the file that an earlier process has left. A damaged file has none.
+func (p *partialFile) recoverHeader() (err error) {
+	p.exists = true
+	if p.file, err = storage.ResumeChunkFile(p.store.fs, p.getName()); err == nil {
+		var header *protocol.ShardHeader
+		if header, err = readManifest(p.file); err == nil {
+			p.recovered = header
+		}
+	}
+	if isDamage(err) {
+		err = nil
+	}
+	return errors.Join(err, p.closeFile())
+}
+
+// findResumable returns the checkpoint of record that the recovered file holds part of, or nil.
+func (p *partialFile) findResumable(record *rootchain.ShardRecord) *protocol.ShardHeader {
+	for _, checkpoint := range record.Checkpoints {
+		if p.recovered != nil && p.recovered.Height == checkpoint.Height && p.recovered.Hash() == checkpoint.Hash() {
+			return checkpoint
+		}
+	}
+	return nil
+}
+
+// isAheadOf reports whether the recovered file is of a later block than root, which a power loss has set back.
+func (p *partialFile) isAheadOf(root *rootchain.State) bool {
+	return p.recovered != nil && p.recovered.Height > root.GetHead(p.store.shard).Height && p.recovered.Epoch >= root.Epoch
+}
+
 // openCheckpoint passes finish an importer with the chunks of checkpoint that an earlier download has left, or that
 // a quarantined snapshot holds. It discards any other contents.
 func (p *partialFile) openCheckpoint(config *ledger.Config, checkpoint *protocol.ShardHeader, finish func(*ledger.Importer)) {
 	var importer *ledger.Importer
-	p.exists = true
+	p.exists, p.recovered = true, nil
 	p.queueOperation(func() (err error) {
 		if importer, err = p.openFile(config, checkpoint); err != nil {
 			return err
@@ -99,7 +132,7 @@ func (p *partialFile) commitSnapshot(checkpoint *protocol.ShardHeader) {
 
 func (p *partialFile) removeFile() {
 	if p.exists {
-		p.exists = false
+		p.exists, p.recovered = false, nil
 		p.queueOperation(func() error { return errors.Join(p.closeFile(), p.store.fs.Remove(p.getName())) }, nil)
 	}
 }

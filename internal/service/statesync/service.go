@@ -145,7 +145,7 @@ func (s *Service) maintainClosedShard(closed *replica, record *rootchain.ShardRe
 	case !closed.isRebuilding && needsRebuild:
 		s.Open(stored.shard, func(*ledger.Execution) {})
 		closed.isRebuilding = true
-	case !isSuperseded || stored.isWriting() || s.root.IsAssigned(s.self, stored.shard):
+	case !isSuperseded || stored.isWriting() || stored.partial.isAheadOf(s.root) || s.root.IsAssigned(s.self, stored.shard):
 		closed.deletionTime = drawDeletionTime(s.loop, s.root)
 	case s.loop.Elapsed() < closed.deletionTime:
 	case len(stored.blocks.findRetainedHeights(record.Head.Height+1)) > 0:

@@ -62,7 +62,12 @@ func openStore(loop host.Host, filesystem storage.FS, network protocol.NetworkID
 	if err != nil {
 		return nil, err
 	}
-	s.writer.store, s.partial = s, partialFile{store: s, exists: slices.Contains(names, partialFileName)}
+	s.writer.store, s.partial = s, partialFile{store: s}
+	if slices.Contains(names, partialFileName) {
+		if err := s.partial.recoverHeader(); err != nil {
+			return nil, err
+		}
+	}
 	heights, err := storage.ListNumberedFiles(filesystem, s.directory, snapshotSuffix)
 	if err != nil {
 		return nil, err
@@ -267,7 +272,7 @@ func (s *store) removeSnapshots() {
 // files, so a crash here is harmless.
 func (s *store) removeAll() {
 	s.removeSnapshots()
-	s.partial.exists, s.salvaged = false, nil
+	s.partial.exists, s.partial.recovered, s.salvaged = false, nil, nil
 	if s.checkWrite(s.blocks.removeAll()) && len(s.quarantined) == 0 { // The epoch of a damaged snapshot is unknown.
 		s.checkWrite(s.fs.Remove(s.directory))
 	}
