@@ -76,7 +76,7 @@ func advanceEpoch(s *State) (isComplete bool) {
 	isPastDeadline := elapsed >= duration+duration/2 && s.getElapsed(s.epochDue) >= duration/2
 	for shard, record := range s.Shards {
 		next := s.NextAssignment.Shards[shard]
-		if record.Term.Epoch != s.Epoch || !isPastDeadline && !isCommitteeReady(s, next, record.Ready, elapsed >= duration) ||
+		if record.Term.Epoch != s.Epoch || !isPastDeadline && !isCommitteeReady(s, next, listUnawaitedSeats(s, protocol.ShardID(shard)), elapsed >= duration) ||
 			getRemainingWait(s, maxWaitEpochs) > 0 && s.LacksNextQuorum(protocol.ShardID(shard)) {
 			return false
 		}

@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,5 +34,39 @@ func TestEpochDoesNotWaitForSlowMovers(t *testing.T) {
 			s.Validators, next.Members = append(s.Validators, Validator{Score: score}), append(next.Members, protocol.ValidatorID(seat))
 		}
 		require.Equal(t, test.expected, isCommitteeReady(s, next, ready, test.isFullEpoch), name)
+	}
+}
+
+func TestEpochDoesNotWaitForWeakMoversUnderLoad(t *testing.T) {
+	const seatCount, unreadyWeakCount, unreadyFastCount = 100, 15, 10
+	for name, test := range map[string]struct {
+		weak, median reputation.Capacity
+		rate         Rate
+		extraCount   int // Of unready fast movers.
+		expected     bool
+	}{
+		"weak":                 {50, 1000, MinLoadRate, 0, true},
+		"another fast mover":   {50, 1000, MinLoadRate, 1, false},
+		"no load":              {50, 1000, MinLoadRate - 1, 0, false},
+		"home machines":        {300, 3500, MinLoadRate, 0, false},
+		"all capacities low":   {50, 140, MinLoadRate, 0, false},
+		"no answer to a probe": {reputation.ComputeRate(reputation.MaxDelay), 1000, MinLoadRate, 0, false},
+	} {
+		next, record := new(protocol.Committee), &ShardRecord{Ready: protocol.NewBitmap(seatCount)}
+		s := &State{Shards: []*ShardRecord{record}, Assignment: &Assignment{Shards: []*protocol.Committee{next}}}
+		s.NextAssignment, s.Parameters.LeaderTimeout, record.traffic.rate = s.Assignment, time.Second, test.rate
+		for seat := range seatCount {
+			score := reputation.Score{Capacity: test.median}
+			if seat < unreadyWeakCount {
+				score.Capacity = test.weak
+			}
+			if seat >= unreadyWeakCount+unreadyFastCount+test.extraCount {
+				record.Ready.Set(seat)
+			}
+			s.Validators, next.Members = append(s.Validators, Validator{Score: score}), append(next.Members, protocol.ValidatorID(seat))
+		}
+		readyCount := record.Ready.Count()
+		require.Equal(t, test.expected, isCommitteeReady(s, next, listUnawaitedSeats(s, 0), false), name)
+		require.Equal(t, readyCount, record.Ready.Count(), "a weak member counts as a holder")
 	}
 }

@@ -36,7 +36,7 @@ func (s *service) SubmitMembership(ctx context.Context, request *salvorav1.Submi
 	switch err := health.Root.CheckMembershipRequest(&action.MembershipRequest); {
 	case errors.Is(err, rootchain.ErrRequestRecorded):
 		return &salvorav1.SubmitMembershipResponse{}, nil
-	case !health.IsCaughtUp:
+	case !health.IsCaughtUp && !health.IsLight:
 		return nil, convertError(fmt.Errorf("%w: validator %d is catching up", query.ErrUnavailable, health.Self))
 	case errors.Is(err, rootchain.ErrNoDeposit):
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)

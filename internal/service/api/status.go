@@ -47,6 +47,9 @@ func (s *service) serveReady(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, strings.Join(health.Problems, "\n"), http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintf(writer, "ready\nworst: %v\n", &health.Ranking[0])
+		if health.IsLight {
+			fmt.Fprintf(writer, "light: this machine is too slow for the load of shard %d, and casts no votes there\n", health.Shard)
+		}
 	}
 }
 
@@ -61,6 +64,7 @@ func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNe
 		Validator:       uint32(health.Self),
 		Committee:       uint32(health.Shard),
 		CaughtUp:        health.IsCaughtUp,
+		Light:           health.IsLight,
 		Ready:           len(health.Problems) == 0,
 		Stale:           !health.IsCurrent,
 		Fee:             root.Parameters.Fee.String(),

@@ -41,6 +41,13 @@ func listNodeGauges() (gauges []gauge[*query.Health]) {
 		func(h *query.Health) float64 { return float64(h.Ranking[0].Shard) })
 	addGauge("worst_committee_condition", "Its salvora_committee_condition, or 5 while the root state is stale.",
 		func(h *query.Health) float64 { return float64(h.Ranking[0].Condition) })
+	addGauge("light", "1 while this validator is too slow for the load of its shard, and casts no votes there.",
+		func(h *query.Health) float64 {
+			if h.IsLight {
+				return 1
+			}
+			return 0
+		})
 	addGauge("epoch", "The current epoch.",
 		func(h *query.Health) float64 { return float64(h.Root.Epoch) })
 	addGauge("epoch_duration_seconds", "The least duration of the current epoch; lower during a repair.",

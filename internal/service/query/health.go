@@ -21,9 +21,10 @@ type Health struct {
 	Root       *rootchain.State
 	RootLeader protocol.ValidatorID    // Scheduled for the view after the newest final one.
 	IsCaughtUp bool                    // With the root chain and with Shard.
+	IsLight    bool                    // Self is too slow for the load of Shard, and serves only the root chain, the archive and clients.
 	IsCurrent  bool                    // Whether Root is recent. If not, Ranking has only unknown conditions and no figures.
 	Ranking    []rootchain.ShardHealth // Of every committee, worst first.
-	// Problems names each reason why some payment would not work, or why Self cannot vote. It is empty if the node is ready.
+	// Problems names each reason why some payment would not work, or why Self cannot fill its role. It is empty if the node is ready.
 	Problems []string
 }
 
@@ -43,6 +44,8 @@ func (s *Service) GetHealth() (*Health, error) {
 	switch health.Shard, isMember = root.Assignment.FindShard(health.Self); {
 	case !s.roots.isSynced():
 		addProblem("validator %d is catching up with the root chain from root height %d", health.Self, root.Height)
+	case isMember && !s.server.isCurrent(health.Shard) && slices.Contains(s.lightShards, health.Shard):
+		health.IsLight = true
 	case isMember && !s.server.isCurrent(health.Shard):
 		addProblem("validator %d is catching up with height %d of shard %d", health.Self, root.GetHead(health.Shard).Height, health.Shard)
 	default:
@@ -93,6 +96,13 @@ func (h *Health) removeStaleFigures(maxAge time.Duration) {
 		}
 	}
 	slices.SortStableFunc(h.Ranking, func(a, b rootchain.ShardHealth) int { return cmp.Compare(b.Condition, a.Condition) })
+}
+
+// ObserveLight is statesync.Service.OnLight.
+func (s *Service) ObserveLight(shard protocol.ShardID, isLight bool) {
+	if s.lightShards = slices.DeleteFunc(s.lightShards, func(other protocol.ShardID) bool { return other == shard }); isLight {
+		s.lightShards = append(s.lightShards, shard)
+	}
 }
 
 // ObserveRootWait sets what root consensus waits for, or "" while it advances.

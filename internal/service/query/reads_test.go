@@ -136,6 +136,22 @@ func getProblems(t *testing.T, node *querytest.Node) string {
 	return strings.Join(health.Problems, "\n")
 }
 
+func TestLightValidatorIsReadyWithoutItsShard(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	f.Member.IsShardFrozen = true
+	f.RunRounds(40)
+	f.Member.Service.ObserveLight(1, true)
+	require.Contains(t, getProblems(t, f.Member), "of shard 0")
+	f.Member.Service.ObserveLight(0, true)
+	health, err := f.Member.Service.GetHealth()
+	require.NoError(t, err)
+	require.Empty(t, health.Problems)
+	require.True(t, health.IsLight)
+	require.False(t, health.IsCaughtUp, "clients would prefer it for that shard")
+	f.Member.Service.ObserveLight(0, false)
+	require.Contains(t, getProblems(t, f.Member), "of shard 0")
+}
+
 func TestFalseHealth(t *testing.T) {
 	for problem, setFault := range map[string]func(f *querytest.Fixture, isActive bool){
 		"committee 1 is stalled":          func(f *querytest.Fixture, isActive bool) { f.Shards[1].IsFrozen = isActive },

@@ -41,6 +41,7 @@ type Service struct {
 	rootTime       time.Duration     // When the latest root block arrived.
 	rootWait       string            // What root consensus waits for.
 	initialHeights []protocol.Height // Of each shard's head in the recovered root state.
+	lightShards    []protocol.ShardID
 }
 
 // New returns a Service, and registers its message handlers on config.Loop.

@@ -22,6 +22,7 @@ type Config struct {
 	FS            storage.FS
 	Ledger        *ledger.Config
 	Signer        *voting.Signer
+	OnLight       func(protocol.ShardID, bool) // statesync.Service.OnLight
 	LoadGenesis   func(protocol.ShardID) (*ledger.State, error)
 	SubmitToRoot  func(*protocol.RootBody)
 	// FetchProbeDelays calls done on Loop, with the Delays of a leader's VoteReport.
@@ -57,6 +58,7 @@ func New(config Config) (*Manager, error) {
 	if err != nil {
 		return nil, fmt.Errorf("recover shard data: %w", err)
 	}
+	store.OnLight = config.OnLight
 	m := &Manager{
 		env:       env,
 		store:     store,

@@ -16,7 +16,7 @@ func (c *Chain) startCatchUp() {
 		return
 	}
 	c.schedulePoll(record.Head.Height)
-	if c.isYielding || c.imported != nil || c.policy.isSuspended(c.loop.Elapsed(), c.service.root, c.store.shard) {
+	if c.isYielding || c.imported != nil || c.updateSuspension() {
 		return
 	}
 	if c.state == nil {
@@ -191,9 +191,7 @@ func (c *Chain) continueDownload() {
 		c.finishDownload()
 		return
 	}
-	if duration := c.policy.suspendIfTooSlow(c.loop.Elapsed(), c.service.root, c.store.shard, current); duration > 0 {
-		c.loop.Logger().Warn("suspending the sync of a shard, because this machine is too slow for its load", "shard", c.store.shard, "duration", duration)
-		c.discardDownload()
+	if c.suspendIfTooSlow() {
 		return
 	}
 	checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), c.service.root, c.store.shard, current, c.getNextHeight())
@@ -214,7 +212,7 @@ func (c *Chain) startDownload(checkpoint *protocol.ShardHeader) {
 	c.requester.cancelRequests()
 	started := &download{header: checkpoint, file: &c.store.partial, requester: c.requester, streamSizes: map[int]int{}}
 	started.isStalled = c.download != nil && c.download.isStalled
-	c.download = started
+	c.download, c.hasStartedDownload = started, true
 	c.store.partial.openCheckpoint(c.service.config, checkpoint, func(importer *ledger.Importer) {
 		if c.download == started {
 			storedCount, _ := importer.CountChunks()

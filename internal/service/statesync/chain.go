@@ -36,10 +36,11 @@ type Chain struct {
 	imported *ledger.State
 	staged   []*ledger.Execution
 
-	requester *requester
-	fetcher   fetcher
-	download  *download
-	policy    syncPolicy
+	requester  *requester
+	fetcher    fetcher
+	download   *download
+	policy     syncPolicy
+	suspension suspension
 	// fetchHeight is the newest head whose grace period has passed.
 	fetchHeight protocol.Height
 	// pollHeight is the head whose grace period the pending poll ends. cancelPoll is nil without one.
@@ -55,12 +56,14 @@ type Chain struct {
 	epoch protocol.Epoch
 	term  protocol.TermNumber
 
-	isYielding        bool // see SetYielding
-	isStaging         bool // the latest blocks came from Stage
-	hasBackgroundTask bool // a state is being loaded or a block executed
-	hasTriedGenesis   bool
-	isAdvancing       bool
-	isClosed          bool
+	isLight            bool // see Service.OnLight
+	isYielding         bool // see SetYielding
+	isStaging          bool // the latest blocks came from Stage
+	hasBackgroundTask  bool // a state is being loaded or a block executed
+	hasStartedDownload bool // since the chain was last near the head
+	hasTriedGenesis    bool
+	isAdvancing        bool
+	isClosed           bool
 }
 
 func newChain(service *Service, opened *replica, onFinal func(*ledger.Execution)) *Chain {
@@ -121,7 +124,9 @@ func (c *Chain) SetYielding(isYielding bool) {
 // Close stops the chain; onFinal is not called again. The data is served until S16 allows its deletion.
 func (c *Chain) Close() {
 	if !c.isClosed {
+		c.recordLostSeat()
 		c.isClosed, c.imported, c.staged = true, nil, nil
+		c.setLight(false)
 		c.discardDownload()
 		c.requester.cancelRequests()
 		c.fetcher.requester.cancelRequests()
@@ -239,7 +244,8 @@ func (c *Chain) reportFinal(execution *ledger.Execution) {
 	if c.download != nil && c.download.header.Height <= header.Height || getNewestCheckpoint(c.getRecord()).Height <= header.Height {
 		c.discardDownload()
 	}
-	if header.Height+protocol.MaxPipelineDepth >= c.getRecord().Head.Height {
+	if c.isNearHead(header) {
+		c.endSuspension()
 		if c.policy.recordCatchUp() {
 			c.loop.Logger().Info(LogCaughtUp, "shard", header.Shard, "height", header.Height, "duration", c.loop.Elapsed()-c.lastSyncTime)
 		}

@@ -120,10 +120,12 @@
 //   - A member's capacity is below half of its committee's median: It answers chunk requests with Busy.
 //   - At its best rate of the last 9 s, a download would take longer than a rotation (4 epochs): The sync is
 //     suspended.
-//   - Two downloads in a row did not lead to the head: The sync is suspended.
+//   - Two downloads in a row did not lead to the head, or one after a suspension or before the end of a seat: The sync is suspended.
+//   - rootchain.State.IsTooWeak holds for the validator, and it is not near the head: It starts no sync.
 //
-// A suspended validator frees its download and requests nothing for one epoch. Each further suspension lasts one
-// epoch more, up to a rotation. It logs a warning, and keeps following the root chain.
+// In the last three cases the validator is light until it reaches the head: it frees its download, requests and executes
+// nothing, and follows only the root chain. A suspension lasts one short epoch, and doubles each time up to 64. It carries
+// over to the next seat, and ends if the shard's rate falls by a quarter.
 //
 // # Handover
 //

@@ -96,7 +96,7 @@ func TestSlowDownloadIsSuspendedUntilTheShardStalls(t *testing.T) {
 	n.enableLoadPolicy(5 * time.Second)
 	sourceBehavior{delay: 700 * time.Millisecond}.applyTo(source)
 	joiner.openChain()
-	require.True(t, n.world.RunUntil(func() bool { return joiner.chain.policy.suspensionCount > 0 }, 4*downloadWindow))
+	require.True(t, n.world.RunUntil(func() bool { return joiner.isLight }, 4*downloadWindow))
 	requestCount := joiner.countSent()
 	n.runRounds(8)
 	require.Equal(t, requestCount, joiner.countSent())
@@ -133,6 +133,20 @@ func TestSlowDownloadContinuesWhileTheNextCommitteeLacksAQuorum(t *testing.T) {
 	n.announceNextCommittee(joiner)
 	sourceBehavior{delay: 700 * time.Millisecond}.applyTo(source)
 	joiner.openChain()
-	require.False(t, n.world.RunUntil(func() bool { return joiner.chain.policy.suspensionCount > 0 }, time.Minute))
+	require.False(t, n.world.RunUntil(func() bool { return joiner.isLight }, time.Minute))
 	require.True(t, joiner.isSynced())
+}
+
+func TestDownloadThatOutlastsItsSeatSuspendsTheNextOne(t *testing.T) {
+	n, _, joiner := startPartialDownload(t, 1)
+	n.enableLoadPolicy(5 * time.Second)
+	joiner.chain.Close()
+	requestCount := joiner.countSent()
+	joiner.openChain()
+	n.runRounds(16)
+	require.True(t, joiner.isLight)
+	require.Equal(t, requestCount, joiner.countSent())
+	n.runRounds(12)
+	n.requireSynced(time.Second, joiner)
+	require.False(t, joiner.isLight)
 }

@@ -52,6 +52,7 @@ type testValidator struct {
 	// alterMessage, if set, may modify a copy of each sent message, and returns its delay or drops it.
 	alterMessage  func(host.Message) (delay time.Duration, isSent bool)
 	lacksGenesis  bool
+	isLight       bool
 	onFinal       func(*ledger.Execution)
 	final         *ledger.State
 	snapshotLoads []protocol.Height
@@ -250,6 +251,7 @@ func (v *testValidator) startService(root *rootchain.State) {
 		return n.genesisState, nil
 	})
 	require.NoError(n.t, err)
+	v.service.OnLight = func(_ protocol.ShardID, isLight bool) { v.isLight = isLight }
 	v.service.ObserveRoot(root)
 }
 

@@ -27,7 +27,7 @@ type partialFile struct {
 	exists bool // once the queue is empty
 	// recovered is the unverified header of the file that an earlier process has left, until a download starts.
 	recovered *protocol.ShardHeader
-	isBusy bool
+	isBusy    bool
 }
 
 type fileOperation struct {

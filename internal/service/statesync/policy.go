@@ -13,10 +13,6 @@ const (
 	// or in the duration of its latest download if that is longer: another one would leave at least that lag again.
 	lagWindow              = 8 * time.Second
 	minLagReductionDivisor = 32
-	// maxIneffectiveDownloads is the number of consecutive downloads without reaching the head that suspends a sync.
-	maxIneffectiveDownloads = 2
-	// From minLoadRate, a shard is under load even if its head holds only credits.
-	minLoadRate = 100 * rootchain.RateScale
 )
 
 // syncPolicy decides when a chain downloads a snapshot instead of fetching blocks, and of which checkpoint.
@@ -33,9 +29,8 @@ type syncPolicy struct {
 	triedHeight protocol.Height
 
 	// These fields restart whenever the chain reaches the head.
-	downloadCount, suspensionCount int
-	downloadDuration               time.Duration // Of the latest download.
-	suspensionEnd                  time.Duration
+	downloadCount    int
+	downloadDuration time.Duration // Of the latest download.
 }
 
 // needsSnapshot reports whether a chain at finalHeight should give up on blocks. Measuring the lag covers
@@ -65,41 +60,9 @@ func (p *syncPolicy) recordDownload(duration time.Duration) {
 
 // recordCatchUp notes that the chain is at the head, and reports whether that took a download.
 func (p *syncPolicy) recordCatchUp() (hasDownloaded bool) {
-	hasDownloaded = p.downloadCount > 0
-	p.downloadCount, p.suspensionCount, p.downloadDuration, p.suspensionEnd = 0, 0, 0, 0
+	hasDownloaded = p.downloadDuration > 0
+	p.downloadCount, p.downloadDuration = 0, 0
 	return hasDownloaded
-}
-
-// isUnderLoad reports whether shard is committing transfers. Only then do slow validators hold back, so
-// a shard that needs their votes or their data gets them.
-func isUnderLoad(root *rootchain.State, shard protocol.ShardID) bool {
-	return !root.IsStalled(shard) && (root.GetHead(shard).TransferCount > 0 || root.GetShardRate(shard) >= minLoadRate)
-}
-
-// canSuspend is false while the next committee of shard needs more holders of its state, because the epoch waits for them.
-func canSuspend(root *rootchain.State, shard protocol.ShardID) bool {
-	return isUnderLoad(root, shard) && !root.LacksNextQuorum(shard)
-}
-
-func (p *syncPolicy) isSuspended(now time.Duration, root *rootchain.State, shard protocol.ShardID) bool {
-	return now < p.suspensionEnd && canSuspend(root, shard)
-}
-
-// suspendIfTooSlow suspends a sync that only uses up its sources' bandwidth, and returns for how long:
-// the current download would outlast a seat, or there is none and the previous ones were ineffective. Each
-// suspension lasts one short epoch more, up to a rotation.
-func (p *syncPolicy) suspendIfTooSlow(now time.Duration, root *rootchain.State, shard protocol.ShardID, current *download) time.Duration {
-	epoch, cohortCount := root.Parameters.EpochDuration, root.Parameters.CohortCount
-	isTooSlow := p.downloadCount >= maxIneffectiveDownloads
-	if current != nil {
-		isTooSlow = current.estimateRemainingTime() > epoch*time.Duration(cohortCount)
-	}
-	if !isTooSlow || !canSuspend(root, shard) {
-		return 0
-	}
-	p.downloadCount, p.suspensionCount = min(p.downloadCount, maxIneffectiveDownloads-1), min(p.suspensionCount+1, cohortCount)
-	p.suspensionEnd = now + root.Parameters.ShortEpochDuration*time.Duration(p.suspensionCount)
-	return p.suspensionEnd - now
 }
 
 // selectCheckpoint returns the checkpoint to download, given the current download or nil. A download

@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -56,20 +55,32 @@ func TestLastHolderHandsOverFromTheOldestCheckpoint(t *testing.T) {
 }
 
 // The joiner executes a block in about two rounds, so no download brings it to the head.
-func TestSlowValidatorReachesTheHeadUnderLoad(t *testing.T) {
+func TestSlowValidatorIsLightUnderLoadAndCatchesUpWithoutIt(t *testing.T) {
 	n := newTestNetwork(t, 1, 2, 1, 0)
 	source, joiner := n.validators[0], n.validators[1]
 	n.runEpochs(1, 40, source)
 	n.enableLoadPolicy(5 * time.Second)
 	joiner.service.loop = slowHost{joiner.service.loop, 2 * roundDuration}
 	joiner.openChain()
-	var hasCaughtUp bool
-	joiner.onFinal = func(execution *ledger.Execution) {
-		hasCaughtUp = execution.State.Header().Height+protocol.MaxPipelineDepth >= n.getRecord().Head.Height
+	n.runEpochs(4, 80, source)
+	require.True(t, joiner.isLight)
+	loadCount := len(joiner.snapshotLoads)
+	for range 24 {
+		n.runEpochs(1, 80, source)
+		require.True(t, joiner.isLight, "the role changes during a retry")
 	}
-	n.runEpochs(8, 80, source)
-	require.NotNil(t, joiner.final)
-	knownbug.Expect(t, "K11", func(t testing.TB) { require.True(t, hasCaughtUp) })
+	require.LessOrEqual(t, len(joiner.snapshotLoads)-loadCount, maxSuspensionDoublings, "downloads in 24 epochs")
+
+	joiner.chain.Close()
+	requestCount := joiner.countSent()
+	joiner.openChain()
+	n.runRounds(20)
+	require.True(t, joiner.isLight, "the next seat inherits the suspension")
+	require.Equal(t, requestCount, joiner.countSent())
+
+	n.markStalled()
+	n.requireSynced(2*time.Minute, joiner)
+	require.False(t, joiner.isLight)
 }
 
 // The joiner executes blocks a fifth faster than the shard produces them, and its download leaves a lag of about 110 s.

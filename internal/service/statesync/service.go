@@ -18,12 +18,17 @@ const maxCertifyingCommittees = 2
 
 // Service stores and serves the data of every shard on the validator's disk, and syncs the open ones.
 type Service struct {
+	// OnLight, if set, reports that the validator has given up on an open shard under its load, and later that it has
+	// reached the head or closed the shard.
+	OnLight func(shard protocol.ShardID, isLight bool)
+
 	loop        host.Host
 	self        protocol.ValidatorID
 	config      *ledger.Config
 	loadGenesis func(protocol.ShardID) (*ledger.State, error)
 	root        *rootchain.State // nil until ObserveRoot
 	replicas    []*replica       // by shard
+	suspension  suspension       // the latest of any chain
 }
 
 // replica is the validator's copy of one shard, which is empty for most shards.

@@ -195,6 +195,9 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 			return state.WithConfig(ledgerConfig), nil
 		},
 		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
+		OnLight: func(id protocol.ShardID, isLight bool) {
+			config.QueryLoop.Post(func() { v.Query.ObserveLight(id, isLight) })
+		},
 		FetchProbeDelays: func(committee *protocol.Committee, done func([]uint16)) {
 			config.RootLoop.Post(func() {
 				delays := probes.GetDelays(committee)

@@ -1895,7 +1895,9 @@ type GetNetworkStatusResponse struct {
 	// Unset unless describe_validator names a registered validator.
 	ValidatorDetails *ValidatorDetails `protobuf:"bytes,23,opt,name=validator_details,json=validatorDetails,proto3" json:"validator_details,omitempty"`
 	// For each payee of a transfer, as a decimal integer.
-	Fee           string `protobuf:"bytes,24,opt,name=fee,proto3" json:"fee,omitempty"`
+	Fee string `protobuf:"bytes,24,opt,name=fee,proto3" json:"fee,omitempty"`
+	// Whether it is too slow for the load of its shard. It then routes the calls for that shard too, and can be ready.
+	Light         bool `protobuf:"varint,30,opt,name=light,proto3" json:"light,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2054,6 +2056,13 @@ func (x *GetNetworkStatusResponse) GetFee() string {
 		return x.Fee
 	}
 	return ""
+}
+
+func (x *GetNetworkStatusResponse) GetLight() bool {
+	if x != nil {
+		return x.Light
+	}
+	return false
 }
 
 type SubmitMembershipRequest struct {
@@ -3097,7 +3106,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x11failed_term_count\x18\t \x01(\rR\x0ffailedTermCount\x12,\n" +
 	"\x12seated_epoch_count\x18\n" +
 	" \x01(\rR\x10seatedEpochCount\x12,\n" +
-	"\x12window_epoch_count\x18\v \x01(\rR\x10windowEpochCountJ\x04\b\f\x10\r\"\xc1\x05\n" +
+	"\x12window_epoch_count\x18\v \x01(\rR\x10windowEpochCountJ\x04\b\f\x10\r\"\xd7\x05\n" +
 	"\x18GetNetworkStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x1c\n" +
@@ -3122,7 +3131,8 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\arepairs\x18\x15 \x03(\tR\arepairs\x12\x14\n" +
 	"\x05stale\x18\x16 \x01(\bR\x05stale\x12I\n" +
 	"\x11validator_details\x18\x17 \x01(\v2\x1c.salvora.v1.ValidatorDetailsR\x10validatorDetails\x12\x10\n" +
-	"\x03fee\x18\x18 \x01(\tR\x03fee\"3\n" +
+	"\x03fee\x18\x18 \x01(\tR\x03fee\x12\x14\n" +
+	"\x05light\x18\x1e \x01(\bR\x05light\"3\n" +
 	"\x17SubmitMembershipRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\x1a\n" +
 	"\x18SubmitMembershipResponse\"\x13\n" +

@@ -1,0 +1,41 @@
+package rootchain
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// MinLoadRate is the rate from which a shard is under load even if its head holds only credits.
+	MinLoadRate = 100 * RateScale
+	// A weak member's capacity is below maxWeakCapacity, and below 1/weakCapacityDivisor of its committee's median, because
+	// long round trips lower all capacities. The first is what an uplink of 1 Mbit/s allows.
+	maxWeakCapacity     = 128
+	weakCapacityDivisor = 3
+)
+
+// IsTooWeak reports whether the capacity of validator id shows that it cannot catch up with shard under its load. It keeps its seat,
+// and no quorum or risk bound changes. Unanswered probes show nothing, because a fast machine may have been offline.
+func (s *State) IsTooWeak(id protocol.ValidatorID, shard protocol.ShardID) bool {
+	capacity := s.Validators[id].Capacity
+	return reputation.ComputeRate(reputation.MaxDelay) < capacity && capacity < maxWeakCapacity && s.GetShardRate(shard) >= MinLoadRate &&
+		!s.IsStalled(shard) && capacity < GetCapacityQuantile(s, s.Assignment.Shards[shard], 2)/weakCapacityDivisor
+}
+
+// listUnawaitedSeats returns the seats of the next committee of shard for which the epoch need not wait: the ready ones and, if
+// those are a quorum, the weak ones, which do not even start a download.
+func listUnawaitedSeats(s *State, shard protocol.ShardID) protocol.Bitmap {
+	next, seats := s.NextAssignment.Shards[shard], s.Shards[shard].Ready
+	if seats.Count() < protocol.ShardQuorum(next.Size()) {
+		return seats
+	}
+	seats = slices.Clone(seats)
+	for seat, member := range next.Members {
+		if !seats.Has(seat) && s.IsTooWeak(member, shard) {
+			seats.Set(seat)
+		}
+	}
+	return seats
+}
