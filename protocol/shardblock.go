@@ -88,14 +88,16 @@ func (h *ShardHeader) Reference() BlockReference {
 }
 
 // IsCheckpoint reports whether members keep a snapshot of the state after header: at the first block of each
-// epoch, and when a restart would otherwise replay over CheckpointLogSize. parent may be nil at height 0.
+// epoch, and once LogSize has reached CheckpointLogSize. parent may be nil at height 0.
 func IsCheckpoint(parent, header *ShardHeader) bool {
 	return header.Height == 0 || header.Epoch != parent.Epoch || parent.LogSize >= CheckpointLogSize
 }
 
-// ComputeLogSize returns header.LogSize: the bytes of the blocks from the latest checkpoint through header.
-func ComputeLogSize(parent, header *ShardHeader) uint32 {
-	size := MinLoggedBlockSize + header.PayloadSize
+// ComputeLogSize returns header.LogSize: the bytes of the blocks from the latest checkpoint through header. Payloads count
+// less if the parent state's records have over twice CheckpointLogSize bytes, so that snapshots take at most twice the
+// writes of the log.
+func ComputeLogSize(parent, header *ShardHeader, stateSize int) uint32 {
+	size := MinLoggedBlockSize + uint32(uint64(header.PayloadSize)*CheckpointLogSize/uint64(max(stateSize/2, CheckpointLogSize)))
 	if IsCheckpoint(parent, header) {
 		return size
 	}

@@ -58,3 +58,14 @@ func TestEmptyCreditBatchDoesNotDecode(t *testing.T) {
 	delivery.Batches = append(delivery.Batches, nil)
 	require.ErrorContains(t, codec.Decode(codec.Encode(body), new(protocol.ShardBody)), "a batch is empty")
 }
+
+func TestLargeStateHasACheckpointAfterHalfOfItsSize(t *testing.T) {
+	const payloadSize = 1 << 20
+	for stateSize, expectedCount := range map[int]int{0: 64, 128 << 20: 64, 400 << 20: 198} {
+		parent, count := &protocol.ShardHeader{}, 0
+		for header := (protocol.ShardHeader{Height: 1, PayloadSize: payloadSize}); !protocol.IsCheckpoint(parent, &header); count++ {
+			parent = &protocol.ShardHeader{LogSize: protocol.ComputeLogSize(parent, &header, stateSize)}
+		}
+		require.Equal(t, expectedCount, count, "state size %d", stateSize)
+	}
+}

@@ -81,7 +81,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 	header.Height, header.Parent = parent.header.Height+1, parent.headerHash
 	header.Fees = parent.header.Fees + e.transfers.fees
 	header.TransferBurst = uint32(MaxTransferBurst - e.transfers.rateLimit + len(e.transfers.outcomes))
-	header.LogSize = protocol.ComputeLogSize(parent.header, &header)
+	header.LogSize = protocol.ComputeLogSize(parent.header, &header, parent.measureRecords())
 	header.Treasury = parent.header.Treasury.AddBlock(e.transfers.depositors, parent.config.Parameters.Bond, e.payouts)
 	header.Sent, header.Cursors = slices.Clone(parent.header.Sent), e.inbox.cursors
 

@@ -5,7 +5,7 @@ import "github.com/salvora/salvora/protocol"
 // These limits decide which blocks are valid, so all validators must agree on them.
 const (
 	// MaxTransferRate is the transfers per second of block time that a shard admits. A replay entry lives for at
-	// most protocol.ExecutionWindow, ReplayGraceTime and a sweep, so the table stays below about 17 million entries.
+	// most protocol.ExecutionWindow, ReplayGraceTime and a sweep, so the table stays below about 22 million entries.
 	MaxTransferRate = 1 << 17
 	// MaxTransferBurst is how far a shard may run ahead of MaxTransferRate. It exceeds a pipeline of full
 	// blocks, which share one block time while the root stalls.

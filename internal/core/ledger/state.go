@@ -94,6 +94,14 @@ func (s *State) Roots() protocol.GenesisShard {
 // CountRecords returns the number of records in table, superseded versions of accounts included.
 func (s *State) CountRecords(table protocol.Table) int { return s.tables[table].Len() }
 
+// measureRecords returns the bytes of the records in all tables.
+func (s *State) measureRecords() (size int) {
+	for table := range protocol.TableCount {
+		size += s.CountRecords(table) * table.GetLayout().RecordSize
+	}
+	return size
+}
+
 // Accounts iterates over the key and the balance of each account.
 func (s *State) Accounts() iter.Seq2[protocol.AccountKey, protocol.Amount] {
 	return iterateAccounts(s.tables[protocol.TableAccounts])

@@ -169,8 +169,8 @@ func (c *Chain) observeHead() {
 		c.term = term.Number
 		c.requester.sources.removePeer(term.Leader) // Its proposals need its uplink.
 	}
-	if c.download != nil { // The root shortens an epoch in which a committee is stalled or slow.
-		c.download.pace.duration = min(c.download.pace.duration, getSpreadDuration(c.service.root))
+	if c.download != nil {
+		c.download.pace.shortenDownload(c.service.root)
 	}
 	headHeight := c.getRecord().Head.Height
 	if !c.isStaging || headHeight >= c.getNextHeight()+protocol.MaxPipelineDepth {

@@ -18,8 +18,8 @@
 // In a snapshot, chunk 0 holds a version and the header. The others are the ledger's chunks with their proofs, so
 // they are served without decoding. A state is reported as final only when the files can rebuild it.
 //
-// Snapshots are written at checkpoints: height 0, the first block of each epoch and after protocol.CheckpointLogSize
-// bytes of blocks. States are immutable, so the write runs in the background while blocks execute. It takes a step
+// Snapshots are written at checkpoints: height 0, the first block of each epoch and after 64 MiB of blocks, or half
+// the size of a larger state. States are immutable, so the write runs in the background while blocks execute. It takes a step
 // every 200 ms, for a third to a half of the handover period, at no less than 4 chunks per second. Each step frees
 // the records that it wrote, and the file is fsynced every 4 MiB. Meanwhile, written chunks are served from the file
 // and the others from memory. One write per shard runs at a time, and only the newest checkpoint waits for it. Both
@@ -133,7 +133,7 @@
 //     leader timeout for that epoch's checkpoint, so that it need not replay the previous epoch.
 //  2. It downloads the snapshot, writes it, and follows the final blocks with about one request and one fsync per
 //     root block. Its requests are paced, at no less than 4 chunks per second, to end in the second half of the
-//     epoch's spread. A late mover and a current member download at full speed.
+//     epoch's spread. A large state gets 3 MB/s instead, for up to a quarter of the epoch. A late mover and a current member download at full speed.
 //  3. During the first three quarters of the epoch, the members of each next committee connect to each other.
 //  4. From two leader timeouts before the end of the epoch, the relays of the committee send each proposal
 //     on to the movers, except those that lack the state and have asked to be omitted. They therefore hold the

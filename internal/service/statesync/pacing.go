@@ -13,6 +13,9 @@ const (
 	maxSpreadDuration = time.Minute
 	// minPacedChunks are due in each second, so a paced download never looks stalled.
 	minPacedChunks = 4
+	// minChunkInterval limits a download with time to spare to about 3 MB/s. That is half of a home connection, whose
+	// other half carries the blocks on which the mover votes.
+	minChunkInterval = 25 * time.Millisecond
 )
 
 // getSpreadDuration returns the start of an epoch over which its downloads and deletions are
@@ -39,6 +42,8 @@ func drawDeletionTime(loop host.Host, root *rootchain.State) time.Duration {
 // chunkPace spreads chunk requests or writes evenly over duration. The zero value sets no limit.
 type chunkPace struct {
 	startTime, duration time.Duration
+	// maxDuration, if it is longer, bounds the duration of chunks that would come faster than minChunkInterval.
+	maxDuration time.Duration
 }
 
 // drawDownloadPace ends a mover's download in the second half of the spread duration. It does not slow
@@ -47,8 +52,16 @@ func drawDownloadPace(loop host.Host, root *rootchain.State, self protocol.Valid
 	if root.IsSeated(self, shard) {
 		return chunkPace{}
 	}
-	remaining := getSpreadDuration(root) - root.Timestamp.Sub(root.EpochStart)
-	return chunkPace{startTime: loop.Elapsed(), duration: remaining - drawSpreadPart(loop, root)/2}
+	elapsed := root.Timestamp.Sub(root.EpochStart)
+	return chunkPace{
+		startTime: loop.Elapsed(), duration: getSpreadDuration(root) - elapsed - drawSpreadPart(loop, root)/2,
+		maxDuration: rootchain.GetEpochDuration(root)/4 - elapsed,
+	}
+}
+
+// shortenDownload follows the root, which shortens an epoch in which a committee is stalled or slow.
+func (p *chunkPace) shortenDownload(root *rootchain.State) {
+	p.duration, p.maxDuration = min(p.duration, getSpreadDuration(root)), min(p.maxDuration, rootchain.GetEpochDuration(root)/4)
 }
 
 // getStepLimit bounds the chunks of one write step by those that are due in 1.5 writeIntervals. A step that
@@ -59,11 +72,11 @@ func (p chunkPace) getStepLimit(chunkCount int) int {
 
 // countDueChunks returns how many of chunkCount chunks may have been requested at the monotonic time now.
 func (p chunkPace) countDueChunks(now time.Duration, chunkCount int) int {
-	elapsed := now - p.startTime
-	if elapsed >= p.duration {
+	elapsed, duration := now-p.startTime, max(p.duration, min(p.maxDuration, time.Duration(chunkCount)*minChunkInterval))
+	if elapsed >= duration {
 		return chunkCount
 	}
-	pacedCount := max(time.Duration(chunkCount)*elapsed/p.duration, minPacedChunks*elapsed/time.Second)
+	pacedCount := max(time.Duration(chunkCount)*elapsed/duration, minPacedChunks*elapsed/time.Second)
 	return min(1+int(pacedCount), chunkCount)
 }
 

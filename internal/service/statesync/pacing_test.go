@@ -132,3 +132,16 @@ func TestSecondCheckpointKeepsTheWritePaced(t *testing.T) {
 	require.False(t, stored.getNewestSnapshot().isDurable())
 	require.True(t, n.world.RunUntil(stored.getNewestSnapshot().isDurable, maxSpreadDuration))
 }
+
+func TestLargeDownloadLeavesHalfOfASlowLinkInALongEpoch(t *testing.T) {
+	const chunkCount = 4000 // 7.5 million accounts
+	n := newTestNetwork(t, 1, 2, 1, 0)
+	n.enableLoadPolicy(30 * time.Second)
+	short, long, joiner := *n.root, *n.root, n.validators[1]
+	long.Parameters.EpochDuration = 30 * time.Minute
+	pace := drawDownloadPace(joiner.service.loop, &long, joiner.id, 0)
+	require.Equal(t, 1+chunkCount/2, pace.countDueChunks(pace.startTime+50*time.Second, chunkCount))
+	require.Equal(t, chunkCount/10, pace.countDueChunks(pace.startTime+40*time.Second, chunkCount/10))
+	pace.shortenDownload(&short)
+	require.Equal(t, chunkCount, pace.countDueChunks(pace.startTime+20*time.Second, chunkCount))
+}
