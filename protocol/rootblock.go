@@ -105,7 +105,9 @@ func (b *RootBlock) Code(c *codec.Codec) {
 
 // CertifiedHeader is a shard header with a ShardQuorum's signature of its ShardVoteMessage (S3).
 type CertifiedHeader struct {
-	Header      ShardHeader
+	Header ShardHeader
+	// Difference, in a RootBody, may replace all of Header but Shard. See SubtractParent.
+	Difference  []byte
 	Claims      CreditClaims
 	Certificate Certificate // In a RootBody, it may be empty if the header's child of the same term comes next.
 }

@@ -47,31 +47,34 @@ type ShardHeader struct {
 // Code implements codec.Value.
 func (h *ShardHeader) Code(c *codec.Codec) {
 	h.Network.Code(c)
-	h.codeFields(c, nil)
+	codec.Uint(c, &h.Shard)
+	h.codeFields(differenceCoder{c, true}, &ShardHeader{})
 }
 
-// codeFields codes all fields but Network.
-func (h *ShardHeader) codeFields(c *codec.Codec, hashes *repeatTable[Hash]) {
-	codec.Uint(c, &h.Shard)
-	codec.Uint(c, &h.Epoch)
-	codec.Uint(c, &h.Term)
-	codec.Uint(c, &h.Height)
-	codeHash(c, &h.Parent, hashes)
-	codec.Uint(c, &h.RootHeight)
-	codec.Uint(c, &h.Timestamp)
+// codeFields codes the fields after Shard. A difference also omits Parent.
+func (h *ShardHeader) codeFields(d differenceCoder, parent *ShardHeader) {
+	c := d.Codec
+	codeCounter(d, &h.Epoch, parent.Epoch)
+	codeCounter(d, &h.Term, parent.Term)
+	codeCounter(d, &h.Height, parent.Height)
+	if d.isPlain {
+		h.Parent.Code(c)
+	}
+	codeCounter(d, &h.RootHeight, parent.RootHeight)
+	codeCounter(d, &h.Timestamp, parent.Timestamp)
 	c.Bool(&h.Closing)
-	codeHash(c, &h.PayloadRoot, hashes)
+	d.codeHash(&h.PayloadRoot, &parent.PayloadRoot)
 	codec.Uint(c, &h.PayloadSize)
 	codec.Uint(c, &h.TransferCount)
-	codeHash(c, &h.OutcomeRoot, hashes)
-	codeHash(c, &h.StateRoot, hashes)
-	codeHash(c, &h.OutboxRoot, hashes)
-	codeHash(c, &h.ClaimsHash, hashes)
-	codec.Uint(c, &h.Fees)
+	d.codeHash(&h.OutcomeRoot, &parent.OutcomeRoot)
+	d.codeHash(&h.StateRoot, &parent.StateRoot)
+	d.codeHash(&h.OutboxRoot, &parent.OutboxRoot)
+	d.codeHash(&h.ClaimsHash, &parent.ClaimsHash)
+	codeCounter(d, &h.Fees, parent.Fees)
 	codec.Uint(c, &h.TransferBurst)
 	codec.Uint(c, &h.LogSize)
-	codec.UintList(c, &h.Sent, MaxShards)
-	codec.UintList(c, &h.Cursors, MaxShards)
+	d.codePositions(&h.Sent, parent.Sent)
+	d.codePositions(&h.Cursors, parent.Cursors)
 	h.Treasury.Code(c)
 	h.Slots.Code(c)
 	h.Rules.Code(c)

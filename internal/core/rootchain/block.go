@@ -54,11 +54,14 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 		return nil, fmt.Errorf("timestamp %d does not exceed the parent's %d", header.Timestamp, s.Timestamp)
 	}
 	t := newTransition(s, header.View, header.Timestamp)
+	if err := applyItems(t, "header", body.Headers, applyListedHeader); err != nil {
+		return nil, err
+	}
+	headers := t.state.ListRecordedHeaders(body)
 	// Each list is applied even after an error in another, which is harmless because t is then discarded.
 	err := cmp.Or(
-		applyItems(t, "header", body.Headers, applyHeader),
-		checkImpliedCertificates(body.Headers),
-		applyClaims(t, body.Headers),
+		checkImpliedCertificates(headers),
+		applyClaims(t, headers),
 		applyItems(t, "report", body.Reports, applyReport),
 		applyItems(t, "ready certificate", body.Ready, applyReady),
 		applyItems(t, "operation", body.Operations, applyOperation),
@@ -92,6 +95,7 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 	if err := applyClaims(t, body.Headers); err != nil {
 		panic(fmt.Sprintf("rootchain: compressed claims do not apply: %v", err))
 	}
+	subtractParents(s, body.Headers)
 	body.Reports = selectItems(t, candidates.Reports, applyReport, &remainingSize)
 	body.Ready = selectItems(t, candidates.Ready, applyReady, &remainingSize)
 	body.Operations = selectItems(t, candidates.Operations, applyOperation, &remainingSize)
@@ -149,7 +153,7 @@ type transition struct {
 
 func newTransition(parent *State, view protocol.View, timestamp protocol.Timestamp) *transition {
 	s := *parent
-	s.Shards = slices.Clone(parent.Shards)
+	s.Shards, s.Recorded = slices.Clone(parent.Shards), nil
 	s.Height, s.Timestamp, s.lastView = parent.Height+1, timestamp, view
 	s.Ancestors = parent.Ancestors.Append(parent.BlockHash)
 	s.now.uptime += min(timestamp.Sub(parent.Timestamp), s.Parameters.RootTimeout)
@@ -204,7 +208,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 		advanceTerm(t, shard)
 	}
 	recordHeads(t)
-	header.HeadersRoot = newHeaderTree(s, body).tree.Root()
+	header.HeadersRoot = newHeaderTree(s).tree.Root()
 	if header.Kind == protocol.RootClosing {
 		header.NextCommittee = s.Assignment.Root.Hash()
 	}

@@ -51,12 +51,13 @@ func (d *driver) commit(candidates *protocol.RootBody) *rootchain.Update {
 	update := d.Commit(candidates)
 	var received protocol.RootBlock
 	require.NoError(d.t, codec.Decode(codec.Encode(update.Block), &received))
-	require.NoError(d.t, parent.VerifySignatures(d.BLS, rootchain.SelectSignedItems(received.Body)))
+	require.NoError(d.t, parent.VerifySignatures(d.BLS, d.State.SelectSignedItems(received.Body)))
 	applied, err := parent.Apply(&received)
 	require.NoError(d.t, err)
 	require.Equal(d.t, d.State.Hash(), applied.Hash())
 	require.Equal(d.t, received.Header.Hash(), applied.BlockHash)
 	require.Equal(d.t, parentHash, parent.Hash(), "the parent state was modified")
+	received.Body.Headers = applied.ListRecordedHeaders(&received.Body)
 	require.Empty(d.t, d.State.Filter(&received.Body))
 	return update
 }

@@ -29,9 +29,9 @@ func checkImpliedCertificates(headers []*protocol.CertifiedHeader) error {
 	return nil
 }
 
-// SelectSignedItems returns a body that has passed State.Apply, without the headers that have no certificate.
-func SelectSignedItems(body protocol.RootBody) *protocol.RootBody {
-	body.Headers = slices.DeleteFunc(slices.Clone(body.Headers), func(h *protocol.CertifiedHeader) bool { return !h.HasCertificate() })
+// SelectSignedItems returns the body whose block has produced s, with the complete headers that have a certificate.
+func (s *State) SelectSignedItems(body protocol.RootBody) *protocol.RootBody {
+	body.Headers = slices.DeleteFunc(s.ListRecordedHeaders(&body), func(h *protocol.CertifiedHeader) bool { return !h.HasCertificate() })
 	return &body
 }
 

@@ -77,7 +77,7 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	header, record := &certified.Header, t.editRecord(certified.Header.Shard)
 	parent := record.Head
 	followHeader(s, record, header.Term)
-	record.Head, record.HeadHash = header, header.Hash()
+	record.Head, record.HeadHash, s.Recorded = header, header.Hash(), append(s.Recorded, header)
 	record.ProgressTime, record.progressed, record.progressHeight, record.FailedTerms = s.Timestamp, s.now, s.Height, 0
 	record.outboxes.add(newOutboxRecord(header))
 	recordTreasuryFlow(s, record, parent)

@@ -38,8 +38,9 @@ type State struct {
 	EpochStart     protocol.Timestamp // Of the closing block or genesis that opened Epoch.
 	Height         protocol.RootHeight
 	Timestamp      protocol.Timestamp
-	BlockHash      protocol.Hash      // At genesis, the hash of the state.
-	Ancestors      merkle.Accumulator // Of the hashes of the blocks below Height.
+	BlockHash      protocol.Hash           // At genesis, the hash of the state.
+	Recorded       []*protocol.ShardHeader // The headers of the block at Height, in body order.
+	Ancestors      merkle.Accumulator      // Of the hashes of the blocks below Height.
 
 	Validators     []Validator       // Indexed by ValidatorID.
 	Evidence       reputation.Window // The source of the scores in Validators.

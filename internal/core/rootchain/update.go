@@ -30,7 +30,7 @@ func (u *Update) ProveHeader(shard protocol.ShardID, height protocol.Height) (*p
 	if u.Block == nil || u.Proof == nil {
 		return nil, false
 	}
-	u.buildTree.Do(func() { u.headers = newHeaderTree(u.State, &u.Block.Body) })
+	u.buildTree.Do(func() { u.headers = newHeaderTree(u.State) })
 	index := slices.IndexFunc(u.headers.leaves, func(header *protocol.ShardHeader) bool {
 		return header.Shard == shard && header.Height == height
 	})
@@ -50,15 +50,14 @@ type headerTree struct {
 	tree   *merkle.Tree
 }
 
-// newHeaderTree takes the state after body.
-func newHeaderTree(s *State, body *protocol.RootBody) headerTree {
+func newHeaderTree(s *State) headerTree {
 	leaves := make([]*protocol.ShardHeader, len(s.Shards))
 	hashes := make([]protocol.Hash, len(s.Shards))
 	for shard, record := range s.Shards {
 		leaves[shard], hashes[shard] = record.Head, new(getHeadStatus(s, record.Head.Shard)).HashLeaf(record.HeadHash)
 	}
-	for _, certified := range body.Headers {
-		if header := &certified.Header; header.Height != s.GetHead(header.Shard).Height {
+	for _, header := range s.Recorded {
+		if header.Height != s.GetHead(header.Shard).Height {
 			leaves, hashes = append(leaves, header), append(hashes, header.Hash())
 		}
 	}

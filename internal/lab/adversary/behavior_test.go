@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
@@ -127,8 +126,8 @@ func listDetectors() map[string]detector {
 			return len(protocol.VerifySignatures(proposal.Block.Body.Transfers)) > 0
 		}),
 		"forge-certificates": detectMessage(func(n *network, _ hosttest.Packet, proposal *simplex.Proposal) bool {
-			_, err := n.getRoot().Apply(proposal.Block)
-			return err == nil && n.getRoot().VerifySignatures(cryptotest.NewFastBLS(), rootchain.SelectSignedItems(proposal.Block.Body)) != nil
+			state, err := n.getRoot().Apply(proposal.Block)
+			return err == nil && n.getRoot().VerifySignatures(cryptotest.NewFastBLS(), state.SelectSignedItems(proposal.Block.Body)) != nil
 		}),
 		"forge-credits": detectMessage(func(_ *network, _ hosttest.Packet, push *shard.CreditPush) bool {
 			return push.Delivery.Batches[0][0].Amount > 1000
@@ -149,8 +148,9 @@ func listDetectors() map[string]detector {
 			return len(refuse.Refusals) > 0
 		}),
 		"censor-headers": detectAbsence(detectMessage(func(n *network, _ hosttest.Packet, proposal *simplex.Proposal) bool {
-			return slices.ContainsFunc(proposal.Block.Body.Headers, func(h *protocol.CertifiedHeader) bool {
-				_, leader, err := n.getRoot().FindVoters(h.Header.Reference())
+			state, err := n.getRoot().Apply(proposal.Block)
+			return err == nil && slices.ContainsFunc(state.Recorded, func(header *protocol.ShardHeader) bool {
+				_, leader, err := n.getRoot().FindVoters(header.Reference())
 				return err == nil && !n.isColluder(leader)
 			})
 		})),

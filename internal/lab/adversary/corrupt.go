@@ -44,7 +44,7 @@ func corruptSyncResponses(i *interceptor) {
 		}
 		for _, block := range response.Blocks {
 			if len(block.Body.Headers) > 0 {
-				forgeState(&block.Body.Headers[0].Header)
+				corruptBytes(block.Body.Headers[0].Difference)
 			} else {
 				block.Proof.Header.Height += inventedHeightOffset
 			}

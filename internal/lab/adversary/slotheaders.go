@@ -28,7 +28,11 @@ func forgeSlotHeaders(i *interceptor) {
 			i.transmitMessage(proposal, peers...)
 			return
 		}
-		headers, kind := forgeHeaderRun(i, root, originals[index])
+		state, err := root.Apply(proposal.Block)
+		if err != nil {
+			return
+		}
+		headers, kind := forgeHeaderRun(i, root, state.ListRecordedHeaders(&proposal.Block.Body)[index])
 		block, _ := root.Build(header.View, header.ParentView, header.Timestamp, &protocol.RootBody{Headers: slices.Clone(headers)})
 		if len(block.Body.Headers) < len(headers) { // Build omits what it would refuse.
 			block.Body.Headers = headers

@@ -60,7 +60,7 @@ func (a *application) VerifyBlock(block *protocol.RootBlock) error {
 
 // VerifySignatures implements rootengine.Application.
 func (a *application) VerifySignatures(block *protocol.RootBlock) error {
-	return a.headers.verifyBody(a.getState(block.Header.Parent), block.Body)
+	return a.headers.verifyBody(a.getState(block.Header.Parent), a.getState(block.Header.Hash()).SelectSignedItems(block.Body))
 }
 
 // Finalize implements rootengine.Application.
@@ -78,9 +78,13 @@ func (a *application) IsPenalized(member protocol.ValidatorID) bool {
 
 // IsIdle implements rootengine.Application.
 func (a *application) IsIdle(block *protocol.RootBlock) bool {
-	for _, certified := range block.Body.Headers {
+	state := a.states[block.Header.Hash()]
+	if state == nil {
+		return false // The block was notarized before a restart.
+	}
+	for _, header := range state.Recorded {
 		// Only empty bodies are equal.
-		if header := &certified.Header; header.PayloadRoot != a.store.head.state.GetHead(header.Shard).PayloadRoot {
+		if header.PayloadRoot != a.store.head.state.GetHead(header.Shard).PayloadRoot {
 			a.paymentTime = a.loop.Elapsed()
 		}
 	}

@@ -38,9 +38,9 @@ func TestSubmissionWithAlteredClaimsIsRefused(t *testing.T) {
 func TestOverdueHeaderFromAnAbandonedProposalKeepsItsListedClaims(t *testing.T) {
 	f := newPoolFixture()
 	certified := f.certifyWithClaim()
-	abandoned, _ := f.State.Build(1, 0, 0, newHeaderBody(certified))
+	abandoned, abandonedState := f.State.Build(1, 0, 0, newHeaderBody(certified))
 	require.NotEmpty(t, abandoned.Body.Headers[0].Claims.Recorded)
-	require.NoError(t, f.pool.headers.verifyBody(f.State, abandoned.Body))
+	require.NoError(t, f.pool.headers.verifyBody(f.State, abandonedState.SelectSignedItems(abandoned.Body)))
 	f.pool.addItems(f.leader, newHeaderBody(certified))
 
 	m := f.startMonitor()

@@ -43,14 +43,14 @@ func (c *headerCache) getReference(certified *protocol.CertifiedHeader) protocol
 	return reference
 }
 
-// verifyBody checks the signatures of a body that passed parent.Apply, except cached certificates.
-func (c *headerCache) verifyBody(parent *rootchain.State, body protocol.RootBody) error {
-	body.Headers = slices.DeleteFunc(slices.Clone(body.Headers), func(certified *protocol.CertifiedHeader) bool {
+// verifyBody checks the signed items of a body that passed parent.Apply. It removes the headers with cached certificates.
+func (c *headerCache) verifyBody(parent *rootchain.State, body *protocol.RootBody) error {
+	body.Headers = slices.DeleteFunc(body.Headers, func(certified *protocol.CertifiedHeader) bool {
 		cached := c.verified[c.getReference(certified)]
 		return cached != nil && cached.Certificate.Signature == certified.Certificate.Signature &&
 			bytes.Equal(cached.Certificate.Signers, certified.Certificate.Signers)
 	})
-	return c.verifyAndStore(parent, rootchain.SelectSignedItems(body))
+	return c.verifyAndStore(parent, body)
 }
 
 // verifyHeader returns the header with a valid certificate: the cached one, or else its own. Signers

@@ -40,8 +40,8 @@ func TestHeadersEnterTheNextProposalAcrossRunsAndEpochs(t *testing.T) {
 	c.runEpochs(6)
 	link, headerCount := hosttest.DefaultLink(), 0
 	for height := firstHeight + 1; height <= c.head.Height; height++ {
-		for _, certified := range c.updates[height].Block.Body.Headers {
-			arrivalTime := c.submitTimes[certified.Header.Hash()].Add(link.Delay + link.Jitter)
+		for _, header := range c.updates[height].State.Recorded {
+			arrivalTime := c.submitTimes[header.Hash()].Add(link.Delay + link.Jitter)
 			require.LessOrEqual(t, c.updates[height-1].State.Timestamp, arrivalTime, "the block before height %d omits a header", height)
 			headerCount++
 		}

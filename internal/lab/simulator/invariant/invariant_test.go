@@ -94,7 +94,7 @@ func TestRootChainDetectsViolations(t *testing.T) {
 		"P1: the root block at height 1":         func(u *rootchain.Update) { u.Block.Header.Parent[0]++ },
 		"S5: root timestamp":                     func(u *rootchain.Update) { u.Block.Header.Timestamp = hosttest.StartTime },
 		"S5: root height 1 is final with 5 of 8": func(u *rootchain.Update) { u.Proof.Certificate.Signers = protocol.Bitmap{0b11111} },
-		"S3: height 1 of shard 0":                func(u *rootchain.Update) { u.Block.Body.Headers[0].Header.Parent[0]++ },
+		"S3: height 1 of shard 0":                func(u *rootchain.Update) { u.State.Recorded[0].Parent[0]++ },
 		"S2: height 1 of shard 0 is final with 2 of 4": func(u *rootchain.Update) {
 			u.Block.Body.Headers[0].Certificate.Signers = protocol.Bitmap{0b11}
 		},

@@ -92,7 +92,7 @@ func (c *RootChain) appendBlock(update *rootchain.Update) error {
 	case 3*signerCount <= 2*seatCount:
 		return fmt.Errorf("S5: root height %d is final with %d of %d votes", header.Height, signerCount, seatCount)
 	}
-	headers := update.Block.Body.Headers
+	headers := update.State.ListRecordedHeaders(&update.Block.Body)
 	for index, certified := range headers {
 		if err := c.appendHeader(&certified.Header, countVoters(headers[index:])); err != nil {
 			return err
