@@ -10,25 +10,30 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// CPU times on one core with AVX-512, from journal/root-fixed-cost.md and journal/bls-verification.md.
-// The costs of one transfer, with its credit and its bytes, add up to the measured 22 us per member.
+// CPU times on one core without AVX-512, from journal/root-pace.md.
 const (
-	sendCost         = 20 * time.Microsecond
-	receiveCost      = 20 * time.Microsecond
+	// A message includes TLS, its system call and the wakeup of a thread.
+	sendCost         = 30 * time.Microsecond
+	receiveCost      = 35 * time.Microsecond
 	receivedByteCost = 20 * time.Nanosecond
-	signCost         = 650 * time.Microsecond // With the fsync before it.
-	aggregateCost    = 7 * time.Microsecond   // For each signature.
+	signCost         = 550 * time.Microsecond // With the fsync before it.
+	aggregateCost    = 15 * time.Microsecond  // For each signature.
 	challengeCost    = time.Millisecond       // Of a capacity probe.
 	handshakeCost    = 700 * time.Microsecond // At each end of a TLS connection; an estimate.
-	verifyCost       = 220 * time.Microsecond
+	verifyCost       = 380 * time.Microsecond
+	verifiedKeyCost  = time.Microsecond
 	// batchCost is paid once by all verifications of one instant.
-	batchCost = 800 * time.Microsecond
+	batchCost = 400 * time.Microsecond
+	// rootHeaderCost is what applying and storing a root block costs for each of its headers.
+	rootHeaderCost = 20 * time.Microsecond
 
-	payerSignatureCost      = 7 * time.Microsecond
-	payerSignatureBatchCost = 40 * time.Microsecond
-	blockCost               = 500 * time.Microsecond
-	debitCost               = 8 * time.Microsecond
-	creditCost              = 3 * time.Microsecond
+	// A batch of payers' signatures has a fixed cost, but is never slower than single checks.
+	payerSignatureCost       = 6 * time.Microsecond
+	payerSignatureBatchCost  = 200 * time.Microsecond
+	singlePayerSignatureCost = 30 * time.Microsecond
+	blockCost                = 500 * time.Microsecond
+	debitCost                = 8 * time.Microsecond
+	creditCost               = 3 * time.Microsecond
 	// callCost and entryCost are what a call, and each of its transfers, cost outside the cores: HTTP and protobuf.
 	callCost  = 150 * time.Microsecond
 	entryCost = 20 * time.Microsecond
@@ -59,7 +64,7 @@ func (b *timedBLS) Verify(keys []crypto.BLSPublicKey, message []byte, signature 
 		b.batchTime = now
 		b.processor.addWork(batchCost)
 	}
-	b.processor.addWork(verifyCost)
+	b.processor.addWork(verifyCost + verifiedKeyCost*time.Duration(len(keys)))
 	return b.BLS.Verify(keys, message, signature)
 }
 
@@ -107,7 +112,7 @@ func (e timedEngine) ExecuteBlock(parent *ledger.State, block *protocol.CheckedB
 }
 
 func (e timedEngine) chargeSignatures(count int) {
-	e.processor.addWork(payerSignatureBatchCost + payerSignatureCost*time.Duration(count))
+	e.processor.addWork(min(payerSignatureBatchCost+payerSignatureCost*time.Duration(count), singlePayerSignatureCost*time.Duration(count)))
 }
 
 func (e timedEngine) chargeExecution(parent *ledger.State, execution *ledger.Execution) {

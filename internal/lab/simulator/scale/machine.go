@@ -143,7 +143,9 @@ func (m *machine) sendPacket(packet hosttest.Packet, roundTrip time.Duration, on
 }
 
 func (m *machine) observeRoot(update *rootchain.Update) {
-	m.root = update
+	if m.root = update; update.Block != nil {
+		m.processor.addWork(rootHeaderCost * time.Duration(len(update.Block.Body.Headers)))
+	}
 	m.api.answerPolls()
 	if m.processor.priorityThread = nil; m.processor.cores <= 1 && rootnode.NeedsPriority(update, m.id) {
 		m.processor.priorityThread = &m.rootLoop.thread
