@@ -23,16 +23,16 @@ func codeCounter[T ~uint16 | ~uint32 | ~uint64](c differenceCoder, value *T, bas
 	}
 }
 
-// codeHash takes one byte for a hash that equals base.
-func (c differenceCoder) codeHash(hash, base *Hash) {
-	isChanged := c.isPlain || *hash != *base
+// codeIfChanged takes one byte for a value that equals base.
+func codeIfChanged[T comparable, P codec.Pointer[T]](c differenceCoder, value, base P) {
+	isChanged := c.isPlain || *value != *base
 	if !c.isPlain {
 		c.Bool(&isChanged)
 	}
 	if isChanged {
-		hash.Code(c.Codec)
+		value.Code(c.Codec)
 	} else if c.IsDecoding() {
-		*hash = *base
+		*value = *base
 	}
 }
 
