@@ -20,9 +20,6 @@ const (
 	maxParameterDuration = 365 * 24 * time.Hour
 )
 
-// maxFastShards is the shard count above which a second header per shard delays a root block by more than it saves.
-const maxFastShards = 16
-
 // Parameters configure one network. An upgrade can change the prices; the others are fixed at genesis.
 type Parameters struct {
 	// ShardCount is the length of each list by shard, and so the highest number of committees.
@@ -73,14 +70,7 @@ const MaxDefaultTermDuration = 20 * time.Second
 
 // DefaultParameters returns the parameters of a production network without fees or bonds.
 func DefaultParameters(validatorCount, shardCount int, epochDuration time.Duration) Parameters {
-	round := 250 * time.Millisecond
-	if validatorCount > 400 {
-		round *= 2
-	}
-	blockInterval := round / 2
-	if shardCount > maxFastShards {
-		blockInterval = round
-	}
+	const round = 250 * time.Millisecond
 	return Parameters{
 		ShardCount:         shardCount,
 		BeaconSize:         getDefaultBeaconSize(validatorCount, shardCount),
@@ -96,7 +86,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		SampleInterval:     min(epochDuration/8, 8*time.Second).Truncate(time.Millisecond),
 		RootInterval:       round,
 		RootTimeout:        4 * round,
-		BlockInterval:      blockInterval,
+		BlockInterval:      round / 2,
 		IdleBlockInterval:  3 * round,
 		LeaderTimeout:      8 * round,
 		LoadWindow:         16 * round,

@@ -46,7 +46,11 @@ func (f *poolFixture) commitCandidates(t *testing.T) protocol.RootBody {
 	update := f.Commit(candidates)
 	f.pool.observeFinal(f.State)
 	f.pool.headers.observeFinal(f.State)
-	return update.Block.Body
+	body := update.Block.Body
+	if len(body.Headers) > 0 {
+		body.Headers = f.State.ListRecordedHeaders(&body)
+	}
+	return body
 }
 
 func TestPoolVerifiesAHeaderOnceAndOnlyForAProposal(t *testing.T) {
