@@ -25,17 +25,25 @@ func (s *epochState) isLargeRoot() bool { return s.chain.Committee.Size() > maxS
 // In a large root, proposing takes most of a leader's CPU, and so does one certificate in each view. Later leaders
 // therefore take turns as primaries. One pair notarizes a whole run. Pairs alternate for finalizations,
 // because the next one covers a missing one. The load falls as a member's own run nears.
+//
+// The fastest of the remaining monitors add a pair to each kind of vote. Cheaters can claim that rank, and gain nothing by it.
 func (s *epochState) selectCollectors(statement simplex.Statement) (primaries, backups []protocol.ValidatorID) {
-	leaders, view := s.listLeaders(statement.View.GetRun(), collectorRuns), statement.View
-	switch {
-	case !s.isLargeRoot() || len(leaders) < collectorRuns:
+	view := statement.View
+	leaders := s.listLeaders(view.GetRun(), 1+MonitorCount)
+	if !s.isLargeRoot() || len(leaders) <= MonitorCount {
 		return s.listLeaders(view.GetRun(), 1+successorCount), nil
+	}
+	fastest := leaders[collectorRuns:]
+	slices.SortFunc(fastest, func(a, b protocol.ValidatorID) int {
+		return slices.Index(s.chain.SlowestFirst, b) - slices.Index(s.chain.SlowestFirst, a)
+	})
+	switch {
 	case statement.Kind == protocol.RootFinalize:
-		return []protocol.ValidatorID{leaders[2+view%2], leaders[5+view%2]}, nil
+		return []protocol.ValidatorID{fastest[1], fastest[3], leaders[2+view%2], leaders[5+view%2]}, nil
 	case view == simplex.GetRunEnd(view): // The next leader waits for this notarization.
-		return []protocol.ValidatorID{leaders[4], leaders[7]}, leaders[:2]
+		return []protocol.ValidatorID{fastest[0], fastest[2], leaders[4], leaders[7]}, leaders[:2]
 	default:
-		return []protocol.ValidatorID{leaders[4], leaders[7]}, leaders[:1]
+		return []protocol.ValidatorID{fastest[0], fastest[2], leaders[4], leaders[7]}, leaders[:1]
 	}
 }
 
