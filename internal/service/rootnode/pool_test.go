@@ -148,7 +148,8 @@ func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
 	f := newPoolFixture()
 	voter := &application{headers: f.pool.headers, states: map[protocol.Hash]*rootchain.State{f.State.BlockHash: f.State}}
 	verifyProposal := func(view protocol.View, certified *protocol.CertifiedHeader) error {
-		block, _ := f.State.Build(view, 0, f.State.Timestamp+1, newHeaderBody(certified))
+		block, state := f.State.Build(view, 0, f.State.Timestamp+1, newHeaderBody(certified))
+		voter.states[state.BlockHash] = state
 		return voter.VerifySignatures(block)
 	}
 	valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
