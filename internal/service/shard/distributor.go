@@ -62,7 +62,7 @@ func (m *Manager) observeQuorums(update *rootchain.Update) {
 	if update.Block == nil {
 		return
 	}
-	for _, certified := range update.Block.Body.Headers {
+	for _, certified := range update.State.ListRecordedHeaders(&update.Block.Body) {
 		if term, isOpen := update.State.Shards[certified.Header.Shard].FindTerm(certified.Header.Term); isOpen && term.Committee.HasMember(m.env.self) {
 			m.env.proposals.ObserveQuorum(term.Committee, certified.Certificate.Signers)
 		}
