@@ -26,7 +26,7 @@ func (s *epochState) isLargeRoot() bool { return s.chain.Committee.Size() > maxS
 // therefore take turns as primaries. One pair notarizes a whole run. Pairs alternate for finalizations,
 // because the next one covers a missing one. The load falls as a member's own run nears.
 //
-// The fastest of the remaining monitors add a pair to each kind of vote. Cheaters can claim that rank, and gain nothing by it.
+// The two fastest of the remaining monitors each collect one kind of vote too. Cheaters can claim that rank, and gain nothing by it.
 func (s *epochState) selectCollectors(statement simplex.Statement) (primaries, backups []protocol.ValidatorID) {
 	view := statement.View
 	leaders := s.listLeaders(view.GetRun(), 1+MonitorCount)
@@ -39,11 +39,11 @@ func (s *epochState) selectCollectors(statement simplex.Statement) (primaries, b
 	})
 	switch {
 	case statement.Kind == protocol.RootFinalize:
-		return []protocol.ValidatorID{fastest[1], fastest[3], leaders[2+view%2], leaders[5+view%2]}, nil
+		return []protocol.ValidatorID{fastest[1], leaders[2+view%2], leaders[5+view%2]}, nil
 	case view == simplex.GetRunEnd(view): // The next leader waits for this notarization.
-		return []protocol.ValidatorID{fastest[0], fastest[2], leaders[4], leaders[7]}, leaders[:2]
+		return []protocol.ValidatorID{fastest[0], leaders[4], leaders[7]}, leaders[:2]
 	default:
-		return []protocol.ValidatorID{fastest[0], fastest[2], leaders[4], leaders[7]}, leaders[:1]
+		return []protocol.ValidatorID{fastest[0], leaders[4], leaders[7]}, leaders[:1]
 	}
 }
 

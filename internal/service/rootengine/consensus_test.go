@@ -31,8 +31,9 @@ func (c *cluster) countMessages() (count int) {
 }
 
 func TestTrafficIsLinearAndPaced(t *testing.T) {
-	const blockCount, messagesPerBlock = 12, 13 // One proposal, and two votes and two certificates for each of three collectors.
-	for _, memberCount := range []int{4, 25, 150} {
+	const blockCount = 12
+	// One proposal, and two votes and two certificates for each of three collectors. A large root adds a vote for the backup.
+	for memberCount, messagesPerBlock := range map[int]int{4: 13, 25: 13, 150: 14} {
 		c := startCluster(t, clusterOptions{memberCount: memberCount, headerCount: 10})
 		c.requireProgress(2, time.Second)
 		messageCount, syncCount, start := c.countMessages(), c.validators[0].fs.GetUsage().SyncCount, c.Elapsed()
