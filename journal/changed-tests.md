@@ -290,3 +290,11 @@ The fake connection of `TestLargePageOfTransitionsCrossesASlowLink` treats an un
 | `TestS6UnusedKeysFileAppliesToNoCopyAndNoOtherKeys` | Its cases are in `restart/testdata/scripts/first-start`. `TestS6RewrittenFileHasAnotherID` keeps the part that needs a real filesystem. |
 | `TestS6RevertedQuorumWaitsForAConnectedHolder`, `TestFaultyFifthDelaysARestartByAtMostTheAnswerTimeout`, `TestS6CollectorCannotForgeOrReplayAVote` | They set private fields of what is now another package. The holder restarts at its unregistered address, the liars claim a later epoch, and results arrive as packets. |
 | `TestEveryShardResumesAfterAllValidatorsAreKilled` and its variants | A kill now keeps the machine's memory, so they also or instead cut the power. K30's expected failure is the power loss. |
+
+## The root's pace
+
+| Test | Change |
+|---|---|
+| `TestS3NotarizedBlockWithAForgedBodyIsNeitherFinalizedNorExtended`, `TestS3NotarizationCountsOnlyWithValidSignaturesInTheBody` | Signatures are now checked before the vote. `TestS3BlockWithAForgedBodyIsNotNotarized` and `TestS3EveryQuorumHasAsManyCheckersAsAForkNeeds` replace them. |
+| `TestTrafficIsLinearAndPaced` | **Weaker** for a large root, which has a third collector: 15 messages per member and block instead of 13. |
+| `TestRootBodyCodesSharedValuesOnce` | Split into `TestRootBodyCodesRepeatedClaimsOnce` and `TestUnchangedStreamsTakeNoBytes`. |
