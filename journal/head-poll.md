@@ -42,6 +42,9 @@ If the wall clock is set before the process continues, the runs differ, and my f
 | Only if the monotonic clock shows no gap | It misses a restore that moves both clocks. |
 | 3 s, the limit of `returnGuard` | A stall of the disks would then cost two runs of abstention, and a stall of a third of the root a poll. I did not measure how often. |
 
+That first version read `Host.Now`, which on a real process follows a step of the wall clock only after a minute (N15). So it missed exactly the resumed VM whose clock is set, although the simulated test passed.
+I found this by reading. The check now reads the unfiltered clock, and the test's clock hides the step too: without the fix, its 6 cases with a paused monotonic clock fork.
+
 The limit of 10 s is a choice and not a bound of the proof: a shorter gap is treated as the delay that it usually is. A member that pauses for longer abstains for up to two runs. Shard votes do not use the check,
 so a resumed shard member can still sign a conflict and be penalized. No real VM was resumed.
 

@@ -42,8 +42,10 @@ type Handler func(from protocol.ValidatorID, payload []byte) error
 // Host is one event loop of one validator. Callbacks run one at a time, never inside the call that
 // scheduled them. Only Post may be called from outside the loop once the loop runs.
 type Host interface {
-	// Now returns the wall clock, which may jump.
+	// Now returns the wall clock, which may jump. It may follow a step only once that has lasted.
 	Now() protocol.Timestamp
+	// ReadWallClock is Now with every step at once.
+	ReadWallClock() protocol.Timestamp
 	// Elapsed returns the monotonic time since the process started.
 	Elapsed() time.Duration
 	// After runs callback after delay, unless cancel is called first.

@@ -178,6 +178,8 @@ func (l *loop) wake() {
 
 func (l *loop) Now() protocol.Timestamp { return protocol.NewTimestamp(l.group.clock.Now()) }
 
+func (l *loop) ReadWallClock() protocol.Timestamp { return protocol.NewTimestamp(time.Now()) }
+
 func (l *loop) Elapsed() time.Duration { return time.Since(l.group.startTime) }
 
 func (l *loop) After(delay time.Duration, callback func()) (cancel func()) {

@@ -103,7 +103,7 @@ func (e *evidence) writeContinuity(isComplete bool) error {
 func (e *evidence) isContinuous() bool {
 	stepTime, mark := e.steps.readLast()
 	e.recordStep(0)
-	gap := e.Loop.Now().Sub(protocol.Timestamp(stepTime))
+	gap := e.Loop.ReadWallClock().Sub(protocol.Timestamp(stepTime))
 	return stepTime != 0 && gap >= 0 && gap <= rootengine.MaxClockGap && e.Engine.GetVoteLog().HasMark(mark)
 }
 

@@ -9,7 +9,7 @@ const MaxClockGap = 10 * time.Second
 // checkClockGap treats a longer gap as a new start (S6). The process may have been resumed from a snapshot of its memory
 // and disk, and then lacks the votes and blocks since that snapshot. It must run before anything is signed.
 func (i *instance) checkClockGap() {
-	now, previous := i.loop.Now(), i.stepTime
+	now, previous := i.loop.ReadWallClock(), i.stepTime
 	if i.stepTime = now; previous != 0 && now.Sub(previous) > max(MaxClockGap, 2*i.parameters.RootInterval) {
 		i.loop.Logger().Warn("the process was paused or its clock has jumped, so this validator abstains until its peers confirm the head", "gap", now.Sub(previous))
 		i.recovery.resetRestart()

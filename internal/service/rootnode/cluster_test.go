@@ -68,6 +68,8 @@ type testValidator struct {
 	directoryID   uint64 // Changes the ID of each file in fs, as a copy does.
 	fileIDs       map[string]uint64
 	memory        storage.FS // nil unless the machine keeps its memory across processes.
+	// hiddenClockStep is a step of the wall clock that Host.Now does not follow yet.
+	hiddenClockStep time.Duration
 	// omitted holds the validators that a faulty collector treats as absent.
 	omitted []protocol.ValidatorID
 	// lags holds, for each update, the time since any validator first announced that height.
@@ -101,6 +103,10 @@ type interceptingHost struct {
 	host.Host
 	cluster   *cluster
 	validator *testValidator
+}
+
+func (h interceptingHost) Now() protocol.Timestamp {
+	return h.Host.Now().Add(-h.validator.hiddenClockStep)
 }
 
 func (h interceptingHost) Send(message host.Message, peers ...protocol.ValidatorID) {

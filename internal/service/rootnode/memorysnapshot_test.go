@@ -79,6 +79,10 @@ func TestS6QuorumResumedFromMemoryContinuesTheChainOfOneHolder(t *testing.T) {
 					for _, v := range c.validators {
 						if isMonotonicPaused {
 							v.process.SetClockOffset(gap)
+							if v != holder { // As realtime.Clock does.
+								v.hiddenClockStep = gap
+								c.world.After(20*time.Second, func() { v.hiddenClockStep = 0 })
+							}
 						}
 						v.process.Resume()
 					}

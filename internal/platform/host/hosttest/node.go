@@ -87,6 +87,8 @@ func (l *loop) Now() protocol.Timestamp {
 	return convertToTimestamp(l.world.elapsed + l.node.clockOffset)
 }
 
+func (l *loop) ReadWallClock() protocol.Timestamp { return l.Now() }
+
 func (l *loop) Elapsed() time.Duration { return l.world.elapsed - l.node.startTime }
 func (l *loop) Random() *rand.Rand     { return l.random }
 func (l *loop) Logger() *slog.Logger   { return l.node.logger }
