@@ -39,7 +39,7 @@ func (c *Client) GetAccountCursor(ctx context.Context, address protocol.Address,
 	}
 	c.session.AddTokens([]protocol.Token{balance.GetToken()})
 	return c.newGenesisCursor().WithAccount(&protocol.AccountCursor{
-		Kind: protocol.CursorFeed, Tag: protocol.GetAccountTag(address), AccountTotals: protocol.NewAccountTotals(balance.Amount, balance.DebitCount),
+		Kind: protocol.CursorFeed, Tag: protocol.GetAccountTag(address), AccountTotals: protocol.NewAccountTotals(balance.Amount+balance.Held, balance.DebitCount),
 		Coverage: balance.Coverage, RootBlock: balance.GetRootBlock(), Timestamp: balance.Timestamp,
 	}), nil
 }

@@ -167,18 +167,26 @@ func (c *Client) NewTransferWithCharge(
 	if err := transfer.Validate(c.network); err != nil {
 		return nil, err
 	}
-	if fees := c.GetFees(len(payments)); maxCharge < fees {
-		return nil, &ChargeError{Required: fees, Limit: maxCharge}
+	if _, err := c.setOwnFields(transfer, c.GetFees(len(payments)), maxCharge); err != nil {
+		return nil, err
+	}
+	transfer.Sign(key)
+	return transfer, nil
+}
+
+// setOwnFields gives a new transfer that costs at least fees its id, anchor and MaxCharge. It returns the block time.
+func (c *Client) setOwnFields(transfer *protocol.Transfer, fees, maxCharge protocol.Amount) (protocol.Timestamp, error) {
+	if maxCharge < fees {
+		return 0, &ChargeError{Required: fees, Limit: maxCharge}
 	}
 	now, err := c.getSigningTime()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	transfer.AnchorTime, transfer.MaxCharge = protocol.GetAnchorTime(now.Add(DefaultValidity)), maxCharge
-	if maxCharge > c.GetFees(len(payments)) {
+	if maxCharge > fees {
 		transfer.AnchorTime = now
 	}
 	rand.Read(transfer.ID[:])
-	transfer.Sign(key)
-	return transfer, nil
+	return now, nil
 }

@@ -20,7 +20,8 @@ type PaymentEvent struct {
 	Transfer *protocol.Transfer
 	// Status is StatusCommitted, or StatusRejected if the account is the payer.
 	Status Status
-	// Received and Sent are the account's credit and debit, without fees. Both are 0 for a rejection.
+	// Received and Sent are the account's credit and debit, without fees. Both are 0 for a rejection, and for the
+	// open and the void of a hold: held funds stay the payer's until a capture.
 	Received, Sent protocol.Amount
 	// Fee and AccountPrice are what the account also paid, if it is the payer. A rejection costs the fee.
 	Fee, AccountPrice protocol.Amount
@@ -65,7 +66,7 @@ func (p *PaymentPage) addEvent(event *accountEvent) {
 // GetEffect returns what the event does to the account.
 func (e *PaymentEvent) GetEffect() protocol.Effect {
 	totals := protocol.NewAccountTotals(e.Received, 0).Subtract(protocol.NewAccountTotals(e.Sent+e.Fee+e.AccountPrice, 0))
-	if e.Sent > 0 || e.Status == StatusRejected {
+	if e.Sent > 0 || e.Status == StatusRejected || len(e.Transfer.Payments) == 0 { // An open and a void are events only of their payer.
 		totals.DebitCount = 1
 	}
 	return protocol.Effect{AccountTotals: totals, Shard: e.Shard, Offset: e.Offset, Timestamp: e.Timestamp}

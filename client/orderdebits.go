@@ -253,6 +253,9 @@ func (t *debitTracker) addDebits(debits ...*Debit) {
 		if t.log.AddDebit(debit) {
 			t.journal.addDebit(debit)
 		}
+		if !debit.Transfer.IsSignedByPayer() {
+			continue
+		}
 		for _, cancel := range t.watchers[debit.Transfer.ID] {
 			(*cancel)(errDebitFound)
 		}
@@ -286,7 +289,9 @@ func (t *debitTracker) listDebits(earliest protocol.Timestamp) (debits []Debit) 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, debit := range t.log.ListDebits(earliest) {
-		debits = append(debits, *debit)
+		if debit.Transfer.Hold == nil { // No order has a hold.
+			debits = append(debits, *debit)
+		}
 	}
 	return debits
 }

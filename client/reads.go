@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -21,6 +22,15 @@ type Balance = receipt.Balance
 // committed, and every root block that it has verified. Like all reads, it tries other nodes until ctx ends,
 // and then fails with ErrStale if none has proved a root block within Options.MaxAge.
 func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after ...protocol.Token) (Balance, error) {
+	return c.readAccount(ctx, address, nil, after)
+}
+
+// readAccount is GetBalance, and also reads hold unless that is nil.
+func (c *Client) readAccount(ctx context.Context, address protocol.Address, hold *protocol.Hold, after []protocol.Token) (Balance, error) {
+	holdID, holdHash := "", protocol.Hash{}
+	if hold != nil {
+		holdID, holdHash = hold.String(), hold.Hash()
+	}
 	after, err := c.checkTokens(ctx, after)
 	if err != nil {
 		return Balance{}, fmt.Errorf("check the tokens: %w", err)
@@ -30,6 +40,7 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 		attempt := receipt.NewRead(c.session, address, after...)
 		response, err := node.getService().GetBalance(ctx, &salvorav1.GetBalanceRequest{
 			Address:   address.String(),
+			Hold:      holdID,
 			After:     formatTokens(attempt.Tokens),
 			TimeoutMs: c.getNodeWaitMs(),
 			MaxAgeMs:  receipt.UnlimitedAgeMs, // Only the local clock counts.
@@ -45,7 +56,7 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 			return err
 		}
 		balance, err = attempt.AcceptProof(&proof)
-		return err
+		return cmp.Or(err, balance.CheckHold(holdHash))
 	}))
 	if err != nil {
 		return Balance{}, fmt.Errorf("read the balance of %s: %w", address, err)

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/salvora/salvora/internal/apimessage"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/realtime"
@@ -74,11 +75,7 @@ func (r relay) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequ
 		if err != nil {
 			return err
 		}
-		response = &salvorav1.GetBalanceResponse{
-			Balance: balance.Amount.String(), Exists: balance.Exists, Shard: uint32(balance.Shard), Height: uint64(balance.Height),
-			RootHeight: uint64(balance.RootHeight), AsOfMs: uint64(balance.Timestamp),
-			Token: balance.GetToken().String(), Proof: response.GetProof(),
-		}
+		response = apimessage.NewBalanceResponse(&balance, response.GetProof())
 		return r.storeSession(r.client.GetRootBlock())
 	})
 	return response, err
@@ -93,10 +90,12 @@ func (r relay) verifyBalance(request *salvorav1.GetBalanceRequest, proof *receip
 			after[index], err = protocol.ParseToken(text)
 		}
 	}
-	if err := cmp.Or(err, receipt.ValidateTokens(after, r.client.shardCount)); err != nil {
+	holdHash, holdErr := apimessage.ParseHoldHash(request)
+	if err := cmp.Or(err, holdErr, receipt.ValidateTokens(after, r.client.shardCount)); err != nil {
 		return Balance{}, err
 	}
-	return proof.Verify(address, after)
+	balance, err := proof.Verify(address, after)
+	return balance, cmp.Or(err, balance.CheckHold(holdHash))
 }
 
 func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest) (response *salvorav1.GetHeadsResponse, err error) {

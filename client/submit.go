@@ -131,7 +131,7 @@ func (c *Client) Pay(ctx context.Context, key *protocol.SigningKey, payee protoc
 			return Receipt{Transfer: transfer, Status: StatusUnknown}, err
 		}
 	}
-	return c.SubmitAndWait(ctx, transfer, StatusSettled, c.session.GetTokens(c.GetShard(transfer.Payer))...)
+	return c.submitInSession(ctx, transfer, StatusSettled)
 }
 
 func checkUntil(until Status) error {

@@ -21,8 +21,9 @@ const (
 )
 
 const (
-	holdVersion = 1
-	holdPrefix  = "hold_"
+	holdVersion   = 1
+	holdPrefix    = "hold_"
+	voucherPrefix = "voucher_"
 )
 
 // Errors of a hold, and of a transfer that no state of its hold admits.
@@ -32,10 +33,10 @@ var (
 )
 
 // Hold is the terms under which a payer has reserved funds (S30). The state keeps only their hash, so each transfer that
-// names a hold carries them. The text form is the hold's id, and contains them too. It is immutable.
+// names a hold carries them. The text form is the hold's id, and contains them too. They name no network, so a hold
+// and its vouchers stay valid after a move to a new genesis. It is immutable.
 type Hold struct {
-	Network NetworkID
-	Payer   Address
+	Payer Address
 	// OpenID and OpenTime are the ID and AnchorTime of the transfer that opens the hold. That executes at most once, so
 	// a closed hold never reopens.
 	OpenID   TransferID
@@ -57,12 +58,11 @@ type Hold struct {
 // Code implements codec.Value.
 func (h *Hold) Code(c *codec.Codec) {
 	c.Version("hold", holdVersion)
-	h.Network.Code(c)
 	h.Payer.Code(c)
 	h.codeOwnFields(c)
 }
 
-// codeOwnFields omits the fields that a transfer shares with its hold.
+// codeOwnFields omits the payer, which a transfer shares with its hold.
 func (h *Hold) codeOwnFields(c *codec.Codec) {
 	h.OpenID.Code(c)
 	codec.Uint(c, &h.OpenTime)
@@ -78,27 +78,36 @@ func (h *Hold) codeOwnFields(c *codec.Codec) {
 func (h *Hold) Hash() Hash { return crypto.SumEncoding(crypto.DomainHold, h.Code) }
 
 // String returns the hold's id.
-func (h *Hold) String() string {
-	return holdPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(h))
-}
+func (h *Hold) String() string { return formatPrefixed(holdPrefix, h) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (h *Hold) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (h *Hold) UnmarshalText(text []byte) error {
-	encoded, hasPrefix := strings.CutPrefix(string(text), holdPrefix)
+	if err := parsePrefixed(holdPrefix, text, h); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidHold, err)
+	}
+	return h.Validate()
+}
+
+func formatPrefixed(prefix string, value codec.Value) string {
+	return prefix + base64.RawURLEncoding.EncodeToString(codec.Encode(value))
+}
+
+func parsePrefixed(prefix string, text []byte, value codec.Value) error {
+	encoded, hasPrefix := strings.CutPrefix(strings.TrimSpace(string(text)), prefix)
 	if !hasPrefix {
-		return fmt.Errorf("%w: id %.20q does not start with %q", ErrInvalidHold, text, holdPrefix)
+		return fmt.Errorf("%.20q does not start with %q", text, prefix)
 	}
 	data, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
 	if err == nil {
-		err = codec.Decode(data, h)
+		err = codec.Decode(data, value)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: id %.20q is truncated or altered: %w", ErrInvalidHold, text, err)
+		return fmt.Errorf("the text that starts with %.20q is truncated or altered: %w", text, err)
 	}
-	return h.Validate()
+	return nil
 }
 
 // ParseHold returns the terms in a hold's id.
@@ -144,6 +153,20 @@ type Voucher struct {
 func (v *Voucher) Code(c *codec.Codec) {
 	v.codeBody(c)
 	c.Fixed(v.Signature[:])
+}
+
+// String returns the text form, which does not name the hold.
+func (v *Voucher) String() string { return formatPrefixed(voucherPrefix, v) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (v *Voucher) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (v *Voucher) UnmarshalText(text []byte) error {
+	if err := parsePrefixed(voucherPrefix, text, v); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidVoucher, err)
+	}
+	return nil
 }
 
 func (v *Voucher) codeBody(c *codec.Codec) {
@@ -196,7 +219,7 @@ type HoldAction struct {
 // codeHoldAction codes the fields that kind selects.
 func (t *Transfer) codeHoldAction(c *codec.Codec, kind TransferKind) {
 	if c.IsDecoding() {
-		t.Hold = &HoldAction{Kind: kind, Terms: Hold{Network: t.Network, Payer: t.Payer}}
+		t.Hold = &HoldAction{Kind: kind, Terms: Hold{Payer: t.Payer}}
 	}
 	action := t.Hold
 	if action.Terms.codeOwnFields(c); kind == KindCapture {
@@ -212,8 +235,8 @@ func (t *Transfer) validateHoldAction() error {
 	switch {
 	case action.Kind == KindPayment || action.Kind > KindVoid:
 		return fmt.Errorf("%w %d", ErrUnknownKind, action.Kind)
-	case terms.Network != t.Network || terms.Payer != t.Payer:
-		return fmt.Errorf("%w: it is of payer %s on network %s, expected those of the transfer", ErrInvalidHold, terms.Payer, terms.Network)
+	case terms.Payer != t.Payer:
+		return fmt.Errorf("%w: its payer is %s, expected that of the transfer", ErrInvalidHold, terms.Payer)
 	case action.Kind == KindOpen && (terms.OpenID != t.ID || terms.OpenTime != t.AnchorTime):
 		return fmt.Errorf("%w: it names id %s and anchor time %d, expected those of the transfer", ErrInvalidHold, terms.OpenID, terms.OpenTime)
 	case action.Kind != KindCapture && (len(t.Payments) > 0 || action.MaxCaptured > 0 || action.IsFinal || action.Voucher != nil):

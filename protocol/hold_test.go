@@ -31,11 +31,11 @@ func newHoldTransfer(kind protocol.TransferKind) *protocol.Transfer {
 	const anchorTime = protocol.Timestamp(1_800_000_000_000)
 	merchant := getDevelopmentAddress(holdMerchant)
 	terms := protocol.Hold{
-		Network: protocol.NetworkID{1}, Payer: getDevelopmentAddress(holdPayer), OpenID: protocol.TransferID{2}, OpenTime: anchorTime, Expiry: anchorTime.Add(time.Hour),
+		Payer: getDevelopmentAddress(holdPayer), OpenID: protocol.TransferID{2}, OpenTime: anchorTime, Expiry: anchorTime.Add(time.Hour),
 		Amount: 1000, ChargeReserve: 4, CaptureKey: merchant, VoucherKey: new(getDevelopmentAddress(holdAgent)), Payees: []protocol.Address{merchant},
 	}
 	transfer := &protocol.Transfer{
-		Network: terms.Network, Payer: terms.Payer, ID: terms.OpenID, AnchorTime: anchorTime, MaxCharge: 1, Hold: &protocol.HoldAction{Kind: kind, Terms: terms},
+		Network: protocol.NetworkID{1}, Payer: terms.Payer, ID: terms.OpenID, AnchorTime: anchorTime, MaxCharge: 1, Hold: &protocol.HoldAction{Kind: kind, Terms: terms},
 	}
 	if kind == protocol.KindCapture {
 		transfer.Payments = []protocol.Payment{{Payee: merchant, Amount: 200}}
@@ -59,6 +59,7 @@ func TestHoldsMatchPublishedVectors(t *testing.T) {
 		actual[kind.String()], actual[kind.String()+"_key"] = hex.EncodeToString(codec.Encode(transfer)), transfer.Key().String()
 		actual["id"], actual["hash"] = transfer.Hold.Terms.String(), transfer.Hold.Terms.Hash().String()
 	}
+	actual["voucher"] = newHoldTransfer(protocol.KindCapture).Hold.Voucher.String()
 	codectest.RequireVectors(t, "testdata/hold_vectors.json", actual, *updateVectors)
 }
 
@@ -83,7 +84,7 @@ func TestS30InvalidHoldTransfers(t *testing.T) {
 	}{
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.ID[0]++ }, "expected those of the transfer"},
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.AnchorTime++ }, "expected those of the transfer"},
-		{protocol.KindOpen, func(t *protocol.Transfer) { t.Payer = stranger }, "expected those of the transfer"},
+		{protocol.KindOpen, func(t *protocol.Transfer) { t.Payer = stranger }, "expected that of the transfer"},
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.Hold.Kind = protocol.KindPayment }, "unknown transfer kind"},
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.Hold.Terms.Amount = 0 }, "amount is zero"},
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.Hold.Terms.Amount = protocol.MaxAmount }, "charge reserve"},

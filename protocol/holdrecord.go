@@ -2,8 +2,10 @@ package protocol
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/trie"
 )
 
 const (
@@ -25,6 +27,9 @@ func NewHoldKey(payer AccountKey, holdHash Hash) (key HoldKey) {
 // GetSumKey returns the key of the sum that counts the hold at k.
 func (k HoldKey) GetSumKey() HoldKey { return NewHoldKey(AccountKey(k[:]), Hash{}) }
 
+// IsSum reports whether k is the key of a held sum, and not of a hold.
+func (k HoldKey) IsSum() bool { return k == k.GetSumKey() }
+
 // HoldRecord is the value of a record of TableHolds. The zero value stands for a closed hold, as an absent record does.
 type HoldRecord struct {
 	// Remaining is Hold.Amount less the captured total.
@@ -43,6 +48,17 @@ func (r HoldRecord) IsOpen() bool { return r.Remaining > 0 }
 
 // GetHeldAmount returns the part of the payer's balance that the hold reserves.
 func (r HoldRecord) GetHeldAmount() Amount { return r.Remaining + r.ChargeReserve + r.Deposit }
+
+// GetCaptureLimit returns the most that a capture of the open hold can pay, if it has maxCaptured and costs charge.
+func (r HoldRecord) GetCaptureLimit(terms *Hold, maxCaptured, charge Amount) Amount {
+	available := min(r.Remaining, maxCaptured-min(maxCaptured, terms.Amount-r.Remaining))
+	return available - min(available, r.GetExcessCharge(charge))
+}
+
+// GetExcessCharge returns the part of charge that the reserve does not cover, and that counts as captured.
+func (r HoldRecord) GetExcessCharge(charge Amount) Amount {
+	return charge - min(charge, r.ChargeReserve)
+}
 
 // AppendHoldRecord appends a record of TableHolds to buffer.
 func AppendHoldRecord(buffer []byte, key HoldKey, record HoldRecord) []byte {
@@ -69,4 +85,15 @@ func ParseHoldRecord(record string) HoldRecord {
 		Remaining: Amount(readUint64(value)), ChargeReserve: Amount(readUint64(value[8:])), Deposit: Amount(readUint64(value[16:])),
 		Deadline: Timestamp(readUint64(value[24:])), GraceSteps: binary.BigEndian.Uint16([]byte(value[32:])),
 	}
+}
+
+// VerifyHold returns the record of payer's hold, or with the zero hash that of its held sum. The caller must have verified
+// the summary, and that its shard owns the payer's slot.
+func (s *StateSummary) VerifyHold(proof *trie.Proof, payer Address, holdHash Hash) (HoldRecord, error) {
+	key := NewHoldKey(payer.AccountKey(), holdHash)
+	record, _, err := proof.VerifyKey(TableHolds.GetLayout(), s.Tables[TableHolds], key[:])
+	if err != nil {
+		return HoldRecord{}, fmt.Errorf("%w: hold %s: %w", ErrInvalidProof, holdHash, err)
+	}
+	return ParseHoldRecord(record), nil
 }

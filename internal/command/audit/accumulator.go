@@ -23,6 +23,8 @@ type shardSums struct {
 	accountCount, copiedAccountCount uint64
 	pendingCredits                   protocol.Amount
 	balances                         amountSum
+	holdCount                        uint64
+	heldFunds, heldSums              protocol.Amount // By the records of the holds, and by those of their payers' sums.
 }
 
 // amountSum detects overflow, because a balance that wrapped below zero would wrap the sum back to the supply.
@@ -71,6 +73,11 @@ func (a *accumulator) addChunk(shard protocol.ShardID, chunk *client.StateChunk)
 		sums.accountCount++
 		a.addBalance(&sums, key, balance)
 	}
+	for record := range sums.reader.ReadRecords(chunk, protocol.TableHolds) {
+		if a.owners[protocol.GetRecordSlot(record)] == shard {
+			sums.addHold(protocol.GetHoldKey(record), protocol.ParseHoldRecord(record))
+		}
+	}
 	for credit := range chunk.Credits() {
 		// An outbox also holds applied credits, until the source learns the destination's cursor.
 		if credit.Position >= a.heads.Headers[credit.Destination].Cursors[shard] {
@@ -80,6 +87,14 @@ func (a *accumulator) addChunk(shard protocol.ShardID, chunk *client.StateChunk)
 	}
 	a.shards[shard] = sums
 	return nil
+}
+
+func (s *shardSums) addHold(key protocol.HoldKey, record protocol.HoldRecord) {
+	if key.IsSum() {
+		s.heldSums += record.Remaining
+	} else if record.IsOpen() {
+		s.holdCount, s.heldFunds = s.holdCount+1, s.heldFunds+record.GetHeldAmount()
+	}
 }
 
 func (a *accumulator) addBalance(sums *shardSums, key protocol.AccountKey, amount protocol.Amount) {
@@ -94,7 +109,11 @@ func (a *accumulator) addBalance(sums *shardSums, key protocol.AccountKey, amoun
 
 func (a *accumulator) finishReport() (*Report, error) {
 	report, balances := a.report, amountSum{total: a.report.Treasury}
-	for _, sums := range a.shards {
+	for shard, sums := range a.shards {
+		if sums.heldFunds != sums.heldSums {
+			return nil, fmt.Errorf("the holds of shard %d at root height %d total %d, but their payers reserve %d", shard, report.RootHeight, sums.heldFunds, sums.heldSums)
+		}
+		report.HoldCount, report.HeldSum = report.HoldCount+sums.holdCount, report.HeldSum+sums.heldFunds
 		balances.addAmount(sums.balances.total)
 		if balances.hasOverflowed || sums.balances.hasOverflowed {
 			return nil, fmt.Errorf("sum of the balances at root height %d: %w", report.RootHeight, protocol.ErrAmountOverflow)

@@ -26,15 +26,18 @@ type Report struct {
 	CopiedAccountCount uint64 `json:"copied_account_count"`
 	// MovedSlots holds the owner of each slot that is not in its genesis shard.
 	MovedSlots map[protocol.Slot]protocol.ShardID `json:"-"`
-	// BalanceSum includes PendingCreditSum and Treasury.
+	// BalanceSum includes HeldSum, PendingCreditSum and Treasury.
 	BalanceSum protocol.Amount `json:"balance_sum"`
+	// HeldSum is what the HoldCount open holds reserve.
+	HeldSum   protocol.Amount `json:"held_sum"`
+	HoldCount uint64          `json:"hold_count"`
 	// PendingCreditSum is the value of the final credits that their destination has yet to apply (S9).
 	PendingCreditSum protocol.Amount `json:"pending_credit_sum"`
 	FeeSum           protocol.Amount `json:"fee_sum"` // Collected since genesis, modulo 2^64.
 	// Treasury holds the bonds, and the fees that are not yet paid out.
 	Treasury protocol.Amount `json:"treasury"`
 	Supply   protocol.Amount `json:"supply"`
-	// Balances holds each development account's balance with its pending credits, if Run got an AccountIndex.
+	// Balances holds each development account's balance with its held funds and pending credits, if Run got an AccountIndex.
 	Balances []protocol.Amount `json:"-"`
 }
 
@@ -76,6 +79,9 @@ func (r *Report) WriteText(writer io.Writer) error {
 	holders := fmt.Sprintf("%d accounts", r.AccountCount)
 	if r.Treasury > 0 {
 		holders += fmt.Sprintf(" and the treasury (%d)", r.Treasury)
+	}
+	if r.HoldCount > 0 {
+		holders += fmt.Sprintf(", with %d in %d holds,", r.HeldSum, r.HoldCount)
 	}
 	_, err := fmt.Fprintf(writer, "Audit at root height %d: %s hold %d; the supply is %d\n", r.RootHeight, holders, r.BalanceSum, r.Supply)
 	return err

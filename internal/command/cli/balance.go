@@ -14,6 +14,7 @@ import (
 type balanceResult struct {
 	Address    protocol.Address    `json:"address"`
 	Balance    protocol.Amount     `json:"balance"`
+	Held       protocol.Amount     `json:"held"` // Not part of Balance.
 	Exists     bool                `json:"exists"`
 	Shard      protocol.ShardID    `json:"shard"`
 	Height     protocol.Height     `json:"height"`
@@ -42,8 +43,11 @@ func newBalanceCommand() *cobra.Command {
 			if !balance.Exists {
 				command.PrintErrf("Account %s does not exist; its first credit creates it\n", address)
 			}
+			if balance.Held > 0 && !c.asJSON {
+				command.PrintErrf("Holds reserve a further %d\n", balance.Held)
+			}
 			return PrintResult(command, &balanceResult{
-				Address: address, Balance: balance.Amount, Exists: balance.Exists,
+				Address: address, Balance: balance.Amount, Held: balance.Held, Exists: balance.Exists,
 				Shard: balance.Shard, Height: balance.Height, RootHeight: balance.RootHeight, AsOf: balance.Timestamp.Time(), Token: balance.GetToken(),
 			}, c.asJSON)
 		})

@@ -43,6 +43,9 @@ type eventResult struct {
 	ID           protocol.TransferID `json:"id"`
 	// DebitIndex counts the transfers of Payer. Formats 1 to 3 have none.
 	DebitIndex protocol.DebitIndex `json:"debit_index,omitzero"`
+	// Kind and Hold are set for an open, a capture or a void.
+	Kind string         `json:"kind,omitempty"`
+	Hold *protocol.Hold `json:"hold,omitempty"`
 	referenceResult
 	Shard  protocol.ShardID `json:"shard"`
 	Height protocol.Height  `json:"height"`
@@ -77,6 +80,10 @@ func newPageResult(address protocol.Address, page *client.PaymentPage) *pageResu
 			Fee: event.Fee, AccountPrice: event.AccountPrice,
 			Payer: transfer.Payer, ID: transfer.ID, DebitIndex: event.DebitIndex, referenceResult: newReferenceResult(transfer.Reference),
 			Shard: event.Shard, Height: event.Offset.GetHeight(), Index: event.Offset.GetIndex(),
+		}
+		if transfer.Hold != nil {
+			result.Events[index].Kind, result.Events[index].Hold = transfer.Hold.Kind.String(), &transfer.Hold.Terms
+			result.Events[index].Payees = []protocol.Address{}
 		}
 		for _, payment := range transfer.Payments {
 			result.Events[index].Payees = append(result.Events[index].Payees, payment.Payee)
@@ -120,6 +127,9 @@ func (e *eventResult) describeEffect(address protocol.Address) string {
 			payees = "the treasury as a bond"
 		}
 	}
+	if len(e.Payees) == 0 {
+		payees = fmt.Sprintf("a hold of %d for %s", e.Hold.Amount, e.Hold.CaptureKey)
+	}
 	if e.Fee > 0 {
 		payees += fmt.Sprintf("  fee %d", e.Fee)
 	}
@@ -129,8 +139,12 @@ func (e *eventResult) describeEffect(address protocol.Address) string {
 	switch {
 	case e.Payer != address:
 		return fmt.Sprintf("received %d from %s", e.Received, e.Payer)
+	case len(e.Payees) == 0:
+		return fmt.Sprintf("%s %s of %s", e.Status, e.Kind, payees)
 	case e.Sent == 0:
 		return "rejected transfer to " + payees
+	case e.Hold != nil:
+		return fmt.Sprintf("sent %d from a hold to %s", e.Sent, payees)
 	}
 	return fmt.Sprintf("sent %d to %s", e.Sent, payees)
 }

@@ -183,6 +183,9 @@ func appendStoredHistory(page *client.PaymentPage, stored []export.Event, addres
 		}
 		// These are the fields that a page prints.
 		transfer := &protocol.Transfer{Payer: entry.Transfer.Payer, ID: entry.Transfer.ID, Reference: entry.Transfer.Reference, Payments: entry.Transfer.Payments}
+		if entry.Transfer.Signed != nil {
+			transfer = entry.Transfer.Signed
+		}
 		event := client.PaymentEvent{Transfer: transfer, Status: client.StatusRejected, Timestamp: entry.Timestamp, Shard: entry.Shard, Offset: entry.Offset}
 		if transfer.Payer == address {
 			event.Fee, event.AccountPrice = entry.Fee, entry.AccountPrice

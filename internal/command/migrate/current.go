@@ -220,6 +220,11 @@ func addRecords(shard *export.Shard, reader *ledger.ChunkReader, chunk *ledger.C
 		slot := &shard.Slots[protocol.GetRecordSlot(record)]
 		slot.Accounts = append(slot.Accounts, record...)
 	}
+	for record := range reader.ReadRecords(chunk, protocol.TableHolds) {
+		if slot := &shard.Slots[protocol.GetRecordSlot(record)]; protocol.ParseHoldRecord(record).IsOpen() {
+			slot.Holds = append(slot.Holds, record...)
+		}
+	}
 	for record := range reader.ReadRecords(chunk, protocol.TableReplay) {
 		slot := &shard.Slots[protocol.GetRecordSlot(record)]
 		outcome, key := protocol.ParseReplayRecord(protocol.TransferKey{}, record), record[:len(protocol.ReplayKey{})]

@@ -87,6 +87,7 @@ func writeNetwork(ctx context.Context, source *export.Ledger, changes Changes, d
 	built, err := genesis.Build(ctx, genesis.Specification{
 		Timestamp: timestamp, Parameters: source.GetParameters(), Validators: source.Validators, DevelopmentAccountCount: source.DevelopmentAccountCount,
 		ProtocolVersion: source.ProtocolVersion, Predecessors: source.Predecessors, RewardPool: source.RewardPool, Membership: source.Membership, AccountRecords: source.Accounts,
+		HoldRecords: source.Holds,
 	})
 	if err != nil {
 		return nil, err

@@ -59,6 +59,12 @@ func (s *Statement) listRows(entry Entry) (rows []row) {
 		return []row{{kind: "payout", received: protocol.Amount(entry.Balance.Uint64())}}
 	case event.Transfer.Payer != s.Address:
 		return []row{{kind: "received", counterparty: event.Transfer.Payer.String(), received: event.Received}}
+	case len(event.Transfer.Payments) == 0: // Held funds stay in the balance until a capture sends them.
+		kind := "hold_" + event.Transfer.GetKind().String()
+		if event.Status != client.StatusCommitted {
+			kind = "rejected"
+		}
+		return []row{{kind: kind, counterparty: event.Transfer.Hold.Terms.CaptureKey.String(), fee: event.Fee}}
 	}
 	for _, payment := range event.Transfer.Payments {
 		next := row{kind: "rejected", counterparty: payment.Payee.String()}

@@ -52,6 +52,7 @@ func (m *Manifest) GetSource() *protocol.Predecessor { return &m.Predecessors[le
 type Ledger struct {
 	Manifest
 	Accounts [][]byte // By slot, the records of protocol.TableAccounts.
+	Holds    [][]byte // By slot, the records of protocol.TableHolds. Nil if no hold is open.
 	Outcomes [][]byte // By predecessor, the contents of its outcomes file.
 	// Archives locates the predecessors' archived blocks, which are too large for memory and for the export file.
 	Archives map[protocol.NetworkID]Archive
@@ -81,6 +82,7 @@ type Slot struct {
 	Owner     protocol.ShardID
 	Watermark protocol.Timestamp
 	Accounts  []byte
+	Holds     []byte
 	Outcomes  []OutcomeRecord
 }
 
@@ -119,6 +121,12 @@ func Build(source *Source) (*Ledger, error) {
 	for slot := range l.Accounts {
 		owned := &source.Shards[authority.Slots[slot].Owner].Slots[slot]
 		l.Accounts[slot], outcomes = owned.Accounts, append(outcomes, owned.Outcomes...)
+		if len(owned.Holds) > 0 {
+			if l.Holds == nil {
+				l.Holds = make([][]byte, protocol.SlotCount)
+			}
+			l.Holds[slot] = owned.Holds
+		}
 		end := &l.ShardEnds[authority.Slots[slot].Owner]
 		end.Watermark = max(end.Watermark, owned.Watermark)
 		predecessor.Watermark = max(predecessor.Watermark, owned.Watermark)

@@ -24,7 +24,7 @@ func AppendUncountedAccount(records, record []byte) []byte {
 	return protocol.AppendAccountRecord(records, protocol.AccountKey(record), protocol.Account{Balance: protocol.Amount(balance)})
 }
 
-// fileHeader is chunk 0 of an export file, in JSON. Ledger.Accounts and Ledger.Outcomes follow.
+// fileHeader is chunk 0 of an export file, in JSON. Ledger.Accounts, Ledger.Outcomes and Ledger.Holds follow.
 type fileHeader struct {
 	ExportVersion int
 	Manifest
@@ -36,8 +36,12 @@ func (l *Ledger) WriteFile(filesystem storage.FS, name string) error {
 	if err != nil {
 		return err
 	}
-	chunks := slices.Concat([][]byte{header}, l.Accounts, l.Outcomes)
+	chunks := slices.Concat([][]byte{header}, l.Accounts, l.Outcomes, l.Holds)
 	return storage.WriteChunkFile(filesystem, name, len(chunks), func(index int) []byte { return chunks[index] })
+}
+
+func hasPartialRecord(chunks [][]byte, recordSize int) bool {
+	return slices.ContainsFunc(chunks, func(records []byte) bool { return len(records)%recordSize != 0 })
 }
 
 // ReadFile loads the ledger that WriteFile stored, and checks its supply.
@@ -59,8 +63,11 @@ func ReadFile(filesystem storage.FS, name string) (*Ledger, error) {
 		return nil, fmt.Errorf("%s is not a ledger export of version %d or %d", name, uncountedVersion, fileVersion)
 	}
 	l := &Ledger{Manifest: header.Manifest, Accounts: chunks[1:outcomesStart], Outcomes: chunks[outcomesStart:]}
+	if len(l.Outcomes) == len(l.Predecessors)+protocol.SlotCount {
+		l.Outcomes, l.Holds = l.Outcomes[:len(l.Predecessors)], l.Outcomes[len(l.Predecessors):]
+	}
 	recordSize := map[int]int{uncountedVersion: uncountedRecordSize, fileVersion: getRecordSize()}[header.ExportVersion]
-	if len(l.Outcomes) != len(l.Predecessors) || slices.ContainsFunc(l.Accounts, func(records []byte) bool { return len(records)%recordSize != 0 }) {
+	if len(l.Outcomes) != len(l.Predecessors) || hasPartialRecord(l.Accounts, recordSize) || hasPartialRecord(l.Holds, protocol.TableHolds.GetLayout().RecordSize) {
 		return nil, fmt.Errorf("%w: the chunks of %s do not match its header", storage.ErrCorrupt, name)
 	}
 	for slot := 0; slot < len(l.Accounts) && header.ExportVersion == uncountedVersion; slot++ {

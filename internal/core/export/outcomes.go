@@ -112,7 +112,11 @@ func (o *Outcomes) GetStatus(transfer *Transfer) receipt.Status {
 
 // IsIDUsed reports whether the file has the outcome of any body with the payer and id of transfer.
 func (o *Outcomes) IsIDUsed(transfer *Transfer) bool {
-	record := newUsedIDRecord(new(protocol.NewReplayKey(transfer.Payer.Slot(), protocol.ComputeTransferKey(transfer.Payer, transfer.ID)))[:])
+	key := protocol.ComputeTransferKey(transfer.Payer, transfer.ID)
+	if transfer.Signed != nil {
+		key = transfer.Signed.Key()
+	}
+	record := newUsedIDRecord(new(protocol.NewReplayKey(transfer.Payer.Slot(), key))[:])
 	return o.findRecord(record[:]) != nil
 }
 

@@ -33,6 +33,7 @@ type Specification struct {
 	RewardPool      protocol.Amount
 	Membership      protocol.CarriedMembership
 	AccountRecords  [][]byte // by slot, the concatenated records of protocol.TableAccounts
+	HoldRecords     [][]byte // likewise of protocol.TableHolds; may be nil
 }
 
 // Network is a genesis and the data that its validators need.
@@ -83,7 +84,7 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
-	if err := network.buildStates(ctx, specification.Accounts, specification.AccountRecords); err != nil {
+	if err := network.buildStates(ctx, specification.Accounts, specification.AccountRecords, specification.HoldRecords); err != nil {
 		return nil, err
 	}
 	return network, nil
@@ -98,7 +99,7 @@ func checkShape(validatorCount int, parameters protocol.Parameters) error {
 	return parameters.Validate()
 }
 
-func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment, recordsBySlot [][]byte) error {
+func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment, accountRecords, holdRecords [][]byte) error {
 	parameters := n.Genesis.Parameters
 	slots := protocol.NewSlotTable(parameters.ShardCount)
 	owners := make([]protocol.ShardID, len(accounts))
@@ -117,13 +118,16 @@ func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment, 
 				owned = append(owned, accounts[index])
 			}
 		}
-		var ownedRecords [][]byte
-		for slot, records := range recordsBySlot {
-			if int(slots[slot]) == shard {
-				ownedRecords = append(ownedRecords, records)
+		selectOwned := func(recordsBySlot [][]byte) []byte {
+			var selected [][]byte
+			for slot, records := range recordsBySlot {
+				if int(slots[slot]) == shard {
+					selected = append(selected, records)
+				}
 			}
+			return slices.Concat(selected...)
 		}
-		if n.States[shard], err = ledger.ImportGenesisState(parameters, protocol.ShardID(shard), owned, slices.Concat(ownedRecords...)); err == nil {
+		if n.States[shard], err = ledger.ImportGenesisState(parameters, protocol.ShardID(shard), owned, selectOwned(accountRecords), selectOwned(holdRecords)); err == nil {
 			n.Genesis.Shards[shard] = n.States[shard].Roots()
 		}
 		return err

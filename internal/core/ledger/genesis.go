@@ -11,12 +11,12 @@ import (
 // NewGenesisState returns the initial state of shard with the given accounts, which must be distinct
 // and belong to it. The network id depends on the roots, so the header names only the shard until BindGenesis.
 func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, accounts []protocol.Payment) (*State, error) {
-	return ImportGenesisState(parameters, shard, accounts, nil)
+	return ImportGenesisState(parameters, shard, accounts, nil, nil)
 }
 
 // ImportGenesisState is NewGenesisState with further accounts of shard, as concatenated records of
-// protocol.TableAccounts. It may append to accountRecords.
-func ImportGenesisState(parameters protocol.Parameters, shard protocol.ShardID, accounts []protocol.Payment, accountRecords []byte) (*State, error) {
+// protocol.TableAccounts, and with their records of protocol.TableHolds. It may append to accountRecords.
+func ImportGenesisState(parameters protocol.Parameters, shard protocol.ShardID, accounts []protocol.Payment, accountRecords, holdRecords []byte) (*State, error) {
 	if int(shard) >= parameters.ShardCount || parameters.ShardCount > protocol.MaxShards {
 		return nil, fmt.Errorf("shard %d and shard count %d must satisfy shard < count <= %d", shard, parameters.ShardCount, protocol.MaxShards)
 	}
@@ -47,6 +47,7 @@ func ImportGenesisState(parameters protocol.Parameters, shard protocol.ShardID, 
 	state.header, state.owners = &protocol.ShardHeader{Shard: shard}, owners
 	state.putRecords(protocol.TableSlots, slotRecords)
 	state.putRecords(protocol.TableAccounts, accountRecords)
+	state.putRecords(protocol.TableHolds, holdRecords)
 	if count := state.CountRecords(protocol.TableAccounts); count != accountCount {
 		return nil, fmt.Errorf("shard %d has %d duplicate addresses among %d accounts", shard, accountCount-count, accountCount)
 	}

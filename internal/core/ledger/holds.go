@@ -73,6 +73,17 @@ func (s *State) ProveHold(payer protocol.Address, holdHash protocol.Hash) trie.P
 	return s.tables[protocol.TableHolds].ProveKey(key[:])
 }
 
+// HasHolds returns protocol.Account.HasHolds of payer.
+func (s *State) HasHolds(payer protocol.Address) bool {
+	key := payer.AccountKey()
+	record, found := s.tables[protocol.TableAccounts].Get(key[:])
+	if !found {
+		return false
+	}
+	_, account := protocol.ParseAccountRecord(record)
+	return account.HasHolds
+}
+
 // getHeldAmount returns the part of the payer's balance that its holds reserve.
 func (t *transferSet) getHeldAmount(payer *account) protocol.Amount {
 	if !payer.hasHolds || payer.owner != t.parent.header.Shard {
@@ -116,12 +127,10 @@ func (t *transferSet) applyHoldTransfer(view RootView, loaded *loadedTransfer) e
 
 // captureFunds returns record after the payments and the charge of capture (S30).
 func captureFunds(record protocol.HoldRecord, capture *protocol.Transfer, charge protocol.Amount) (protocol.HoldRecord, error) {
-	action, total, excessCharge := capture.Hold, capture.Total(), charge-min(charge, record.ChargeReserve)
-	captured := action.Terms.Amount - record.Remaining
-	available := min(record.Remaining, action.MaxCaptured-min(action.MaxCaptured, captured))
-	if total > available || excessCharge > available-total {
-		return record, fmt.Errorf("%w: it takes %d and %d in charges beyond the reserve, and %d is available after captures of %d",
-			ErrHoldExceeded, total, excessCharge, available, captured)
+	action, total, excessCharge := capture.Hold, capture.Total(), record.GetExcessCharge(charge)
+	if limit := record.GetCaptureLimit(&action.Terms, action.MaxCaptured, charge); total > limit {
+		return record, fmt.Errorf("%w: its payments total %d, expected at most %d after captures of %d",
+			ErrHoldExceeded, total, limit, action.Terms.Amount-record.Remaining)
 	}
 	record.Remaining, record.ChargeReserve = record.Remaining-total-excessCharge, record.ChargeReserve-(charge-excessCharge)
 	if action.IsFinal || !record.IsOpen() {
@@ -148,6 +157,8 @@ func (t *transferSet) openHold(loaded *loadedTransfer, key protocol.HoldKey) err
 		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, loaded.Payer, t.parent.header.Shard)
 	case !canPayFee:
 		return fmt.Errorf("%w: spendable balance is %d, fee is %d", ErrFeeNotCovered, balance, debit.Fee)
+	case t.holds.getRecord(t.parent, key).IsOpen(): // A genesis carries holds, but not the replay records of their opens.
+		return fmt.Errorf("%w: the hold is open already", protocol.ErrInvalidHold)
 	case debit.Fee > loaded.MaxCharge:
 		return fmt.Errorf("%w: max_charge is %d, expected at least %d for the fee", ErrChargeTooHigh, loaded.MaxCharge, debit.Fee)
 	case !isFunded(balance):

@@ -66,7 +66,7 @@ func (l *Log) AddDebit(debit *Debit) bool {
 		l.byIndex, l.byID = make(map[protocol.DebitIndex]*Debit), make(map[protocol.TransferID]*Debit)
 	}
 	l.byIndex[debit.Index] = debit
-	if other := l.byID[debit.Transfer.ID]; other == nil || debit.Index < other.Index {
+	if other := l.byID[debit.Transfer.ID]; debit.Transfer.IsSignedByPayer() && (other == nil || debit.Index < other.Index) {
 		l.byID[debit.Transfer.ID] = debit
 	}
 	l.addSpan(Span{Boundary{debit.Index - 1, debit.Timestamp}, Boundary{debit.Index, debit.Timestamp}})
@@ -105,7 +105,7 @@ func (l *Log) GetGap(count protocol.DebitIndex) (first, last protocol.DebitIndex
 	return first + 1, l.spans[index].Start.Count
 }
 
-// FindDebit returns the first known debit with id, or nil.
+// FindDebit returns the first known debit that the payer has signed with id, or nil. A capture key has ids of its own.
 func (l *Log) FindDebit(id protocol.TransferID) *Debit { return l.byID[id] }
 
 // ListDebits returns the known debits that executed at earliest or later, in ascending order.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/trie"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -22,7 +23,12 @@ var ErrBehind = errors.New("behind")
 
 // Balance is a verified read of one account.
 type Balance struct {
-	Amount      protocol.Amount
+	// Amount excludes Held. The account's events sum to both together.
+	Amount protocol.Amount
+	Held   protocol.Amount // What the account's holds reserve, with their charge reserves and deposits.
+	// Hold is the record of the hold with HoldHash, if the read has named one.
+	Hold        protocol.HoldRecord
+	HoldHash    protocol.Hash
 	Exists      bool
 	DebitCount  protocol.DebitIndex // The index of the account's latest debit.
 	BlockTime   protocol.Timestamp  // Of the block at Height. Every later debit executes at this time or after it.
@@ -33,7 +39,7 @@ type Balance struct {
 	RootID      protocol.RootID      // Of that root block.
 	SlotVersion protocol.SlotVersion // By which Shard owns the account.
 	Confirmed   []protocol.Position  // The staged credits after that block that count, by source; may be empty.
-	Coverage    protocol.Coverage    // Of the events that Amount and DebitCount include.
+	Coverage    protocol.Coverage    // Of the events that Amount, Held and DebitCount include.
 }
 
 // GetRootBlock returns the root block at which the account had Amount.
@@ -59,6 +65,25 @@ type BalanceProof struct {
 	Final protocol.HeaderProof
 	State protocol.StateProof
 	Inbox protocol.InboxProof
+	// HeldSum is set exactly if the account has protocol.Account.HasHolds. Hold is set if the read has named one.
+	HeldSum, Hold *HoldProof
+}
+
+// HoldProof proves one record of protocol.TableHolds. The zero Hash selects the held sum.
+type HoldProof struct {
+	Hash   protocol.Hash
+	Record trie.Proof
+}
+
+// Code implements codec.Value.
+func (p *HoldProof) Code(c *codec.Codec) {
+	p.Hash.Code(c)
+	p.Record.CodePath(c)
+}
+
+// NewHoldProof proves the record of payer's hold in state.
+func NewHoldProof(state *ledger.State, payer protocol.Address, hash protocol.Hash) *HoldProof {
+	return &HoldProof{Hash: hash, Record: state.ProveHold(payer, hash)}
 }
 
 // NewBalanceProof proves the balance of address in state, whose header final proves as a head. Its only error is
@@ -68,7 +93,11 @@ func NewBalanceProof(final *protocol.HeaderProof, state *ledger.State, address p
 	if err != nil {
 		return nil, err
 	}
-	return &BalanceProof{Final: *final, State: *record, Inbox: *state.ProveStaged(address)}, nil
+	proof := &BalanceProof{Final: *final, State: *record, Inbox: *state.ProveStaged(address)}
+	if state.HasHolds(address) {
+		proof.HeldSum = NewHoldProof(state, address, protocol.Hash{})
+	}
+	return proof, nil
 }
 
 // Code implements codec.Value.
@@ -77,6 +106,35 @@ func (p *BalanceProof) Code(c *codec.Codec) {
 	p.Final.Code(c)
 	p.State.Code(c)
 	p.Inbox.Code(c)
+	codec.Optional(c, &p.HeldSum)
+	codec.Optional(c, &p.Hold)
+}
+
+// verifyHolds sets the fields of balance that concern holds.
+func (p *BalanceProof) verifyHolds(balance *Balance, address protocol.Address, hasHolds bool) (err error) {
+	if hasHolds != (p.HeldSum != nil) || hasHolds && p.HeldSum.Hash != (protocol.Hash{}) {
+		return fmt.Errorf("%w: expected a proof of the held sum exactly if the account has holds", protocol.ErrInvalidProof)
+	}
+	if hasHolds {
+		sum, err := p.State.Summary.VerifyHold(&p.HeldSum.Record, address, protocol.Hash{})
+		if err != nil {
+			return err
+		}
+		balance.Amount, balance.Held = balance.Amount-sum.Remaining, sum.Remaining
+	}
+	if p.Hold != nil {
+		balance.HoldHash = p.Hold.Hash
+		balance.Hold, err = p.State.Summary.VerifyHold(&p.Hold.Record, address, p.Hold.Hash)
+	}
+	return err
+}
+
+// CheckHold returns an error unless the read is of the hold with hash, or of none if that is zero.
+func (b Balance) CheckHold(hash protocol.Hash) error {
+	if b.HoldHash != hash {
+		return fmt.Errorf("%w: it is of hold %s, expected %s", protocol.ErrInvalidProof, b.HoldHash, hash)
+	}
+	return nil
 }
 
 // Verify returns the balance of address, if the state reflects after. The caller must have verified Final.
@@ -93,12 +151,16 @@ func (p *BalanceProof) Verify(address protocol.Address, after []protocol.Token) 
 		coverage.Positions = append(coverage.Positions, p.Final.GetSettledPosition(source))
 	}
 	coverage.Positions[header.Shard] = protocol.Position(header.Height)
-	return Balance{
+	balance := Balance{
 		Coverage: coverage, DebitCount: account.DebitCount, BlockTime: header.Timestamp,
 		Amount: account.Balance + confirmed, Exists: exists || hasConfirmed, Shard: header.Shard, Height: header.Height,
 		RootHeight: root.Height, Timestamp: root.Timestamp, RootID: protocol.NewRootID(root.Hash()),
 		SlotVersion: header.Slots.Version, Confirmed: p.Final.Status.Confirmed,
-	}, nil
+	}
+	if err := p.verifyHolds(&balance, address, account.HasHolds); err != nil {
+		return Balance{}, err
+	}
+	return balance, nil
 }
 
 // CheckReadable returns ErrBehind unless final can prove a balance of address at its root height that reflects tokens.

@@ -11,12 +11,12 @@ import (
 const preflightCacheSeconds = 7200
 
 // AllowAnyOrigin lets the scripts of every web page call next. The API has only public data and no cookies or
-// other ambient credentials: a signature authorizes each write.
+// other ambient credentials: a signature authorizes each write. Clients send Authorization to a proxy that requires it.
 func AllowAnyOrigin(next http.Handler) http.Handler {
 	return cors.New(cors.Options{
 		AllowedOrigins: []string{"*"},
 		AllowedMethods: connectcors.AllowedMethods(),
-		AllowedHeaders: connectcors.AllowedHeaders(),
+		AllowedHeaders: append(connectcors.AllowedHeaders(), "Authorization"),
 		ExposedHeaders: connectcors.ExposedHeaders(),
 		MaxAge:         preflightCacheSeconds,
 	}).Handler(next)

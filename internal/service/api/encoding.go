@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/salvora/salvora/internal/apimessage"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -81,6 +82,11 @@ func parseTransfer(request transferRequest) (*protocol.Transfer, error) {
 	)
 	if signature := message.GetSignature(); signature != "" {
 		err = cmp.Or(err, crypto.DecodeHex(transfer.Signature[:], []byte(signature), "signature"))
+	}
+	if message.GetHold() != nil {
+		var holdErr error
+		transfer.Hold, holdErr = apimessage.ParseHoldAction(message.GetHold())
+		err = cmp.Or(err, wrapFieldError("hold", holdErr))
 	}
 	transfer.Payments = make([]protocol.Payment, len(message.GetPayments()))
 	for index, payment := range message.GetPayments() {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/salvora/salvora/internal/apimessage"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/service/query"
@@ -25,7 +26,8 @@ func parseBalanceRequest(request *salvorav1.GetBalanceRequest, shardCount int) (
 	address, addressErr := protocol.ParseAddress(request.GetAddress())
 	after, tokenErr := parseTokens(request.GetAfter(), shardCount)
 	timeout, timeoutErr := parseTimeout(request.GetTimeoutMs())
-	return address, after, timeout, cmp.Or(addressErr, tokenErr, timeoutErr)
+	_, holdErr := apimessage.ParseHoldHash(request)
+	return address, after, timeout, cmp.Or(addressErr, tokenErr, timeoutErr, holdErr)
 }
 
 func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (*salvorav1.GetBalanceResponse, error) {
@@ -33,12 +35,13 @@ func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceR
 	if err != nil {
 		return nil, newInvalidArgument(err)
 	}
+	holdHash, _ := apimessage.ParseHoldHash(request) // parseBalanceRequest has checked it.
 	deadline := time.Now().Add(timeout)
 	if err := s.checkTokens(ctx, after, timeout); err != nil {
 		return nil, err
 	}
 	balance, err := callLoop(ctx, s.QueryLoop, func(done func(*query.ProvenBalance, error)) {
-		s.Query.GetBalance(getCaller(ctx), address, after, max(time.Until(deadline), timeout/2), func(balance *query.ProvenBalance, err error) {
+		s.Query.GetHold(getCaller(ctx), address, holdHash, after, max(time.Until(deadline), timeout/2), func(balance *query.ProvenBalance, err error) {
 			if err == nil {
 				err = s.checkAge(balance.Timestamp, request.GetMaxAgeMs())
 			}
@@ -48,16 +51,7 @@ func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceR
 	if err != nil {
 		return nil, err
 	}
-	return &salvorav1.GetBalanceResponse{
-		Balance:    balance.Amount.String(),
-		Exists:     balance.Exists,
-		Shard:      uint32(balance.Shard),
-		Height:     uint64(balance.Height),
-		RootHeight: uint64(balance.RootHeight),
-		AsOfMs:     uint64(balance.Timestamp),
-		Token:      balance.GetToken().String(),
-		Proof:      encodeOptional(balance.Proof),
-	}, nil
+	return apimessage.NewBalanceResponse(&balance.Balance, encodeOptional(balance.Proof)), nil
 }
 
 func (s *service) GetGenesis(context.Context, *salvorav1.GetGenesisRequest) (*salvorav1.GetGenesisResponse, error) {

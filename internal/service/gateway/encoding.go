@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/salvora/salvora/internal/apimessage"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -106,6 +107,7 @@ func encodeTransfer(transfer *protocol.Transfer) *salvorav1.Transfer {
 		AnchorTimeMs: uint64(transfer.AnchorTime),
 		MaxCharge:    transfer.MaxCharge.String(),
 		Reference:    transfer.Reference,
+		Hold:         apimessage.EncodeHoldAction(transfer.Hold),
 		Signature:    hex.EncodeToString(transfer.Signature[:]),
 	}
 	for _, payment := range transfer.Payments {

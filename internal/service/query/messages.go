@@ -35,6 +35,7 @@ type Request struct {
 	SlotVersion protocol.SlotVersion // Of the slot table by which the sender selected Shard.
 
 	Address protocol.Address   // Of OperationBalance.
+	Hold    protocol.Hash      // Of OperationBalance: that of a hold of Address, or zero.
 	Payees  []protocol.Address // Of OperationPayees.
 	Height  protocol.Height    // The state of OperationChunk, or the first block of OperationBlocks.
 	Index   uint32             // Of OperationChunk.
@@ -61,6 +62,7 @@ func (r *Request) Code(c *codec.Codec) {
 		codec.List(c, &r.Payees, protocol.MaxPayees)
 	default:
 		r.Address.Code(c)
+		r.Hold.Code(c)
 	}
 }
 

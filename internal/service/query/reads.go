@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -12,18 +13,25 @@ import (
 // GetBalance reads address from a final state that reflects after, which must pass
 // receipt.ValidateTokens, and every block that this node knows to be final.
 func (s *Service) GetBalance(caller Caller, address protocol.Address, after []protocol.Token, timeout time.Duration, done func(*ProvenBalance, error)) {
+	s.GetHold(caller, address, protocol.Hash{}, after, timeout, done)
+}
+
+// GetHold is GetBalance, and also reads the hold of address with holdHash unless that is zero.
+func (s *Service) GetHold(
+	caller Caller, address protocol.Address, holdHash protocol.Hash, after []protocol.Token, timeout time.Duration, done func(*ProvenBalance, error),
+) {
 	if err := s.CheckStarted(); err != nil {
 		done(nil, err)
 		return
 	}
 	shard := s.roots.getState().Slots.GetOwner(address)
 	known := receipt.NewHeightToken(s.roots.getState().Height, shard, s.roots.getState().GetHead(shard).Height)
-	c := &call{caller: caller, Request: Request{Operation: OperationBalance, Shard: shard, Timeout: timeout, After: append([]protocol.Token{known}, after...), Address: address}}
+	c := &call{caller: caller, Request: Request{Operation: OperationBalance, Shard: shard, Timeout: timeout, After: append([]protocol.Token{known}, after...), Address: address, Hold: holdHash}}
 	c.onFailure = func(err error) { done(nil, err) }
 	c.onSlotChange = func(slots *protocol.SlotMap) {
 		if c.hasMoved(slots, address) {
 			s.router.finishCall(c)
-			s.GetBalance(caller, address, after, s.router.getRemainingTime(c), done)
+			s.GetHold(caller, address, holdHash, after, s.router.getRemainingTime(c), done)
 		}
 	}
 	c.onResponse = func(response *Response) error {
@@ -31,7 +39,7 @@ func (s *Service) GetBalance(caller Caller, address protocol.Address, after []pr
 			return errors.New("response has no balance")
 		}
 		balance, err := response.Balance.Verify(address, append(c.After, receipt.NewHeightToken(0, shard, c.MinHeight)))
-		if err == nil {
+		if err = cmp.Or(err, balance.CheckHold(holdHash)); err == nil {
 			done(&ProvenBalance{Balance: balance, Proof: response.Balance}, nil)
 		}
 		return err

@@ -242,10 +242,13 @@ type Transfer struct {
 	MaxCharge string `protobuf:"bytes,9,opt,name=max_charge,json=maxCharge,proto3" json:"max_charge,omitempty"`
 	// At most 32 bytes.
 	Reference []byte `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
-	// 1 to 256 payments, which apply atomically.
+	// 1 to 256 payments, which apply atomically. A capture has at most 16, and an open or a void has none.
 	Payments []*Payment `protobuf:"bytes,6,rep,name=payments,proto3" json:"payments,omitempty"`
-	// The payer's Ed25519 signature of the body hash: 64 bytes in hexadecimal.
-	Signature     string `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The Ed25519 signature of the body hash: 64 bytes in hexadecimal. The hold's capture key signs a capture or a void,
+	// and the payer every other transfer.
+	Signature string `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Unset for a payment.
+	Hold          *HoldAction `protobuf:"bytes,10,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +339,166 @@ func (x *Transfer) GetSignature() string {
 	return ""
 }
 
+func (x *Transfer) GetHold() *HoldAction {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+// HoldAction makes a transfer open, capture or void a hold. docs/holds.md has the rules.
+type HoldAction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "open", "capture" or "void".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The hold's id, which contains its terms.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Required for a capture: the most that all captures may have taken after it, as a decimal integer.
+	MaxCaptured string `protobuf:"bytes,3,opt,name=max_captured,json=maxCaptured,proto3" json:"max_captured,omitempty"`
+	// Whether a capture releases the rest.
+	IsFinal bool `protobuf:"varint,4,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// Required for the capture of a hold with a voucher key.
+	Voucher       string `protobuf:"bytes,5,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldAction) Reset() {
+	*x = HoldAction{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldAction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldAction) ProtoMessage() {}
+
+func (x *HoldAction) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldAction.ProtoReflect.Descriptor instead.
+func (*HoldAction) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HoldAction) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *HoldAction) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HoldAction) GetMaxCaptured() string {
+	if x != nil {
+		return x.MaxCaptured
+	}
+	return ""
+}
+
+func (x *HoldAction) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *HoldAction) GetVoucher() string {
+	if x != nil {
+		return x.Voucher
+	}
+	return ""
+}
+
+// HoldState is the record of a hold.
+type HoldState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False before its open, and after its last capture, its void or its release.
+	IsOpen bool `protobuf:"varint,1,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	// As decimal integers: what captures can still take, what is left for their charges, and the refundable deposit.
+	Remaining     string `protobuf:"bytes,2,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	ChargeReserve string `protobuf:"bytes,3,opt,name=charge_reserve,json=chargeReserve,proto3" json:"charge_reserve,omitempty"`
+	Deposit       string `protobuf:"bytes,4,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldState) Reset() {
+	*x = HoldState{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldState) ProtoMessage() {}
+
+func (x *HoldState) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldState.ProtoReflect.Descriptor instead.
+func (*HoldState) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HoldState) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
+func (x *HoldState) GetRemaining() string {
+	if x != nil {
+		return x.Remaining
+	}
+	return ""
+}
+
+func (x *HoldState) GetChargeReserve() string {
+	if x != nil {
+		return x.ChargeReserve
+	}
+	return ""
+}
+
+func (x *HoldState) GetDeposit() string {
+	if x != nil {
+		return x.Deposit
+	}
+	return ""
+}
+
 // ShardHead is the newest final header of a shard at some root height.
 type ShardHead struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -349,7 +512,7 @@ type ShardHead struct {
 
 func (x *ShardHead) Reset() {
 	*x = ShardHead{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[2]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +524,7 @@ func (x *ShardHead) String() string {
 func (*ShardHead) ProtoMessage() {}
 
 func (x *ShardHead) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[2]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +537,7 @@ func (x *ShardHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHead.ProtoReflect.Descriptor instead.
 func (*ShardHead) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardHead) GetShard() uint32 {
@@ -420,7 +583,7 @@ type TransferStatus struct {
 
 func (x *TransferStatus) Reset() {
 	*x = TransferStatus{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[3]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +595,7 @@ func (x *TransferStatus) String() string {
 func (*TransferStatus) ProtoMessage() {}
 
 func (x *TransferStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[3]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +608,7 @@ func (x *TransferStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferStatus.ProtoReflect.Descriptor instead.
 func (*TransferStatus) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransferStatus) GetStatus() Status {
@@ -523,7 +686,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[4]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +698,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[4]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +711,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitRequest) GetForm() isSubmitRequest_Form {
@@ -623,7 +786,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[5]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +798,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[5]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +811,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitResponse) GetResult() *TransferStatus {
@@ -677,7 +840,7 @@ type AwaitStatusRequest struct {
 
 func (x *AwaitStatusRequest) Reset() {
 	*x = AwaitStatusRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[6]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +852,7 @@ func (x *AwaitStatusRequest) String() string {
 func (*AwaitStatusRequest) ProtoMessage() {}
 
 func (x *AwaitStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[6]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +865,7 @@ func (x *AwaitStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitStatusRequest.ProtoReflect.Descriptor instead.
 func (*AwaitStatusRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AwaitStatusRequest) GetForm() isAwaitStatusRequest_Form {
@@ -769,7 +932,7 @@ type AwaitStatusResponse struct {
 
 func (x *AwaitStatusResponse) Reset() {
 	*x = AwaitStatusResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[7]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +944,7 @@ func (x *AwaitStatusResponse) String() string {
 func (*AwaitStatusResponse) ProtoMessage() {}
 
 func (x *AwaitStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[7]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +957,7 @@ func (x *AwaitStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitStatusResponse.ProtoReflect.Descriptor instead.
 func (*AwaitStatusResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AwaitStatusResponse) GetResult() *TransferStatus {
@@ -822,7 +985,7 @@ type SubmitStreamRequest struct {
 
 func (x *SubmitStreamRequest) Reset() {
 	*x = SubmitStreamRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[8]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +997,7 @@ func (x *SubmitStreamRequest) String() string {
 func (*SubmitStreamRequest) ProtoMessage() {}
 
 func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[8]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1010,7 @@ func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamRequest.ProtoReflect.Descriptor instead.
 func (*SubmitStreamRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitStreamRequest) GetTransfers() [][]byte {
@@ -897,7 +1060,7 @@ type TransferEvent struct {
 
 func (x *TransferEvent) Reset() {
 	*x = TransferEvent{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[9]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1072,7 @@ func (x *TransferEvent) String() string {
 func (*TransferEvent) ProtoMessage() {}
 
 func (x *TransferEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[9]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1085,7 @@ func (x *TransferEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEvent.ProtoReflect.Descriptor instead.
 func (*TransferEvent) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransferEvent) GetBodyHash() []byte {
@@ -980,7 +1143,7 @@ type SubmitStreamResponse struct {
 
 func (x *SubmitStreamResponse) Reset() {
 	*x = SubmitStreamResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[10]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1155,7 @@ func (x *SubmitStreamResponse) String() string {
 func (*SubmitStreamResponse) ProtoMessage() {}
 
 func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[10]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1168,7 @@ func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamResponse.ProtoReflect.Descriptor instead.
 func (*SubmitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubmitStreamResponse) GetEvents() []*TransferEvent {
@@ -1039,14 +1202,16 @@ type GetBalanceRequest struct {
 	// The default is 10,000 and the limit 30,000.
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The call fails with `stale` if as_of_ms is further than this from the node's clock. The default is 10,000.
-	MaxAgeMs      uint64 `protobuf:"varint,4,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	MaxAgeMs uint64 `protobuf:"varint,4,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	// The id of a hold of the address, to read as well.
+	Hold          string `protobuf:"bytes,5,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[11]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1223,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[11]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1236,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBalanceRequest) GetAddress() string {
@@ -1102,9 +1267,16 @@ func (x *GetBalanceRequest) GetMaxAgeMs() uint64 {
 	return 0
 }
 
+func (x *GetBalanceRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
 type GetBalanceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A decimal integer.
+	// A decimal integer, without the held funds.
 	Balance    string `protobuf:"bytes,1,opt,name=balance,proto3" json:"balance,omitempty"`
 	Exists     bool   `protobuf:"varint,2,opt,name=exists,proto3" json:"exists,omitempty"`
 	Shard      uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1115,14 +1287,18 @@ type GetBalanceResponse struct {
 	// A BalanceProof.
 	Proof []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The time of the root block at which the account had this balance, in Unix milliseconds.
-	AsOfMs        uint64 `protobuf:"varint,15,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
+	AsOfMs uint64 `protobuf:"varint,15,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
+	// What the account's holds reserve, as a decimal integer.
+	Held string `protobuf:"bytes,8,opt,name=held,proto3" json:"held,omitempty"`
+	// Set if the request names a hold.
+	Hold          *HoldState `protobuf:"bytes,9,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[12]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1310,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[12]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1323,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetBalanceResponse) GetBalance() string {
@@ -1206,6 +1382,20 @@ func (x *GetBalanceResponse) GetAsOfMs() uint64 {
 	return 0
 }
 
+func (x *GetBalanceResponse) GetHeld() string {
+	if x != nil {
+		return x.Held
+	}
+	return ""
+}
+
+func (x *GetBalanceResponse) GetHold() *HoldState {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
 type GetNetworkStatusRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	IncludeValidators bool                   `protobuf:"varint,1,opt,name=include_validators,json=includeValidators,proto3" json:"include_validators,omitempty"`
@@ -1217,7 +1407,7 @@ type GetNetworkStatusRequest struct {
 
 func (x *GetNetworkStatusRequest) Reset() {
 	*x = GetNetworkStatusRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[13]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1419,7 @@ func (x *GetNetworkStatusRequest) String() string {
 func (*GetNetworkStatusRequest) ProtoMessage() {}
 
 func (x *GetNetworkStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[13]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1432,7 @@ func (x *GetNetworkStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatusRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetNetworkStatusRequest) GetIncludeValidators() bool {
@@ -1270,7 +1460,7 @@ type AssignmentHash struct {
 
 func (x *AssignmentHash) Reset() {
 	*x = AssignmentHash{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[14]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1472,7 @@ func (x *AssignmentHash) String() string {
 func (*AssignmentHash) ProtoMessage() {}
 
 func (x *AssignmentHash) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[14]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1485,7 @@ func (x *AssignmentHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentHash.ProtoReflect.Descriptor instead.
 func (*AssignmentHash) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AssignmentHash) GetEpoch() uint64 {
@@ -1330,7 +1520,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[15]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1532,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[15]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1545,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1441,7 +1631,7 @@ type CommitteeHealth struct {
 
 func (x *CommitteeHealth) Reset() {
 	*x = CommitteeHealth{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[16]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1643,7 @@ func (x *CommitteeHealth) String() string {
 func (*CommitteeHealth) ProtoMessage() {}
 
 func (x *CommitteeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[16]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1656,7 @@ func (x *CommitteeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeHealth.ProtoReflect.Descriptor instead.
 func (*CommitteeHealth) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitteeHealth) GetCommittee() uint32 {
@@ -1577,7 +1767,7 @@ type HotSlot struct {
 
 func (x *HotSlot) Reset() {
 	*x = HotSlot{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[17]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1779,7 @@ func (x *HotSlot) String() string {
 func (*HotSlot) ProtoMessage() {}
 
 func (x *HotSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[17]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1792,7 @@ func (x *HotSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotSlot.ProtoReflect.Descriptor instead.
 func (*HotSlot) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HotSlot) GetSlot() uint32 {
@@ -1643,7 +1833,7 @@ type ValidatorStatus struct {
 
 func (x *ValidatorStatus) Reset() {
 	*x = ValidatorStatus{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1845,7 @@ func (x *ValidatorStatus) String() string {
 func (*ValidatorStatus) ProtoMessage() {}
 
 func (x *ValidatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1858,7 @@ func (x *ValidatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorStatus.ProtoReflect.Descriptor instead.
 func (*ValidatorStatus) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ValidatorStatus) GetId() uint32 {
@@ -1759,7 +1949,7 @@ type ValidatorDetails struct {
 
 func (x *ValidatorDetails) Reset() {
 	*x = ValidatorDetails{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1961,7 @@ func (x *ValidatorDetails) String() string {
 func (*ValidatorDetails) ProtoMessage() {}
 
 func (x *ValidatorDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1974,7 @@ func (x *ValidatorDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorDetails.ProtoReflect.Descriptor instead.
 func (*ValidatorDetails) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ValidatorDetails) GetStatus() *ValidatorStatus {
@@ -1904,7 +2094,7 @@ type GetNetworkStatusResponse struct {
 
 func (x *GetNetworkStatusResponse) Reset() {
 	*x = GetNetworkStatusResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2106,7 @@ func (x *GetNetworkStatusResponse) String() string {
 func (*GetNetworkStatusResponse) ProtoMessage() {}
 
 func (x *GetNetworkStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2119,7 @@ func (x *GetNetworkStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatusResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetNetworkStatusResponse) GetNetworkId() string {
@@ -2075,7 +2265,7 @@ type SubmitMembershipRequest struct {
 
 func (x *SubmitMembershipRequest) Reset() {
 	*x = SubmitMembershipRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2277,7 @@ func (x *SubmitMembershipRequest) String() string {
 func (*SubmitMembershipRequest) ProtoMessage() {}
 
 func (x *SubmitMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2290,7 @@ func (x *SubmitMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitMembershipRequest.ProtoReflect.Descriptor instead.
 func (*SubmitMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitMembershipRequest) GetRequest() []byte {
@@ -2118,7 +2308,7 @@ type SubmitMembershipResponse struct {
 
 func (x *SubmitMembershipResponse) Reset() {
 	*x = SubmitMembershipResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2320,7 @@ func (x *SubmitMembershipResponse) String() string {
 func (*SubmitMembershipResponse) ProtoMessage() {}
 
 func (x *SubmitMembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2333,7 @@ func (x *SubmitMembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitMembershipResponse.ProtoReflect.Descriptor instead.
 func (*SubmitMembershipResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 type GetGenesisRequest struct {
@@ -2154,7 +2344,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2356,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2369,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 type GetGenesisResponse struct {
@@ -2195,7 +2385,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2397,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2410,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetGenesisResponse) GetNetworkId() string {
@@ -2253,7 +2443,7 @@ type GetEpochTransitionsRequest struct {
 
 func (x *GetEpochTransitionsRequest) Reset() {
 	*x = GetEpochTransitionsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2455,7 @@ func (x *GetEpochTransitionsRequest) String() string {
 func (*GetEpochTransitionsRequest) ProtoMessage() {}
 
 func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2468,7 @@ func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetEpochTransitionsRequest) GetFromEpoch() uint64 {
@@ -2298,7 +2488,7 @@ type GetEpochTransitionsResponse struct {
 
 func (x *GetEpochTransitionsResponse) Reset() {
 	*x = GetEpochTransitionsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2500,7 @@ func (x *GetEpochTransitionsResponse) String() string {
 func (*GetEpochTransitionsResponse) ProtoMessage() {}
 
 func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2513,7 @@ func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetEpochTransitionsResponse) GetTransitions() [][]byte {
@@ -2343,7 +2533,7 @@ type GetEpochStateRequest struct {
 
 func (x *GetEpochStateRequest) Reset() {
 	*x = GetEpochStateRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2545,7 @@ func (x *GetEpochStateRequest) String() string {
 func (*GetEpochStateRequest) ProtoMessage() {}
 
 func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2558,7 @@ func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochStateRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetEpochStateRequest) GetEpoch() uint64 {
@@ -2390,7 +2580,7 @@ type GetEpochStateResponse struct {
 
 func (x *GetEpochStateResponse) Reset() {
 	*x = GetEpochStateResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2592,7 @@ func (x *GetEpochStateResponse) String() string {
 func (*GetEpochStateResponse) ProtoMessage() {}
 
 func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2605,7 @@ func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochStateResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetEpochStateResponse) GetState() []byte {
@@ -2444,7 +2634,7 @@ type GetHeadsRequest struct {
 
 func (x *GetHeadsRequest) Reset() {
 	*x = GetHeadsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2646,7 @@ func (x *GetHeadsRequest) String() string {
 func (*GetHeadsRequest) ProtoMessage() {}
 
 func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2659,7 @@ func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetHeadsRequest) GetMinRootHeight() uint64 {
@@ -2499,7 +2689,7 @@ type GetHeadsResponse struct {
 
 func (x *GetHeadsResponse) Reset() {
 	*x = GetHeadsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2701,7 @@ func (x *GetHeadsResponse) String() string {
 func (*GetHeadsResponse) ProtoMessage() {}
 
 func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2714,7 @@ func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetHeadsResponse) GetRootHeight() uint64 {
@@ -2561,7 +2751,7 @@ type GetRootAncestorsRequest struct {
 
 func (x *GetRootAncestorsRequest) Reset() {
 	*x = GetRootAncestorsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2763,7 @@ func (x *GetRootAncestorsRequest) String() string {
 func (*GetRootAncestorsRequest) ProtoMessage() {}
 
 func (x *GetRootAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2776,7 @@ func (x *GetRootAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRootAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*GetRootAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRootAncestorsRequest) GetRootHeight() uint64 {
@@ -2620,7 +2810,7 @@ type GetRootAncestorsResponse struct {
 
 func (x *GetRootAncestorsResponse) Reset() {
 	*x = GetRootAncestorsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2822,7 @@ func (x *GetRootAncestorsResponse) String() string {
 func (*GetRootAncestorsResponse) ProtoMessage() {}
 
 func (x *GetRootAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2835,7 @@ func (x *GetRootAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRootAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*GetRootAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetRootAncestorsResponse) GetProofs() [][]byte {
@@ -2667,7 +2857,7 @@ type GetStateChunkRequest struct {
 
 func (x *GetStateChunkRequest) Reset() {
 	*x = GetStateChunkRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2869,7 @@ func (x *GetStateChunkRequest) String() string {
 func (*GetStateChunkRequest) ProtoMessage() {}
 
 func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2882,7 @@ func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetStateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStateChunkRequest) GetShard() uint32 {
@@ -2726,7 +2916,7 @@ type GetStateChunkResponse struct {
 
 func (x *GetStateChunkResponse) Reset() {
 	*x = GetStateChunkResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2928,7 @@ func (x *GetStateChunkResponse) String() string {
 func (*GetStateChunkResponse) ProtoMessage() {}
 
 func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2941,7 @@ func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetStateChunkResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetStateChunkResponse) GetChunk() []byte {
@@ -2773,7 +2963,7 @@ type PinStateRequest struct {
 
 func (x *PinStateRequest) Reset() {
 	*x = PinStateRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2975,7 @@ func (x *PinStateRequest) String() string {
 func (*PinStateRequest) ProtoMessage() {}
 
 func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2988,7 @@ func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
 func (*PinStateRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PinStateRequest) GetHeaderProof() []byte {
@@ -2823,7 +3013,7 @@ type PinStateResponse struct {
 
 func (x *PinStateResponse) Reset() {
 	*x = PinStateResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3025,7 @@ func (x *PinStateResponse) String() string {
 func (*PinStateResponse) ProtoMessage() {}
 
 func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3038,7 @@ func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
 func (*PinStateResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 type GetFinalBlocksRequest struct {
@@ -2862,7 +3052,7 @@ type GetFinalBlocksRequest struct {
 
 func (x *GetFinalBlocksRequest) Reset() {
 	*x = GetFinalBlocksRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3064,7 @@ func (x *GetFinalBlocksRequest) String() string {
 func (*GetFinalBlocksRequest) ProtoMessage() {}
 
 func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3077,7 @@ func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetFinalBlocksRequest) GetShard() uint32 {
@@ -2916,7 +3106,7 @@ type GetFinalBlocksResponse struct {
 
 func (x *GetFinalBlocksResponse) Reset() {
 	*x = GetFinalBlocksResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3118,7 @@ func (x *GetFinalBlocksResponse) String() string {
 func (*GetFinalBlocksResponse) ProtoMessage() {}
 
 func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3131,7 @@ func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetFinalBlocksResponse) GetBlocks() [][]byte {
@@ -2966,7 +3156,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"salvora.v1\"7\n" +
 	"\aPayment\x12\x14\n" +
 	"\x05payee\x18\x01 \x01(\tR\x05payee\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\tR\x06amount\"\x81\x02\n" +
+	"\x06amount\x18\x02 \x01(\tR\x06amount\"\xad\x02\n" +
 	"\bTransfer\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
@@ -2977,7 +3167,21 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"max_charge\x18\t \x01(\tR\tmaxCharge\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\fR\treference\x12/\n" +
 	"\bpayments\x18\x06 \x03(\v2\x13.salvora.v1.PaymentR\bpayments\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\tR\tsignature\"O\n" +
+	"\tsignature\x18\a \x01(\tR\tsignature\x12*\n" +
+	"\x04hold\x18\n" +
+	" \x01(\v2\x16.salvora.v1.HoldActionR\x04hold\"\x88\x01\n" +
+	"\n" +
+	"HoldAction\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12!\n" +
+	"\fmax_captured\x18\x03 \x01(\tR\vmaxCaptured\x12\x19\n" +
+	"\bis_final\x18\x04 \x01(\bR\aisFinal\x12\x18\n" +
+	"\avoucher\x18\x05 \x01(\tR\avoucher\"\x83\x01\n" +
+	"\tHoldState\x12\x17\n" +
+	"\ais_open\x18\x01 \x01(\bR\x06isOpen\x12\x1c\n" +
+	"\tremaining\x18\x02 \x01(\tR\tremaining\x12%\n" +
+	"\x0echarge_reserve\x18\x03 \x01(\tR\rchargeReserve\x12\x18\n" +
+	"\adeposit\x18\x04 \x01(\tR\adeposit\"O\n" +
 	"\tShardHead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
@@ -3027,14 +3231,15 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x14SubmitStreamResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.salvora.v1.TransferEventR\x06events\x12!\n" +
 	"\fheader_proof\x18\x02 \x01(\fR\vheaderProof\x12+\n" +
-	"\x05heads\x18\x03 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"\x80\x01\n" +
+	"\x05heads\x18\x03 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"\x94\x01\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05after\x18\x02 \x03(\tR\x05after\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1c\n" +
 	"\n" +
-	"max_age_ms\x18\x04 \x01(\x04R\bmaxAgeMs\"\xdb\x01\n" +
+	"max_age_ms\x18\x04 \x01(\x04R\bmaxAgeMs\x12\x12\n" +
+	"\x04hold\x18\x05 \x01(\tR\x04hold\"\x9a\x02\n" +
 	"\x12GetBalanceResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\tR\abalance\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x14\n" +
@@ -3044,7 +3249,9 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"rootHeight\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x14\n" +
 	"\x05proof\x18\a \x01(\fR\x05proof\x12\x18\n" +
-	"\bas_of_ms\x18\x0f \x01(\x04R\x06asOfMs\"w\n" +
+	"\bas_of_ms\x18\x0f \x01(\x04R\x06asOfMs\x12\x12\n" +
+	"\x04held\x18\b \x01(\tR\x04held\x12)\n" +
+	"\x04hold\x18\t \x01(\v2\x15.salvora.v1.HoldStateR\x04hold\"w\n" +
 	"\x17GetNetworkStatusRequest\x12-\n" +
 	"\x12include_validators\x18\x01 \x01(\bR\x11includeValidators\x12-\n" +
 	"\x12describe_validator\x18\x02 \x01(\tR\x11describeValidator\":\n" +
@@ -3240,109 +3447,113 @@ func file_salvora_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_salvora_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                         // 0: salvora.v1.Status
 	(BusyReason)(0),                     // 1: salvora.v1.BusyReason
 	(*Payment)(nil),                     // 2: salvora.v1.Payment
 	(*Transfer)(nil),                    // 3: salvora.v1.Transfer
-	(*ShardHead)(nil),                   // 4: salvora.v1.ShardHead
-	(*TransferStatus)(nil),              // 5: salvora.v1.TransferStatus
-	(*SubmitRequest)(nil),               // 6: salvora.v1.SubmitRequest
-	(*SubmitResponse)(nil),              // 7: salvora.v1.SubmitResponse
-	(*AwaitStatusRequest)(nil),          // 8: salvora.v1.AwaitStatusRequest
-	(*AwaitStatusResponse)(nil),         // 9: salvora.v1.AwaitStatusResponse
-	(*SubmitStreamRequest)(nil),         // 10: salvora.v1.SubmitStreamRequest
-	(*TransferEvent)(nil),               // 11: salvora.v1.TransferEvent
-	(*SubmitStreamResponse)(nil),        // 12: salvora.v1.SubmitStreamResponse
-	(*GetBalanceRequest)(nil),           // 13: salvora.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),          // 14: salvora.v1.GetBalanceResponse
-	(*GetNetworkStatusRequest)(nil),     // 15: salvora.v1.GetNetworkStatusRequest
-	(*AssignmentHash)(nil),              // 16: salvora.v1.AssignmentHash
-	(*ShardStatus)(nil),                 // 17: salvora.v1.ShardStatus
-	(*CommitteeHealth)(nil),             // 18: salvora.v1.CommitteeHealth
-	(*HotSlot)(nil),                     // 19: salvora.v1.HotSlot
-	(*ValidatorStatus)(nil),             // 20: salvora.v1.ValidatorStatus
-	(*ValidatorDetails)(nil),            // 21: salvora.v1.ValidatorDetails
-	(*GetNetworkStatusResponse)(nil),    // 22: salvora.v1.GetNetworkStatusResponse
-	(*SubmitMembershipRequest)(nil),     // 23: salvora.v1.SubmitMembershipRequest
-	(*SubmitMembershipResponse)(nil),    // 24: salvora.v1.SubmitMembershipResponse
-	(*GetGenesisRequest)(nil),           // 25: salvora.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),          // 26: salvora.v1.GetGenesisResponse
-	(*GetEpochTransitionsRequest)(nil),  // 27: salvora.v1.GetEpochTransitionsRequest
-	(*GetEpochTransitionsResponse)(nil), // 28: salvora.v1.GetEpochTransitionsResponse
-	(*GetEpochStateRequest)(nil),        // 29: salvora.v1.GetEpochStateRequest
-	(*GetEpochStateResponse)(nil),       // 30: salvora.v1.GetEpochStateResponse
-	(*GetHeadsRequest)(nil),             // 31: salvora.v1.GetHeadsRequest
-	(*GetHeadsResponse)(nil),            // 32: salvora.v1.GetHeadsResponse
-	(*GetRootAncestorsRequest)(nil),     // 33: salvora.v1.GetRootAncestorsRequest
-	(*GetRootAncestorsResponse)(nil),    // 34: salvora.v1.GetRootAncestorsResponse
-	(*GetStateChunkRequest)(nil),        // 35: salvora.v1.GetStateChunkRequest
-	(*GetStateChunkResponse)(nil),       // 36: salvora.v1.GetStateChunkResponse
-	(*PinStateRequest)(nil),             // 37: salvora.v1.PinStateRequest
-	(*PinStateResponse)(nil),            // 38: salvora.v1.PinStateResponse
-	(*GetFinalBlocksRequest)(nil),       // 39: salvora.v1.GetFinalBlocksRequest
-	(*GetFinalBlocksResponse)(nil),      // 40: salvora.v1.GetFinalBlocksResponse
+	(*HoldAction)(nil),                  // 4: salvora.v1.HoldAction
+	(*HoldState)(nil),                   // 5: salvora.v1.HoldState
+	(*ShardHead)(nil),                   // 6: salvora.v1.ShardHead
+	(*TransferStatus)(nil),              // 7: salvora.v1.TransferStatus
+	(*SubmitRequest)(nil),               // 8: salvora.v1.SubmitRequest
+	(*SubmitResponse)(nil),              // 9: salvora.v1.SubmitResponse
+	(*AwaitStatusRequest)(nil),          // 10: salvora.v1.AwaitStatusRequest
+	(*AwaitStatusResponse)(nil),         // 11: salvora.v1.AwaitStatusResponse
+	(*SubmitStreamRequest)(nil),         // 12: salvora.v1.SubmitStreamRequest
+	(*TransferEvent)(nil),               // 13: salvora.v1.TransferEvent
+	(*SubmitStreamResponse)(nil),        // 14: salvora.v1.SubmitStreamResponse
+	(*GetBalanceRequest)(nil),           // 15: salvora.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),          // 16: salvora.v1.GetBalanceResponse
+	(*GetNetworkStatusRequest)(nil),     // 17: salvora.v1.GetNetworkStatusRequest
+	(*AssignmentHash)(nil),              // 18: salvora.v1.AssignmentHash
+	(*ShardStatus)(nil),                 // 19: salvora.v1.ShardStatus
+	(*CommitteeHealth)(nil),             // 20: salvora.v1.CommitteeHealth
+	(*HotSlot)(nil),                     // 21: salvora.v1.HotSlot
+	(*ValidatorStatus)(nil),             // 22: salvora.v1.ValidatorStatus
+	(*ValidatorDetails)(nil),            // 23: salvora.v1.ValidatorDetails
+	(*GetNetworkStatusResponse)(nil),    // 24: salvora.v1.GetNetworkStatusResponse
+	(*SubmitMembershipRequest)(nil),     // 25: salvora.v1.SubmitMembershipRequest
+	(*SubmitMembershipResponse)(nil),    // 26: salvora.v1.SubmitMembershipResponse
+	(*GetGenesisRequest)(nil),           // 27: salvora.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),          // 28: salvora.v1.GetGenesisResponse
+	(*GetEpochTransitionsRequest)(nil),  // 29: salvora.v1.GetEpochTransitionsRequest
+	(*GetEpochTransitionsResponse)(nil), // 30: salvora.v1.GetEpochTransitionsResponse
+	(*GetEpochStateRequest)(nil),        // 31: salvora.v1.GetEpochStateRequest
+	(*GetEpochStateResponse)(nil),       // 32: salvora.v1.GetEpochStateResponse
+	(*GetHeadsRequest)(nil),             // 33: salvora.v1.GetHeadsRequest
+	(*GetHeadsResponse)(nil),            // 34: salvora.v1.GetHeadsResponse
+	(*GetRootAncestorsRequest)(nil),     // 35: salvora.v1.GetRootAncestorsRequest
+	(*GetRootAncestorsResponse)(nil),    // 36: salvora.v1.GetRootAncestorsResponse
+	(*GetStateChunkRequest)(nil),        // 37: salvora.v1.GetStateChunkRequest
+	(*GetStateChunkResponse)(nil),       // 38: salvora.v1.GetStateChunkResponse
+	(*PinStateRequest)(nil),             // 39: salvora.v1.PinStateRequest
+	(*PinStateResponse)(nil),            // 40: salvora.v1.PinStateResponse
+	(*GetFinalBlocksRequest)(nil),       // 41: salvora.v1.GetFinalBlocksRequest
+	(*GetFinalBlocksResponse)(nil),      // 42: salvora.v1.GetFinalBlocksResponse
 }
 var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
-	0,  // 1: salvora.v1.TransferStatus.status:type_name -> salvora.v1.Status
-	4,  // 2: salvora.v1.TransferStatus.heads:type_name -> salvora.v1.ShardHead
-	1,  // 3: salvora.v1.TransferStatus.busy_reason:type_name -> salvora.v1.BusyReason
-	3,  // 4: salvora.v1.SubmitRequest.transfer:type_name -> salvora.v1.Transfer
-	0,  // 5: salvora.v1.SubmitRequest.wait_for:type_name -> salvora.v1.Status
-	5,  // 6: salvora.v1.SubmitResponse.result:type_name -> salvora.v1.TransferStatus
-	3,  // 7: salvora.v1.AwaitStatusRequest.transfer:type_name -> salvora.v1.Transfer
-	0,  // 8: salvora.v1.AwaitStatusRequest.wait_for:type_name -> salvora.v1.Status
-	5,  // 9: salvora.v1.AwaitStatusResponse.result:type_name -> salvora.v1.TransferStatus
-	0,  // 10: salvora.v1.TransferEvent.status:type_name -> salvora.v1.Status
-	1,  // 11: salvora.v1.TransferEvent.busy_reason:type_name -> salvora.v1.BusyReason
-	11, // 12: salvora.v1.SubmitStreamResponse.events:type_name -> salvora.v1.TransferEvent
-	4,  // 13: salvora.v1.SubmitStreamResponse.heads:type_name -> salvora.v1.ShardHead
-	19, // 14: salvora.v1.CommitteeHealth.hot_slots:type_name -> salvora.v1.HotSlot
-	20, // 15: salvora.v1.ValidatorDetails.status:type_name -> salvora.v1.ValidatorStatus
-	16, // 16: salvora.v1.GetNetworkStatusResponse.assignment_hashes:type_name -> salvora.v1.AssignmentHash
-	17, // 17: salvora.v1.GetNetworkStatusResponse.shards:type_name -> salvora.v1.ShardStatus
-	20, // 18: salvora.v1.GetNetworkStatusResponse.validators:type_name -> salvora.v1.ValidatorStatus
-	18, // 19: salvora.v1.GetNetworkStatusResponse.health:type_name -> salvora.v1.CommitteeHealth
-	21, // 20: salvora.v1.GetNetworkStatusResponse.validator_details:type_name -> salvora.v1.ValidatorDetails
-	4,  // 21: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
-	4,  // 22: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
-	6,  // 23: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
-	10, // 24: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
-	10, // 25: salvora.v1.LedgerService.SubmitBatch:input_type -> salvora.v1.SubmitStreamRequest
-	23, // 26: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
-	8,  // 27: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
-	13, // 28: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
-	15, // 29: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
-	25, // 30: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
-	27, // 31: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
-	29, // 32: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
-	31, // 33: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
-	33, // 34: salvora.v1.LedgerService.GetRootAncestors:input_type -> salvora.v1.GetRootAncestorsRequest
-	35, // 35: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	37, // 36: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
-	39, // 37: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	7,  // 38: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	12, // 39: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	12, // 40: salvora.v1.LedgerService.SubmitBatch:output_type -> salvora.v1.SubmitStreamResponse
-	24, // 41: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
-	9,  // 42: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	14, // 43: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	22, // 44: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	26, // 45: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	28, // 46: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	30, // 47: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
-	32, // 48: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	34, // 49: salvora.v1.LedgerService.GetRootAncestors:output_type -> salvora.v1.GetRootAncestorsResponse
-	36, // 50: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	38, // 51: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
-	40, // 52: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	38, // [38:53] is the sub-list for method output_type
-	23, // [23:38] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 1: salvora.v1.Transfer.hold:type_name -> salvora.v1.HoldAction
+	0,  // 2: salvora.v1.TransferStatus.status:type_name -> salvora.v1.Status
+	6,  // 3: salvora.v1.TransferStatus.heads:type_name -> salvora.v1.ShardHead
+	1,  // 4: salvora.v1.TransferStatus.busy_reason:type_name -> salvora.v1.BusyReason
+	3,  // 5: salvora.v1.SubmitRequest.transfer:type_name -> salvora.v1.Transfer
+	0,  // 6: salvora.v1.SubmitRequest.wait_for:type_name -> salvora.v1.Status
+	7,  // 7: salvora.v1.SubmitResponse.result:type_name -> salvora.v1.TransferStatus
+	3,  // 8: salvora.v1.AwaitStatusRequest.transfer:type_name -> salvora.v1.Transfer
+	0,  // 9: salvora.v1.AwaitStatusRequest.wait_for:type_name -> salvora.v1.Status
+	7,  // 10: salvora.v1.AwaitStatusResponse.result:type_name -> salvora.v1.TransferStatus
+	0,  // 11: salvora.v1.TransferEvent.status:type_name -> salvora.v1.Status
+	1,  // 12: salvora.v1.TransferEvent.busy_reason:type_name -> salvora.v1.BusyReason
+	13, // 13: salvora.v1.SubmitStreamResponse.events:type_name -> salvora.v1.TransferEvent
+	6,  // 14: salvora.v1.SubmitStreamResponse.heads:type_name -> salvora.v1.ShardHead
+	5,  // 15: salvora.v1.GetBalanceResponse.hold:type_name -> salvora.v1.HoldState
+	21, // 16: salvora.v1.CommitteeHealth.hot_slots:type_name -> salvora.v1.HotSlot
+	22, // 17: salvora.v1.ValidatorDetails.status:type_name -> salvora.v1.ValidatorStatus
+	18, // 18: salvora.v1.GetNetworkStatusResponse.assignment_hashes:type_name -> salvora.v1.AssignmentHash
+	19, // 19: salvora.v1.GetNetworkStatusResponse.shards:type_name -> salvora.v1.ShardStatus
+	22, // 20: salvora.v1.GetNetworkStatusResponse.validators:type_name -> salvora.v1.ValidatorStatus
+	20, // 21: salvora.v1.GetNetworkStatusResponse.health:type_name -> salvora.v1.CommitteeHealth
+	23, // 22: salvora.v1.GetNetworkStatusResponse.validator_details:type_name -> salvora.v1.ValidatorDetails
+	6,  // 23: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
+	6,  // 24: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
+	8,  // 25: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
+	12, // 26: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
+	12, // 27: salvora.v1.LedgerService.SubmitBatch:input_type -> salvora.v1.SubmitStreamRequest
+	25, // 28: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
+	10, // 29: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
+	15, // 30: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
+	17, // 31: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
+	27, // 32: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
+	29, // 33: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
+	31, // 34: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
+	33, // 35: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
+	35, // 36: salvora.v1.LedgerService.GetRootAncestors:input_type -> salvora.v1.GetRootAncestorsRequest
+	37, // 37: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
+	39, // 38: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
+	41, // 39: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	9,  // 40: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	14, // 41: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	14, // 42: salvora.v1.LedgerService.SubmitBatch:output_type -> salvora.v1.SubmitStreamResponse
+	26, // 43: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
+	11, // 44: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	16, // 45: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	24, // 46: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	28, // 47: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	30, // 48: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	32, // 49: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	34, // 50: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	36, // 51: salvora.v1.LedgerService.GetRootAncestors:output_type -> salvora.v1.GetRootAncestorsResponse
+	38, // 52: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	40, // 53: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
+	42, // 54: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	40, // [40:55] is the sub-list for method output_type
+	25, // [25:40] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_salvora_v1_ledger_proto_init() }
@@ -3350,11 +3561,11 @@ func file_salvora_v1_ledger_proto_init() {
 	if File_salvora_v1_ledger_proto != nil {
 		return
 	}
-	file_salvora_v1_ledger_proto_msgTypes[4].OneofWrappers = []any{
+	file_salvora_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{
 		(*SubmitRequest_Transfer)(nil),
 		(*SubmitRequest_EncodedTransfer)(nil),
 	}
-	file_salvora_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{
+	file_salvora_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{
 		(*AwaitStatusRequest_Transfer)(nil),
 		(*AwaitStatusRequest_EncodedTransfer)(nil),
 	}
@@ -3364,7 +3575,7 @@ func file_salvora_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_ledger_proto_rawDesc), len(file_salvora_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,6 +5,7 @@ import { StaleAnswers, UNLIMITED_AGE_MS, type AgeOptions } from "./age.js";
 import { getRootReference, isAncestryError, parseRootReference } from "./ancestry.js";
 import { verifySegment, type Segment, type SegmentQuery } from "./archive.js";
 import { ArchiveSearch, MissingSegmentError, type SegmentReader } from "./archivesearch.js";
+import { checkBigint, checkKeys } from "./arguments.js";
 import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
 import { ChargeError, computeCharge, listSmallPayees } from "./charge.js";
@@ -12,13 +13,17 @@ import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
 import { readHeaderProof, type HeaderProof, type ShardHeader } from "./headers.js";
-import { isSignedBy, normalizeAddress, type SigningKey } from "./keys.js";
+import { computeHoldHash, formatHold, type Hold, type HoldRecord } from "./hold.js";
+import { buildCaptureBody, buildOpenBody, buildVoidBody, type CaptureOptions, type HoldOptions, type TransferHead } from "./holdbody.js";
+import { normalizeAddress, SIGNATURE_SIZE, type Signer } from "./keys.js";
 import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.js";
 import { buildPaymentProof, verifyInclusion, verifyPayment, type PaymentProof, type Receipt } from "./paymentproof.js";
+import { parsePaymentRequest } from "./paymentrequest.js";
 import { Session } from "./session.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
 import { verifyStatus, type Outcome, type ProvenStatus } from "./status.js";
-import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, EXECUTION_WINDOW_MS, parsePayments, SIGNATURE_SIZE, signTransfer, type Payment, type Transfer, type TransferOptions } from "./transfer.js";
+import { buildBody, countFees, createTransferId, DEFAULT_VALIDITY_MS, encodeTransfer, EXECUTION_WINDOW_MS, hasValidSignature, parsePayments, signBody } from "./transfer.js";
+import type { Payment, Transfer, TransferOptions } from "./transfer.js";
 import { Verifier } from "./verifier.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
@@ -27,17 +32,31 @@ const NODE_WAIT_MS = 4_000;
 const SEGMENT_TIMEOUT_MS = 20_000;
 /** A segment is missing after this many answers say so, if they come from most of the nodes. */
 const MAX_REFUSALS = 4;
+/** Bounds the root blocks for which getHold waits if the local clock is ahead. */
+const MAX_HOLD_READS = 8;
 const MAX_KNOWN_PAYEES = 2 ** 16;
 
 interface StatusQuery {
   method: "submit" | "awaitStatus";
   transfer: Transfer;
   waitFor: Status;
+  onRefusal?: (reason: string) => void;
 }
 
 export interface CallOptions {
   /** The default aborts after 60 s without progress. */
   signal?: AbortSignal;
+}
+
+export interface SubmitOptions extends CallOptions {
+  /** Gets a node's reason for not admitting the transfer yet, such as a balance below the account price. It has no proof, and the transfer may still commit. */
+  onRefusal?: (reason: string) => void;
+}
+
+/** A verified read of a hold. It is not open before its opening, nor after its last capture, its void or its release. */
+export interface HoldState extends HoldRecord {
+  /** The payer's account at the same root block. */
+  payer: Balance;
 }
 
 /** After `settled`, every balance that a payee proves includes the payment, and the payee can spend it. */
@@ -94,17 +113,32 @@ export class Client {
    * Returns a verified balance that reflects every transfer that this client has seen committed, and every root block that it has verified.
    * It tries other nodes while the root block is over maxAgeMs from the local clock, and then throws StaleError.
    */
-  async getBalance(address: string, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<Balance> {
-    const request = { address: normalizeAddress(address), timeoutMs: NODE_WAIT_MS, maxAgeMs: UNLIMITED_AGE_MS };
+  async getBalance(address: string, options: CallOptions = {}): Promise<Balance> {
+    return (await this.readAccount(address, undefined, options)).payer;
+  }
+
+  /** Reads a hold as getBalance reads an account. If another client may just have opened it, the read waits for a root block from after the call. */
+  async getHold(hold: Hold, options: CallOptions = {}): Promise<HoldState> {
+    const callTimeMs = Date.now();
+    for (let readCount = 1; ; readCount++) {
+      const state = await this.readAccount(hold.payer, hold, options);
+      const { timestampMs, blockTimeMs, rootHeight } = state.payer;
+      if (state.isOpen || timestampMs > callTimeMs || blockTimeMs > hold.openTimeMs + EXECUTION_WINDOW_MS || readCount > MAX_HOLD_READS) return state;
+      this.session.raiseRootHeight(rootHeight + 1n);
+    }
+  }
+
+  private async readAccount(address: string, hold: Hold | undefined, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions): Promise<HoldState> {
+    const request = { address: normalizeAddress(address), hold: hold && formatHold(hold), timeoutMs: NODE_WAIT_MS, maxAgeMs: UNLIMITED_AGE_MS };
     const fetchBalance = async (connection: Connection, answers: StaleAnswers) => {
       const assertReflected = this.session.createCheck();
       const after = [`t1.${this.session.getRootHeight()}.0.0.0`];
       const { proof } = await connection.ledger.getBalance({ ...request, after }, { signal, timeoutMs: 2 * NODE_WAIT_MS });
-      const { balance, final } = verifyBalance(proof, address);
+      const { balance, hold: record, final } = verifyBalance(proof, address, hold && computeHoldHash(hold));
       assertReflected(final);
       await this.verifyRecentHeader(connection, final, signal, answers);
       this.session.recordProof(final);
-      return balance;
+      return { ...record, payer: balance };
     };
     return this.retryCall(fetchBalance, signal);
   }
@@ -123,21 +157,47 @@ export class Client {
   }
 
   /** Is signTransfer, except that it follows block time. It throws StaleError if the local clock is over maxAgeMs from that. */
-  async createTransfer(
-    key: SigningKey,
-    options: Pick<TransferOptions, "payments" | "reference" | "maxCharge">,
-    { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {},
-  ): Promise<Transfer> {
+  async createTransfer(key: Signer, options: Pick<TransferOptions, "payments" | "reference" | "maxCharge">, callOptions: CallOptions = {}): Promise<Transfer> {
+    checkKeys("options", options, ["payments", "reference", "maxCharge"]);
+    const { id, ...head } = await this.createHead(parsePayments(options.payments).length, options.maxCharge, callOptions);
+    return signBody(key, buildBody(key.address, id, { ...options, ...head }));
+  }
+
+  /** Is createTransfer for the payment that a `salvora:` URI asks for. Show parsePaymentRequest(uri) to the user first. */
+  async createRequestedTransfer(key: Signer, uri: string, { maxCharge, ...callOptions }: { maxCharge?: bigint } & CallOptions = {}): Promise<Transfer> {
+    const { networkId, payee, amount, reference } = parsePaymentRequest(uri);
+    const expected = this.initialCheckpoint.network_id.toLowerCase();
+    if (networkId !== expected) throw new RangeError(`the request is for network ${networkId}, expected ${expected}`);
+    return this.createTransfer(key, { payments: [{ payee, amount }], reference, maxCharge }, callOptions);
+  }
+
+  /** Is createTransfer for the transfer that opens a hold. Once that commits, formatHold(transfer.hold.terms) is the id for the payee. */
+  async createOpen(key: Signer, options: HoldOptions, callOptions: CallOptions = {}): Promise<Transfer & { hold: { terms: Hold } }> {
+    const head = await this.createHead(1, undefined, callOptions);
+    const body = buildOpenBody(head, key.address, head.validUntilMs - BigInt(DEFAULT_VALIDITY_MS), options);
+    return (await signBody(key, body)) as Transfer & { hold: { terms: Hold } };
+  }
+
+  /** Is createTransfer for a capture. key must be the hold's capture key. A capture that the hold does not cover expires. */
+  async createCapture(key: Signer, hold: Hold, options: CaptureOptions, callOptions: CallOptions = {}): Promise<Transfer> {
+    return signBody(key, buildCaptureBody(await this.createHead(parsePayments(options.payments).length, options.maxCharge, callOptions), hold, options));
+  }
+
+  /** Is createTransfer for the transfer that releases the rest of a hold. key must be the hold's capture key. */
+  async createVoid(key: Signer, hold: Hold, callOptions: CallOptions = {}): Promise<Transfer> {
+    return signBody(key, buildVoidBody(await this.createHead(0, undefined, callOptions), hold));
+  }
+
+  private async createHead(feeCount: number, chargeLimit: bigint | undefined, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions): Promise<TransferHead> {
     const { clock } = this.verifier;
+    const fees = this.computeFees(feeCount);
+    const maxCharge = checkBigint("maxCharge", chargeLimit ?? fees);
+    if (maxCharge < fees) throw new ChargeError(fees, maxCharge);
     this.verifier.assertNotFailed();
     if (clock.needsBlock()) await this.retryCall((connection, answers) => this.verifier.fetchTip(connection, signal, answers), signal);
-    const fees = this.computeFees(options.payments.length);
-    const { maxCharge = fees } = options;
     // A faulty leader could prove a payee absent at any time from the anchor on, and charge its price (S23).
     const validUntilMs = BigInt(clock.getTimeMs()) + (maxCharge > fees ? EXECUTION_WINDOW_MS : BigInt(DEFAULT_VALIDITY_MS));
-    const transfer = signTransfer(key, { ...options, networkId: this.initialCheckpoint.network_id, validUntilMs, maxCharge });
-    this.checkCharge(transfer);
-    return transfer;
+    return { networkId: this.initialCheckpoint.network_id, id: createTransferId(), validUntilMs, maxCharge };
   }
 
   /** Returns the maxCharge that covers paymentCount payments to existing accounts. */
@@ -178,18 +238,22 @@ export class Client {
   }
 
   /** Resends transfer until its outcome is proven, which cannot pay twice (S7). Throws OutcomeUnknownError, or ChargeError if it can never execute. */
-  submitTransfer(transfer: Transfer, options: CallOptions = {}): Promise<Receipt> {
-    return this.resolveTransfer("submit", transfer, options);
+  submitTransfer(transfer: Transfer, options: SubmitOptions = {}): Promise<Receipt> {
+    return addRefusal(options, (submitOptions) => this.resolveTransfer("submit", transfer, submitOptions));
   }
 
   /** Is submitTransfer, except that it waits for `settled`. It returns `committed` if signal aborts between the two. */
-  async settleTransfer(transfer: Transfer, options: CallOptions = {}): Promise<SettlementReceipt> {
-    const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
+  settleTransfer(transfer: Transfer, options: SubmitOptions = {}): Promise<SettlementReceipt> {
+    return addRefusal(options, (submitOptions) => this.resolveSettlement(transfer, submitOptions));
+  }
+
+  private async resolveSettlement(transfer: Transfer, options: SubmitOptions): Promise<SettlementReceipt> {
+    const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS), onRefusal } = options;
     this.checkTransfer(transfer);
     this.checkCharge(transfer);
     let committed: Receipt | undefined;
     const fetchReceipt = async (connection: Connection): Promise<SettlementReceipt | undefined> => {
-      const result = await this.fetchStatus(connection, { method: "submit", transfer, waitFor: Status.SETTLED }, signal);
+      const result = await this.fetchStatus(connection, { method: "submit", transfer, waitFor: Status.SETTLED, onRefusal }, signal);
       const { status, proof } = result;
       if (status !== "committed") return status === "pruned" ? undefined : { status };
       committed = { status, proof };
@@ -253,27 +317,27 @@ export class Client {
     if (transfer.networkId.toLowerCase() !== expected.toLowerCase()) {
       throw new OutcomeUnknownError(transfer, new Error(`the transfer's network id is ${transfer.networkId}, expected ${expected}`));
     }
-    if (transfer.signature.some(Boolean) && !isSignedBy(transfer.payer, computeBodyHash(transfer), transfer.signature)) {
+    if (transfer.signature.some(Boolean) && !hasValidSignature(transfer)) {
       throw new OutcomeUnknownError(transfer, new Error("the transfer's signature does not match its body"));
     }
   }
 
   /** No block admits a transfer that does not allow its fees. */
-  private checkCharge({ payments, maxCharge }: Transfer): void {
-    const fees = this.computeFees(payments.length);
-    if (maxCharge < fees) throw new ChargeError(fees, maxCharge);
+  private checkCharge(transfer: Transfer): void {
+    const fees = this.computeFees(countFees(transfer));
+    if (transfer.maxCharge < fees) throw new ChargeError(fees, transfer.maxCharge);
   }
 
   private async resolveTransfer(
     method: StatusQuery["method"],
     transfer: Transfer,
-    options: CallOptions,
+    options: SubmitOptions,
   ): Promise<Receipt> {
-    const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
+    const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS), onRefusal } = options;
     this.checkTransfer(transfer);
     if (method === "submit") this.checkCharge(transfer);
     try {
-      const query = { method, transfer, waitFor: Status.COMMITTED };
+      const query = { method, transfer, waitFor: Status.COMMITTED, onRefusal };
       const result = await this.retryCall((connection) => this.fetchStatus(connection, query, signal), signal);
       if (result.status === "pruned") return await this.searchArchive(transfer, result.final, result.watermarkMs, options);
       const { status, proof } = result;
@@ -330,10 +394,11 @@ export class Client {
     return proofs;
   }
 
-  private async fetchStatus(connection: Connection, { method, transfer, waitFor }: StatusQuery, signal: AbortSignal) {
+  private async fetchStatus(connection: Connection, { method, transfer, waitFor, onRefusal }: StatusQuery, signal: AbortSignal) {
     const value = encodeTransfer(method === "submit" ? transfer : { ...transfer, signature: new Uint8Array(SIGNATURE_SIZE) });
     const request = { form: { case: "encodedTransfer", value }, waitFor, timeoutMs: NODE_WAIT_MS } as const;
     const { result } = await connection.ledger[method](request, { signal, timeoutMs: 2 * NODE_WAIT_MS });
+    if (result?.status === Status.REFUSED || result?.status === Status.BUSY) onRefusal?.(result.reason);
     if (!result?.headerProof.length) throw new Error(result?.reason || "the node knows no outcome");
     const final = decodeValue(result.headerProof, readHeaderProof);
     const heads = result.heads.map((head) => decodeValue(head.proof, readHeaderProof));
@@ -414,4 +479,16 @@ export class Client {
     }
     throw failure;
   }
+}
+
+/** Gives an `expired` result of submit the reason of the last refusal. */
+async function addRefusal<T extends SettlementReceipt>(options: SubmitOptions, submit: (options: SubmitOptions) => Promise<T>): Promise<T> {
+  let reason: string | undefined;
+  const onRefusal = (text: string) => {
+    // The window's end follows every other cause, and explains nothing.
+    if (!text.includes("the execution window has passed")) reason = text;
+    options.onRefusal?.(text);
+  };
+  const receipt = await submit({ ...options, onRefusal });
+  return receipt.status === "expired" && reason ? { ...receipt, reason } : receipt;
 }

@@ -2,8 +2,9 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
 
+import { ID_SIZE } from "./keys.js";
 import type { ExecutionStatus } from "./status.js";
-import { EXECUTION_WINDOW_MS, ID_SIZE, type Transfer } from "./transfer.js";
+import { EXECUTION_WINDOW_MS, isSignedByPayer, type Transfer } from "./transfer.js";
 
 /** How far the block time of an account proof may be behind the clock of a payer that signs. */
 const MAX_PROOF_AGE_MS = 15_000n;
@@ -58,7 +59,7 @@ export class DebitLog {
     const { index, timestampMs, transfer } = debit;
     if (this.indexes.has(index)) return false;
     this.indexes.add(index);
-    if (index <= (this.findDebit(transfer.id)?.index ?? index)) this.debitsById.set(transfer.id, debit);
+    if (isSignedByPayer(transfer) && index <= (this.findDebit(transfer.id)?.index ?? index)) this.debitsById.set(transfer.id, debit);
     this.addSpan({ start: { count: index - 1n, timestampMs }, end: { count: index, timestampMs } });
     return true;
   }

@@ -7,7 +7,7 @@ import { assertValid, InvalidProofError } from "./encoding.js";
 import type { PaymentEvent as EventMessage, PayoutEvent as PayoutMessage } from "./generated/salvora/v1/gateway_pb.js";
 import type { ShardHeader } from "./headers.js";
 import { convertResult, type ExecutionStatus } from "./status.js";
-import { sumPaymentsTo, type Transfer } from "./transfer.js";
+import { countFees, sumAmounts, sumPaymentsTo, type Transfer } from "./transfer.js";
 
 export type ProvenBlock = ReturnType<typeof verifyAncestry> & { body?: ReturnType<typeof verifyBody> };
 
@@ -17,7 +17,7 @@ export interface PaymentEvent {
   status: ExecutionStatus;
   /** The account's credit; 0 for a rejected transfer. */
   received: bigint;
-  /** The account's debit, without fees; 0 for a rejected transfer. */
+  /** The account's debit, without fees; 0 for a rejected transfer, and for the open and the void of a hold. */
   sent: bigint;
   /** What the account also paid, if it is the payer. A rejection costs the fee. */
   fee: bigint;
@@ -48,8 +48,8 @@ export function createPaymentEvent(transfer: Transfer, debit: Debit, header: Sha
   const received = status === "committed" ? sumPaymentsTo(transfer, address) : 0n;
   const event = { transfer, status, received, sent: 0n, fee: 0n, accountPrice: 0n, feeCount: 0n, debitIndex: debit.index, timestampMs: header.timestampMs };
   if (transfer.payer !== address) return event;
-  const sent = status === "committed" ? transfer.payments.reduce((sum, { amount }) => sum + amount, 0n) : 0n;
-  return { ...event, sent, fee: debit.fee, accountPrice: debit.accountPrice, feeCount: BigInt(transfer.payments.length) };
+  const sent = status === "committed" ? sumAmounts(transfer.payments) : 0n;
+  return { ...event, sent, fee: debit.fee, accountPrice: debit.accountPrice, feeCount: BigInt(countFees(transfer)) };
 }
 
 export function verifyEvent({ transferProof, index }: EventMessage, { header }: ProvenBlock, address: string): AccountEvent {

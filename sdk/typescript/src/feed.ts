@@ -201,8 +201,8 @@ class Feed {
       if (this.uncheckedRootBlock !== undefined) await this.client.checkRootBlock(this.uncheckedRootBlock, { signal });
       this.uncheckedRootBlock = undefined;
       this.client.raiseRootHeight(minRootHeight);
-      const { amount, debitCount, timestampMs, position } = await this.client.getBalance(this.address, { signal });
-      return { ...this.genesis, ...position, balance: amount, debitCount, timestampMs };
+      const { amount, held, debitCount, timestampMs, position } = await this.client.getBalance(this.address, { signal });
+      return { ...this.genesis, ...position, balance: amount + held, debitCount, timestampMs };
     });
   }
 

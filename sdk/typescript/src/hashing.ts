@@ -22,6 +22,8 @@ export enum Domain {
   TriePartition = 29,
   HeadStatus = 34,
   InboxBucket = 35,
+  Hold = 41,
+  Voucher = 42,
 }
 
 export function computeHash(domain: Domain, ...fields: Uint8Array[]): Uint8Array {

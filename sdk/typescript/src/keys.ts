@@ -4,9 +4,13 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bech32m, hex } from "@scure/base";
 
 import { checkString, copyBytes } from "./arguments.js";
+import type { Reader } from "./encoding.js";
 
 const ADDRESS_PREFIX = "sal";
 export const ADDRESS_SIZE = 32;
+export const SIGNATURE_SIZE = 64;
+/** Of a network id and of a transfer id. */
+export const ID_SIZE = 16;
 
 /** The payee of a bond deposit. */
 export const BOND_ADDRESS = formatAddress(new TextEncoder().encode("Salvora validator bond, format 1"));
@@ -30,6 +34,10 @@ export function normalizeAddress(address: string): string {
   return formatAddress(parseAddress(address));
 }
 
+export function readAddress(reader: Reader): string {
+  return formatAddress(reader.readFixed(ADDRESS_SIZE));
+}
+
 /** Accepts a byte order mark. The error of JSON.parse is dropped, because it quotes part of the secret text. */
 function parseKeyFile(text: string): Record<string, unknown> {
   try {
@@ -39,14 +47,26 @@ function parseKeyFile(text: string): Record<string, unknown> {
   }
 }
 
+/** Signs for one account, with a key that may be in WebCrypto, a hardware wallet or a key management service. */
+export interface Signer {
+  /** The result of formatAddress for the public key. */
+  readonly address: string;
+  /** Returns the Ed25519 signature of message, without a further hash. */
+  signMessage(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
 /** An account's Ed25519 key. Neither logging nor JSON shows its seed. */
-export class SigningKey {
+export class SigningKey implements Signer {
   readonly address: string;
   readonly #seed: Uint8Array;
 
   constructor(seed: Uint8Array) {
     this.#seed = copyBytes("seed", seed);
     this.address = formatAddress(ed25519.getPublicKey(seed));
+  }
+
+  static generate(): SigningKey {
+    return new SigningKey(ed25519.utils.randomSecretKey());
   }
 
   /** Parses the text of a file from `salvora key generate`. */
@@ -58,14 +78,25 @@ export class SigningKey {
     return new SigningKey(hex.decode(seed));
   }
 
+  /** Returns the secret text of a key file, for fromKeyFile and for the `salvora` command. */
+  toKeyFile(): string {
+    return `${JSON.stringify({ version: 1, signing_seed: hex.encode(this.#seed) }, undefined, 2)}\n`;
+  }
+
   /** @internal */
-  deriveSecret(label: string): Uint8Array {
-    return hmac(sha256, this.#seed, new TextEncoder().encode(label));
+  getSeed(): Uint8Array {
+    return this.#seed;
   }
 
   signMessage(message: Uint8Array): Uint8Array {
     return ed25519.sign(message, this.#seed);
   }
+}
+
+/** Returns a secret that only the holder of key can compute. The ledger accepts no signature of label, which is not a hash. */
+export async function deriveSecret(key: Signer, label: string): Promise<Uint8Array> {
+  const message = new TextEncoder().encode(label);
+  return hmac(sha256, key instanceof SigningKey ? key.getSeed() : await key.signMessage(message), message);
 }
 
 /** Applies the validators' rule, ZIP-215. */

@@ -6,9 +6,9 @@ import { hex, utf8 } from "@scure/base";
 
 import type { Boundary, OrderDebit } from "./debitlog.js";
 import { decodeValue, encodeBytes, encodeList, encodeUint, type Reader } from "./encoding.js";
-import type { SigningKey } from "./keys.js";
+import { deriveSecret, ID_SIZE, type Signer } from "./keys.js";
 import { convertResult } from "./status.js";
-import { encodeTransfer, ID_SIZE, readTransfer } from "./transfer.js";
+import { encodeTransfer, readTransfer } from "./transfer.js";
 
 const RECORD_VERSION = 1;
 const MAX_RECORD_ENTRIES = 512;
@@ -32,7 +32,7 @@ interface Entries {
 
 /** Batches the entries of a journal. */
 export class JournalWriter {
-  private readonly macKey: Uint8Array;
+  private macKey?: Uint8Array;
   private readonly pending: Entries = { boundaries: [], debits: [] };
   private timer?: ReturnType<typeof setTimeout>;
   private writing = Promise.resolve();
@@ -41,19 +41,22 @@ export class JournalWriter {
   /** getRootBlock returns a root block at which every entry so far is final. */
   constructor(
     private readonly journal: Journal,
-    key: SigningKey,
+    private readonly key: Signer,
     private readonly networkId: string,
     private readonly getRootBlock: () => string,
-  ) {
-    this.macKey = key.deriveSecret("salvora order journal");
+  ) {}
+
+  private async getMacKey(): Promise<Uint8Array> {
+    return (this.macKey ??= await deriveSecret(this.key, "salvora order journal"));
   }
 
   /** Returns the authentic records of this network. */
   async readRecords(): Promise<(Entries & { rootBlock: string })[]> {
     try {
+      const macKey = await this.getMacKey();
       return (await this.journal.readRecords()).flatMap((data) => {
         const [encoding, mac] = [data.subarray(0, -sha256.outputLen), data.subarray(-sha256.outputLen)];
-        const record = equalBytes(mac, hmac(sha256, this.macKey, encoding)) && encoding[0] === RECORD_VERSION && decodeValue(encoding, readRecord);
+        const record = equalBytes(mac, hmac(sha256, macKey, encoding)) && encoding[0] === RECORD_VERSION && decodeValue(encoding, readRecord);
         return record && record.networkId === this.networkId ? [record] : [];
       });
     } catch (error) {
@@ -85,8 +88,8 @@ export class JournalWriter {
         encodeList(boundaries.splice(0, MAX_RECORD_ENTRIES).map(({ count, timestampMs }) => concatBytes(encodeUint(count), encodeUint(timestampMs)))),
         encodeList(debits.splice(0, MAX_RECORD_ENTRIES).map(encodeDebit)),
       );
-      const record = concatBytes(encoding, hmac(sha256, this.macKey, encoding));
-      this.writing = this.writing.then(() => this.journal.appendRecord(record)).catch((error: unknown) => void (this.failure ??= { error }));
+      const appendRecord = async () => this.journal.appendRecord(concatBytes(encoding, hmac(sha256, await this.getMacKey(), encoding)));
+      this.writing = this.writing.then(appendRecord).catch((error: unknown) => void (this.failure ??= { error }));
     }
     return this.writing;
   }

@@ -9,7 +9,7 @@ import { waitBeforeRetry } from "./connection.js";
 import { computeOrderId, getEarliestTime, isCreationTimeValid, isProofRecent, type OrderDebit } from "./debitlog.js";
 import { DebitTracker, UncheckedOrderError, type DebitQuery } from "./debittracker.js";
 import type { HeaderProof } from "./headers.js";
-import type { SigningKey } from "./keys.js";
+import type { Signer } from "./keys.js";
 import { JournalWriter, type Journal } from "./orderjournal.js";
 import type { PaymentProof } from "./paymentproof.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
@@ -85,7 +85,7 @@ export class Payer {
 
   constructor(
     private readonly client: Client,
-    private readonly key: SigningKey,
+    private readonly key: Signer,
     options: PayerOptions = {},
   ) {
     checkKeys("options", options, ["journal", "gatewayUrls"]);
@@ -123,7 +123,7 @@ export class Payer {
     const { name, createdAt, payments, reference, maxCharge } = order;
     if (createdAt !== undefined && !(createdAt instanceof Date && createdAt.getTime() >= 0)) throw new TypeError("createdAt is not a valid Date");
     const createdAtMs = createdAt && BigInt(createdAt.getTime());
-    const template = buildBody(this.key, computeOrderId(checkString("name", name)), { networkId: this.client.getCheckpoint().network_id, payments, reference });
+    const template = buildBody(this.key.address, computeOrderId(checkString("name", name)), { networkId: this.client.getCheckpoint().network_id, payments, reference });
     template.maxCharge = maxCharge === undefined ? this.client.computeFees(payments.length) : checkBigint("maxCharge", maxCharge);
     const throwUnknown = (error: unknown): never => {
       const isDefinite = [ChargeError, FeeNotCoveredError, UncheckedOrderError, ForkedError].some((type) => error instanceof type);
@@ -162,7 +162,7 @@ export class Payer {
       } else {
         const maxCharge = await this.client.getRequiredCharge(template.payments, { signal });
         if (maxCharge > template.maxCharge) throw new ChargeError(maxCharge, template.maxCharge);
-        const transfer = signBody(this.key, { ...template, maxCharge, validUntilMs: anchorMs + EXECUTION_WINDOW_MS });
+        const transfer = await signBody(this.key, { ...template, maxCharge, validUntilMs: anchorMs + EXECUTION_WINDOW_MS });
         sent.push(transfer);
         const { status, outcome, proof } = await this.client.fetchOutcome(transfer, signal);
         if (outcome && status === "conflict") return reportDebit(call, await this.resolveConflict(call, outcome));
@@ -183,7 +183,7 @@ export class Payer {
   private async resolveConflict({ template, query, signal }: OrderCall, outcome: Outcome): Promise<OrderDebit> {
     for (const maxCharge of listPossibleCharges(this.client.getCheckpoint(), template.payments)) {
       const other = { ...template, maxCharge, validUntilMs: outcome.anchorTimeMs + EXECUTION_WINDOW_MS };
-      if (equalBytes(computeBodyHash(other), outcome.bodyHash)) return this.recordOutcome(signBody(this.key, other), outcome);
+      if (equalBytes(computeBodyHash(other), outcome.bodyHash)) return this.recordOutcome(await signBody(this.key, other), outcome);
     }
     // A hash that differs proves no other payments, because the other signer may have chosen any charge.
     const { debit } = await this.debits.checkOrder({ id: query.id, earliestMs: outcome.timestampMs, needsAll: true, minReadTimeMs: performance.now() }, signal);

@@ -4,11 +4,10 @@ import { base64 } from "@scure/base";
 import { verifyAncestry, verifyGroup } from "./blocks.js";
 import { assertValid, decodeValue, InvalidProofError } from "./encoding.js";
 import { readHeaderProof } from "./headers.js";
-import { isSignedBy } from "./keys.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
 import { estimateDestinationMask } from "./settlement.js";
 import { convertResult, verifyStatus } from "./status.js";
-import { computeBodyHash, decodeTransfer, encodeTransfer, type Transfer } from "./transfer.js";
+import { computeBodyHash, decodeTransfer, encodeTransfer, getSigner, hasValidSignature, type Transfer } from "./transfer.js";
 
 const PAYMENT_PROOF_VERSION = 4;
 
@@ -26,9 +25,10 @@ export interface PaymentProof {
 
 /**
  * A proven outcome. `committed` is irrevocable. After `rejected` or `expired`, a new transfer cannot pay twice. After
- * `conflict`, this transfer never pays, but another one with its id may have paid.
+ * `conflict`, this transfer never pays, but another one with its id may have paid. The reason of `expired` is a node's last
+ * refusal, without proof.
  */
-export type Receipt = { status: "committed"; proof: PaymentProof } | { status: "rejected" | "expired" | "conflict" };
+export type Receipt = { status: "committed"; proof: PaymentProof } | { status: "rejected" | "expired" | "conflict"; reason?: string };
 
 type ProofFields = Record<keyof PaymentProof, unknown>;
 
@@ -71,7 +71,7 @@ export function verifyInclusion(proof: unknown) {
   const transfer = decodeTransfer(decodeField(fields.transfer, "transfer"));
   const { status, ...inclusion } = (fields.block_proof ? verifyArchivedFields : verifyOutcomeFields)(fields, transfer);
   assertValid(status === "committed", `the transfer is ${status}`);
-  assertValid(isSignedBy(transfer.payer, computeBodyHash(transfer), transfer.signature), `transfer ${transfer.id} is not signed by ${transfer.payer}`);
+  assertValid(hasValidSignature(transfer), `transfer ${transfer.id} is not signed by ${getSigner(transfer)}`);
   return { transfer, ...inclusion, transitions: transitions.map((transition) => decodeField(transition, "a transition")) };
 }
 

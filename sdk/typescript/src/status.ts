@@ -6,7 +6,7 @@ import { assertEqualBytes, assertValid, decodeValue, type Reader } from "./encod
 import { computeHash, Domain, readPath, verifyPath } from "./hashing.js";
 import { readHashed, type ShardHeader } from "./headers.js";
 import { parseAddress } from "./keys.js";
-import { computeBodyHash, EXECUTION_WINDOW_MS, type Transfer } from "./transfer.js";
+import { computeBodyHash, EXECUTION_WINDOW_MS, getSigner, isSignedByPayer, type Transfer } from "./transfer.js";
 import { readProvenRecord, readRoot } from "./trie.js";
 
 const TRANSFER_PROOF_VERSION = 2;
@@ -79,8 +79,9 @@ function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer):
   return verifyConflict(outcome, isRetained && !canOutlive(transfer, header, outcome.anchorTimeMs));
 }
 
-function computeTransferKey({ payer, id }: Transfer): Uint8Array {
-  return computeHash(Domain.TransferKey, parseAddress(payer), hex.decode(id));
+function computeTransferKey(transfer: Transfer): Uint8Array {
+  const captureKey = isSignedByPayer(transfer) ? [] : [parseAddress(getSigner(transfer))];
+  return computeHash(Domain.TransferKey, parseAddress(transfer.payer), hex.decode(transfer.id), ...captureKey);
 }
 
 /** Reports whether transfer can still execute once the outcome of another body with its id is pruned (S7). */

@@ -10,7 +10,7 @@ import (
 // expiry in an hour unless terms has one.
 func (n *Network) NewOpen(payer Account, terms protocol.Hold) *protocol.Transfer {
 	transfer := n.NewBatch(payer)
-	terms.Network, terms.Payer, terms.OpenID, terms.OpenTime = transfer.Network, transfer.Payer, transfer.ID, transfer.AnchorTime
+	terms.Payer, terms.OpenID, terms.OpenTime = transfer.Payer, transfer.ID, transfer.AnchorTime
 	if terms.Expiry == 0 {
 		terms.Expiry = n.Root.Timestamp.Add(time.Hour)
 	}
