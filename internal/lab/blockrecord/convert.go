@@ -3,8 +3,6 @@
 package blockrecord
 
 import (
-	"encoding/hex"
-
 	"github.com/salvora/salvora/internal/lab/checker"
 	"github.com/salvora/salvora/protocol"
 )
@@ -36,12 +34,38 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 	for index, transfer := range block.Body.Transfers {
 		debit := &block.Body.Debits[index]
 		record.Transfers = append(record.Transfers, checker.Transfer{
-			Payer: checker.Address(transfer.Payer), ID: hex.EncodeToString(transfer.ID[:]), ValidUntilMillis: uint64(transfer.GetValidUntil()),
+			Payer: checker.Address(transfer.Payer), ID: FormatID(transfer), Hold: convertHoldAction(transfer.Hold), ValidUntilMillis: uint64(transfer.GetValidUntil()),
 			Payments: convertPayments(transfer.Payments), IsCommitted: debit.Result == protocol.ResultCommitted,
 			MaxCharge: uint64(transfer.MaxCharge), DebitIndex: uint64(debit.Index), Fee: uint64(debit.Fee), AccountPrice: uint64(debit.AccountPrice),
 		})
 	}
 	return record
+}
+
+// FormatID returns the id of transfer in a history. A capture key has ids of its own.
+func FormatID(transfer *protocol.Transfer) string {
+	if transfer.IsSignedByPayer() {
+		return transfer.ID.String()
+	}
+	return transfer.ID.String() + "/" + transfer.GetSigner().String()
+}
+
+func convertHoldAction(action *protocol.HoldAction) *checker.HoldAction {
+	if action == nil {
+		return nil
+	}
+	terms := &action.Terms
+	converted := &checker.HoldAction{
+		Kind: action.Kind.String(), Hash: terms.Hash().String(), Amount: uint64(terms.Amount), ChargeReserve: uint64(terms.ChargeReserve),
+		ExpiryMillis: uint64(terms.Expiry), HasVoucherKey: terms.VoucherKey != nil, MaxCaptured: uint64(action.MaxCaptured), IsFinal: action.IsFinal,
+	}
+	for _, payee := range terms.Payees {
+		converted.Payees = append(converted.Payees, checker.Address(payee))
+	}
+	if action.Voucher != nil {
+		converted.VoucherAmount = uint64(action.Voucher.Amount)
+	}
+	return converted
 }
 
 func convertDelivery(delivery *protocol.Delivery) checker.Delivery {

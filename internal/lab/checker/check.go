@@ -40,7 +40,8 @@ type Report struct {
 	AuditCount    int `json:"audit_count"`
 	EpochCount    int `json:"epoch_count"`
 
-	BatchCount         int    `json:"batch_count"` // Executed transfers with several payees.
+	BatchCount         int    `json:"batch_count"`         // Executed transfers with several payees.
+	HoldTransferCount  int    `json:"hold_transfer_count"` // Executed opens, captures and voids.
 	AccountChargeCount uint64 `json:"account_charge_count"`
 	SpendCount         int    `json:"spend_count"`        // Executed transfers that spent a credit as soon as it was settled.
 	SettledReadCount   int    `json:"settled_read_count"` // Reads without tokens that had to include their transfer.

@@ -10,7 +10,8 @@
 //     replay.
 //   - P2: An overdraft. An audit sum other than the supply. A transfer that no client sent, that executed twice or
 //     in the wrong shard. A credit without an equal debit, or applied twice. Wrong sums of fees, deposits or
-//     payouts. A charge above max_charge, an account price for an existing payee, or none for a new one. A bond
+//     payouts. A charge above max_charge, an account price for an existing payee, or none for a new one. A capture
+//     beyond its hold, its voucher or its payees, and a debit of held funds before their release. A bond
 //     deposit from an account outside the history is accepted unchecked.
 //   - P3: A rejection although the committed order leaves enough funds. A transfer ordered before a block that was
 //     acknowledged before it was sent. A read that differs from the replay, misses the reader's write, or is older

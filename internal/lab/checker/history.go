@@ -10,7 +10,7 @@ import (
 type submission struct {
 	Row                                int
 	TimeMicros                         int64
-	ID                                 string
+	ID, Kind                           string
 	ValidUntilMillis, Amount, From, To uint64
 	MorePayments                       []RecordPayment
 	SpendsCredit                       bool
@@ -95,7 +95,7 @@ func (h *history) addRecord(record *Record) error {
 			return fmt.Errorf("row %d has a second send record", record.Row)
 		}
 		sent := &submission{
-			Row: record.Row, TimeMicros: record.TimeMicros, ID: record.ID,
+			Row: record.Row, TimeMicros: record.TimeMicros, ID: record.ID, Kind: record.Kind,
 			ValidUntilMillis: record.ValidUntilMillis, Amount: record.Amount, From: record.From, To: record.To,
 			MorePayments: record.MorePayments, SpendsCredit: record.SpendsCredit,
 		}

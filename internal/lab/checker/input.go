@@ -65,7 +65,8 @@ type Transfer struct {
 	ID               string
 	ValidUntilMillis uint64
 	Payments         []Payment
-	IsCommitted      bool // False if it was rejected for insufficient funds.
+	Hold             *HoldAction // Nil for a plain payment.
+	IsCommitted      bool        // False if it was rejected for insufficient funds.
 	MaxCharge        uint64
 	DebitIndex       uint64
 	Fee              uint64

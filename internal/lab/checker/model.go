@@ -24,7 +24,8 @@ type account struct {
 	isInGenesis    bool
 	initialBalance uint64 // In the state of its chain's base.
 	versions       []balanceVersion
-	debitCount     uint64 // The latest debit index in the run, or 0.
+	debitCount     uint64               // The latest debit index in the run, or 0.
+	holds          map[string]*openHold // By hash.
 }
 
 func (a *account) String() string { return fmt.Sprintf("account %d", a.index) }
@@ -174,6 +175,9 @@ func (m *model) getBody(sent *submission) transferBody {
 	payments := []Payment{{m.loadAccount(sent.To).address, sent.Amount}}
 	for _, payment := range sent.MorePayments {
 		payments = append(payments, Payment{m.loadAccount(payment.To).address, payment.Amount})
+	}
+	if sent.Kind == KindOpen || sent.Kind == KindVoid {
+		payments = nil
 	}
 	return newTransferBody(&Transfer{Payer: m.loadAccount(sent.From).address, ID: sent.ID, ValidUntilMillis: sent.ValidUntilMillis, Payments: payments})
 }

@@ -108,7 +108,7 @@ func (r *replayer) admitTransfer(transfer *Transfer) *execution {
 // applyTransfer follows the block's result even where it is wrong, so that one fault is reported once.
 func (r *replayer) applyTransfer(executed *execution) {
 	payer, unknownPayees := r.accountByAddress[executed.Payer], r.listUnknownPayees(executed.Transfer)
-	balance, fee := payer.getBalance(r.block), multiplySaturating(r.fee, uint64(len(executed.Payments)))
+	balance, fee := payer.getBalance(r.block), multiplySaturating(r.fee, executed.countFees())
 	var total uint64
 	for _, payment := range executed.Payments {
 		total = addSaturating(total, payment.Amount)
@@ -116,7 +116,9 @@ func (r *replayer) applyTransfer(executed *execution) {
 	if !executed.IsCommitted {
 		prices := min(multiplySaturating(r.accountPrice, uint64(len(unknownPayees))), executed.MaxCharge-min(fee, executed.MaxCharge))
 		// The payer must also keep one account price.
+		_, held := r.getHeldRange(payer)
 		required := addSaturating(addSaturating(total, fee), addSaturating(prices, r.accountPrice))
+		required = addSaturating(required, addSaturating(held, r.getReservation(executed.Transfer)))
 		if executed.shortfall = required - min(balance, required); executed.shortfall == 0 {
 			r.report.addViolation(Ordering, "%v rejects transfer %q of %v for %d, but the committed order leaves a balance of %d",
 				r.block, executed.ID, payer, required, balance)
@@ -127,7 +129,12 @@ func (r *replayer) applyTransfer(executed *execution) {
 	executed.unknownPayees, r.executions = unknownPayees, append(r.executions, executed)
 	fee = addSaturating(fee, executed.AccountPrice)
 	debit := addSaturating(total, fee)
-	if spendable := balance - min(balance, r.accountPrice); debit > spendable {
+	if executed.Hold != nil {
+		r.applyHoldAction(executed, payer, total, fee)
+	}
+	held, _ := r.getHeldRange(payer)
+	if locked := addSaturating(held, r.accountPrice); debit > balance-min(balance, locked) || held > balance {
+		spendable := balance - min(balance, locked)
 		r.report.addViolation(Conservation, "%v overdraws %v: transfer %q takes %d from a balance of %d, of which %d is spendable",
 			r.block, payer, executed.ID, debit, balance, spendable)
 	}

@@ -8,6 +8,7 @@ import { test } from "node:test";
 
 import { fromBinary } from "@bufbuild/protobuf";
 import { BehindError, Client, ClockAheadError, computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer, StaleError, watchPayments } from "salvora";
+import { formatHold, formatPaymentRequest, formatVoucher, isValidVoucher, parseHold, parsePaymentRequest, parseVoucher, signVoucher, WebCryptoKey } from "salvora";
 
 import { StaleAnswers } from "../dist/age.js";
 import { verifyAncestor } from "../dist/ancestry.js";
@@ -20,11 +21,13 @@ import { decodeValue, encodeUint } from "../dist/encoding.js";
 import { GetSegmentRequestSchema } from "../dist/generated/salvora/v1/archive_pb.js";
 import { computeHash, computeListRoot, Domain } from "../dist/hashing.js";
 import { readCommittee, readHeaderProof, readShardHeader } from "../dist/headers.js";
+import { computeHoldHash } from "../dist/hold.js";
 import { parseAddress } from "../dist/keys.js";
 import { LightClient, measureEpoch } from "../dist/lightclient.js";
 import { Session } from "../dist/session.js";
 import { isSettled } from "../dist/settlement.js";
 import { verifyStatus } from "../dist/status.js";
+import { hasValidSignature } from "../dist/transfer.js";
 
 /** @param {string} fileName */
 function loadVectors(fileName) {
@@ -369,4 +372,40 @@ test("the bond address has no feed", async () => {
   const address = formatAddress(Buffer.from("Salvora validator bond, format 1"));
   const feed = watchPayments({ url: "http://127.0.0.1:0", address, checkpoint: createLightClient().getCheckpoint(), signal: AbortSignal.abort() });
   await assert.rejects(feed.next(), /the bond address has no account/);
+});
+
+test("holds, vouchers and their transfers match the Go vectors", async () => {
+  /** @type {unknown} */
+  const parsed = JSON.parse(readFileSync(new URL("../../../protocol/testdata/hold_vectors.json", import.meta.url), "utf8"));
+  const { id, voucher: voucherText } = /** @type {{ id: string, voucher: string }} */ (parsed);
+  const getVector = loadVectors("hold_vectors.json");
+  const [hold, voucher] = [parseHold(id), parseVoucher(voucherText)];
+  assert.deepEqual([formatHold(hold), formatVoucher(voucher), computeHoldHash(hold)], [id, voucherText, getVector("hash")]);
+  for (const kind of ["open", "capture", "void"]) {
+    const transfer = decodeTransfer(getVector(kind));
+    assert.deepEqual([transfer.hold?.kind, transfer.hold?.terms, encodeTransfer(transfer)], [kind, hold, getVector(kind)]);
+    assert(hasValidSignature(transfer));
+  }
+  assert(isValidVoucher(hold, voucher));
+  assert(!isValidVoucher({ ...hold, amount: hold.amount + 1n }, voucher) && !isValidVoucher(hold, { ...voucher, amount: voucher.amount + 1n }));
+  for (let length = 0; length < id.length; length++) assert.throws(() => parseHold(id.slice(0, length)), RangeError);
+
+  const key = SigningKey.generate();
+  const own = { ...hold, voucherKey: key.address };
+  for (const signer of [SigningKey.fromKeyFile(key.toKeyFile()), await WebCryptoKey.fromSigningKey(key)]) {
+    assert(isValidVoucher(own, await signVoucher(signer, own, { sequence: 1n, amount: 5n })));
+    await assert.rejects(signVoucher(signer, hold, { sequence: 1n, amount: 5n }), /expected the hold's voucher key/);
+  }
+});
+
+test("a payment request has one meaning, or is refused", () => {
+  const request = { networkId: "ab".repeat(16), payee: SigningKey.generate().address, amount: 2n ** 53n + 1n, reference: "Bestellung 7 & größer+" };
+  const uri = formatPaymentRequest(request);
+  assert.deepEqual(parsePaymentRequest(` ${uri.replace(`salvora:${request.payee}`, `salvora:${request.payee}`.toUpperCase())}\n`), request);
+  const base = `salvora:${request.payee}?network=${request.networkId}`;
+  assert.equal(parsePaymentRequest(`${base}&amount=5`).reference, "");
+  for (const query of ["", "&amount=0", "&amount=1.5", "&amount=1e3", "&amount=1,000", "&amount=-5", `&amount=${2n ** 64n}`, "&amount=5&amount=6", "&amount=5&expires=1", "&amount=5#x", "&amount=5&reference=%ff", `&amount=5&reference=${"x".repeat(33)}`]) {
+    assert.throws(() => parsePaymentRequest(base + query), RangeError, query);
+  }
+  for (const other of [`bitcoin:${request.payee}?amount=5`, `salvora:${request.payee}?amount=5`, uri.replace(request.payee, request.payee.slice(0, -1))]) assert.throws(() => parsePaymentRequest(other), RangeError);
 });
