@@ -78,10 +78,19 @@ func (d *directory) refreshMembers(isRetry bool) {
 	d.newMembers = make([][]retry.Member, len(d.routes))
 	for shard, members := range d.groupMembers(status.GetValidators()) {
 		d.routes[shard].members, d.routes[shard].rankTime = members, time.Time{}
+		leader := d.findLeader(status, shard)
 		for _, m := range members {
-			d.newMembers[shard] = append(d.newMembers[shard], retry.Member{Node: m.id, Capacity: m.capacity, IsLeaving: m.isLeaving})
+			d.newMembers[shard] = append(d.newMembers[shard], retry.Member{Node: m.id, Capacity: m.capacity, IsLeaving: m.isLeaving, IsLeader: m.endpoint == leader})
 		}
 	}
+}
+
+// findLeader returns nil unless status names a reachable leader of shard.
+func (d *directory) findLeader(status *salvorav1.GetNetworkStatusResponse, shard int) *endpoint {
+	if shards := status.GetShards(); shard < len(shards) && uint64(shards[shard].GetLeader()) < uint64(len(d.validators)) {
+		return d.validators[shards[shard].GetLeader()]
+	}
+	return nil
 }
 
 // groupMembers orders each committee by descending capacity, and at random among equals.

@@ -62,14 +62,20 @@ func newFixture(t *testing.T) *fixture {
 			}
 		},
 	})
-	members := make([]Member, memberCount)
-	for index := range members {
-		members[index] = Member{Node: NodeID(1 + index), Capacity: uint64(1 + index%2*100)}
-	}
-	f.SetMembers(0, members)
+	f.SetMembers(0, newMembers(0))
 	f.repeatCallback(FlushInterval, func() { f.Flush(f.Elapsed()) })
 	f.repeatCallback(round, f.buildBlock)
 	return f
+}
+
+// newMembers returns the committee, in which every second member is fast.
+func newMembers(leader NodeID) []Member {
+	members := make([]Member, memberCount)
+	for index := range members {
+		node := NodeID(1 + index)
+		members[index] = Member{Node: node, Capacity: uint64(1 + index%2*100), IsLeader: node == leader}
+	}
+	return members
 }
 
 func (f *fixture) repeatCallback(interval time.Duration, callback func()) {

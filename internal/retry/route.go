@@ -24,6 +24,7 @@ type Member struct {
 	Node      NodeID
 	Capacity  uint64 // From the root state, in any unit.
 	IsLeaving bool
+	IsLeader  bool
 }
 
 // route chooses the nodes for one shard. A member becomes active by accepting a copy of a transfer, so no
@@ -43,6 +44,9 @@ type route struct {
 
 func (r *route) setMembers(members []Member) {
 	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.IsLeaving })
+	if index := slices.IndexFunc(members, func(m Member) bool { return m.IsLeader }); index >= 0 && len(members) > minRouteWidth {
+		members = slices.Delete(members, index, index+1) // Its processor limits the committee, and an entry costs more than the hop saves.
+	}
 	slices.SortStableFunc(members, func(a, b Member) int { return cmp.Compare(b.Capacity, a.Capacity) })
 	r.candidates, r.isRetained = nil, make(map[*node]bool)
 	for _, member := range members {

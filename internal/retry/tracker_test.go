@@ -26,6 +26,19 @@ func TestL9LoadIsSpreadOverFastMembersWithoutHedges(t *testing.T) {
 	}
 }
 
+func TestLoadLeavesAMemberThatHasBecomeTheLeader(t *testing.T) {
+	f := newFixture(t)
+	f.addLoad("payer", 2000, 0, 6*time.Second)
+	f.RunFor(2 * time.Second)
+	leader := f.shards[0].route.active[0].id
+	f.SetMembers(0, newMembers(leader))
+	f.RunFor(time.Second)
+	sentCount := f.sentCounts[leader]
+	f.runUntilDone()
+	require.Equal(t, sentCount, f.sentCounts[leader])
+	require.LessOrEqual(t, f.maxLatencies["payer"], normalLatency)
+}
+
 func TestL7FaultyMembersDelayATransferOnce(t *testing.T) {
 	for name, test := range map[string]struct {
 		answer   func(*fixture, NodeID, *Transfer)

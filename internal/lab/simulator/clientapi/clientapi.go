@@ -22,7 +22,9 @@ func SetMembers(tracker *retry.Tracker, root *rootchain.State) {
 		var members []retry.Member
 		for _, id := range committee.Members {
 			isLeaving := root.NextAssignment != nil && !root.NextAssignment.Shards[shard].HasMember(id)
-			members = append(members, retry.Member{Node: retry.NodeID(id), Capacity: uint64(root.Validators[id].Capacity), IsLeaving: isLeaving})
+			members = append(members, retry.Member{
+				Node: retry.NodeID(id), Capacity: uint64(root.Validators[id].Capacity), IsLeaving: isLeaving, IsLeader: id == root.Shards[shard].Term.Leader,
+			})
 		}
 		tracker.SetMembers(protocol.ShardID(shard), members)
 	}
