@@ -48,6 +48,14 @@ A member also verified its own clients' signatures again in the block. `compute.
 Skipping the verification at the entry member would save more, because its batches are small. It was not built: any client could then make the
 leader's batches fail, and the leader could not tell a cheating member from a deceived one.
 
+An entry still costs about 20 us for each transfer, so the Go client sends none to the leader. That took a leader of 8 from 23.1 to 18.9 us (`uniform`, AVX2, one run each).
+
+## Caps
+
+`MaxTransferRate` and one block of 8,192 in a half round capped a committee far below what unthrottled machines execute. Larger blocks would have changed the bounds of
+payloads, proofs and cursors. Instead the leader starts the largest block as soon as its limit has earned one, and the rate is 131,072/s. A flood that a quorum can
+execute and that pays its fees can therefore build a replay table of 17 million entries instead of 4.6. The queue holds two seconds of the proven rate.
+
 ## Results
 
 Measured as above, one run each, in us of CPU time for each transfer:
