@@ -131,13 +131,21 @@ func (b *ShardBody) ProveTransfer(index int) TransferGroup {
 // so that signature verification and execution do not repeat them. The block must not be modified.
 type CheckedBlock struct {
 	*ShardBlock
-	bodyHashes []Hash
+	bodyHashes  []Hash
+	encodedBody []byte
 }
 
 // NewCheckedBlock checks the body of b against the header's PayloadRoot, PayloadSize and TransferCount.
-func NewCheckedBlock(b *ShardBlock) (*CheckedBlock, error) {
+func NewCheckedBlock(b *ShardBlock) (*CheckedBlock, error) { return CheckDecodedBlock(b, nil) }
+
+// CheckDecodedBlock is NewCheckedBlock for a block whose body was decoded from encodedBody, unless that is nil.
+// Encodings are canonical, so nothing needs to encode the body again.
+func CheckDecodedBlock(b *ShardBlock, encodedBody []byte) (*CheckedBlock, error) {
 	bodyHashes := ComputeBodyHashes(b.Body.Transfers)
-	hash, size := b.Body.DeriveHashAndSize(bodyHashes)
+	hash, size := merkle.NewTree(b.Body.derivePayloadLeaves(bodyHashes)).Root(), uint32(len(encodedBody))
+	if encodedBody == nil {
+		size = uint32(codec.MeasureSize(&b.Body))
+	}
 	switch count := int(b.Header.TransferCount); {
 	case size > MaxPayloadSize:
 		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrInvalidPayload, size, MaxPayloadSize)
@@ -151,7 +159,7 @@ func NewCheckedBlock(b *ShardBlock) (*CheckedBlock, error) {
 	case !reflect.DeepEqual(b.Body.WitnessHash, HashWitnesses(b.Body.Transfers)):
 		return nil, fmt.Errorf("%w: the witnesses do not have the hash %v", ErrInvalidPayload, b.Body.WitnessHash)
 	}
-	return &CheckedBlock{ShardBlock: b, bodyHashes: bodyHashes}, nil
+	return &CheckedBlock{ShardBlock: b, bodyHashes: bodyHashes, encodedBody: encodedBody}, nil
 }
 
 // CheckPayload returns the error of NewCheckedBlock.
@@ -159,6 +167,9 @@ func (b *ShardBlock) CheckPayload() error {
 	_, err := NewCheckedBlock(b)
 	return err
 }
+
+// GetEncodedBody returns the argument of CheckDecodedBlock, or nil.
+func (b *CheckedBlock) GetEncodedBody() []byte { return b.encodedBody }
 
 // GetBodyHashes returns the BodyHash of each transfer. The caller must not modify the result.
 func (b *CheckedBlock) GetBodyHashes() []Hash { return b.bodyHashes }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -14,8 +15,9 @@ import (
 // No sum can overflow: the balances, the credits and the treasury add up to the supply, an Amount.
 type balanceChanges struct {
 	parent *State
-	// accounts is keyed like the trie, so two addresses with one key could not both spend its balance.
-	accounts map[protocol.AccountKey]*account
+	// accounts has a list for the first 64 bits of each key, which is faster than a map with whole keys. Accounts are
+	// identified like in the trie, so two addresses with one key could not both spend its balance.
+	accounts map[uint64]*account
 	modified []*account      // in order of first change, which is the order of credits in a batch
 	slab     []account       // the latest allocation of accounts
 	loaded   []*account      // backs the result of loadAccounts
@@ -24,6 +26,7 @@ type balanceChanges struct {
 }
 
 type account struct {
+	next         *account // in balanceChanges.accounts
 	address      protocol.Address
 	delta        protocol.Amount     // wraps around for a net debit
 	stored       protocol.Amount     // balance in the parent state, if isStored
@@ -39,7 +42,7 @@ type account struct {
 // resetChanges prepares b, which may be the zero value, for the block after parent.
 func (b *balanceChanges) resetChanges(parent *State, sizeHint int) {
 	if b.accounts == nil {
-		b.accounts = make(map[protocol.AccountKey]*account, sizeHint)
+		b.accounts = make(map[uint64]*account, sizeHint)
 	}
 	clear(b.accounts)
 	b.parent, b.modified, b.slab = parent, slices.Grow(b.modified[:0], sizeHint), slices.Grow(b.slab[:0], sizeHint)
@@ -58,9 +61,13 @@ func (b *balanceChanges) loadAccounts(count int, getAddress func(index int) *pro
 	unread := make([]*account, 0, trie.MaxLookupKeys)
 	for index := range count {
 		key := protocol.AccountKey(b.hashes[index][:])
-		a := b.accounts[key]
+		first := b.accounts[binary.LittleEndian.Uint64(key[:])]
+		a := first
+		for a != nil && a.key != key {
+			a = a.next
+		}
 		if a == nil {
-			if a = b.addAccount(key, getAddress(index)); a.owner == b.parent.header.Shard {
+			if a = b.addAccount(key, getAddress(index), first); a.owner == b.parent.header.Shard {
 				unread = append(unread, a)
 			}
 		}
@@ -73,13 +80,13 @@ func (b *balanceChanges) loadAccounts(count int, getAddress func(index int) *pro
 	return b.loaded
 }
 
-func (b *balanceChanges) addAccount(key protocol.AccountKey, address *protocol.Address) *account {
+func (b *balanceChanges) addAccount(key protocol.AccountKey, address *protocol.Address, next *account) *account {
 	if len(b.slab) == cap(b.slab) { // Growing would move the accounts.
 		b.slab = make([]account, 0, 2*len(b.accounts)+1)
 	}
-	b.slab = append(b.slab, account{address: *address, key: key, owner: b.parent.owners[key.Slot()]})
+	b.slab = append(b.slab, account{next: next, address: *address, key: key, owner: b.parent.owners[key.Slot()]})
 	a := &b.slab[len(b.slab)-1]
-	b.accounts[key] = a
+	b.accounts[binary.LittleEndian.Uint64(key[:])] = a
 	return a
 }
 

@@ -161,7 +161,7 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 	); err != nil {
 		return nil, wrapBlockError(block, err)
 	}
-	execution.Block = block
+	execution.Block, execution.EncodedBody = block, checked.GetEncodedBody()
 	return execution, nil
 }
 

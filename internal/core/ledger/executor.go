@@ -16,6 +16,7 @@ type Execution struct {
 	State       *State
 	Outcomes    []protocol.Outcome // by index in Block.Body.Transfers
 	OutcomeTree *merkle.Tree
+	EncodedBody []byte // of Block, or nil
 }
 
 // executor derives one block's state and header. Build and Execute both use it, so a leader and its

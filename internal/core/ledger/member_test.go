@@ -116,12 +116,11 @@ func (l *wideLoad) buildBlock(tb testing.TB) ([]byte, *wideView) {
 func processProposal(tb testing.TB, parent *ledger.State, view ledger.RootView, encoded []byte) *ledger.State {
 	block := new(protocol.ShardBlock)
 	require.NoError(tb, codec.DecodeShared(encoded, block))
-	checked, err := protocol.NewCheckedBlock(block)
+	checked, err := protocol.CheckDecodedBlock(block, encoded[len(encoded)-int(block.Header.PayloadSize):])
 	require.NoError(tb, err)
 	require.NoError(tb, parent.Validate(view, block))
 	execution, err := parent.ExecuteChecked(checked)
 	require.NoError(tb, err)
-	codec.WithEncoding(block.Body.Code, func([]byte) {}) // For the log.
 	return execution.State
 }
 

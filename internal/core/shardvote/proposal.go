@@ -45,8 +45,8 @@ func VerifyProposalSignature(root *rootchain.State, leader protocol.ValidatorID,
 }
 
 // AuthenticateProposal checks all that needs no ledger state, so that a relay cannot substitute a body. view is
-// the final root state at the block's RootHeight, and must have the block's shard.
-func AuthenticateProposal(view *rootchain.State, block *protocol.ShardBlock, signature [64]byte) (*Proposal, error) {
+// the final root state at the block's RootHeight, and must have the block's shard. encodedBody is that of protocol.CheckDecodedBlock.
+func AuthenticateProposal(view *rootchain.State, block *protocol.ShardBlock, encodedBody []byte, signature [64]byte) (*Proposal, error) {
 	header, reference := &block.Header, block.Header.Reference()
 	record := view.Shards[header.Shard]
 	term, isOpen := record.FindTerm(header.Term)
@@ -66,7 +66,7 @@ func AuthenticateProposal(view *rootchain.State, block *protocol.ShardBlock, sig
 	case header.Closing != record.MustClose(term.GetIndex()): // The root refuses an early closing block, even if it is certified.
 		return nil, fmt.Errorf("closing is %t, expected true exactly if the handover is due", header.Closing)
 	}
-	checked, err := protocol.NewCheckedBlock(block)
+	checked, err := protocol.CheckDecodedBlock(block, encodedBody)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func (f *fixture) startHandover() *rootchain.Term {
 func (f *fixture) proposeChild(parent *ledger.State, term rootchain.Term) (*ledger.State, error) {
 	execution, _ := parent.Build(f.State, ledger.Draft{Term: term.Number, Closing: f.State.Shards[0].MustClose(term.GetIndex())})
 	signature := f.NewSigner(term.Leader).SignShardProposal(execution.Block.Header.Reference())
-	proposal, err := shardvote.AuthenticateProposal(f.State, execution.Block, signature)
+	proposal, err := shardvote.AuthenticateProposal(f.State, execution.Block, nil, signature)
 	if err != nil {
 		return nil, err
 	}

@@ -85,7 +85,7 @@ func (f *fixture) buildBlock(view ledger.RootView, shard protocol.ShardID, draft
 
 func (f *fixture) proposeBlock(execution *ledger.Execution) error {
 	signature := f.NewSigner(f.getTerm().Leader).SignShardProposal(execution.Block.Header.Reference())
-	proposal, err := shardvote.AuthenticateProposal(f.State, execution.Block, signature)
+	proposal, err := shardvote.AuthenticateProposal(f.State, execution.Block, nil, signature)
 	if err == nil {
 		_, err = f.voter.VoteOnProposal(f.states[0], proposal, f)
 	}

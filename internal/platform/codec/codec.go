@@ -129,6 +129,15 @@ func (c *Codec) takeBytes(length int) (data []byte) {
 	return append([]byte(nil), data...)
 }
 
+// CodeSpan codes value. In a pass of DecodeShared, it sets span to the bytes that value was decoded from.
+func (c *Codec) CodeSpan(value Value, span *[]byte) {
+	input := c.buffer
+	if value.Code(c); c.isSharing && c.err == nil {
+		size := len(input) - len(c.buffer)
+		*span = input[:size:size]
+	}
+}
+
 // Bool codes a boolean as 0 or 1.
 func (c *Codec) Bool(value *bool) {
 	var number uint8

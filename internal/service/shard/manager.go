@@ -73,7 +73,7 @@ func New(config Config) (*Manager, error) {
 	for range env.parameters.ShardCount {
 		m.voters = append(m.voters, newVoter(env))
 	}
-	routeMessages(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal)
+	host.HandleShared(m.inbox, newRouter(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal))
 	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
 	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
 	routeForwards(m)

@@ -28,6 +28,8 @@ type Proposal struct {
 	// Signature is the leader's, on ShardProposalMessage. It uses the identity key, because every
 	// member checks it and an Ed25519 check costs a small fraction of a pairing.
 	Signature [64]byte
+
+	encodedBody []byte // Nil unless the proposal was received.
 }
 
 // Kind implements host.Message.
@@ -35,7 +37,11 @@ func (*Proposal) Kind() host.Kind { return KindProposal }
 
 // Code implements codec.Value.
 func (p *Proposal) Code(c *codec.Codec) {
-	codec.Required(c, &p.Block)
+	if c.IsDecoding() {
+		p.Block = new(protocol.ShardBlock)
+	}
+	p.Block.Header.Code(c)
+	c.CodeSpan(&p.Block.Body, &p.encodedBody)
 	c.Fixed(p.Signature[:])
 }
 

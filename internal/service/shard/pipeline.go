@@ -79,7 +79,7 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) (*
 	if p.countOtherAttempts(header.Term) >= maxAttempts {
 		return nil, nil
 	}
-	authenticated, err := shardvote.AuthenticateProposal(view, proposal.Block, proposal.Signature)
+	authenticated, err := shardvote.AuthenticateProposal(view, proposal.Block, proposal.encodedBody, proposal.Signature)
 	if err != nil {
 		return nil, fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
 	}

@@ -97,10 +97,13 @@ func (c *Chain) GetFinalState() *ledger.State { return c.state }
 // execution or write. It returns false if the chain is closed or the write failed; the caller must not vote.
 func (c *Chain) Stage(execution *ledger.Execution) bool {
 	block, isStored := execution.Block, false
-	if !c.isClosed {
-		codec.WithEncoding(block.Body.Code, func(body []byte) {
-			isStored = c.store.addBlock(&block.Header, execution.State.HeaderHash(), body)
-		})
+	addBlock := func(body []byte) { isStored = c.store.addBlock(&block.Header, execution.State.HeaderHash(), body) }
+	switch {
+	case c.isClosed:
+	case execution.EncodedBody != nil:
+		addBlock(execution.EncodedBody)
+	default:
+		codec.WithEncoding(block.Body.Code, addBlock)
 	}
 	if !isStored || !c.store.syncBlocks() {
 		return false
