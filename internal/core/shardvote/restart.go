@@ -23,6 +23,11 @@ func (b *RestartBarrier) ObserveRoot(update *rootchain.Update) {
 // IsSynced reports whether the validator has caught up with the root chain.
 func (b *RestartBarrier) IsSynced() bool { return b.synced != nil }
 
+// CountSyncedBlocks returns the number of root blocks from the one at which the validator caught up to height.
+func (b *RestartBarrier) CountSyncedBlocks(height protocol.RootHeight) protocol.RootHeight {
+	return height - min(height, b.synced.Height)
+}
+
 // IsFreshTerm reports whether the attempt of term started after this validator caught up. Each of its blocks then has a
 // RootHeight that no earlier process has seen.
 func (b *RestartBarrier) IsFreshTerm(term *rootchain.Term) bool {

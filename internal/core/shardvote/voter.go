@@ -65,11 +65,16 @@ func (v *Voter) VoteOnProposal(parent *ledger.State, proposal *Proposal, store S
 	return v.persistAndVote(proposal.reference, proposal.term, execution, store), nil
 }
 
-// SignProposal signs a block that this validator has built, from verified transfers, as the leader of term. It
-// panics unless the term is fresh and block follows every earlier proposal, since that could be equivocation.
+// CanPropose reports whether this validator leads term, the attempt is fresh, and a block at height follows every earlier
+// proposal. Any other proposal could be equivocation.
+func (v *Voter) CanPropose(term *rootchain.Term, height protocol.Height) bool {
+	isNewer := term.Number > v.proposed.Term || term.Number == v.proposed.Term && height > v.proposed.Height
+	return isNewer && term.Leader == v.signer.ID() && v.barrier.IsFreshTerm(term)
+}
+
+// SignProposal signs a block that this validator has built, from verified transfers. It panics unless CanPropose.
 func (v *Voter) SignProposal(term *rootchain.Term, block protocol.BlockReference) [64]byte {
-	isNewer := block.Term > v.proposed.Term || block.Term == v.proposed.Term && block.Height > v.proposed.Height
-	if !isNewer || term.Leader != v.signer.ID() || term.Number != block.Term || !v.barrier.IsFreshTerm(term) {
+	if term.Number != block.Term || !v.CanPropose(term, block.Height) {
 		panic(fmt.Sprintf("validator %d may not propose height %d in term %d", v.signer.ID(), block.Height, block.Term))
 	}
 	v.proposed = block

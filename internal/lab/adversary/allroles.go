@@ -54,7 +54,7 @@ func listEmptyMessages() []host.Message {
 		&rootnode.Submission{}, &rootnode.SyncRequest{}, &rootnode.SyncResponse{}, &rootnode.Subscribe{}, &rootnode.BlockShare{}, &rootnode.Unsubscribe{},
 		&restart.HeadRequest{}, &restart.HeadQuery{}, &restart.HeadVote{}, &restart.HeadResult{}, &restart.HeadAlert{}, &restart.LeaseReport{},
 		&shard.SlotPush{}, &shard.Heartbeat{}, &shard.OmittedHeader{}, &shard.Proposal{}, &shard.Vote{}, &shard.CreditPull{}, &shard.Comparison{},
-		&shard.TimeoutVote{}, &shard.Takeover{}, &shard.ProposalRequest{}, &shard.CreditPush{}, &beacon.Complaints{}, &beacon.Share{},
+		&shard.TimeoutVote{}, &shard.Takeover{}, &shard.ProposalRequest{}, &shard.CreditSubscription{}, &shard.CreditPush{}, &beacon.Complaints{}, &beacon.Share{},
 		&statesync.BlockRequest{}, &statesync.BlockResponse{}, &statesync.ChunkRequest{}, &statesync.ChunkResponse{},
 		&ingress.Submit{}, &ingress.Forward{}, &ingress.Relay{}, &ingress.Acknowledgement{}, &ingress.Notification{},
 		&archive.Request{}, &archive.Response{}, &archive.HolderRequest{}, &archive.HolderResponse{},

@@ -77,7 +77,10 @@ func TestCommitteeOneColluderShortOfAQuorumStallsUntilRotated(t *testing.T) {
 }
 
 func TestS3CommitteeThatCertifiesTwoChainsDoesNotFork(t *testing.T) {
-	runStrategies(t, protocol.ShardQuorum(*committeeSize)-1, []string{"equivocate-shard,equivocate-root"}, func(n *network) {
+	colluderCount := protocol.ShardQuorum(*committeeSize) - 1
+	// Their penalties for the root's blocks precede their first term.
+	runStrategies(t, colluderCount, []string{"equivocate-shard,equivocate-root"}, func(n *network) { n.runPayments(5 * time.Second) })
+	runStrategies(t, colluderCount, []string{"equivocate-shard"}, func(n *network) {
 		hasCertifiedBoth := detectConflict(func(submission *rootnode.Submission) (any, protocol.Hash) {
 			if len(submission.Items.Headers) == 0 {
 				return nil, protocol.Hash{}

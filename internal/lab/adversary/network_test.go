@@ -89,9 +89,6 @@ func startNetwork(t *testing.T, o options) *network {
 	n.adversaries = make(map[protocol.ValidatorID]*adversary.Adversary)
 	n.handledKinds = map[host.Kind]bool{}
 	n.colluders = selectColluders(n.getRoot(), cmp.Or(o.colluderCount, 2))
-	if slices.Contains(o.behaviors, "equivocate-root") && slices.Contains(o.behaviors, "equivocate-shard") { // The penalty would precede the second term.
-		n.colluders[0] = n.getTerm().Leader
-	}
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		for _, observe := range n.observers {
 			observe(packet)
@@ -130,7 +127,7 @@ func startWithEarlyRootLeader(t *testing.T, o options) *network {
 // isFromFirstLeader selects the messages whose loss ends the first term of shard 0.
 func (n *network) isFromFirstLeader(packet hosttest.Packet) bool {
 	term := n.getRoot().Shards[0].Term
-	return term.GetIndex() == 1 && packet.From == term.Leader && !n.isColluder(term.Leader) && (packet.Kind == shard.KindHeartbeat || packet.Kind == shard.KindProposal)
+	return term.GetIndex() == 1 && packet.From == term.Leader && (packet.Kind == shard.KindHeartbeat || packet.Kind == shard.KindProposal)
 }
 
 // selectColluders includes the leader of the second term of shard 0.

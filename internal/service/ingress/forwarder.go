@@ -53,7 +53,7 @@ func (f *forwarder) followTerm() {
 	if f.term != nil && f.term.GetIndex() == term.GetIndex() {
 		return
 	}
-	f.monitor.startTerm(f.term != nil && f.term.GetIndex() <= *f.timedOut)
+	f.monitor.startTerm(term.Committee, f.term != nil && f.term.GetIndex() <= *f.timedOut)
 	f.term, f.refused, f.refusalEnd, f.overloadEndTime, f.payerEndTimes = term, nil, 0, 0, make(map[protocol.Address]time.Duration)
 	f.route = newRoute(f.environment, f.listPeers())
 	f.route.paths[0].isDirect = len(f.route.paths) > 1
@@ -110,8 +110,8 @@ func (f *forwarder) listLateTransfers(arrivalTime time.Duration) (late []*protoc
 		}
 		for _, e := range r.entries {
 			switch {
-			case e.offerTime > lastTime || !f.isNeeded(e) || e.isShared && isLate || f.checkProposed(e):
-			case !f.monitor.isPassedOver(e.transfer):
+			case e.offerTime > lastTime || !f.isNeeded(e) || e.isShared && isLate:
+			case f.monitor.isServed(e.Payer) || f.checkProposed(e) || !f.monitor.isPassedOver(e.transfer):
 				e.offerTime = arrivalTime
 			case !f.monitor.isLate(arrivalTime-e.offerTime) || weight >= proposer.FullBlockPayments:
 				return late, isLate
@@ -138,7 +138,7 @@ func (f *forwarder) checkRefusals(arrivalTime time.Duration) *protocol.Transfer 
 		f.nextRetryTime = now + f.Parameters.LeaderTimeout/2
 		f.sendCopies([]*protocol.Transfer{refused}, []protocol.ValidatorID{f.Self})
 	}
-	if f.refusalEnd == 0 || arrivalTime-f.refusalEnd > limit {
+	if f.monitor.isSaturated() || f.refusalEnd == 0 || arrivalTime-f.refusalEnd > limit {
 		f.refusalStart = arrivalTime
 	}
 	if f.refusalEnd = arrivalTime; arrivalTime-f.refusalStart < limit || !f.monitor.isLate(arrivalTime-f.refusalStart) {
@@ -165,7 +165,7 @@ func (f *forwarder) shareTransfers(late []*protocol.Transfer) {
 
 func (f *forwarder) sendCopies(transfers []*protocol.Transfer, recipients []protocol.ValidatorID) {
 	options := RequestOptions{Stream: helperStream, Shard: f.shard, SlotVersion: f.getRoot().Slots.Version}
-	f.Loop.Send(&Submit{RequestOptions: options, Timeout: min(2*f.Parameters.LeaderTimeout, query.MaxTimeout), Transfers: transfers}, recipients...)
+	f.Loop.Send(&Submit{RequestOptions: options, Timeout: min(3*f.Parameters.LeaderTimeout, query.MaxTimeout), Transfers: transfers}, recipients...)
 }
 
 // addEntries sends entries after the current loop iteration, so that the requests of one batch share a Forward.

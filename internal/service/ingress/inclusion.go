@@ -20,6 +20,8 @@ const (
 	servedBlockCount = 3
 	// maxLateTerms lets the limit grow to 32 times its base, and maxSpareFactor bounds that for blocks that are not full.
 	maxLateTerms, maxSpareFactor = 6, 4
+	// saturationFactor exceeds the wait of a payer's first transfer in a full queue.
+	saturationFactor = 6
 )
 
 // ProposedBlock is a valid block that this node has executed.
@@ -32,24 +34,28 @@ type ProposedBlock struct {
 }
 
 // inclusionMonitor decides whether blocks serve a member's forwards late (L3). It believes only blocks, so a refusal
-// is no excuse. An overloaded shard is late under every leader, so the limit doubles with each consecutive late term
-// after the first, and falls again while service is faster.
+// is no excuse. An overloaded shard is late under every leader. So blocks near the committee's measured capacity
+// raise the limit and excuse refusals. The limit also doubles with each consecutive late term after the first, and falls
+// again while service is faster.
 type inclusionMonitor struct {
 	*environment
 	shard  protocol.ShardID
 	recent []*checkedBlock // Oldest first.
 
-	termStart  time.Duration
-	minPayload int // The payments in a block by which the leader keeps up two thirds of the rate before its term.
-	lateCount  int // Of consecutive terms.
+	termStart time.Duration
+	// Both rates are in payments per second. The first is that before the term.
+	earlierRate, capacity int
+	// saturationEnd is in the future while blocks are near capacity, and for the start of the next term.
+	saturationEnd time.Duration
+	lateCount     int // Of consecutive terms.
 	// peakDelay is the longest wait since periodStart, and lastPeakDelay that in the period before.
 	peakDelay, lastPeakDelay, periodStart time.Duration
 }
 
 type checkedBlock struct {
 	ProposedBlock
-	paymentCount int
-	payers       map[protocol.Address]bool // Nil until needed.
+	paymentCount, size int                       // See proposer.MeasureSize.
+	payers             map[protocol.Address]bool // Nil until needed.
 }
 
 func (b *checkedBlock) hasPayer(payer protocol.Address) bool {
@@ -67,17 +73,22 @@ func (m *inclusionMonitor) getBaseLimit() time.Duration {
 	return m.Parameters.BlockInterval + m.Parameters.LeaderTimeout/4
 }
 
-func (m *inclusionMonitor) startTerm(isTakeover bool) {
+func (m *inclusionMonitor) startTerm(committee *protocol.Committee, isTakeover bool) {
 	if isTakeover && max(m.peakDelay, m.lastPeakDelay) > 0 {
 		m.lateCount = min(m.lateCount+1, maxLateTerms)
 	}
-	provenCount := time.Duration(m.getRoot().GetShardRate(m.shard)/rootchain.RateScale) * proposer.GetShortInterval(&m.Parameters) / time.Second
-	m.minPayload = max(int(provenCount)*2/3, proposer.FullBlockPayments/2)
+	if m.isSaturated() {
+		m.saturationEnd = m.Loop.Elapsed() + 2*m.Parameters.LeaderTimeout
+	}
+	m.earlierRate, m.capacity = int(m.getRoot().GetShardRate(m.shard)/rootchain.RateScale), proposer.EstimateQuorumRate(m.getRoot(), committee)
 	m.termStart, m.periodStart, m.peakDelay, m.lastPeakDelay = m.Loop.Elapsed(), m.Loop.Elapsed(), 0, 0
 }
 
 func (m *inclusionMonitor) addBlock(block ProposedBlock) {
-	m.recent = bounded.Append(m.recent, &checkedBlock{ProposedBlock: block, paymentCount: proposer.CountPayments(block.Block.Body.Transfers)}, maxRecentBlocks)
+	m.recent = bounded.Append(m.recent, &checkedBlock{ProposedBlock: block, paymentCount: proposer.CountPayments(block.Block.Body.Transfers), size: proposer.MeasureSize(block.Block)}, maxRecentBlocks)
+	if m.isNearCapacity() {
+		m.saturationEnd = max(m.saturationEnd, m.Loop.Elapsed()+m.Parameters.LeaderTimeout/2)
+	}
 	if m.Loop.Elapsed()-m.periodStart < m.Parameters.LeaderTimeout {
 		return
 	}
@@ -98,18 +109,38 @@ func (m *inclusionMonitor) isLate(delay time.Duration) bool {
 	} else if m.Loop.Elapsed()-m.termStart < m.Parameters.LeaderTimeout { // The leader drains the backlog of its predecessor.
 		factor = max(factor, 2)
 	}
+	if m.isSaturated() {
+		factor = max(factor, saturationFactor)
+	}
 	return delay >= time.Duration(factor)*m.getBaseLimit()
 }
 
-// isPassedOver reports whether each recent block could have held transfer. A payer's backlog is excused while large
-// blocks serve that payer, because the leader's queue limits its share.
+func (m *inclusionMonitor) isSaturated() bool { return m.Loop.Elapsed() < m.saturationEnd }
+
+// isNearCapacity cannot be faked without filling two thirds of the capacity.
+func (m *inclusionMonitor) isNearCapacity() bool {
+	size := 0
+	for _, b := range m.recent[1:] {
+		size += b.size
+	}
+	span := max(m.recent[len(m.recent)-1].ArrivalTime-m.recent[0].ArrivalTime, time.Duration(len(m.recent)-1)*proposer.GetShortInterval(&m.Parameters))
+	return size >= maxRecentBlocks*proposer.FullBlockPayments/2 && 3*time.Duration(size)*time.Second >= 2*time.Duration(m.capacity)*span
+}
+
+// isServed reports whether a recent block has a transfer of payer, and keeps up two thirds of the earlier rate. The
+// leader's queue limits the share of such a payer.
+func (m *inclusionMonitor) isServed(payer protocol.Address) bool {
+	minCount := max(int(time.Duration(m.earlierRate)*proposer.GetShortInterval(&m.Parameters)/time.Second)*2/3, proposer.FullBlockPayments/2)
+	return slices.ContainsFunc(m.recent[max(len(m.recent)-servedBlockCount, 0):], func(b *checkedBlock) bool { return b.paymentCount >= minCount && b.hasPayer(payer) })
+}
+
+// isPassedOver reports whether each recent block could have held transfer.
 func (m *inclusionMonitor) isPassedOver(transfer *protocol.Transfer) bool {
 	if transfer.IsDeposit() { // A block holds only MaxBlockDeposits.
 		return false
 	}
-	servesPayer := func(b *checkedBlock) bool { return b.paymentCount >= m.minPayload && b.hasPayer(transfer.Payer) }
 	excludesTransfer := func(b *checkedBlock) bool { return !m.isAdmissible(b.View, b.State, transfer) }
-	return !slices.ContainsFunc(m.recent[max(len(m.recent)-servedBlockCount, 0):], servesPayer) && !m.getRoot().IsThrottled(m.shard) &&
+	return !m.isServed(transfer.Payer) && !m.getRoot().IsThrottled(m.shard) &&
 		m.isAdmissible(m.getRoot(), m.recent[len(m.recent)-1].State, transfer) && !slices.ContainsFunc(m.recent, excludesTransfer)
 }
 

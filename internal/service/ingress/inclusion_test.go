@@ -36,13 +36,13 @@ func newMonitorFixture() *monitorFixture {
 	New(config) // It observes view.
 	view.ObserveRoot(&rootchain.Update{State: root})
 	f := &monitorFixture{n, &inclusionMonitor{environment: &environment{config}}, world}
-	f.startTerm(false)
+	f.startTerm(root.Shards[0].Term.Committee, false)
 	return f
 }
 
 func (f *monitorFixture) addExecution(execution *ledger.Execution) {
 	f.world.RunFor(f.Parameters.BlockInterval)
-	f.addBlock(ProposedBlock{State: execution.State, Block: execution.Block, View: f.getRoot()})
+	f.addBlock(ProposedBlock{State: execution.State, Block: execution.Block, View: f.getRoot(), ArrivalTime: f.Loop.Elapsed()})
 }
 
 // addPayments adds a block with count payments of the first account.
@@ -109,15 +109,36 @@ func TestL5LimitDoublesWithLateTermsAndFallsWithTimelyService(t *testing.T) {
 		require.True(t, f.isLate(factor*f.getBaseLimit()))
 	}
 	for _, factor := range []time.Duration{1, 1, 2, 4, 8, 16, 32, 32} {
+		f.capacity = 100_000
 		f.addPayments(proposer.FullBlockPayments)
 		f.world.RunFor(f.Parameters.LeaderTimeout)
 		requireFactor(factor)
-		f.startTerm(true)
+		f.startTerm(f.getRoot().Shards[0].Term.Committee, true)
 	}
+	f.capacity = 100_000
 	f.addPayments(0)
 	requireFactor(maxSpareFactor)
 	for range 2 * f.Parameters.LeaderTimeout / f.Parameters.BlockInterval {
 		f.addPayments(0)
 	}
 	requireFactor(1)
+}
+
+func TestL5BlocksNearTheCapacityRaiseTheLimitUntilTheNextTermHasStarted(t *testing.T) {
+	for capacity, isSaturated := range map[int]bool{3000: true, 3500: false} {
+		f := newMonitorFixture()
+		f.capacity = capacity
+		for range maxRecentBlocks {
+			f.addPayments(int(2200 * f.Parameters.BlockInterval / time.Second))
+		}
+		require.True(t, f.isLate(saturationFactor*f.getBaseLimit()))
+		f.startTerm(f.getRoot().Shards[0].Term.Committee, false)
+		f.capacity = capacity
+		for range maxRecentBlocks {
+			require.Equal(t, !isSaturated, f.isLate(saturationFactor*f.getBaseLimit()-1), "capacity %d", capacity)
+			f.addPayments(0)
+		}
+		f.world.RunFor(2 * f.Parameters.LeaderTimeout)
+		require.True(t, f.isLate(f.getBaseLimit()))
+	}
 }

@@ -11,14 +11,18 @@ import (
 // paymentsPerKilobyte follows from the encoded size of a transfer with one payee.
 const paymentsPerKilobyte = 6
 
-// EstimateRate returns the payments per second that the measured capacities of the leader of term, and of its fastest
-// quorum, suggest. A fifth of the seats cannot raise it above the capacity of an honest member.
-func EstimateRate(root *rootchain.State, term *rootchain.Term) int {
-	capacities := make([]reputation.Capacity, term.Committee.Size())
-	for seat, id := range term.Committee.Members {
+// EstimateQuorumRate returns the payments per second that the measured capacities of the fastest quorum of committee
+// suggest. A fifth of the seats cannot raise it above the capacity of an honest member.
+func EstimateQuorumRate(root *rootchain.State, committee *protocol.Committee) int {
+	capacities := make([]reputation.Capacity, committee.Size())
+	for seat, id := range committee.Members {
 		capacities[seat] = root.Validators[id].Capacity
 	}
 	slices.Sort(capacities)
-	quorumCapacity := capacities[len(capacities)-protocol.ShardQuorum(len(capacities))]
-	return int(min(quorumCapacity, root.Validators[term.Leader].Capacity)) * paymentsPerKilobyte
+	return int(capacities[len(capacities)-protocol.ShardQuorum(len(capacities))]) * paymentsPerKilobyte
+}
+
+// EstimateRate is EstimateQuorumRate, limited by the capacity of the leader of term.
+func EstimateRate(root *rootchain.State, term *rootchain.Term) int {
+	return min(EstimateQuorumRate(root, term.Committee), int(root.Validators[term.Leader].Capacity)*paymentsPerKilobyte)
 }

@@ -50,6 +50,13 @@ type inboundStream struct {
 	// refutedTerm is the newest source attempt with a refuted claim. Invented credits cost their sender nothing,
 	// and would displace those of other sources.
 	refutedTerm protocol.TermNumber
+	// backup pushes the stream too, for the blocks of this leader from about subscriptionHeight.
+	backup             subscription
+	subscriptionHeight protocol.RootHeight
+}
+
+func (s *inboundStream) isFromBackup(d bufferedDelivery) bool {
+	return s.backup == subscription{d.from, d.Term.GetIndex()}
 }
 
 // openPull is a CreditPull that peer has not answered.
@@ -80,7 +87,7 @@ func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
 	}
 }
 
-// addDelivery reports whether push answers a pull or comes from the leader of its term. An answer
+// addDelivery reports whether push answers a pull or comes from the leader or the chosen backup of its term. An answer
 // bypasses the quota, which colluding peers can exhaust. Answers are bounded regardless: a stream sends
 // no further pull while it holds one, and the next block consumes it.
 func (b *creditBuffer) addDelivery(from protocol.ValidatorID, push *CreditPush) bool {
@@ -91,7 +98,7 @@ func (b *creditBuffer) addDelivery(from protocol.ValidatorID, push *CreditPush) 
 	switch term, isOpen := b.root.Shards[delivery.Source].FindTerm(push.Term); {
 	case pullIndex >= 0 && b.isFinal(buffered) && delivery.End() > delivery.Start && buffered.getWeight() <= maxAnswerWeight:
 		stream.pulls, buffered.isAnswer = slices.Delete(stream.pulls, pullIndex, pullIndex+1), true
-	case !isOpen || term.Leader != from || term.GetIndex() > b.getRecipientTerm(delivery.Source).GetIndex():
+	case !isOpen || term.Leader != from && stream.backup != (subscription{from, term.GetIndex()}) || term.GetIndex() > b.getRecipientTerm(delivery.Source).GetIndex():
 		return false
 	default:
 		var err error
@@ -155,7 +162,9 @@ func (b *creditBuffer) pruneDeliveries(parentCursors []protocol.Position, state 
 	for source, cursor := range cursors {
 		stream := &b.streams[source]
 		stream.deliveries = slices.DeleteFunc(stream.deliveries, func(d bufferedDelivery) bool {
-			if b.isRefuted(d) {
+			if b.isRefuted(d) && stream.isFromBackup(d) {
+				stream.backup.term = 0
+			} else if b.isRefuted(d) {
 				stream.refutedTerm = max(stream.refutedTerm, d.Term)
 			}
 			wasOffered := b.isFinal(d) && d.Start <= cursor
@@ -197,7 +206,7 @@ func (b *creditBuffer) fillDraft(parent *ledger.State, draft *ledger.Draft) {
 		for _, d := range stream.deliveries {
 			if b.isFinal(d) {
 				draft.Deliveries = append(draft.Deliveries, &d.Delivery)
-			} else if d.Term.GetIndex() > stream.refutedTerm.GetIndex() || d.Term > stream.refutedTerm && d.Term == b.root.Shards[d.Source].Term.Number {
+			} else if stream.isFromBackup(d) || d.Term.GetIndex() > stream.refutedTerm.GetIndex() || d.Term > stream.refutedTerm && d.Term == b.root.Shards[d.Source].Term.Number {
 				draft.Staged = append(draft.Staged, d.StagedDelivery)
 			}
 		}
@@ -207,6 +216,7 @@ func (b *creditBuffer) fillDraft(parent *ledger.State, draft *ledger.Draft) {
 // observeBlock takes each block that the leader has built, and pushes its batches to their destinations.
 func (b *creditBuffer) observeBlock(parent *ledger.State, execution *ledger.Execution) {
 	b.pruneDeliveries(parent.Header().Cursors, execution.State)
+	b.subscribeLateStreams(execution.State)
 	b.followLeaders()
 	for destination, start := range parent.Header().Sent {
 		if push := newCreditPush(execution.State, protocol.ShardID(destination), start); push != nil {

@@ -13,7 +13,8 @@
 //  3. The leader aggregates the votes and sends the certified header to the root. Its next four successors get the votes
 //     too, and submit a header that two root blocks have lacked (backup.go).
 //  4. A leader that lacks final credits pulls them from several members of the source. It pulls again after each block
-//     that leaves some unapplied, and answers need no buffer quota, so forged pushes cannot block a stream.
+//     that leaves some unapplied, and answers need no buffer quota, so forged pushes cannot block a stream. If a
+//     source's credits miss staging, one of its backups pushes them for the rest of its term (staging.go).
 //
 // A member that is no candidate and misses 18 votes in a row only fetches final blocks, until its next trial or the
 // next term (voter.go).

@@ -18,6 +18,10 @@ import (
 // ticksPerBlock is the number of times in the shortest block interval that a leader checks its deadlines.
 const ticksPerBlock = 2
 
+// startupRootBlocks is the wait of a leader after it has caught up. Its attempt is then fresh for the members that
+// started with it and caught up a little later (S6).
+const startupRootBlocks = 3
+
 // leader proposes the blocks of one term.
 type leader struct {
 	*environment
@@ -36,7 +40,6 @@ type leader struct {
 
 	firstParent protocol.Hash // The parent of the attempt's first block.
 	tip         *ledger.State // After the attempt's newest block; nil before its first.
-	hasProposed bool
 	// baseDeadline ends the wait for further certified blocks before an attempt. It is 0 without such a wait.
 	baseDeadline time.Duration
 	uncertified  []*ownBlock
@@ -113,10 +116,11 @@ func (l *leader) findParent() *ledger.State {
 	if l.tip != nil && p.findState(l.getRecord().HeadHash) != nil && !p.extendsHead(l.tip) {
 		l.endAttempt() // The root has recorded a block that this leader did not know.
 	}
-	if l.tip != nil {
+	if l.tip != nil && p.voter.CanPropose(l.term, l.tip.Header().Height+1) { // This validator may also lead the next term.
 		return l.tip
 	}
-	if next := l.term.NewAttempt(l.root.Height); !l.barrier.IsFreshTerm(next) || l.hasProposed && next.Number <= l.term.Number {
+	// Height 0 is below every earlier proposal, so the attempt must be a new one.
+	if l.barrier.CountSyncedBlocks(l.root.Height) < startupRootBlocks || !p.voter.CanPropose(l.term.NewAttempt(l.root.Height), 0) {
 		return nil
 	}
 	if active := l.getActiveTerm(p.shard); active.GetIndex() != l.term.GetIndex() {
@@ -142,7 +146,7 @@ func (l *leader) proposeIfDue() {
 	isDue := l.tip == nil || isClosing || l.controller.IsBlockDue(now, hasWork, l.queue.CountWaiting(), previous.Height-l.getRecord().Head.Height)
 	if isDue && l.controller.CanPropose() && shardvote.IsWithinPipeline(l.root, previous.Shard, previous.Height+1) {
 		if l.tip == nil {
-			l.term, l.hasProposed, l.firstParent, l.baseDeadline = l.term.NewAttempt(l.root.Height), true, parent.HeaderHash(), 0
+			l.term, l.firstParent, l.baseDeadline = l.term.NewAttempt(l.root.Height), parent.HeaderHash(), 0
 			l.Loop.Logger().Info("leading a term", "shard", previous.Shard, "term", l.term.GetIndex(), "height", previous.Height+1)
 		}
 		l.scheduleProposal()

@@ -76,6 +76,7 @@ func New(config Config) (*Manager, error) {
 	host.HandleShared(m.inbox, newRouter(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal))
 	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
 	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
+	routeMessages(m, func(s *CreditSubscription) protocol.ShardID { return s.Source }, (*replica).handleCreditSubscription)
 	routeForwards(m)
 	routeMessages(m, func(c *Comparison) protocol.ShardID { return c.Shard }, (*replica).handleComparison)
 	routeMessages(m, func(v *TimeoutVote) protocol.ShardID { return v.Shard }, (*replica).handleTimeoutVote)

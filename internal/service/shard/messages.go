@@ -20,6 +20,7 @@ const (
 	KindSlotPush
 	KindOmittedHeader
 	KindProposalRequest
+	KindCreditSubscription
 )
 
 // Proposal carries a block. Package broadcast sends a large one as fragments.

@@ -29,9 +29,12 @@ type progressMonitor struct {
 	newestTime  int
 	isLoaded    bool // newest arrived as a proposal while the shard was loaded, and the pipeline has not been full since.
 	headHeight  protocol.Height
-	headTime    int
-	pending     []pendingBlock
-	streams     []creditWait // By source.
+	// lateStagingTicks grows while the head has missed the credits of most sources, and otherwise falls.
+	lateStagingTicks int
+	fullBlockTime    int // Of the latest block with many credits.
+	headTime         int
+	pending          []pendingBlock
+	streams          []creditWait // By source.
 }
 
 // pendingBlock is a proposal that is neither final nor known to be certified.
@@ -49,7 +52,7 @@ type creditWait struct {
 
 func newProgressMonitor(env *environment, shard protocol.ShardID, term protocol.TermIndex, limit int) *progressMonitor {
 	head := env.root.GetHead(shard)
-	return &progressMonitor{environment: env, shard: shard, term: term, limit: limit, newest: head, headHeight: head.Height, streams: make([]creditWait, len(env.root.Shards))}
+	return &progressMonitor{environment: env, shard: shard, term: term, limit: limit, newest: head, headHeight: head.Height, fullBlockTime: -limit, streams: make([]creditWait, len(env.root.Shards))}
 }
 
 // expectBlock leaves the leader an input limit for a block that is already due, and so needs no idle interval.
@@ -102,13 +105,26 @@ func (m *progressMonitor) observeCertificate(height protocol.Height) {
 	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height == height })
 }
 
+// isStagingLate exempts a shard with a backlog of credits, whose blocks have no room to stage any.
+func (m *progressMonitor) isStagingLate() bool {
+	late, activeCount := m.listLateSources(m.shard)
+	return 2*len(late) > activeCount && m.root.GetHead(m.shard).Term.GetIndex() == m.term && m.now-m.fullBlockTime > responseTicks
+}
+
 func (m *progressMonitor) observeTick() (cause string) {
 	if !m.isRootAdvancing() {
 		return ""
 	}
 	m.now++
 	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, 2*m.getInputLimit()+1)
+	if m.isStagingLate() {
+		m.lateStagingTicks++
+	} else {
+		m.lateStagingTicks = max(m.lateStagingTicks-1, 0)
+	}
 	switch {
+	case m.lateStagingTicks >= m.limit+responseTicks: // That lets the leader turn to a source's backup.
+		return "credits take a second root pass"
 	case m.now-m.headTime >= finalityFactor*m.limit:
 		return "no block becomes final"
 	case len(m.pending) > 0:
@@ -171,6 +187,9 @@ func (m *progressMonitor) countOverdueStreams(previous []protocol.Position, head
 	var appliedCount protocol.Position
 	for source, cursor := range cursors {
 		appliedCount += cursor - min(previous[source], cursor)
+	}
+	if appliedCount >= 3*proposer.FullBlockPayments { // The lowest limit of a proposer.Controller.
+		m.fullBlockTime = m.now
 	}
 	for source, cursor := range cursors {
 		wait, record := &m.streams[source], m.root.Shards[source]

@@ -46,6 +46,9 @@ func (r *replica) reportProposed() {
 		}
 	}
 	if block.State != r.proposed && block.State != nil {
+		if r.proposed != nil && block.Block != nil {
+			r.pushToSubscribers(r.proposed.Header(), block.State)
+		}
 		r.proposed = block.State
 		r.OnProposed(block)
 	}

@@ -14,20 +14,21 @@ import (
 // replica joins the roles that a validator has in one shard. A learner's roles are all idle.
 type replica struct {
 	*environment
-	shard                    protocol.ShardID
-	certifier                *certifier
-	pipeline                 *pipeline
-	voter                    *voter
-	detector                 *detector
-	watchdog                 *watchdog
-	backup                   *backupCollector
-	timeouts                 timeoutCollector
-	answers, proposalAnswers bounded.CostLimiter[protocol.ValidatorID]
-	exporter                 slotExporter
-	history                  proposer.History
-	proposed                 *ledger.State        // The latest argument of OnProposed.
-	finalBlock               *protocol.ShardBlock // Of the final state; nil after a snapshot.
-	leaders                  []*leader            // For the current term and its successor, where this validator leads them.
+	shard                                         protocol.ShardID
+	certifier                                     *certifier
+	pipeline                                      *pipeline
+	voter                                         *voter
+	detector                                      *detector
+	watchdog                                      *watchdog
+	backup                                        *backupCollector
+	timeouts                                      timeoutCollector
+	answers, proposalAnswers, subscriptionAnswers bounded.CostLimiter[protocol.ValidatorID]
+	subscribers                                   []subscription // By destination.
+	exporter                                      slotExporter
+	history                                       proposer.History
+	proposed                                      *ledger.State        // The latest argument of OnProposed.
+	finalBlock                                    *protocol.ShardBlock // Of the final state; nil after a snapshot.
+	leaders                                       []*leader            // For the current term and its successor, where this validator leads them.
 
 	readyEpoch  protocol.Epoch // The latest epoch for which readiness was reported.
 	unreadyTime time.Duration  // When there was last no readiness to report.
@@ -37,7 +38,8 @@ type replica struct {
 
 func openReplica(m *Manager, shard protocol.ShardID) *replica {
 	env := m.env
-	r := &replica{environment: env, shard: shard, certifier: m.certifier, voter: m.voters[shard], answers: newPullLimiter(), proposalAnswers: newPullLimiter()}
+	r := &replica{environment: env, shard: shard, certifier: m.certifier, voter: m.voters[shard], subscribers: make([]subscription, len(m.replicas))}
+	r.answers, r.proposalAnswers, r.subscriptionAnswers = newPullLimiter(), newPullLimiter(), newPullLimiter()
 	r.detector = &detector{environment: env, shard: shard}
 	r.pipeline = &pipeline{environment: env, shard: shard, chain: m.store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
 	r.watchdog, r.backup = &watchdog{pipeline: r.pipeline}, newBackupCollector(r.pipeline)

@@ -219,10 +219,11 @@ func FuzzVote(f *testing.F)     { codectest.Fuzz(f, &shard.Vote{}) }
 func FuzzCreditPush(f *testing.F) {
 	codectest.Fuzz(f, &shard.CreditPush{Delivery: &protocol.Delivery{}})
 }
-func FuzzTimeoutVote(f *testing.F)     { codectest.Fuzz(f, &shard.TimeoutVote{}) }
-func FuzzTakeover(f *testing.F)        { codectest.Fuzz(f, &shard.Takeover{}) }
-func FuzzProposalRequest(f *testing.F) { codectest.Fuzz(f, &shard.ProposalRequest{}) }
-func FuzzCreditPull(f *testing.F)      { codectest.Fuzz(f, &shard.CreditPull{Start: 1}) }
+func FuzzTimeoutVote(f *testing.F)        { codectest.Fuzz(f, &shard.TimeoutVote{}) }
+func FuzzTakeover(f *testing.F)           { codectest.Fuzz(f, &shard.Takeover{}) }
+func FuzzCreditSubscription(f *testing.F) { codectest.Fuzz(f, &shard.CreditSubscription{}) }
+func FuzzProposalRequest(f *testing.F)    { codectest.Fuzz(f, &shard.ProposalRequest{}) }
+func FuzzCreditPull(f *testing.F)         { codectest.Fuzz(f, &shard.CreditPull{Start: 1}) }
 func FuzzComparison(f *testing.F) {
 	codectest.Fuzz(f, &shard.Comparison{Proposals: make([]shard.SignedProposal, 1)})
 }

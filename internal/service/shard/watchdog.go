@@ -98,11 +98,15 @@ func (w *watchdog) followTerm() bool {
 // the leader is catching up too, and another one would be no faster.
 func (w *watchdog) observeTick() {
 	w.rootMeter.observeTick(w.root.Height)
-	if !w.hasRecentState() {
+	if !w.hasRecentState() || !w.barrier.IsSynced() {
 		return
 	}
 	if w.silence.tickCount++; w.silence.tickCount > max(w.silence.limit, w.rootMeter.intervalTicks) {
 		w.voteIfLate("the leader is silent")
+	}
+	// A successor must first execute the blocks of its predecessor, as this member does.
+	if w.progress.newest.Term.GetIndex() != w.term.GetIndex() && w.findExecutable() != nil {
+		w.progress.expectBlock()
 	}
 	w.voteIfLate(w.progress.observeTick())
 }
