@@ -125,7 +125,7 @@ Measured at 7f7894a on one thread of an AMD EPYC (Zen 5), one run, in microsecon
 
 Signatures were 14% of all CPU time in a profile of 40 committees of 5 at 60,000/s without AVX-512. At 512 signatures, field multiplications
 take 40% and the squarings of decompression 29%. A multiplication of 8 elements has 481 instructions and takes about 43 ns, or
-an estimated three instructions per cycle, so only fewer instructions help. None of these was built. Their gains are computed:
+an estimated three instructions per cycle, so only fewer instructions help. These options have computed gains:
 
 | Option | Gain | Why not |
 |---|---|---|
@@ -137,3 +137,18 @@ an estimated three instructions per cycle, so only fewer instructions help. None
 
 A single BLS check takes 0.75 ms without AVX-512, and 1.0 ms with 267 keys. Updating the previous certificate's key sum would save about
 half of that difference, or 1% of a large network's CPU time (computed).
+
+### Fewer instructions: a wrong guess
+
+After the [other costs per transfer](transfer-cost.md) had fallen, signatures were 57% of a member's CPU time at 80,000/s (measured, 4 validators, Zen 3).
+So two options were built after all. Measured on an otherwise idle AMD EPYC (Zen 3) with batches of 512, three runs each, in microseconds per signature:
+
+| Step | Instructions | One thread | All 32 hardware threads |
+|---|---|---|---|
+| 7f7894a | About 4,700 for a bucket addition, 358 for a squaring | 8.1, 9.1, 8.2 | Not measured |
+| One kernel for a point addition, with delayed carries | 3,960 for a bucket addition | 7.9, 7.9, 8.0 | 12.4, 12.2, 12.2 |
+| Also [squarings in signed floating-point limbs](signature-float-squaring.patch), with chained high halves | About 290 for a squaring | 8.1, 8.2, 8.1 | 12.2, 11.8, 11.9 |
+
+A sixth fewer instructions saved 3%. The likely limit is the floating-point ports, whose work the first step left unchanged and the second
+increased; no performance counters were available. The first step stays, because both instruction sets now share one addition formula in the generator.
+The second was dropped. What is left is to do fewer field operations: the sums of x-coordinates above.

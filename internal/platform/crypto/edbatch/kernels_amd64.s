@@ -536,32 +536,30 @@ TEXT ·copyLanesIFMA(SB), $0-24
 
 // func addPointsIFMA(result uintptr, p uintptr, q uintptr)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addPointsIFMA(SB), $1344-24
+TEXT ·addPointsIFMA(SB), $1536-24
 	MOVQ         $0x0007ffffffffffff, AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000013, AX
 	VPBROADCASTQ AX, Z1
-	MOVQ         q+16(FP), AX
-	MOVQ         result+0(FP), CX
-	MOVQ         p+8(FP), DX
-	LEAQ         63(SP), BX
-	ANDQ         $-64, BX
-	VMOVDQU64    320(DX), Z2
-	VMOVDQU64    384(DX), Z3
-	VMOVDQU64    448(DX), Z4
-	VMOVDQU64    512(DX), Z5
-	VMOVDQU64    576(DX), Z6
-	VMOVDQU64    (DX), Z7
-	VMOVDQU64    64(DX), Z8
-	VMOVDQU64    128(DX), Z9
-	VMOVDQU64    192(DX), Z10
-	VMOVDQU64    256(DX), Z11
-	MOVQ         $0x1fffffffffffb400, SI
-	VPBROADCASTQ SI, Z12
+	MOVQ         result+0(FP), AX
+	MOVQ         p+8(FP), CX
+	MOVQ         q+16(FP), DX
+	VMOVDQU64    320(CX), Z2
+	VMOVDQU64    384(CX), Z3
+	VMOVDQU64    448(CX), Z4
+	VMOVDQU64    512(CX), Z5
+	VMOVDQU64    576(CX), Z6
+	VMOVDQU64    (CX), Z7
+	VMOVDQU64    64(CX), Z8
+	VMOVDQU64    128(CX), Z9
+	VMOVDQU64    192(CX), Z10
+	VMOVDQU64    256(CX), Z11
+	MOVQ         $0x1fffffffffffb400, BX
+	VPBROADCASTQ BX, Z12
 	VPADDQ       Z2, Z12, Z2
 	VPSUBQ       Z7, Z2, Z2
-	MOVQ         $0x1ffffffffffffc00, SI
-	VPBROADCASTQ SI, Z7
+	MOVQ         $0x1ffffffffffffc00, BX
+	VPBROADCASTQ BX, Z7
 	VPADDQ       Z3, Z7, Z3
 	VPSUBQ       Z8, Z3, Z3
 	VPADDQ       Z4, Z7, Z4
@@ -585,22 +583,22 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z2, Z11, Z11
 	VPSRLQ       $0x33, Z6, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    320(AX), Z2
-	VMOVDQU64    384(AX), Z3
-	VMOVDQU64    448(AX), Z4
-	VMOVDQU64    512(AX), Z5
-	VMOVDQU64    576(AX), Z6
-	VMOVDQU64    (AX), Z12
-	VMOVDQU64    64(AX), Z13
-	VMOVDQU64    128(AX), Z14
-	VMOVDQU64    192(AX), Z16
-	VMOVDQU64    256(AX), Z17
-	MOVQ         $0x1fffffffffffb400, SI
-	VPBROADCASTQ SI, Z18
+	VMOVDQU64    320(DX), Z2
+	VMOVDQU64    384(DX), Z3
+	VMOVDQU64    448(DX), Z4
+	VMOVDQU64    512(DX), Z5
+	VMOVDQU64    576(DX), Z6
+	VMOVDQU64    (DX), Z12
+	VMOVDQU64    64(DX), Z13
+	VMOVDQU64    128(DX), Z14
+	VMOVDQU64    192(DX), Z16
+	VMOVDQU64    256(DX), Z17
+	MOVQ         $0x1fffffffffffb400, BX
+	VPBROADCASTQ BX, Z18
 	VPADDQ       Z2, Z18, Z2
 	VPSUBQ       Z12, Z2, Z2
-	MOVQ         $0x1ffffffffffffc00, SI
-	VPBROADCASTQ SI, Z12
+	MOVQ         $0x1ffffffffffffc00, BX
+	VPBROADCASTQ BX, Z12
 	VPADDQ       Z3, Z12, Z3
 	VPSUBQ       Z13, Z3, Z3
 	VPADDQ       Z4, Z12, Z4
@@ -703,16 +701,16 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z7, Z4, Z4
 	VPMULLQ      Z1, Z21, Z7
 	VPADDQ       Z7, Z5, Z5
-	VMOVDQU64    320(DX), Z7
-	VMOVDQU64    384(DX), Z8
-	VMOVDQU64    448(DX), Z9
-	VMOVDQU64    512(DX), Z10
-	VMOVDQU64    576(DX), Z11
-	VMOVDQU64    (DX), Z12
-	VMOVDQU64    64(DX), Z13
-	VMOVDQU64    128(DX), Z14
-	VMOVDQU64    192(DX), Z16
-	VMOVDQU64    256(DX), Z17
+	VMOVDQU64    320(CX), Z7
+	VMOVDQU64    384(CX), Z8
+	VMOVDQU64    448(CX), Z9
+	VMOVDQU64    512(CX), Z10
+	VMOVDQU64    576(CX), Z11
+	VMOVDQU64    (CX), Z12
+	VMOVDQU64    64(CX), Z13
+	VMOVDQU64    128(CX), Z14
+	VMOVDQU64    192(CX), Z16
+	VMOVDQU64    256(CX), Z17
 	VPADDQ       Z7, Z12, Z7
 	VPADDQ       Z8, Z13, Z8
 	VPADDQ       Z9, Z14, Z9
@@ -733,16 +731,16 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z7, Z17, Z17
 	VPSRLQ       $0x33, Z11, Z7
 	VPMADD52LUQ  Z1, Z7, Z12
-	VMOVDQU64    320(AX), Z7
-	VMOVDQU64    384(AX), Z8
-	VMOVDQU64    448(AX), Z9
-	VMOVDQU64    512(AX), Z10
-	VMOVDQU64    576(AX), Z11
-	VMOVDQU64    (AX), Z18
-	VMOVDQU64    64(AX), Z19
-	VMOVDQU64    128(AX), Z20
-	VMOVDQU64    192(AX), Z21
-	VMOVDQU64    256(AX), Z22
+	VMOVDQU64    320(DX), Z7
+	VMOVDQU64    384(DX), Z8
+	VMOVDQU64    448(DX), Z9
+	VMOVDQU64    512(DX), Z10
+	VMOVDQU64    576(DX), Z11
+	VMOVDQU64    (DX), Z18
+	VMOVDQU64    64(DX), Z19
+	VMOVDQU64    128(DX), Z20
+	VMOVDQU64    192(DX), Z21
+	VMOVDQU64    256(DX), Z22
 	VPADDQ       Z7, Z18, Z7
 	VPADDQ       Z8, Z19, Z8
 	VPADDQ       Z9, Z20, Z9
@@ -842,12 +840,12 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z12, Z9, Z9
 	VPMULLQ      Z1, Z26, Z12
 	VPADDQ       Z12, Z10, Z10
-	MOVQ         $0x1fffffffffffb400, SI
-	VPBROADCASTQ SI, Z12
+	MOVQ         $0x1fffffffffffb400, BX
+	VPBROADCASTQ BX, Z12
 	VPADDQ       Z11, Z12, Z12
 	VPSUBQ       Z6, Z12, Z12
-	MOVQ         $0x1ffffffffffffc00, SI
-	VPBROADCASTQ SI, Z13
+	MOVQ         $0x1ffffffffffffc00, BX
+	VPBROADCASTQ BX, Z13
 	VPADDQ       Z7, Z13, Z14
 	VPSUBQ       Z2, Z14, Z14
 	VPADDQ       Z8, Z13, Z16
@@ -871,6 +869,8 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z12, Z22, Z22
 	VPSRLQ       $0x33, Z13, Z12
 	VPMADD52LUQ  Z1, Z12, Z18
+	LEAQ         63(SP), BX
+	ANDQ         $-64, BX
 	VMOVDQU64    Z18, (BX)
 	VMOVDQU64    Z19, 64(BX)
 	VMOVDQU64    Z20, 128(BX)
@@ -896,26 +896,28 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z2, Z11, Z11
 	VPSRLQ       $0x33, Z5, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    Z7, 960(BX)
-	VMOVDQU64    Z8, 1024(BX)
-	VMOVDQU64    Z9, 1088(BX)
-	VMOVDQU64    Z10, 1152(BX)
-	VMOVDQU64    Z11, 1216(BX)
-	VMOVDQU64    960(AX), Z2
-	VMOVDQU64    1024(AX), Z3
-	VMOVDQU64    1088(AX), Z4
-	VMOVDQU64    1152(AX), Z5
-	VMOVDQU64    1216(AX), Z6
-	MOVQ         $0x00069b9426b2f159, SI
-	VPBROADCASTQ SI, Z7
-	MOVQ         $0x00035050762add7a, SI
-	VPBROADCASTQ SI, Z8
-	MOVQ         $0x0003cf44c0038052, SI
-	VPBROADCASTQ SI, Z9
-	MOVQ         $0x0006738cc7407977, SI
-	VPBROADCASTQ SI, Z10
-	MOVQ         $0x0002406d9dc56dff, SI
-	VPBROADCASTQ SI, Z11
+	LEAQ         447(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU64    Z7, (SI)
+	VMOVDQU64    Z8, 64(SI)
+	VMOVDQU64    Z9, 128(SI)
+	VMOVDQU64    Z10, 192(SI)
+	VMOVDQU64    Z11, 256(SI)
+	VMOVDQU64    960(DX), Z2
+	VMOVDQU64    1024(DX), Z3
+	VMOVDQU64    1088(DX), Z4
+	VMOVDQU64    1152(DX), Z5
+	VMOVDQU64    1216(DX), Z6
+	MOVQ         $0x00069b9426b2f159, DI
+	VPBROADCASTQ DI, Z7
+	MOVQ         $0x00035050762add7a, DI
+	VPBROADCASTQ DI, Z8
+	MOVQ         $0x0003cf44c0038052, DI
+	VPBROADCASTQ DI, Z9
+	MOVQ         $0x0006738cc7407977, DI
+	VPBROADCASTQ DI, Z10
+	MOVQ         $0x0002406d9dc56dff, DI
+	VPBROADCASTQ DI, Z11
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z2, Z7, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -1010,11 +1012,11 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z2, Z11, Z11
 	VPSRLQ       $0x33, Z6, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    960(DX), Z2
-	VMOVDQU64    1024(DX), Z3
-	VMOVDQU64    1088(DX), Z4
-	VMOVDQU64    1152(DX), Z5
-	VMOVDQU64    1216(DX), Z6
+	VMOVDQU64    960(CX), Z2
+	VMOVDQU64    1024(CX), Z3
+	VMOVDQU64    1088(CX), Z4
+	VMOVDQU64    1152(CX), Z5
+	VMOVDQU64    1216(CX), Z6
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z7, Z2, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -1094,16 +1096,16 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z5, Z14, Z5
 	VPMULLQ      Z1, Z21, Z6
 	VPADDQ       Z6, Z16, Z6
-	VMOVDQU64    640(DX), Z7
-	VMOVDQU64    704(DX), Z8
-	VMOVDQU64    768(DX), Z9
-	VMOVDQU64    832(DX), Z10
-	VMOVDQU64    896(DX), Z11
-	VMOVDQU64    640(AX), Z12
-	VMOVDQU64    704(AX), Z13
-	VMOVDQU64    768(AX), Z14
-	VMOVDQU64    832(AX), Z16
-	VMOVDQU64    896(AX), Z17
+	VMOVDQU64    640(CX), Z7
+	VMOVDQU64    704(CX), Z8
+	VMOVDQU64    768(CX), Z9
+	VMOVDQU64    832(CX), Z10
+	VMOVDQU64    896(CX), Z11
+	VMOVDQU64    640(DX), Z12
+	VMOVDQU64    704(DX), Z13
+	VMOVDQU64    768(DX), Z14
+	VMOVDQU64    832(DX), Z16
+	VMOVDQU64    896(DX), Z17
 	VPXORQ       Z15, Z15, Z18
 	VPMADD52HUQ  Z7, Z12, Z18
 	VPXORQ       Z15, Z15, Z19
@@ -1188,12 +1190,12 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z9, Z9, Z9
 	VPADDQ       Z10, Z10, Z10
 	VPADDQ       Z11, Z11, Z11
-	MOVQ         $0x1fffffffffffb400, AX
-	VPBROADCASTQ AX, Z12
+	MOVQ         $0x1fffffffffffb400, CX
+	VPBROADCASTQ CX, Z12
 	VPADDQ       Z7, Z12, Z12
 	VPSUBQ       Z2, Z12, Z12
-	MOVQ         $0x1ffffffffffffc00, AX
-	VPBROADCASTQ AX, Z13
+	MOVQ         $0x1ffffffffffffc00, CX
+	VPBROADCASTQ CX, Z13
 	VPADDQ       Z8, Z13, Z14
 	VPSUBQ       Z3, Z14, Z14
 	VPADDQ       Z9, Z13, Z16
@@ -1217,11 +1219,13 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z12, Z22, Z22
 	VPSRLQ       $0x33, Z13, Z12
 	VPMADD52LUQ  Z1, Z12, Z18
-	VMOVDQU64    Z18, 320(BX)
-	VMOVDQU64    Z19, 384(BX)
-	VMOVDQU64    Z20, 448(BX)
-	VMOVDQU64    Z21, 512(BX)
-	VMOVDQU64    Z22, 576(BX)
+	LEAQ         831(SP), CX
+	ANDQ         $-64, CX
+	VMOVDQU64    Z18, (CX)
+	VMOVDQU64    Z19, 64(CX)
+	VMOVDQU64    Z20, 128(CX)
+	VMOVDQU64    Z21, 192(CX)
+	VMOVDQU64    Z22, 256(CX)
 	VPADDQ       Z7, Z2, Z2
 	VPADDQ       Z8, Z3, Z3
 	VPADDQ       Z9, Z4, Z4
@@ -1242,21 +1246,23 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z2, Z11, Z11
 	VPSRLQ       $0x33, Z6, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    Z7, 640(BX)
-	VMOVDQU64    Z8, 704(BX)
-	VMOVDQU64    Z9, 768(BX)
-	VMOVDQU64    Z10, 832(BX)
-	VMOVDQU64    Z11, 896(BX)
+	LEAQ         1215(SP), DX
+	ANDQ         $-64, DX
+	VMOVDQU64    Z7, (DX)
+	VMOVDQU64    Z8, 64(DX)
+	VMOVDQU64    Z9, 128(DX)
+	VMOVDQU64    Z10, 192(DX)
+	VMOVDQU64    Z11, 256(DX)
 	VMOVDQU64    (BX), Z2
 	VMOVDQU64    64(BX), Z3
 	VMOVDQU64    128(BX), Z4
 	VMOVDQU64    192(BX), Z5
 	VMOVDQU64    256(BX), Z6
-	VMOVDQU64    320(BX), Z7
-	VMOVDQU64    384(BX), Z8
-	VMOVDQU64    448(BX), Z9
-	VMOVDQU64    512(BX), Z10
-	VMOVDQU64    576(BX), Z11
+	VMOVDQU64    (CX), Z7
+	VMOVDQU64    64(CX), Z8
+	VMOVDQU64    128(CX), Z9
+	VMOVDQU64    192(CX), Z10
+	VMOVDQU64    256(CX), Z11
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z2, Z7, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -1351,21 +1357,21 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z2, Z11, Z11
 	VPSRLQ       $0x33, Z6, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    Z7, (CX)
-	VMOVDQU64    Z8, 64(CX)
-	VMOVDQU64    Z9, 128(CX)
-	VMOVDQU64    Z10, 192(CX)
-	VMOVDQU64    Z11, 256(CX)
-	VMOVDQU64    640(BX), Z2
-	VMOVDQU64    704(BX), Z3
-	VMOVDQU64    768(BX), Z4
-	VMOVDQU64    832(BX), Z5
-	VMOVDQU64    896(BX), Z6
-	VMOVDQU64    960(BX), Z7
-	VMOVDQU64    1024(BX), Z8
-	VMOVDQU64    1088(BX), Z9
-	VMOVDQU64    1152(BX), Z10
-	VMOVDQU64    1216(BX), Z11
+	VMOVDQU64    Z7, (AX)
+	VMOVDQU64    Z8, 64(AX)
+	VMOVDQU64    Z9, 128(AX)
+	VMOVDQU64    Z10, 192(AX)
+	VMOVDQU64    Z11, 256(AX)
+	VMOVDQU64    (DX), Z2
+	VMOVDQU64    64(DX), Z3
+	VMOVDQU64    128(DX), Z4
+	VMOVDQU64    192(DX), Z5
+	VMOVDQU64    256(DX), Z6
+	VMOVDQU64    (SI), Z7
+	VMOVDQU64    64(SI), Z8
+	VMOVDQU64    128(SI), Z9
+	VMOVDQU64    192(SI), Z10
+	VMOVDQU64    256(SI), Z11
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z2, Z7, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -1460,21 +1466,21 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z2, Z11, Z11
 	VPSRLQ       $0x33, Z6, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    Z7, 320(CX)
-	VMOVDQU64    Z8, 384(CX)
-	VMOVDQU64    Z9, 448(CX)
-	VMOVDQU64    Z10, 512(CX)
-	VMOVDQU64    Z11, 576(CX)
-	VMOVDQU64    320(BX), Z2
-	VMOVDQU64    384(BX), Z3
-	VMOVDQU64    448(BX), Z4
-	VMOVDQU64    512(BX), Z5
-	VMOVDQU64    576(BX), Z6
-	VMOVDQU64    640(BX), Z7
-	VMOVDQU64    704(BX), Z8
-	VMOVDQU64    768(BX), Z9
-	VMOVDQU64    832(BX), Z10
-	VMOVDQU64    896(BX), Z11
+	VMOVDQU64    Z7, 320(AX)
+	VMOVDQU64    Z8, 384(AX)
+	VMOVDQU64    Z9, 448(AX)
+	VMOVDQU64    Z10, 512(AX)
+	VMOVDQU64    Z11, 576(AX)
+	VMOVDQU64    (CX), Z2
+	VMOVDQU64    64(CX), Z3
+	VMOVDQU64    128(CX), Z4
+	VMOVDQU64    192(CX), Z5
+	VMOVDQU64    256(CX), Z6
+	VMOVDQU64    (DX), Z7
+	VMOVDQU64    64(DX), Z8
+	VMOVDQU64    128(DX), Z9
+	VMOVDQU64    192(DX), Z10
+	VMOVDQU64    256(DX), Z11
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z2, Z7, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -1569,21 +1575,21 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z2, Z11, Z11
 	VPSRLQ       $0x33, Z6, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    Z7, 640(CX)
-	VMOVDQU64    Z8, 704(CX)
-	VMOVDQU64    Z9, 768(CX)
-	VMOVDQU64    Z10, 832(CX)
-	VMOVDQU64    Z11, 896(CX)
+	VMOVDQU64    Z7, 640(AX)
+	VMOVDQU64    Z8, 704(AX)
+	VMOVDQU64    Z9, 768(AX)
+	VMOVDQU64    Z10, 832(AX)
+	VMOVDQU64    Z11, 896(AX)
 	VMOVDQU64    (BX), Z2
 	VMOVDQU64    64(BX), Z3
 	VMOVDQU64    128(BX), Z4
 	VMOVDQU64    192(BX), Z5
 	VMOVDQU64    256(BX), Z6
-	VMOVDQU64    960(BX), Z7
-	VMOVDQU64    1024(BX), Z8
-	VMOVDQU64    1088(BX), Z9
-	VMOVDQU64    1152(BX), Z10
-	VMOVDQU64    1216(BX), Z11
+	VMOVDQU64    (SI), Z7
+	VMOVDQU64    64(SI), Z8
+	VMOVDQU64    128(SI), Z9
+	VMOVDQU64    192(SI), Z10
+	VMOVDQU64    256(SI), Z11
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z2, Z7, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -1678,11 +1684,11 @@ TEXT ·addPointsIFMA(SB), $1344-24
 	VPADDQ       Z2, Z0, Z0
 	VPSRLQ       $0x33, Z6, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    Z7, 960(CX)
-	VMOVDQU64    Z8, 1024(CX)
-	VMOVDQU64    Z9, 1088(CX)
-	VMOVDQU64    Z10, 1152(CX)
-	VMOVDQU64    Z0, 1216(CX)
+	VMOVDQU64    Z7, 960(AX)
+	VMOVDQU64    Z8, 1024(AX)
+	VMOVDQU64    Z9, 1088(AX)
+	VMOVDQU64    Z10, 1152(AX)
+	VMOVDQU64    Z0, 1216(AX)
 	VZEROUPPER
 	RET
 
@@ -1846,7 +1852,7 @@ GLOBL laneIndices<>(SB), RODATA|NOPTR, $64
 
 // func addToBucketsIFMA(table uintptr, source uintptr, sourceLane uintptr, windows uintptr, width uintptr)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addToBucketsIFMA(SB), $2816-40
+TEXT ·addToBucketsIFMA(SB), $3008-40
 	MOVQ         width+32(FP), AX
 	VPBROADCASTQ AX, Z0
 	MOVQ         $0x0000000000000001, AX
@@ -2021,8 +2027,6 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VPBROADCASTQ SI, Z0
 	MOVQ         $0x0000000000000013, SI
 	VPBROADCASTQ SI, Z1
-	LEAQ         1535(SP), SI
-	ANDQ         $-64, SI
 	VMOVDQU64    320(BX), Z2
 	VMOVDQU64    384(BX), Z3
 	VMOVDQU64    448(BX), Z4
@@ -2033,12 +2037,12 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VMOVDQU64    128(BX), Z9
 	VMOVDQU64    192(BX), Z10
 	VMOVDQU64    256(BX), Z11
-	MOVQ         $0x1fffffffffffb400, DI
-	VPBROADCASTQ DI, Z12
+	MOVQ         $0x1fffffffffffb400, SI
+	VPBROADCASTQ SI, Z12
 	VPADDQ       Z2, Z12, Z2
 	VPSUBQ       Z7, Z2, Z2
-	MOVQ         $0x1ffffffffffffc00, DI
-	VPBROADCASTQ DI, Z7
+	MOVQ         $0x1ffffffffffffc00, SI
+	VPBROADCASTQ SI, Z7
 	VPADDQ       Z3, Z7, Z3
 	VPSUBQ       Z8, Z3, Z3
 	VPADDQ       Z4, Z7, Z4
@@ -2270,12 +2274,12 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VPADDQ       Z10, Z20, Z10
 	VPMULLQ      Z1, Z26, Z11
 	VPADDQ       Z11, Z21, Z11
-	MOVQ         $0x1fffffffffffb400, DI
-	VPBROADCASTQ DI, Z12
+	MOVQ         $0x1fffffffffffb400, SI
+	VPBROADCASTQ SI, Z12
 	VPADDQ       Z7, Z12, Z12
 	VPSUBQ       Z2, Z12, Z12
-	MOVQ         $0x1ffffffffffffc00, DI
-	VPBROADCASTQ DI, Z13
+	MOVQ         $0x1ffffffffffffc00, SI
+	VPBROADCASTQ SI, Z13
 	VPADDQ       Z8, Z13, Z14
 	VPSUBQ       Z3, Z14, Z14
 	VPADDQ       Z9, Z13, Z16
@@ -2299,6 +2303,8 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VPADDQ       Z12, Z22, Z22
 	VPSRLQ       $0x33, Z13, Z12
 	VPMADD52LUQ  Z1, Z12, Z18
+	LEAQ         1535(SP), SI
+	ANDQ         $-64, SI
 	VMOVDQU64    Z18, (SI)
 	VMOVDQU64    Z19, 64(SI)
 	VMOVDQU64    Z20, 128(SI)
@@ -2324,11 +2330,13 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VPADDQ       Z2, Z11, Z11
 	VPSRLQ       $0x33, Z6, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    Z7, 960(SI)
-	VMOVDQU64    Z8, 1024(SI)
-	VMOVDQU64    Z9, 1088(SI)
-	VMOVDQU64    Z10, 1152(SI)
-	VMOVDQU64    Z11, 1216(SI)
+	LEAQ         1919(SP), DI
+	ANDQ         $-64, DI
+	VMOVDQU64    Z7, (DI)
+	VMOVDQU64    Z8, 64(DI)
+	VMOVDQU64    Z9, 128(DI)
+	VMOVDQU64    Z10, 192(DI)
+	VMOVDQU64    Z11, 256(DI)
 	VPBROADCASTQ 640(CX)(DX*8), Z2
 	VPBROADCASTQ 960(CX)(DX*8), K1, Z2
 	VPBROADCASTQ 704(CX)(DX*8), Z3
@@ -2462,11 +2470,13 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VPADDQ       Z12, Z22, Z22
 	VPSRLQ       $0x33, Z13, Z12
 	VPMADD52LUQ  Z1, Z12, Z18
-	VMOVDQU64    Z18, 320(SI)
-	VMOVDQU64    Z19, 384(SI)
-	VMOVDQU64    Z20, 448(SI)
-	VMOVDQU64    Z21, 512(SI)
-	VMOVDQU64    Z22, 576(SI)
+	LEAQ         2303(SP), CX
+	ANDQ         $-64, CX
+	VMOVDQU64    Z18, (CX)
+	VMOVDQU64    Z19, 64(CX)
+	VMOVDQU64    Z20, 128(CX)
+	VMOVDQU64    Z21, 192(CX)
+	VMOVDQU64    Z22, 256(CX)
 	VPADDQ       Z7, Z2, Z2
 	VPADDQ       Z8, Z3, Z3
 	VPADDQ       Z9, Z4, Z4
@@ -2487,21 +2497,23 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VPADDQ       Z2, Z11, Z11
 	VPSRLQ       $0x33, Z6, Z2
 	VPMADD52LUQ  Z1, Z2, Z7
-	VMOVDQU64    Z7, 640(SI)
-	VMOVDQU64    Z8, 704(SI)
-	VMOVDQU64    Z9, 768(SI)
-	VMOVDQU64    Z10, 832(SI)
-	VMOVDQU64    Z11, 896(SI)
+	LEAQ         2687(SP), DX
+	ANDQ         $-64, DX
+	VMOVDQU64    Z7, (DX)
+	VMOVDQU64    Z8, 64(DX)
+	VMOVDQU64    Z9, 128(DX)
+	VMOVDQU64    Z10, 192(DX)
+	VMOVDQU64    Z11, 256(DX)
 	VMOVDQU64    (SI), Z2
 	VMOVDQU64    64(SI), Z3
 	VMOVDQU64    128(SI), Z4
 	VMOVDQU64    192(SI), Z5
 	VMOVDQU64    256(SI), Z6
-	VMOVDQU64    320(SI), Z7
-	VMOVDQU64    384(SI), Z8
-	VMOVDQU64    448(SI), Z9
-	VMOVDQU64    512(SI), Z10
-	VMOVDQU64    576(SI), Z11
+	VMOVDQU64    (CX), Z7
+	VMOVDQU64    64(CX), Z8
+	VMOVDQU64    128(CX), Z9
+	VMOVDQU64    192(CX), Z10
+	VMOVDQU64    256(CX), Z11
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z2, Z7, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -2601,16 +2613,16 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VMOVDQU64    Z9, 128(BX)
 	VMOVDQU64    Z10, 192(BX)
 	VMOVDQU64    Z11, 256(BX)
-	VMOVDQU64    640(SI), Z2
-	VMOVDQU64    704(SI), Z3
-	VMOVDQU64    768(SI), Z4
-	VMOVDQU64    832(SI), Z5
-	VMOVDQU64    896(SI), Z6
-	VMOVDQU64    960(SI), Z7
-	VMOVDQU64    1024(SI), Z8
-	VMOVDQU64    1088(SI), Z9
-	VMOVDQU64    1152(SI), Z10
-	VMOVDQU64    1216(SI), Z11
+	VMOVDQU64    (DX), Z2
+	VMOVDQU64    64(DX), Z3
+	VMOVDQU64    128(DX), Z4
+	VMOVDQU64    192(DX), Z5
+	VMOVDQU64    256(DX), Z6
+	VMOVDQU64    (DI), Z7
+	VMOVDQU64    64(DI), Z8
+	VMOVDQU64    128(DI), Z9
+	VMOVDQU64    192(DI), Z10
+	VMOVDQU64    256(DI), Z11
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z2, Z7, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -2710,16 +2722,16 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VMOVDQU64    Z9, 448(BX)
 	VMOVDQU64    Z10, 512(BX)
 	VMOVDQU64    Z11, 576(BX)
-	VMOVDQU64    320(SI), Z2
-	VMOVDQU64    384(SI), Z3
-	VMOVDQU64    448(SI), Z4
-	VMOVDQU64    512(SI), Z5
-	VMOVDQU64    576(SI), Z6
-	VMOVDQU64    640(SI), Z7
-	VMOVDQU64    704(SI), Z8
-	VMOVDQU64    768(SI), Z9
-	VMOVDQU64    832(SI), Z10
-	VMOVDQU64    896(SI), Z11
+	VMOVDQU64    (CX), Z2
+	VMOVDQU64    64(CX), Z3
+	VMOVDQU64    128(CX), Z4
+	VMOVDQU64    192(CX), Z5
+	VMOVDQU64    256(CX), Z6
+	VMOVDQU64    (DX), Z7
+	VMOVDQU64    64(DX), Z8
+	VMOVDQU64    128(DX), Z9
+	VMOVDQU64    192(DX), Z10
+	VMOVDQU64    256(DX), Z11
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z2, Z7, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -2824,11 +2836,11 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VMOVDQU64    128(SI), Z4
 	VMOVDQU64    192(SI), Z5
 	VMOVDQU64    256(SI), Z6
-	VMOVDQU64    960(SI), Z7
-	VMOVDQU64    1024(SI), Z8
-	VMOVDQU64    1088(SI), Z9
-	VMOVDQU64    1152(SI), Z10
-	VMOVDQU64    1216(SI), Z11
+	VMOVDQU64    (DI), Z7
+	VMOVDQU64    64(DI), Z8
+	VMOVDQU64    128(DI), Z9
+	VMOVDQU64    192(DI), Z10
+	VMOVDQU64    256(DI), Z11
 	VPXORQ       Z15, Z15, Z12
 	VPMADD52HUQ  Z2, Z7, Z12
 	VPXORQ       Z15, Z15, Z13
@@ -3075,30 +3087,30 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VZEROUPPER
 	RET
 
-DATA avx2Constants<>+0(SB)/8, $0x0000000000000013
-DATA avx2Constants<>+8(SB)/8, $0x0000000000000013
-DATA avx2Constants<>+16(SB)/8, $0x0000000000000013
-DATA avx2Constants<>+24(SB)/8, $0x0000000000000013
-DATA avx2Constants<>+32(SB)/8, $0x0007ffffffffffff
-DATA avx2Constants<>+40(SB)/8, $0x0007ffffffffffff
-DATA avx2Constants<>+48(SB)/8, $0x0007ffffffffffff
-DATA avx2Constants<>+56(SB)/8, $0x0007ffffffffffff
-DATA avx2Constants<>+64(SB)/8, $0x1fffffffffffb400
-DATA avx2Constants<>+72(SB)/8, $0x1fffffffffffb400
-DATA avx2Constants<>+80(SB)/8, $0x1fffffffffffb400
-DATA avx2Constants<>+88(SB)/8, $0x1fffffffffffb400
-DATA avx2Constants<>+96(SB)/8, $0x1ffffffffffffc00
-DATA avx2Constants<>+104(SB)/8, $0x1ffffffffffffc00
-DATA avx2Constants<>+112(SB)/8, $0x1ffffffffffffc00
-DATA avx2Constants<>+120(SB)/8, $0x1ffffffffffffc00
+DATA avx2Constants<>+0(SB)/8, $0x0007ffffffffffff
+DATA avx2Constants<>+8(SB)/8, $0x0007ffffffffffff
+DATA avx2Constants<>+16(SB)/8, $0x0007ffffffffffff
+DATA avx2Constants<>+24(SB)/8, $0x0007ffffffffffff
+DATA avx2Constants<>+32(SB)/8, $0x0000000000000013
+DATA avx2Constants<>+40(SB)/8, $0x0000000000000013
+DATA avx2Constants<>+48(SB)/8, $0x0000000000000013
+DATA avx2Constants<>+56(SB)/8, $0x0000000000000013
+DATA avx2Constants<>+64(SB)/8, $0x3fffffffffff6800
+DATA avx2Constants<>+72(SB)/8, $0x3fffffffffff6800
+DATA avx2Constants<>+80(SB)/8, $0x3fffffffffff6800
+DATA avx2Constants<>+88(SB)/8, $0x3fffffffffff6800
+DATA avx2Constants<>+96(SB)/8, $0x3ffffffffffff800
+DATA avx2Constants<>+104(SB)/8, $0x3ffffffffffff800
+DATA avx2Constants<>+112(SB)/8, $0x3ffffffffffff800
+DATA avx2Constants<>+120(SB)/8, $0x3ffffffffffff800
 DATA avx2Constants<>+128(SB)/8, $0x4330000000000000
 DATA avx2Constants<>+136(SB)/8, $0x4330000000000000
 DATA avx2Constants<>+144(SB)/8, $0x4330000000000000
 DATA avx2Constants<>+152(SB)/8, $0x4330000000000000
-DATA avx2Constants<>+160(SB)/8, $0x0000000000000000
-DATA avx2Constants<>+168(SB)/8, $0x0000000000000000
-DATA avx2Constants<>+176(SB)/8, $0x0000000000000000
-DATA avx2Constants<>+184(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+160(SB)/8, $0x10b7ffffffffb400
+DATA avx2Constants<>+168(SB)/8, $0x10b7ffffffffb400
+DATA avx2Constants<>+176(SB)/8, $0x10b7ffffffffb400
+DATA avx2Constants<>+184(SB)/8, $0x10b7ffffffffb400
 DATA avx2Constants<>+192(SB)/8, $0x4670000000000000
 DATA avx2Constants<>+200(SB)/8, $0x4670000000000000
 DATA avx2Constants<>+208(SB)/8, $0x4670000000000000
@@ -3107,36 +3119,55 @@ DATA avx2Constants<>+224(SB)/8, $0x466ffffffffffffd
 DATA avx2Constants<>+232(SB)/8, $0x466ffffffffffffd
 DATA avx2Constants<>+240(SB)/8, $0x466ffffffffffffd
 DATA avx2Constants<>+248(SB)/8, $0x466ffffffffffffd
-DATA avx2Constants<>+256(SB)/8, $0x10b7ffffffffb400
-DATA avx2Constants<>+264(SB)/8, $0x10b7ffffffffb400
-DATA avx2Constants<>+272(SB)/8, $0x10b7ffffffffb400
-DATA avx2Constants<>+280(SB)/8, $0x10b7ffffffffb400
-DATA avx2Constants<>+288(SB)/8, $0x3e87fffffffffc00
-DATA avx2Constants<>+296(SB)/8, $0x3e87fffffffffc00
-DATA avx2Constants<>+304(SB)/8, $0x3e87fffffffffc00
-DATA avx2Constants<>+312(SB)/8, $0x3e87fffffffffc00
-DATA avx2Constants<>+320(SB)/8, $0x6c57fffffffffc00
-DATA avx2Constants<>+328(SB)/8, $0x6c57fffffffffc00
-DATA avx2Constants<>+336(SB)/8, $0x6c57fffffffffc00
-DATA avx2Constants<>+344(SB)/8, $0x6c57fffffffffc00
-DATA avx2Constants<>+352(SB)/8, $0x9a27fffffffffc00
-DATA avx2Constants<>+360(SB)/8, $0x9a27fffffffffc00
-DATA avx2Constants<>+368(SB)/8, $0x9a27fffffffffc00
-DATA avx2Constants<>+376(SB)/8, $0x9a27fffffffffc00
-DATA avx2Constants<>+384(SB)/8, $0xc7f7fffffffffc00
-DATA avx2Constants<>+392(SB)/8, $0xc7f7fffffffffc00
-DATA avx2Constants<>+400(SB)/8, $0xc7f7fffffffffc00
-DATA avx2Constants<>+408(SB)/8, $0xc7f7fffffffffc00
-GLOBL avx2Constants<>(SB), RODATA|NOPTR, $416
+DATA avx2Constants<>+256(SB)/8, $0x3e87fffffffffc00
+DATA avx2Constants<>+264(SB)/8, $0x3e87fffffffffc00
+DATA avx2Constants<>+272(SB)/8, $0x3e87fffffffffc00
+DATA avx2Constants<>+280(SB)/8, $0x3e87fffffffffc00
+DATA avx2Constants<>+288(SB)/8, $0x6c57fffffffffc00
+DATA avx2Constants<>+296(SB)/8, $0x6c57fffffffffc00
+DATA avx2Constants<>+304(SB)/8, $0x6c57fffffffffc00
+DATA avx2Constants<>+312(SB)/8, $0x6c57fffffffffc00
+DATA avx2Constants<>+320(SB)/8, $0x9a27fffffffffc00
+DATA avx2Constants<>+328(SB)/8, $0x9a27fffffffffc00
+DATA avx2Constants<>+336(SB)/8, $0x9a27fffffffffc00
+DATA avx2Constants<>+344(SB)/8, $0x9a27fffffffffc00
+DATA avx2Constants<>+352(SB)/8, $0xc7f7fffffffffc00
+DATA avx2Constants<>+360(SB)/8, $0xc7f7fffffffffc00
+DATA avx2Constants<>+368(SB)/8, $0xc7f7fffffffffc00
+DATA avx2Constants<>+376(SB)/8, $0xc7f7fffffffffc00
+DATA avx2Constants<>+384(SB)/8, $0x431a6e509acbc564
+DATA avx2Constants<>+392(SB)/8, $0x431a6e509acbc564
+DATA avx2Constants<>+400(SB)/8, $0x431a6e509acbc564
+DATA avx2Constants<>+408(SB)/8, $0x431a6e509acbc564
+DATA avx2Constants<>+416(SB)/8, $0x430a8283b156ebd0
+DATA avx2Constants<>+424(SB)/8, $0x430a8283b156ebd0
+DATA avx2Constants<>+432(SB)/8, $0x430a8283b156ebd0
+DATA avx2Constants<>+440(SB)/8, $0x430a8283b156ebd0
+DATA avx2Constants<>+448(SB)/8, $0x430e7a26001c0290
+DATA avx2Constants<>+456(SB)/8, $0x430e7a26001c0290
+DATA avx2Constants<>+464(SB)/8, $0x430e7a26001c0290
+DATA avx2Constants<>+472(SB)/8, $0x430e7a26001c0290
+DATA avx2Constants<>+480(SB)/8, $0x4319ce331d01e5dc
+DATA avx2Constants<>+488(SB)/8, $0x4319ce331d01e5dc
+DATA avx2Constants<>+496(SB)/8, $0x4319ce331d01e5dc
+DATA avx2Constants<>+504(SB)/8, $0x4319ce331d01e5dc
+DATA avx2Constants<>+512(SB)/8, $0x4302036cee2b6ff8
+DATA avx2Constants<>+520(SB)/8, $0x4302036cee2b6ff8
+DATA avx2Constants<>+528(SB)/8, $0x4302036cee2b6ff8
+DATA avx2Constants<>+536(SB)/8, $0x4302036cee2b6ff8
+GLOBL avx2Constants<>(SB), RODATA|NOPTR, $544
 
 // func addElementsAVX2(result uintptr, a uintptr, b uintptr)
 // Requires: AVX, AVX2
 TEXT ·addElementsAVX2(SB), $224-24
-	MOVQ     result+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     b+16(FP), DX
-	LEAQ     63(SP), BX
-	ANDQ     $-64, BX
+	LEAQ 63(SP), AX
+	ANDQ $-64, AX
+	MOVQ result+0(FP), AX
+	MOVQ a+8(FP), CX
+	MOVQ b+16(FP), DX
+	MOVQ $0x00000002, BX
+
+half:
 	VMOVUPD  (CX), Y0
 	VPADDQ   (DX), Y0, Y0
 	VMOVUPD  64(CX), Y1
@@ -3147,69 +3178,46 @@ TEXT ·addElementsAVX2(SB), $224-24
 	VPADDQ   192(DX), Y3, Y3
 	VMOVUPD  256(CX), Y4
 	VPADDQ   256(DX), Y4, Y4
-	VPSRLQ   $0x33, Y4, Y5
-	VPMULUDQ avx2Constants<>+0(SB), Y5, Y5
-	VANDPD   avx2Constants<>+32(SB), Y0, Y6
-	VPADDQ   Y5, Y6, Y5
-	VMOVDQU  Y5, (AX)
+	VANDPD   avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ   $0x33, Y4, Y4
+	VPMULUDQ avx2Constants<>+32(SB), Y4, Y4
+	VANDPD   avx2Constants<>+0(SB), Y0, Y6
 	VPSRLQ   $0x33, Y0, Y0
-	VANDPD   avx2Constants<>+32(SB), Y1, Y5
-	VPADDQ   Y0, Y5, Y0
+	VPADDQ   Y4, Y6, Y4
+	VANDPD   avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y0, Y6, Y0
+	VANDPD   avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y1, Y6, Y1
+	VANDPD   avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y2, Y6, Y2
+	VPADDQ   Y3, Y5, Y3
+	VMOVDQU  Y4, (AX)
 	VMOVDQU  Y0, 64(AX)
-	VPSRLQ   $0x33, Y1, Y0
-	VANDPD   avx2Constants<>+32(SB), Y2, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 128(AX)
-	VPSRLQ   $0x33, Y2, Y0
-	VANDPD   avx2Constants<>+32(SB), Y3, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 192(AX)
-	VPSRLQ   $0x33, Y3, Y0
-	VANDPD   avx2Constants<>+32(SB), Y4, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 256(AX)
-	VMOVUPD  32(CX), Y0
-	VPADDQ   32(DX), Y0, Y0
-	VMOVUPD  96(CX), Y1
-	VPADDQ   96(DX), Y1, Y1
-	VMOVUPD  160(CX), Y2
-	VPADDQ   160(DX), Y2, Y2
-	VMOVUPD  224(CX), Y3
-	VPADDQ   224(DX), Y3, Y3
-	VMOVUPD  288(CX), Y4
-	VPADDQ   288(DX), Y4, Y4
-	VPSRLQ   $0x33, Y4, Y5
-	VPMULUDQ avx2Constants<>+0(SB), Y5, Y5
-	VANDPD   avx2Constants<>+32(SB), Y0, Y6
-	VPADDQ   Y5, Y6, Y5
-	VMOVDQU  Y5, 32(AX)
-	VPSRLQ   $0x33, Y0, Y0
-	VANDPD   avx2Constants<>+32(SB), Y1, Y5
-	VPADDQ   Y0, Y5, Y0
-	VMOVDQU  Y0, 96(AX)
-	VPSRLQ   $0x33, Y1, Y0
-	VANDPD   avx2Constants<>+32(SB), Y2, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 160(AX)
-	VPSRLQ   $0x33, Y2, Y0
-	VANDPD   avx2Constants<>+32(SB), Y3, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 224(AX)
-	VPSRLQ   $0x33, Y3, Y0
-	VANDPD   avx2Constants<>+32(SB), Y4, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 288(AX)
+	VMOVDQU  Y1, 128(AX)
+	VMOVDQU  Y2, 192(AX)
+	VMOVDQU  Y3, 256(AX)
+	ADDQ     $0x20, AX
+	ADDQ     $0x20, CX
+	ADDQ     $0x20, DX
+	DECQ     BX
+	JG       half
 	VZEROUPPER
 	RET
 
 // func subtractElementsAVX2(result uintptr, a uintptr, b uintptr)
 // Requires: AVX, AVX2
 TEXT ·subtractElementsAVX2(SB), $224-24
-	MOVQ     result+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     b+16(FP), DX
-	LEAQ     63(SP), BX
-	ANDQ     $-64, BX
+	LEAQ 63(SP), AX
+	ANDQ $-64, AX
+	MOVQ result+0(FP), AX
+	MOVQ a+8(FP), CX
+	MOVQ b+16(FP), DX
+	MOVQ $0x00000002, BX
+
+half:
 	VMOVUPD  (CX), Y0
 	VPADDQ   avx2Constants<>+64(SB), Y0, Y0
 	VPSUBQ   (DX), Y0, Y0
@@ -3225,102 +3233,74 @@ TEXT ·subtractElementsAVX2(SB), $224-24
 	VMOVUPD  256(CX), Y4
 	VPADDQ   avx2Constants<>+96(SB), Y4, Y4
 	VPSUBQ   256(DX), Y4, Y4
-	VPSRLQ   $0x33, Y4, Y5
-	VPMULUDQ avx2Constants<>+0(SB), Y5, Y5
-	VANDPD   avx2Constants<>+32(SB), Y0, Y6
-	VPADDQ   Y5, Y6, Y5
-	VMOVDQU  Y5, (AX)
+	VANDPD   avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ   $0x33, Y4, Y4
+	VPMULUDQ avx2Constants<>+32(SB), Y4, Y4
+	VANDPD   avx2Constants<>+0(SB), Y0, Y6
 	VPSRLQ   $0x33, Y0, Y0
-	VANDPD   avx2Constants<>+32(SB), Y1, Y5
-	VPADDQ   Y0, Y5, Y0
+	VPADDQ   Y4, Y6, Y4
+	VANDPD   avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y0, Y6, Y0
+	VANDPD   avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y1, Y6, Y1
+	VANDPD   avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y2, Y6, Y2
+	VPADDQ   Y3, Y5, Y3
+	VMOVDQU  Y4, (AX)
 	VMOVDQU  Y0, 64(AX)
-	VPSRLQ   $0x33, Y1, Y0
-	VANDPD   avx2Constants<>+32(SB), Y2, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 128(AX)
-	VPSRLQ   $0x33, Y2, Y0
-	VANDPD   avx2Constants<>+32(SB), Y3, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 192(AX)
-	VPSRLQ   $0x33, Y3, Y0
-	VANDPD   avx2Constants<>+32(SB), Y4, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 256(AX)
-	VMOVUPD  32(CX), Y0
-	VPADDQ   avx2Constants<>+64(SB), Y0, Y0
-	VPSUBQ   32(DX), Y0, Y0
-	VMOVUPD  96(CX), Y1
-	VPADDQ   avx2Constants<>+96(SB), Y1, Y1
-	VPSUBQ   96(DX), Y1, Y1
-	VMOVUPD  160(CX), Y2
-	VPADDQ   avx2Constants<>+96(SB), Y2, Y2
-	VPSUBQ   160(DX), Y2, Y2
-	VMOVUPD  224(CX), Y3
-	VPADDQ   avx2Constants<>+96(SB), Y3, Y3
-	VPSUBQ   224(DX), Y3, Y3
-	VMOVUPD  288(CX), Y4
-	VPADDQ   avx2Constants<>+96(SB), Y4, Y4
-	VPSUBQ   288(DX), Y4, Y4
-	VPSRLQ   $0x33, Y4, Y5
-	VPMULUDQ avx2Constants<>+0(SB), Y5, Y5
-	VANDPD   avx2Constants<>+32(SB), Y0, Y6
-	VPADDQ   Y5, Y6, Y5
-	VMOVDQU  Y5, 32(AX)
-	VPSRLQ   $0x33, Y0, Y0
-	VANDPD   avx2Constants<>+32(SB), Y1, Y5
-	VPADDQ   Y0, Y5, Y0
-	VMOVDQU  Y0, 96(AX)
-	VPSRLQ   $0x33, Y1, Y0
-	VANDPD   avx2Constants<>+32(SB), Y2, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 160(AX)
-	VPSRLQ   $0x33, Y2, Y0
-	VANDPD   avx2Constants<>+32(SB), Y3, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 224(AX)
-	VPSRLQ   $0x33, Y3, Y0
-	VANDPD   avx2Constants<>+32(SB), Y4, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 288(AX)
+	VMOVDQU  Y1, 128(AX)
+	VMOVDQU  Y2, 192(AX)
+	VMOVDQU  Y3, 256(AX)
+	ADDQ     $0x20, AX
+	ADDQ     $0x20, CX
+	ADDQ     $0x20, DX
+	DECQ     BX
+	JG       half
 	VZEROUPPER
 	RET
 
 // func multiplyElementsAVX2(result uintptr, a uintptr, b uintptr)
 // Requires: AVX, AVX2, FMA3
 TEXT ·multiplyElementsAVX2(SB), $224-24
-	MOVQ         result+0(FP), AX
-	MOVQ         a+8(FP), CX
-	MOVQ         b+16(FP), DX
-	LEAQ         63(SP), BX
-	ANDQ         $-64, BX
-	VMOVUPD      (CX), Y0
+	LEAQ 63(SP), AX
+	ANDQ $-64, AX
+	MOVQ result+0(FP), CX
+	MOVQ a+8(FP), DX
+	MOVQ b+16(FP), BX
+	MOVQ $0x00000002, SI
+
+half:
+	VMOVUPD      (DX), Y0
 	VORPD        avx2Constants<>+128(SB), Y0, Y0
 	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
-	VMOVUPD      64(CX), Y1
+	VMOVUPD      64(DX), Y1
 	VORPD        avx2Constants<>+128(SB), Y1, Y1
 	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
-	VMOVUPD      128(CX), Y2
+	VMOVUPD      128(DX), Y2
 	VORPD        avx2Constants<>+128(SB), Y2, Y2
 	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
-	VMOVUPD      192(CX), Y3
+	VMOVUPD      192(DX), Y3
 	VORPD        avx2Constants<>+128(SB), Y3, Y3
 	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
-	VMOVUPD      256(CX), Y4
+	VMOVUPD      256(DX), Y4
 	VORPD        avx2Constants<>+128(SB), Y4, Y4
 	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
-	VMOVUPD      (DX), Y5
+	VMOVUPD      (BX), Y5
 	VORPD        avx2Constants<>+128(SB), Y5, Y5
 	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
-	VMOVUPD      64(DX), Y6
+	VMOVUPD      64(BX), Y6
 	VORPD        avx2Constants<>+128(SB), Y6, Y6
 	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
-	VMOVUPD      128(DX), Y7
+	VMOVUPD      128(BX), Y7
 	VORPD        avx2Constants<>+128(SB), Y7, Y7
 	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
-	VMOVUPD      192(DX), Y8
+	VMOVUPD      192(BX), Y8
 	VORPD        avx2Constants<>+128(SB), Y8, Y8
 	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
-	VMOVUPD      256(DX), Y9
+	VMOVUPD      256(BX), Y9
 	VORPD        avx2Constants<>+128(SB), Y9, Y9
 	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
 	VMOVUPD      avx2Constants<>+160(SB), Y10
@@ -3329,9 +3309,10 @@ TEXT ·multiplyElementsAVX2(SB), $224-24
 	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
 	VFNMADD231PD Y0, Y5, Y12
 	VPSUBQ       Y12, Y10, Y10
-	VPADDQ       avx2Constants<>+256(SB), Y10, Y10
-	VMOVDQU      Y10, (BX)
+	VMOVDQU      Y10, 128(AX)
 	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+256(SB), Y11
+	VPADDQ       Y10, Y11, Y10
 	VMOVUPD      avx2Constants<>+192(SB), Y11
 	VFMADD231PD  Y0, Y6, Y11
 	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
@@ -3343,9 +3324,10 @@ TEXT ·multiplyElementsAVX2(SB), $224-24
 	VPADDQ       Y12, Y14, Y12
 	VPADDQ       Y11, Y13, Y11
 	VPSUBQ       Y12, Y10, Y10
-	VPADDQ       avx2Constants<>+288(SB), Y10, Y10
-	VMOVDQU      Y10, 32(BX)
+	VMOVDQU      Y10, 96(AX)
 	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+288(SB), Y11
+	VPADDQ       Y10, Y11, Y10
 	VMOVUPD      avx2Constants<>+192(SB), Y11
 	VFMADD231PD  Y0, Y7, Y11
 	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
@@ -3363,9 +3345,10 @@ TEXT ·multiplyElementsAVX2(SB), $224-24
 	VPADDQ       Y12, Y14, Y12
 	VPADDQ       Y11, Y13, Y11
 	VPSUBQ       Y12, Y10, Y10
-	VPADDQ       avx2Constants<>+320(SB), Y10, Y10
-	VMOVDQU      Y10, 64(BX)
+	VMOVDQU      Y10, 64(AX)
 	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+320(SB), Y11
+	VPADDQ       Y10, Y11, Y10
 	VMOVUPD      avx2Constants<>+192(SB), Y11
 	VFMADD231PD  Y0, Y8, Y11
 	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
@@ -3389,9 +3372,10 @@ TEXT ·multiplyElementsAVX2(SB), $224-24
 	VPADDQ       Y12, Y14, Y12
 	VPADDQ       Y11, Y13, Y11
 	VPSUBQ       Y12, Y10, Y10
-	VPADDQ       avx2Constants<>+352(SB), Y10, Y10
-	VMOVDQU      Y10, 96(BX)
+	VMOVDQU      Y10, 32(AX)
 	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+352(SB), Y11
+	VPADDQ       Y10, Y11, Y10
 	VMOVUPD      avx2Constants<>+192(SB), Y11
 	VFMADD231PD  Y0, Y9, Y11
 	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
@@ -3421,8 +3405,7 @@ TEXT ·multiplyElementsAVX2(SB), $224-24
 	VPADDQ       Y12, Y13, Y5
 	VPADDQ       Y0, Y11, Y0
 	VPSUBQ       Y5, Y10, Y10
-	VPADDQ       avx2Constants<>+384(SB), Y10, Y5
-	VMOVDQU      Y5, 128(BX)
+	VMOVDQU      Y10, (AX)
 	VPADDQ       Y0, Y0, Y0
 	VMOVUPD      avx2Constants<>+192(SB), Y5
 	VFMADD231PD  Y1, Y9, Y5
@@ -3450,346 +3433,127 @@ TEXT ·multiplyElementsAVX2(SB), $224-24
 	VPADDQ       Y0, Y0, Y5
 	VPSLLQ       $0x04, Y0, Y6
 	VPADDQ       Y5, Y6, Y5
-	VPADDQ       (BX), Y0, Y0
+	VPADDQ       128(AX), Y0, Y0
 	VPADDQ       Y5, Y0, Y0
-	VPADDQ       Y1, Y1, Y1
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y2, Y9, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y2, Y9, Y6
-	VMOVUPD      avx2Constants<>+192(SB), Y2
-	VFMADD231PD  Y3, Y8, Y2
-	VSUBPD       avx2Constants<>+224(SB), Y2, Y10
-	VFNMADD231PD Y3, Y8, Y10
-	VPADDQ       Y6, Y10, Y6
-	VPADDQ       Y5, Y2, Y2
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y4, Y7, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
-	VFNMADD231PD Y4, Y7, Y10
-	VPADDQ       Y6, Y10, Y6
-	VPADDQ       Y2, Y5, Y2
-	VPSUBQ       Y6, Y1, Y1
-	VPADDQ       Y1, Y1, Y5
-	VPSLLQ       $0x04, Y1, Y6
-	VPADDQ       Y5, Y6, Y5
-	VPADDQ       32(BX), Y1, Y1
-	VPADDQ       Y5, Y1, Y1
-	VPADDQ       Y2, Y2, Y2
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y3, Y9, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y3, Y9, Y6
-	VMOVUPD      avx2Constants<>+192(SB), Y3
-	VFMADD231PD  Y4, Y8, Y3
-	VSUBPD       avx2Constants<>+224(SB), Y3, Y7
-	VFNMADD231PD Y4, Y8, Y7
-	VPADDQ       Y6, Y7, Y6
-	VPADDQ       Y5, Y3, Y3
-	VPSUBQ       Y6, Y2, Y2
-	VPADDQ       Y2, Y2, Y5
-	VPSLLQ       $0x04, Y2, Y6
-	VPADDQ       Y5, Y6, Y5
-	VPADDQ       64(BX), Y2, Y2
-	VPADDQ       Y5, Y2, Y2
-	VPADDQ       Y3, Y3, Y3
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y4, Y9, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y4, Y9, Y6
-	VPSUBQ       Y6, Y3, Y3
-	VPADDQ       Y3, Y3, Y4
-	VPSLLQ       $0x04, Y3, Y6
-	VPADDQ       Y4, Y6, Y4
-	VPADDQ       96(BX), Y3, Y3
-	VPADDQ       Y4, Y3, Y3
-	VPADDQ       Y5, Y5, Y4
-	VPADDQ       Y4, Y4, Y5
-	VPSLLQ       $0x04, Y4, Y6
-	VPADDQ       Y5, Y6, Y5
-	VPADDQ       128(BX), Y4, Y4
-	VPADDQ       Y5, Y4, Y4
-	VPSRLQ       $0x33, Y4, Y5
-	VPMULUDQ     avx2Constants<>+0(SB), Y5, Y5
-	VANDPD       avx2Constants<>+32(SB), Y0, Y6
-	VPADDQ       Y5, Y6, Y5
-	VMOVDQU      Y5, (AX)
-	VPSRLQ       $0x33, Y0, Y0
-	VANDPD       avx2Constants<>+32(SB), Y1, Y5
-	VPADDQ       Y0, Y5, Y0
-	VMOVDQU      Y0, 64(AX)
-	VPSRLQ       $0x33, Y1, Y0
-	VANDPD       avx2Constants<>+32(SB), Y2, Y1
-	VPADDQ       Y0, Y1, Y0
 	VMOVDQU      Y0, 128(AX)
-	VPSRLQ       $0x33, Y2, Y0
-	VANDPD       avx2Constants<>+32(SB), Y3, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 192(AX)
-	VPSRLQ       $0x33, Y3, Y0
-	VANDPD       avx2Constants<>+32(SB), Y4, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 256(AX)
-	VMOVUPD      32(CX), Y0
-	VORPD        avx2Constants<>+128(SB), Y0, Y0
-	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
-	VMOVUPD      96(CX), Y1
-	VORPD        avx2Constants<>+128(SB), Y1, Y1
-	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
-	VMOVUPD      160(CX), Y2
-	VORPD        avx2Constants<>+128(SB), Y2, Y2
-	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
-	VMOVUPD      224(CX), Y3
-	VORPD        avx2Constants<>+128(SB), Y3, Y3
-	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
-	VMOVUPD      288(CX), Y4
-	VORPD        avx2Constants<>+128(SB), Y4, Y4
-	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
-	VMOVUPD      32(DX), Y5
-	VORPD        avx2Constants<>+128(SB), Y5, Y5
-	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
-	VMOVUPD      96(DX), Y6
-	VORPD        avx2Constants<>+128(SB), Y6, Y6
-	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
-	VMOVUPD      160(DX), Y7
-	VORPD        avx2Constants<>+128(SB), Y7, Y7
-	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
-	VMOVUPD      224(DX), Y8
-	VORPD        avx2Constants<>+128(SB), Y8, Y8
-	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
-	VMOVUPD      288(DX), Y9
-	VORPD        avx2Constants<>+128(SB), Y9, Y9
-	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
-	VMOVUPD      avx2Constants<>+160(SB), Y10
-	VMOVUPD      avx2Constants<>+192(SB), Y11
-	VFMADD231PD  Y0, Y5, Y11
-	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
-	VFNMADD231PD Y0, Y5, Y12
-	VPSUBQ       Y12, Y10, Y10
-	VPADDQ       avx2Constants<>+256(SB), Y10, Y10
-	VMOVDQU      Y10, (BX)
-	VPADDQ       Y11, Y11, Y10
-	VMOVUPD      avx2Constants<>+192(SB), Y11
-	VFMADD231PD  Y0, Y6, Y11
-	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
-	VFNMADD231PD Y0, Y6, Y12
-	VMOVUPD      avx2Constants<>+192(SB), Y13
-	VFMADD231PD  Y1, Y5, Y13
-	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
-	VFNMADD231PD Y1, Y5, Y14
-	VPADDQ       Y12, Y14, Y12
-	VPADDQ       Y11, Y13, Y11
-	VPSUBQ       Y12, Y10, Y10
-	VPADDQ       avx2Constants<>+288(SB), Y10, Y10
-	VMOVDQU      Y10, 32(BX)
-	VPADDQ       Y11, Y11, Y10
-	VMOVUPD      avx2Constants<>+192(SB), Y11
-	VFMADD231PD  Y0, Y7, Y11
-	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
-	VFNMADD231PD Y0, Y7, Y12
-	VMOVUPD      avx2Constants<>+192(SB), Y13
-	VFMADD231PD  Y1, Y6, Y13
-	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
-	VFNMADD231PD Y1, Y6, Y14
-	VPADDQ       Y12, Y14, Y12
-	VPADDQ       Y11, Y13, Y11
-	VMOVUPD      avx2Constants<>+192(SB), Y13
-	VFMADD231PD  Y2, Y5, Y13
-	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
-	VFNMADD231PD Y2, Y5, Y14
-	VPADDQ       Y12, Y14, Y12
-	VPADDQ       Y11, Y13, Y11
-	VPSUBQ       Y12, Y10, Y10
-	VPADDQ       avx2Constants<>+320(SB), Y10, Y10
-	VMOVDQU      Y10, 64(BX)
-	VPADDQ       Y11, Y11, Y10
-	VMOVUPD      avx2Constants<>+192(SB), Y11
-	VFMADD231PD  Y0, Y8, Y11
-	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
-	VFNMADD231PD Y0, Y8, Y12
-	VMOVUPD      avx2Constants<>+192(SB), Y13
-	VFMADD231PD  Y1, Y7, Y13
-	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
-	VFNMADD231PD Y1, Y7, Y14
-	VPADDQ       Y12, Y14, Y12
-	VPADDQ       Y11, Y13, Y11
-	VMOVUPD      avx2Constants<>+192(SB), Y13
-	VFMADD231PD  Y2, Y6, Y13
-	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
-	VFNMADD231PD Y2, Y6, Y14
-	VPADDQ       Y12, Y14, Y12
-	VPADDQ       Y11, Y13, Y11
-	VMOVUPD      avx2Constants<>+192(SB), Y13
-	VFMADD231PD  Y3, Y5, Y13
-	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
-	VFNMADD231PD Y3, Y5, Y14
-	VPADDQ       Y12, Y14, Y12
-	VPADDQ       Y11, Y13, Y11
-	VPSUBQ       Y12, Y10, Y10
-	VPADDQ       avx2Constants<>+352(SB), Y10, Y10
-	VMOVDQU      Y10, 96(BX)
-	VPADDQ       Y11, Y11, Y10
-	VMOVUPD      avx2Constants<>+192(SB), Y11
-	VFMADD231PD  Y0, Y9, Y11
-	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
-	VFNMADD231PD Y0, Y9, Y12
-	VMOVUPD      avx2Constants<>+192(SB), Y0
-	VFMADD231PD  Y1, Y8, Y0
-	VSUBPD       avx2Constants<>+224(SB), Y0, Y13
-	VFNMADD231PD Y1, Y8, Y13
-	VPADDQ       Y12, Y13, Y12
-	VPADDQ       Y11, Y0, Y0
-	VMOVUPD      avx2Constants<>+192(SB), Y11
-	VFMADD231PD  Y2, Y7, Y11
-	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
-	VFNMADD231PD Y2, Y7, Y13
-	VPADDQ       Y12, Y13, Y12
-	VPADDQ       Y0, Y11, Y0
-	VMOVUPD      avx2Constants<>+192(SB), Y11
-	VFMADD231PD  Y3, Y6, Y11
-	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
-	VFNMADD231PD Y3, Y6, Y13
-	VPADDQ       Y12, Y13, Y12
-	VPADDQ       Y0, Y11, Y0
-	VMOVUPD      avx2Constants<>+192(SB), Y11
-	VFMADD231PD  Y4, Y5, Y11
-	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
-	VFNMADD231PD Y4, Y5, Y13
-	VPADDQ       Y12, Y13, Y5
-	VPADDQ       Y0, Y11, Y0
-	VPSUBQ       Y5, Y10, Y10
-	VPADDQ       avx2Constants<>+384(SB), Y10, Y5
-	VMOVDQU      Y5, 128(BX)
-	VPADDQ       Y0, Y0, Y0
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y1, Y9, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
-	VFNMADD231PD Y1, Y9, Y10
+	VPADDQ       Y1, Y1, Y0
 	VMOVUPD      avx2Constants<>+192(SB), Y1
-	VFMADD231PD  Y2, Y8, Y1
-	VSUBPD       avx2Constants<>+224(SB), Y1, Y11
-	VFNMADD231PD Y2, Y8, Y11
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y5, Y1, Y1
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y3, Y7, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
-	VFNMADD231PD Y3, Y7, Y11
-	VPADDQ       Y10, Y11, Y10
-	VPADDQ       Y1, Y5, Y1
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y4, Y6, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
-	VFNMADD231PD Y4, Y6, Y11
-	VPADDQ       Y10, Y11, Y6
-	VPADDQ       Y1, Y5, Y1
-	VPSUBQ       Y6, Y0, Y0
-	VPADDQ       Y0, Y0, Y5
-	VPSLLQ       $0x04, Y0, Y6
-	VPADDQ       Y5, Y6, Y5
-	VPADDQ       (BX), Y0, Y0
-	VPADDQ       Y5, Y0, Y0
-	VPADDQ       Y1, Y1, Y1
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y2, Y9, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y2, Y9, Y6
+	VFMADD231PD  Y2, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD Y2, Y9, Y5
 	VMOVUPD      avx2Constants<>+192(SB), Y2
 	VFMADD231PD  Y3, Y8, Y2
-	VSUBPD       avx2Constants<>+224(SB), Y2, Y10
-	VFNMADD231PD Y3, Y8, Y10
-	VPADDQ       Y6, Y10, Y6
-	VPADDQ       Y5, Y2, Y2
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y4, Y7, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
-	VFNMADD231PD Y4, Y7, Y10
-	VPADDQ       Y6, Y10, Y6
-	VPADDQ       Y2, Y5, Y2
-	VPSUBQ       Y6, Y1, Y1
-	VPADDQ       Y1, Y1, Y5
-	VPSLLQ       $0x04, Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y6
+	VFNMADD231PD Y3, Y8, Y6
 	VPADDQ       Y5, Y6, Y5
-	VPADDQ       32(BX), Y1, Y1
-	VPADDQ       Y5, Y1, Y1
-	VPADDQ       Y2, Y2, Y2
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y3, Y9, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y3, Y9, Y6
+	VPADDQ       Y1, Y2, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y4, Y7, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y6
+	VFNMADD231PD Y4, Y7, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y1, Y2, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       96(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 96(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y9, Y2
 	VMOVUPD      avx2Constants<>+192(SB), Y3
 	VFMADD231PD  Y4, Y8, Y3
-	VSUBPD       avx2Constants<>+224(SB), Y3, Y7
-	VFNMADD231PD Y4, Y8, Y7
-	VPADDQ       Y6, Y7, Y6
-	VPADDQ       Y5, Y3, Y3
-	VPSUBQ       Y6, Y2, Y2
-	VPADDQ       Y2, Y2, Y5
-	VPSLLQ       $0x04, Y2, Y6
-	VPADDQ       Y5, Y6, Y5
-	VPADDQ       64(BX), Y2, Y2
-	VPADDQ       Y5, Y2, Y2
-	VPADDQ       Y3, Y3, Y3
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y4, Y9, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y4, Y9, Y6
-	VPSUBQ       Y6, Y3, Y3
-	VPADDQ       Y3, Y3, Y4
-	VPSLLQ       $0x04, Y3, Y6
-	VPADDQ       Y4, Y6, Y4
-	VPADDQ       96(BX), Y3, Y3
-	VPADDQ       Y4, Y3, Y3
-	VPADDQ       Y5, Y5, Y4
-	VPADDQ       Y4, Y4, Y5
-	VPSLLQ       $0x04, Y4, Y6
-	VPADDQ       Y5, Y6, Y5
-	VPADDQ       128(BX), Y4, Y4
-	VPADDQ       Y5, Y4, Y4
-	VPSRLQ       $0x33, Y4, Y5
-	VPMULUDQ     avx2Constants<>+0(SB), Y5, Y5
-	VANDPD       avx2Constants<>+32(SB), Y0, Y6
-	VPADDQ       Y5, Y6, Y5
-	VMOVDQU      Y5, 32(AX)
+	VSUBPD       avx2Constants<>+224(SB), Y3, Y5
+	VFNMADD231PD Y4, Y8, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       Y1, Y3, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       64(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y4, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y4, Y9, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       32(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 32(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       (AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VMOVUPD      (AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
 	VPSRLQ       $0x33, Y0, Y0
-	VANDPD       avx2Constants<>+32(SB), Y1, Y5
-	VPADDQ       Y0, Y5, Y0
-	VMOVDQU      Y0, 96(AX)
-	VPSRLQ       $0x33, Y1, Y0
-	VANDPD       avx2Constants<>+32(SB), Y2, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 160(AX)
-	VPSRLQ       $0x33, Y2, Y0
-	VANDPD       avx2Constants<>+32(SB), Y3, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 224(AX)
-	VPSRLQ       $0x33, Y3, Y0
-	VANDPD       avx2Constants<>+32(SB), Y4, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 288(AX)
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      128(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      96(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      64(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      32(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, (CX)
+	VMOVDQU      Y2, 64(CX)
+	VMOVDQU      Y3, 128(CX)
+	VMOVDQU      Y4, 192(CX)
+	VMOVDQU      Y1, 256(CX)
+	ADDQ         $0x20, CX
+	ADDQ         $0x20, DX
+	ADDQ         $0x20, BX
+	DECQ         SI
+	JG           half
 	VZEROUPPER
 	RET
 
-// func squareElementAVX2(result uintptr, a uintptr)
+// func squarePairAVX2(result uintptr, a uintptr, count uintptr)
 // Requires: AVX, AVX2, FMA3
-TEXT ·squareElementAVX2(SB), $224-16
-	MOVQ         result+0(FP), AX
-	MOVQ         a+8(FP), CX
-	LEAQ         63(SP), DX
-	ANDQ         $-64, DX
-	VMOVUPD      (CX), Y0
+TEXT ·squarePairAVX2(SB), $704-24
+	LEAQ 63(SP), AX
+	ANDQ $-64, AX
+	MOVQ result+0(FP), CX
+	MOVQ a+8(FP), DX
+	MOVQ count+16(FP), BX
+
+loop:
+	VMOVUPD      (DX), Y0
 	VORPD        avx2Constants<>+128(SB), Y0, Y0
 	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
-	VMOVUPD      64(CX), Y1
+	VMOVUPD      64(DX), Y1
 	VORPD        avx2Constants<>+128(SB), Y1, Y1
 	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
-	VMOVUPD      128(CX), Y2
+	VMOVUPD      128(DX), Y2
 	VORPD        avx2Constants<>+128(SB), Y2, Y2
 	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
-	VMOVUPD      192(CX), Y3
+	VMOVUPD      192(DX), Y3
 	VORPD        avx2Constants<>+128(SB), Y3, Y3
 	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
-	VMOVUPD      256(CX), Y4
+	VMOVUPD      256(DX), Y4
 	VORPD        avx2Constants<>+128(SB), Y4, Y4
 	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
 	VMOVUPD      avx2Constants<>+160(SB), Y5
@@ -3798,9 +3562,10 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
 	VFNMADD231PD Y0, Y0, Y7
 	VPSUBQ       Y7, Y5, Y5
-	VPADDQ       avx2Constants<>+256(SB), Y5, Y5
-	VMOVDQU      Y5, (DX)
+	VMOVDQU      Y5, 608(AX)
 	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
 	VMOVUPD      avx2Constants<>+192(SB), Y6
 	VFMADD231PD  Y0, Y1, Y6
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
@@ -3808,9 +3573,10 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y7, Y7, Y7
 	VPADDQ       Y6, Y6, Y6
 	VPSUBQ       Y7, Y5, Y5
-	VPADDQ       avx2Constants<>+288(SB), Y5, Y5
-	VMOVDQU      Y5, 32(DX)
+	VMOVDQU      Y5, 576(AX)
 	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
 	VMOVUPD      avx2Constants<>+192(SB), Y6
 	VFMADD231PD  Y0, Y2, Y6
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
@@ -3824,9 +3590,10 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y7, Y9, Y7
 	VPADDQ       Y6, Y8, Y6
 	VPSUBQ       Y7, Y5, Y5
-	VPADDQ       avx2Constants<>+320(SB), Y5, Y5
-	VMOVDQU      Y5, 64(DX)
+	VMOVDQU      Y5, 544(AX)
 	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
 	VMOVUPD      avx2Constants<>+192(SB), Y6
 	VFMADD231PD  Y0, Y3, Y6
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
@@ -3840,9 +3607,10 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y7, Y7, Y7
 	VPADDQ       Y6, Y6, Y6
 	VPSUBQ       Y7, Y5, Y5
-	VPADDQ       avx2Constants<>+352(SB), Y5, Y5
-	VMOVDQU      Y5, 96(DX)
+	VMOVDQU      Y5, 512(AX)
 	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
 	VMOVUPD      avx2Constants<>+192(SB), Y6
 	VFMADD231PD  Y0, Y4, Y6
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
@@ -3862,8 +3630,7 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y6, Y8, Y6
 	VPADDQ       Y0, Y7, Y0
 	VPSUBQ       Y6, Y5, Y5
-	VPADDQ       avx2Constants<>+384(SB), Y5, Y5
-	VMOVDQU      Y5, 128(DX)
+	VMOVDQU      Y5, 480(AX)
 	VPADDQ       Y0, Y0, Y0
 	VMOVUPD      avx2Constants<>+192(SB), Y5
 	VFMADD231PD  Y1, Y4, Y5
@@ -3881,91 +3648,101 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y0, Y0, Y5
 	VPSLLQ       $0x04, Y0, Y6
 	VPADDQ       Y5, Y6, Y5
-	VPADDQ       (DX), Y0, Y0
+	VPADDQ       608(AX), Y0, Y0
 	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y0, 608(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD Y2, Y4, Y5
+	VPADDQ       Y5, Y5, Y2
 	VPADDQ       Y1, Y1, Y1
 	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y2, Y4, Y5
+	VFMADD231PD  Y3, Y3, Y5
 	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y2, Y4, Y6
-	VPADDQ       Y6, Y6, Y2
-	VPADDQ       Y5, Y5, Y5
-	VMOVUPD      avx2Constants<>+192(SB), Y6
-	VFMADD231PD  Y3, Y3, Y6
-	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
-	VFNMADD231PD Y3, Y3, Y7
-	VPADDQ       Y2, Y7, Y2
-	VPADDQ       Y5, Y6, Y5
-	VPSUBQ       Y2, Y1, Y1
-	VPADDQ       Y1, Y1, Y2
-	VPSLLQ       $0x04, Y1, Y6
+	VFNMADD231PD Y3, Y3, Y6
 	VPADDQ       Y2, Y6, Y2
-	VPADDQ       32(DX), Y1, Y1
-	VPADDQ       Y2, Y1, Y1
-	VPADDQ       Y5, Y5, Y2
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y3, Y4, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y3, Y4, Y6
-	VPADDQ       Y6, Y6, Y3
-	VPADDQ       Y5, Y5, Y5
-	VPSUBQ       Y3, Y2, Y2
-	VPADDQ       Y2, Y2, Y3
-	VPSLLQ       $0x04, Y2, Y6
-	VPADDQ       Y3, Y6, Y3
-	VPADDQ       64(DX), Y2, Y2
-	VPADDQ       Y3, Y2, Y2
-	VPADDQ       Y5, Y5, Y3
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y4, Y4, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y4, Y4, Y6
-	VPSUBQ       Y6, Y3, Y3
-	VPADDQ       Y3, Y3, Y4
-	VPSLLQ       $0x04, Y3, Y6
-	VPADDQ       Y4, Y6, Y4
-	VPADDQ       96(DX), Y3, Y3
-	VPADDQ       Y4, Y3, Y3
-	VPADDQ       Y5, Y5, Y4
-	VPADDQ       Y4, Y4, Y5
-	VPSLLQ       $0x04, Y4, Y6
-	VPADDQ       Y5, Y6, Y5
-	VPADDQ       128(DX), Y4, Y4
-	VPADDQ       Y5, Y4, Y4
-	VPSRLQ       $0x33, Y4, Y5
-	VPMULUDQ     avx2Constants<>+0(SB), Y5, Y5
-	VANDPD       avx2Constants<>+32(SB), Y0, Y6
-	VPADDQ       Y5, Y6, Y5
-	VMOVDQU      Y5, (AX)
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       576(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 576(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y4, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       544(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 544(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y4, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y4, Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       512(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 512(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       480(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 480(AX)
+	VMOVUPD      480(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
 	VPSRLQ       $0x33, Y0, Y0
-	VANDPD       avx2Constants<>+32(SB), Y1, Y5
-	VPADDQ       Y0, Y5, Y0
-	VMOVDQU      Y0, 64(AX)
-	VPSRLQ       $0x33, Y1, Y0
-	VANDPD       avx2Constants<>+32(SB), Y2, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 128(AX)
-	VPSRLQ       $0x33, Y2, Y0
-	VANDPD       avx2Constants<>+32(SB), Y3, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 192(AX)
-	VPSRLQ       $0x33, Y3, Y0
-	VANDPD       avx2Constants<>+32(SB), Y4, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 256(AX)
-	VMOVUPD      32(CX), Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      608(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      576(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      544(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      512(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, (CX)
+	VMOVDQU      Y2, 64(CX)
+	VMOVDQU      Y3, 128(CX)
+	VMOVDQU      Y4, 192(CX)
+	VMOVDQU      Y1, 256(CX)
+	VMOVUPD      32(DX), Y0
 	VORPD        avx2Constants<>+128(SB), Y0, Y0
 	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
-	VMOVUPD      96(CX), Y1
+	VMOVUPD      96(DX), Y1
 	VORPD        avx2Constants<>+128(SB), Y1, Y1
 	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
-	VMOVUPD      160(CX), Y2
+	VMOVUPD      160(DX), Y2
 	VORPD        avx2Constants<>+128(SB), Y2, Y2
 	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
-	VMOVUPD      224(CX), Y3
+	VMOVUPD      224(DX), Y3
 	VORPD        avx2Constants<>+128(SB), Y3, Y3
 	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
-	VMOVUPD      288(CX), Y4
+	VMOVUPD      288(DX), Y4
 	VORPD        avx2Constants<>+128(SB), Y4, Y4
 	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
 	VMOVUPD      avx2Constants<>+160(SB), Y5
@@ -3974,9 +3751,10 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
 	VFNMADD231PD Y0, Y0, Y7
 	VPSUBQ       Y7, Y5, Y5
-	VPADDQ       avx2Constants<>+256(SB), Y5, Y5
-	VMOVDQU      Y5, (DX)
+	VMOVDQU      Y5, 448(AX)
 	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
 	VMOVUPD      avx2Constants<>+192(SB), Y6
 	VFMADD231PD  Y0, Y1, Y6
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
@@ -3984,9 +3762,10 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y7, Y7, Y7
 	VPADDQ       Y6, Y6, Y6
 	VPSUBQ       Y7, Y5, Y5
-	VPADDQ       avx2Constants<>+288(SB), Y5, Y5
-	VMOVDQU      Y5, 32(DX)
+	VMOVDQU      Y5, 416(AX)
 	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
 	VMOVUPD      avx2Constants<>+192(SB), Y6
 	VFMADD231PD  Y0, Y2, Y6
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
@@ -4000,9 +3779,10 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y7, Y9, Y7
 	VPADDQ       Y6, Y8, Y6
 	VPSUBQ       Y7, Y5, Y5
-	VPADDQ       avx2Constants<>+320(SB), Y5, Y5
-	VMOVDQU      Y5, 64(DX)
+	VMOVDQU      Y5, 384(AX)
 	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
 	VMOVUPD      avx2Constants<>+192(SB), Y6
 	VFMADD231PD  Y0, Y3, Y6
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
@@ -4016,9 +3796,10 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y7, Y7, Y7
 	VPADDQ       Y6, Y6, Y6
 	VPSUBQ       Y7, Y5, Y5
-	VPADDQ       avx2Constants<>+352(SB), Y5, Y5
-	VMOVDQU      Y5, 96(DX)
+	VMOVDQU      Y5, 352(AX)
 	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
 	VMOVUPD      avx2Constants<>+192(SB), Y6
 	VFMADD231PD  Y0, Y4, Y6
 	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
@@ -4038,8 +3819,7 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y6, Y8, Y6
 	VPADDQ       Y0, Y7, Y0
 	VPSUBQ       Y6, Y5, Y5
-	VPADDQ       avx2Constants<>+384(SB), Y5, Y5
-	VMOVDQU      Y5, 128(DX)
+	VMOVDQU      Y5, 320(AX)
 	VPADDQ       Y0, Y0, Y0
 	VMOVUPD      avx2Constants<>+192(SB), Y5
 	VFMADD231PD  Y1, Y4, Y5
@@ -4057,94 +3837,2801 @@ TEXT ·squareElementAVX2(SB), $224-16
 	VPADDQ       Y0, Y0, Y5
 	VPSLLQ       $0x04, Y0, Y6
 	VPADDQ       Y5, Y6, Y5
-	VPADDQ       (DX), Y0, Y0
+	VPADDQ       448(AX), Y0, Y0
 	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y0, 448(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD Y2, Y4, Y5
+	VPADDQ       Y5, Y5, Y2
 	VPADDQ       Y1, Y1, Y1
 	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y2, Y4, Y5
+	VFMADD231PD  Y3, Y3, Y5
 	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y2, Y4, Y6
-	VPADDQ       Y6, Y6, Y2
-	VPADDQ       Y5, Y5, Y5
-	VMOVUPD      avx2Constants<>+192(SB), Y6
-	VFMADD231PD  Y3, Y3, Y6
-	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
-	VFNMADD231PD Y3, Y3, Y7
-	VPADDQ       Y2, Y7, Y2
-	VPADDQ       Y5, Y6, Y5
-	VPSUBQ       Y2, Y1, Y1
-	VPADDQ       Y1, Y1, Y2
-	VPSLLQ       $0x04, Y1, Y6
+	VFNMADD231PD Y3, Y3, Y6
 	VPADDQ       Y2, Y6, Y2
-	VPADDQ       32(DX), Y1, Y1
-	VPADDQ       Y2, Y1, Y1
-	VPADDQ       Y5, Y5, Y2
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y3, Y4, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y3, Y4, Y6
-	VPADDQ       Y6, Y6, Y3
-	VPADDQ       Y5, Y5, Y5
-	VPSUBQ       Y3, Y2, Y2
-	VPADDQ       Y2, Y2, Y3
-	VPSLLQ       $0x04, Y2, Y6
-	VPADDQ       Y3, Y6, Y3
-	VPADDQ       64(DX), Y2, Y2
-	VPADDQ       Y3, Y2, Y2
-	VPADDQ       Y5, Y5, Y3
-	VMOVUPD      avx2Constants<>+192(SB), Y5
-	VFMADD231PD  Y4, Y4, Y5
-	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
-	VFNMADD231PD Y4, Y4, Y6
-	VPSUBQ       Y6, Y3, Y3
-	VPADDQ       Y3, Y3, Y4
-	VPSLLQ       $0x04, Y3, Y6
-	VPADDQ       Y4, Y6, Y4
-	VPADDQ       96(DX), Y3, Y3
-	VPADDQ       Y4, Y3, Y3
-	VPADDQ       Y5, Y5, Y4
-	VPADDQ       Y4, Y4, Y5
-	VPSLLQ       $0x04, Y4, Y6
-	VPADDQ       Y5, Y6, Y5
-	VPADDQ       128(DX), Y4, Y4
-	VPADDQ       Y5, Y4, Y4
-	VPSRLQ       $0x33, Y4, Y5
-	VPMULUDQ     avx2Constants<>+0(SB), Y5, Y5
-	VANDPD       avx2Constants<>+32(SB), Y0, Y6
-	VPADDQ       Y5, Y6, Y5
-	VMOVDQU      Y5, 32(AX)
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       416(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 416(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y4, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       384(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 384(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y4, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y4, Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       352(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 352(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       320(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 320(AX)
+	VMOVUPD      320(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
 	VPSRLQ       $0x33, Y0, Y0
-	VANDPD       avx2Constants<>+32(SB), Y1, Y5
-	VPADDQ       Y0, Y5, Y0
-	VMOVDQU      Y0, 96(AX)
-	VPSRLQ       $0x33, Y1, Y0
-	VANDPD       avx2Constants<>+32(SB), Y2, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 160(AX)
-	VPSRLQ       $0x33, Y2, Y0
-	VANDPD       avx2Constants<>+32(SB), Y3, Y1
-	VPADDQ       Y0, Y1, Y0
-	VMOVDQU      Y0, 224(AX)
-	VPSRLQ       $0x33, Y3, Y0
-	VANDPD       avx2Constants<>+32(SB), Y4, Y1
-	VPADDQ       Y0, Y1, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      448(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      416(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      384(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      352(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 32(CX)
+	VMOVDQU      Y2, 96(CX)
+	VMOVDQU      Y3, 160(CX)
+	VMOVDQU      Y4, 224(CX)
+	VMOVDQU      Y1, 288(CX)
+	VMOVUPD      320(DX), Y0
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVUPD      384(DX), Y1
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VMOVUPD      448(DX), Y2
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VMOVUPD      512(DX), Y3
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VMOVUPD      576(DX), Y4
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 288(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y1, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 256(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y2, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  Y1, Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD Y1, Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 224(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  Y1, Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD Y1, Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 192(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y3, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y8
+	VFNMADD231PD Y1, Y3, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y7, Y7, Y6
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  Y2, Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD Y2, Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y0, Y7, Y0
+	VPSUBQ       Y6, Y5, Y5
+	VMOVDQU      Y5, 160(AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y1, Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y3, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y7
+	VFNMADD231PD Y2, Y3, Y7
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y6, Y6, Y5
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       288(AX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
 	VMOVDQU      Y0, 288(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD Y2, Y4, Y5
+	VPADDQ       Y5, Y5, Y2
+	VPADDQ       Y1, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y3, Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       256(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 256(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y4, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       224(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 224(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y4, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y4, Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       192(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 192(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       160(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 160(AX)
+	VMOVUPD      160(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      288(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      256(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      224(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      192(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 320(CX)
+	VMOVDQU      Y2, 384(CX)
+	VMOVDQU      Y3, 448(CX)
+	VMOVDQU      Y4, 512(CX)
+	VMOVDQU      Y1, 576(CX)
+	VMOVUPD      352(DX), Y0
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVUPD      416(DX), Y1
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VMOVUPD      480(DX), Y2
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VMOVUPD      544(DX), Y3
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VMOVUPD      608(DX), Y4
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 128(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y1, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 96(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y2, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  Y1, Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD Y1, Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 64(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  Y1, Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD Y1, Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 32(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y3, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y8
+	VFNMADD231PD Y1, Y3, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y7, Y7, Y6
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  Y2, Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD Y2, Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y0, Y7, Y0
+	VPSUBQ       Y6, Y5, Y5
+	VMOVDQU      Y5, (AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y1, Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y3, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y7
+	VFNMADD231PD Y2, Y3, Y7
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y6, Y6, Y5
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       128(AX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y0, 128(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD Y2, Y4, Y5
+	VPADDQ       Y5, Y5, Y2
+	VPADDQ       Y1, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y3, Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       96(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 96(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y4, Y2
+	VPADDQ       Y2, Y2, Y2
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       64(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y4, Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y4, Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       32(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 32(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       (AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VMOVUPD      (AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      128(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      96(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      64(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      32(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 352(CX)
+	VMOVDQU      Y2, 416(CX)
+	VMOVDQU      Y3, 480(CX)
+	VMOVDQU      Y4, 544(CX)
+	VMOVDQU      Y1, 608(CX)
+	MOVQ         CX, DX
+	DECQ         BX
+	JG           loop
+	VZEROUPPER
+	RET
+
+// func addPointsAVX2(result uintptr, p uintptr, q uintptr)
+// Requires: AVX, AVX2, FMA3
+TEXT ·addPointsAVX2(SB), $2144-24
+	LEAQ 63(SP), AX
+	ANDQ $-64, AX
+	MOVQ result+0(FP), CX
+	MOVQ p+8(FP), DX
+	MOVQ q+16(FP), BX
+	MOVQ $0x00000002, SI
+
+half:
+	VMOVUPD      320(DX), Y0
+	VPADDQ       avx2Constants<>+64(SB), Y0, Y0
+	VPSUBQ       (DX), Y0, Y0
+	VMOVUPD      384(DX), Y1
+	VPADDQ       avx2Constants<>+96(SB), Y1, Y1
+	VPSUBQ       64(DX), Y1, Y1
+	VMOVUPD      448(DX), Y2
+	VPADDQ       avx2Constants<>+96(SB), Y2, Y2
+	VPSUBQ       128(DX), Y2, Y2
+	VMOVUPD      512(DX), Y3
+	VPADDQ       avx2Constants<>+96(SB), Y3, Y3
+	VPSUBQ       192(DX), Y3, Y3
+	VMOVUPD      576(DX), Y4
+	VPADDQ       avx2Constants<>+96(SB), Y4, Y4
+	VPSUBQ       256(DX), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      320(BX), Y5
+	VPADDQ       avx2Constants<>+64(SB), Y5, Y5
+	VPSUBQ       (BX), Y5, Y5
+	VMOVUPD      384(BX), Y6
+	VPADDQ       avx2Constants<>+96(SB), Y6, Y6
+	VPSUBQ       64(BX), Y6, Y6
+	VMOVUPD      448(BX), Y7
+	VPADDQ       avx2Constants<>+96(SB), Y7, Y7
+	VPSUBQ       128(BX), Y7, Y7
+	VMOVUPD      512(BX), Y8
+	VPADDQ       avx2Constants<>+96(SB), Y8, Y8
+	VPSUBQ       192(BX), Y8, Y8
+	VMOVUPD      576(BX), Y9
+	VPADDQ       avx2Constants<>+96(SB), Y9, Y9
+	VPSUBQ       256(BX), Y9, Y9
+	VANDPD       avx2Constants<>+0(SB), Y9, Y10
+	VPSRLQ       $0x33, Y9, Y9
+	VPMULUDQ     avx2Constants<>+32(SB), Y9, Y9
+	VANDPD       avx2Constants<>+0(SB), Y5, Y11
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y9, Y11, Y9
+	VANDPD       avx2Constants<>+0(SB), Y6, Y11
+	VPSRLQ       $0x33, Y6, Y6
+	VPADDQ       Y5, Y11, Y5
+	VANDPD       avx2Constants<>+0(SB), Y7, Y11
+	VPSRLQ       $0x33, Y7, Y7
+	VPADDQ       Y6, Y11, Y6
+	VANDPD       avx2Constants<>+0(SB), Y8, Y11
+	VPSRLQ       $0x33, Y8, Y8
+	VPADDQ       Y7, Y11, Y7
+	VPADDQ       Y8, Y10, Y8
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VORPD        avx2Constants<>+128(SB), Y9, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VORPD        avx2Constants<>+128(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VORPD        avx2Constants<>+128(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
+	VORPD        avx2Constants<>+128(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
+	VORPD        avx2Constants<>+128(SB), Y8, Y8
+	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y9, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 2048(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+256(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y5, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y9, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y9, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 2016(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+288(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y9, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y9, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1984(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+320(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y9, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y9, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1952(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+352(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y0, Y7, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y13
+	VFNMADD231PD Y0, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y4, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y1, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y1, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y11, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y2, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y2, Y5, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y11, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y9, Y13
+	VPADDQ       Y12, Y13, Y9
+	VPADDQ       Y4, Y11, Y4
+	VPSUBQ       Y9, Y10, Y10
+	VMOVDQU      Y10, 1920(AX)
+	VPADDQ       Y4, Y4, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y9
+	VFMADD231PD  Y0, Y8, Y9
+	VSUBPD       avx2Constants<>+224(SB), Y9, Y10
+	VFNMADD231PD Y0, Y8, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y7, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y11
+	VFNMADD231PD Y1, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y9, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y9
+	VFMADD231PD  Y2, Y6, Y9
+	VSUBPD       avx2Constants<>+224(SB), Y9, Y11
+	VFNMADD231PD Y2, Y6, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y0, Y9, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y9
+	VFMADD231PD  Y3, Y5, Y9
+	VSUBPD       avx2Constants<>+224(SB), Y9, Y11
+	VFNMADD231PD Y3, Y5, Y11
+	VPADDQ       Y10, Y11, Y5
+	VPADDQ       Y0, Y9, Y0
+	VPSUBQ       Y5, Y4, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y9
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       2048(AX), Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VMOVDQU      Y4, 2048(AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y1, Y8, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y5
+	VFNMADD231PD Y1, Y8, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y7, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y9
+	VFNMADD231PD Y2, Y7, Y9
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y4, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y3, Y6, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y9
+	VFNMADD231PD Y3, Y6, Y9
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y1, Y4, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       2016(AX), Y0, Y0
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      Y0, 2016(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y4
+	VFNMADD231PD Y2, Y8, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y7, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y5
+	VFNMADD231PD Y3, Y7, Y5
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       Y1, Y2, Y1
+	VPSUBQ       Y4, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y4
+	VPADDQ       Y2, Y4, Y2
+	VPADDQ       1984(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1984(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y8, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       1952(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1952(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       1920(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 1920(AX)
+	VMOVUPD      320(DX), Y0
+	VPADDQ       (DX), Y0, Y0
+	VMOVUPD      384(DX), Y1
+	VPADDQ       64(DX), Y1, Y1
+	VMOVUPD      448(DX), Y2
+	VPADDQ       128(DX), Y2, Y2
+	VMOVUPD      512(DX), Y3
+	VPADDQ       192(DX), Y3, Y3
+	VMOVUPD      576(DX), Y4
+	VPADDQ       256(DX), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      320(BX), Y5
+	VPADDQ       (BX), Y5, Y5
+	VMOVUPD      384(BX), Y6
+	VPADDQ       64(BX), Y6, Y6
+	VMOVUPD      448(BX), Y7
+	VPADDQ       128(BX), Y7, Y7
+	VMOVUPD      512(BX), Y8
+	VPADDQ       192(BX), Y8, Y8
+	VMOVUPD      576(BX), Y9
+	VPADDQ       256(BX), Y9, Y9
+	VANDPD       avx2Constants<>+0(SB), Y9, Y10
+	VPSRLQ       $0x33, Y9, Y9
+	VPMULUDQ     avx2Constants<>+32(SB), Y9, Y9
+	VANDPD       avx2Constants<>+0(SB), Y5, Y11
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y9, Y11, Y9
+	VANDPD       avx2Constants<>+0(SB), Y6, Y11
+	VPSRLQ       $0x33, Y6, Y6
+	VPADDQ       Y5, Y11, Y5
+	VANDPD       avx2Constants<>+0(SB), Y7, Y11
+	VPSRLQ       $0x33, Y7, Y7
+	VPADDQ       Y6, Y11, Y6
+	VANDPD       avx2Constants<>+0(SB), Y8, Y11
+	VPSRLQ       $0x33, Y8, Y8
+	VPADDQ       Y7, Y11, Y7
+	VPADDQ       Y8, Y10, Y8
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VORPD        avx2Constants<>+128(SB), Y9, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VORPD        avx2Constants<>+128(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VORPD        avx2Constants<>+128(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
+	VORPD        avx2Constants<>+128(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
+	VORPD        avx2Constants<>+128(SB), Y8, Y8
+	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y9, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1888(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+256(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y5, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y9, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y9, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1856(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+288(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y9, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y9, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1824(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+320(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y9, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y9, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1792(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+352(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y0, Y7, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y13
+	VFNMADD231PD Y0, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y4, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y1, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y1, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y11, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y2, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y2, Y5, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y11, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y9, Y13
+	VPADDQ       Y12, Y13, Y9
+	VPADDQ       Y4, Y11, Y4
+	VPSUBQ       Y9, Y10, Y10
+	VMOVDQU      Y10, 1760(AX)
+	VPADDQ       Y4, Y4, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y9
+	VFMADD231PD  Y0, Y8, Y9
+	VSUBPD       avx2Constants<>+224(SB), Y9, Y10
+	VFNMADD231PD Y0, Y8, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y7, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y11
+	VFNMADD231PD Y1, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y9, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y9
+	VFMADD231PD  Y2, Y6, Y9
+	VSUBPD       avx2Constants<>+224(SB), Y9, Y11
+	VFNMADD231PD Y2, Y6, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y0, Y9, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y9
+	VFMADD231PD  Y3, Y5, Y9
+	VSUBPD       avx2Constants<>+224(SB), Y9, Y11
+	VFNMADD231PD Y3, Y5, Y11
+	VPADDQ       Y10, Y11, Y5
+	VPADDQ       Y0, Y9, Y0
+	VPSUBQ       Y5, Y4, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y9
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       1888(AX), Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VMOVDQU      Y4, 1888(AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y1, Y8, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y5
+	VFNMADD231PD Y1, Y8, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y7, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y9
+	VFNMADD231PD Y2, Y7, Y9
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y4, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y3, Y6, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y9
+	VFNMADD231PD Y3, Y6, Y9
+	VPADDQ       Y5, Y9, Y5
+	VPADDQ       Y1, Y4, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       1856(AX), Y0, Y0
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      Y0, 1856(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y4
+	VFNMADD231PD Y2, Y8, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y7, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y5
+	VFNMADD231PD Y3, Y7, Y5
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       Y1, Y2, Y1
+	VPSUBQ       Y4, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y4
+	VPADDQ       Y2, Y4, Y2
+	VPADDQ       1824(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1824(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y8, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       1792(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1792(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       1760(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 1760(AX)
+	VMOVUPD      1888(AX), Y0
+	VPADDQ       avx2Constants<>+64(SB), Y0, Y0
+	VPSUBQ       2048(AX), Y0, Y0
+	VMOVUPD      1856(AX), Y1
+	VPADDQ       avx2Constants<>+96(SB), Y1, Y1
+	VPSUBQ       2016(AX), Y1, Y1
+	VMOVUPD      1824(AX), Y2
+	VPADDQ       avx2Constants<>+96(SB), Y2, Y2
+	VPSUBQ       1984(AX), Y2, Y2
+	VMOVUPD      1792(AX), Y3
+	VPADDQ       avx2Constants<>+96(SB), Y3, Y3
+	VPSUBQ       1952(AX), Y3, Y3
+	VMOVUPD      1760(AX), Y4
+	VPADDQ       avx2Constants<>+96(SB), Y4, Y4
+	VPSUBQ       1920(AX), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVDQU      Y4, 1728(AX)
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1696(AX)
+	VORPD        avx2Constants<>+128(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1664(AX)
+	VORPD        avx2Constants<>+128(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1632(AX)
+	VORPD        avx2Constants<>+128(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1600(AX)
+	VMOVUPD      1888(AX), Y0
+	VPADDQ       2048(AX), Y0, Y0
+	VMOVUPD      1856(AX), Y1
+	VPADDQ       2016(AX), Y1, Y1
+	VMOVUPD      1824(AX), Y2
+	VPADDQ       1984(AX), Y2, Y2
+	VMOVUPD      1792(AX), Y3
+	VPADDQ       1952(AX), Y3, Y3
+	VMOVUPD      1760(AX), Y4
+	VPADDQ       1920(AX), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVDQU      Y4, 1568(AX)
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1536(AX)
+	VORPD        avx2Constants<>+128(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1504(AX)
+	VORPD        avx2Constants<>+128(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1472(AX)
+	VORPD        avx2Constants<>+128(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1440(AX)
+	VMOVUPD      960(BX), Y0
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVUPD      1024(BX), Y1
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VMOVUPD      1088(BX), Y2
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VMOVUPD      1152(BX), Y3
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VMOVUPD      1216(BX), Y4
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVUPD      avx2Constants<>+384(SB), Y5
+	VMOVUPD      avx2Constants<>+416(SB), Y6
+	VMOVUPD      avx2Constants<>+448(SB), Y7
+	VMOVUPD      avx2Constants<>+480(SB), Y8
+	VMOVUPD      avx2Constants<>+512(SB), Y9
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y5, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1408(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+256(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1376(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+288(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1344(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+320(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y7, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y7, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y3, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1312(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+352(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y9, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y8, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y13
+	VFNMADD231PD Y1, Y8, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y2, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y2, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y4, Y5, Y13
+	VPADDQ       Y12, Y13, Y5
+	VPADDQ       Y0, Y11, Y0
+	VPSUBQ       Y5, Y10, Y10
+	VMOVDQU      Y10, 1280(AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y1, Y9, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y11
+	VFNMADD231PD Y2, Y8, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y5, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y3, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y1, Y5, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y6, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y4, Y6, Y11
+	VPADDQ       Y10, Y11, Y6
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       1408(AX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y0, 1408(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD Y2, Y9, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y8, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y6
+	VFNMADD231PD Y3, Y8, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y1, Y2, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y4, Y7, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y6
+	VFNMADD231PD Y4, Y7, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y1, Y2, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       1376(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1376(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y9, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y3
+	VFMADD231PD  Y4, Y8, Y3
+	VSUBPD       avx2Constants<>+224(SB), Y3, Y5
+	VFNMADD231PD Y4, Y8, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       Y1, Y3, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       1344(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1344(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y4, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y4, Y9, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       1312(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1312(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       1280(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 1280(AX)
+	VMOVUPD      1280(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      1408(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      1376(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      1344(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      1312(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VMOVUPD      960(DX), Y5
+	VORPD        avx2Constants<>+128(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVUPD      1024(DX), Y6
+	VORPD        avx2Constants<>+128(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
+	VMOVUPD      1088(DX), Y7
+	VORPD        avx2Constants<>+128(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
+	VMOVUPD      1152(DX), Y8
+	VORPD        avx2Constants<>+128(SB), Y8, Y8
+	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      1216(DX), Y9
+	VORPD        avx2Constants<>+128(SB), Y9, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y5, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1248(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+256(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1216(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+288(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y3, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1184(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+320(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y7, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y7, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y3, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y3, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y4, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y4, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1152(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+352(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y9, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y2, Y8, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y13
+	VFNMADD231PD Y2, Y8, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y4, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y1, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y1, Y5, Y13
+	VPADDQ       Y12, Y13, Y5
+	VPADDQ       Y0, Y11, Y0
+	VPSUBQ       Y5, Y10, Y10
+	VMOVDQU      Y10, 1120(AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y2, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y2, Y9, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y8, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y11
+	VFNMADD231PD Y3, Y8, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y5, Y2, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y4, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y2, Y5, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y6, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y1, Y6, Y11
+	VPADDQ       Y10, Y11, Y6
+	VPADDQ       Y2, Y5, Y2
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       1248(AX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y0, 1248(AX)
+	VPADDQ       Y2, Y2, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y9, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y5
+	VFNMADD231PD Y3, Y9, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y3
+	VFMADD231PD  Y4, Y8, Y3
+	VSUBPD       avx2Constants<>+224(SB), Y3, Y6
+	VFNMADD231PD Y4, Y8, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y2, Y3, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y3
+	VFMADD231PD  Y1, Y7, Y3
+	VSUBPD       avx2Constants<>+224(SB), Y3, Y6
+	VFNMADD231PD Y1, Y7, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y2, Y3, Y2
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y3
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y3, Y5, Y3
+	VPADDQ       1216(AX), Y0, Y0
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y0, 1216(AX)
+	VPADDQ       Y2, Y2, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y4, Y9, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y3
+	VFNMADD231PD Y4, Y9, Y3
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y1, Y8, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y5
+	VFNMADD231PD Y1, Y8, Y5
+	VPADDQ       Y3, Y5, Y3
+	VPADDQ       Y2, Y4, Y2
+	VPSUBQ       Y3, Y0, Y0
+	VPADDQ       Y0, Y0, Y3
+	VPSLLQ       $0x04, Y0, Y4
+	VPADDQ       Y3, Y4, Y3
+	VPADDQ       1184(AX), Y0, Y0
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y0, 1184(AX)
+	VPADDQ       Y2, Y2, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y1, Y9, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y3
+	VFNMADD231PD Y1, Y9, Y3
+	VPSUBQ       Y3, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y1, Y3, Y1
+	VPADDQ       1152(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 1152(AX)
+	VPADDQ       Y2, Y2, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       1120(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 1120(AX)
+	VMOVUPD      640(DX), Y0
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVUPD      704(DX), Y1
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VMOVUPD      768(DX), Y2
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VMOVUPD      832(DX), Y3
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VMOVUPD      896(DX), Y4
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVUPD      640(BX), Y5
+	VORPD        avx2Constants<>+128(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVUPD      704(BX), Y6
+	VORPD        avx2Constants<>+128(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
+	VMOVUPD      768(BX), Y7
+	VORPD        avx2Constants<>+128(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
+	VMOVUPD      832(BX), Y8
+	VORPD        avx2Constants<>+128(SB), Y8, Y8
+	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      896(BX), Y9
+	VORPD        avx2Constants<>+128(SB), Y9, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y5, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1088(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+256(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1056(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+288(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1024(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+320(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y7, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y7, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y3, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 992(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+352(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y9, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y8, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y13
+	VFNMADD231PD Y1, Y8, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y2, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y2, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y4, Y5, Y13
+	VPADDQ       Y12, Y13, Y5
+	VPADDQ       Y0, Y11, Y0
+	VPSUBQ       Y5, Y10, Y10
+	VMOVDQU      Y10, 960(AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y1, Y9, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y11
+	VFNMADD231PD Y2, Y8, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y5, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y3, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y1, Y5, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y6, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y4, Y6, Y11
+	VPADDQ       Y10, Y11, Y6
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       1088(AX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y0, 1088(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD Y2, Y9, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y8, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y6
+	VFNMADD231PD Y3, Y8, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y1, Y2, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y4, Y7, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y6
+	VFNMADD231PD Y4, Y7, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y1, Y2, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       1056(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1056(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y9, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y3
+	VFMADD231PD  Y4, Y8, Y3
+	VSUBPD       avx2Constants<>+224(SB), Y3, Y5
+	VFNMADD231PD Y4, Y8, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       Y1, Y3, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       1024(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1024(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y4, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y4, Y9, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       992(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 992(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       960(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 960(AX)
+	VMOVUPD      1088(AX), Y0
+	VPADDQ       1088(AX), Y0, Y0
+	VMOVUPD      1056(AX), Y1
+	VPADDQ       1056(AX), Y1, Y1
+	VMOVUPD      1024(AX), Y2
+	VPADDQ       1024(AX), Y2, Y2
+	VMOVUPD      992(AX), Y3
+	VPADDQ       992(AX), Y3, Y3
+	VMOVUPD      960(AX), Y4
+	VPADDQ       960(AX), Y4, Y4
+	VPADDQ       avx2Constants<>+64(SB), Y0, Y5
+	VPSUBQ       1248(AX), Y5, Y5
+	VPADDQ       avx2Constants<>+96(SB), Y1, Y6
+	VPSUBQ       1216(AX), Y6, Y6
+	VPADDQ       avx2Constants<>+96(SB), Y2, Y7
+	VPSUBQ       1184(AX), Y7, Y7
+	VPADDQ       avx2Constants<>+96(SB), Y3, Y8
+	VPSUBQ       1152(AX), Y8, Y8
+	VPADDQ       avx2Constants<>+96(SB), Y4, Y9
+	VPSUBQ       1120(AX), Y9, Y9
+	VANDPD       avx2Constants<>+0(SB), Y9, Y10
+	VPSRLQ       $0x33, Y9, Y9
+	VPMULUDQ     avx2Constants<>+32(SB), Y9, Y9
+	VANDPD       avx2Constants<>+0(SB), Y5, Y11
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y9, Y11, Y9
+	VANDPD       avx2Constants<>+0(SB), Y6, Y11
+	VPSRLQ       $0x33, Y6, Y6
+	VPADDQ       Y5, Y11, Y5
+	VANDPD       avx2Constants<>+0(SB), Y7, Y11
+	VPSRLQ       $0x33, Y7, Y7
+	VPADDQ       Y6, Y11, Y6
+	VANDPD       avx2Constants<>+0(SB), Y8, Y11
+	VPSRLQ       $0x33, Y8, Y8
+	VPADDQ       Y7, Y11, Y7
+	VPADDQ       Y8, Y10, Y8
+	VORPD        avx2Constants<>+128(SB), Y9, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VMOVDQU      Y9, 928(AX)
+	VORPD        avx2Constants<>+128(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVDQU      Y5, 896(AX)
+	VORPD        avx2Constants<>+128(SB), Y6, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVDQU      Y5, 864(AX)
+	VORPD        avx2Constants<>+128(SB), Y7, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVDQU      Y5, 832(AX)
+	VORPD        avx2Constants<>+128(SB), Y8, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVDQU      Y5, 800(AX)
+	VPADDQ       1248(AX), Y0, Y0
+	VPADDQ       1216(AX), Y1, Y1
+	VPADDQ       1184(AX), Y2, Y2
+	VPADDQ       1152(AX), Y3, Y3
+	VPADDQ       1120(AX), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVDQU      Y4, 768(AX)
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 736(AX)
+	VORPD        avx2Constants<>+128(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 704(AX)
+	VORPD        avx2Constants<>+128(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 672(AX)
+	VORPD        avx2Constants<>+128(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 640(AX)
+	VMOVUPD      928(AX), Y0
+	VMOVUPD      896(AX), Y1
+	VMOVUPD      864(AX), Y2
+	VMOVUPD      832(AX), Y3
+	VMOVUPD      800(AX), Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 608(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y1, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1696(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1696(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 576(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y2, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1696(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1696(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1664(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1664(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 544(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1696(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1696(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1664(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1664(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1632(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1632(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 512(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1696(AX), Y3, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1696(AX), Y3, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1664(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1664(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1632(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1632(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1600(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1600(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y0
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y0, Y5, Y5
+	VMOVDQU      Y5, 480(AX)
+	VPADDQ       Y6, Y6, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  1696(AX), Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 1696(AX), Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1664(AX), Y3, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1664(AX), Y3, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1632(AX), Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1632(AX), Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1600(AX), Y1, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1600(AX), Y1, Y8
+	VPADDQ       Y6, Y8, Y1
+	VPADDQ       Y5, Y7, Y5
+	VPSUBQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       608(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 608(AX)
+	VPADDQ       Y5, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1664(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD 1664(AX), Y4, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1632(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1632(AX), Y3, Y7
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y1, Y6, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1600(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1600(AX), Y2, Y7
+	VPADDQ       Y5, Y7, Y2
+	VPADDQ       Y1, Y6, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       576(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 576(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1632(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 1632(AX), Y4, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  1600(AX), Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 1600(AX), Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       544(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 544(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1600(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 1600(AX), Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       512(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 512(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       480(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 480(AX)
+	VMOVUPD      480(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      608(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      576(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      544(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      512(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, (CX)
+	VMOVDQU      Y2, 64(CX)
+	VMOVDQU      Y3, 128(CX)
+	VMOVDQU      Y4, 192(CX)
+	VMOVDQU      Y1, 256(CX)
+	VMOVUPD      1568(AX), Y0
+	VMOVUPD      1536(AX), Y1
+	VMOVUPD      1504(AX), Y2
+	VMOVUPD      1472(AX), Y3
+	VMOVUPD      1440(AX), Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 448(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y1, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  736(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 736(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 416(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y2, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  736(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 736(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  704(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 704(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 384(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  736(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 736(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  704(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 704(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  672(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 672(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 352(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  736(AX), Y3, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 736(AX), Y3, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  704(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 704(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  672(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 672(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  640(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 640(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y0
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y0, Y5, Y5
+	VMOVDQU      Y5, 320(AX)
+	VPADDQ       Y6, Y6, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  736(AX), Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 736(AX), Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  704(AX), Y3, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 704(AX), Y3, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  672(AX), Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 672(AX), Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  640(AX), Y1, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 640(AX), Y1, Y8
+	VPADDQ       Y6, Y8, Y1
+	VPADDQ       Y5, Y7, Y5
+	VPSUBQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       448(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 448(AX)
+	VPADDQ       Y5, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  704(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD 704(AX), Y4, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  672(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 672(AX), Y3, Y7
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y1, Y6, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  640(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 640(AX), Y2, Y7
+	VPADDQ       Y5, Y7, Y2
+	VPADDQ       Y1, Y6, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       416(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 416(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  672(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 672(AX), Y4, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  640(AX), Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 640(AX), Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       384(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 384(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  640(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 640(AX), Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       352(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 352(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       320(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 320(AX)
+	VMOVUPD      320(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      448(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      416(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      384(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      352(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 320(CX)
+	VMOVDQU      Y2, 384(CX)
+	VMOVDQU      Y3, 448(CX)
+	VMOVDQU      Y4, 512(CX)
+	VMOVDQU      Y1, 576(CX)
+	VMOVUPD      768(AX), Y0
+	VMOVUPD      736(AX), Y1
+	VMOVUPD      704(AX), Y2
+	VMOVUPD      672(AX), Y3
+	VMOVUPD      640(AX), Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 288(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y1, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  896(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 896(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 256(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y2, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  896(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 896(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  864(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 864(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 224(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  896(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 896(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  864(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 864(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  832(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 832(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 192(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  896(AX), Y3, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 896(AX), Y3, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  864(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 864(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  832(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 832(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  800(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 800(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y0
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y0, Y5, Y5
+	VMOVDQU      Y5, 160(AX)
+	VPADDQ       Y6, Y6, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  896(AX), Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 896(AX), Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  864(AX), Y3, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 864(AX), Y3, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  832(AX), Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 832(AX), Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  800(AX), Y1, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 800(AX), Y1, Y8
+	VPADDQ       Y6, Y8, Y1
+	VPADDQ       Y5, Y7, Y5
+	VPSUBQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       288(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 288(AX)
+	VPADDQ       Y5, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  864(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD 864(AX), Y4, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  832(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 832(AX), Y3, Y7
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y1, Y6, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  800(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 800(AX), Y2, Y7
+	VPADDQ       Y5, Y7, Y2
+	VPADDQ       Y1, Y6, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       256(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 256(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  832(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 832(AX), Y4, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  800(AX), Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 800(AX), Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       224(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 224(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  800(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 800(AX), Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       192(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 192(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       160(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 160(AX)
+	VMOVUPD      160(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      288(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      256(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      224(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      192(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 640(CX)
+	VMOVDQU      Y2, 704(CX)
+	VMOVDQU      Y3, 768(CX)
+	VMOVDQU      Y4, 832(CX)
+	VMOVDQU      Y1, 896(CX)
+	VMOVUPD      1568(AX), Y0
+	VMOVUPD      1536(AX), Y1
+	VMOVUPD      1504(AX), Y2
+	VMOVUPD      1472(AX), Y3
+	VMOVUPD      1440(AX), Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 128(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y1, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1696(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1696(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 96(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y2, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1696(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1696(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1664(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1664(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 64(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1696(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1696(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1664(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1664(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1632(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1632(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 32(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1728(AX), Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1728(AX), Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1696(AX), Y3, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1696(AX), Y3, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1664(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1664(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1632(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1632(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1600(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1600(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y0
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y0, Y5, Y5
+	VMOVDQU      Y5, (AX)
+	VPADDQ       Y6, Y6, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  1696(AX), Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 1696(AX), Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1664(AX), Y3, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1664(AX), Y3, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1632(AX), Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1632(AX), Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1600(AX), Y1, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1600(AX), Y1, Y8
+	VPADDQ       Y6, Y8, Y1
+	VPADDQ       Y5, Y7, Y5
+	VPSUBQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       128(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 128(AX)
+	VPADDQ       Y5, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1664(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD 1664(AX), Y4, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1632(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1632(AX), Y3, Y7
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y1, Y6, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1600(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1600(AX), Y2, Y7
+	VPADDQ       Y5, Y7, Y2
+	VPADDQ       Y1, Y6, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       96(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 96(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1632(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 1632(AX), Y4, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  1600(AX), Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 1600(AX), Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       64(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1600(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 1600(AX), Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       32(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 32(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       (AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VMOVUPD      (AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      128(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      96(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      64(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      32(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 960(CX)
+	VMOVDQU      Y2, 1024(CX)
+	VMOVDQU      Y3, 1088(CX)
+	VMOVDQU      Y4, 1152(CX)
+	VMOVDQU      Y1, 1216(CX)
+	ADDQ         $0x20, CX
+	ADDQ         $0x20, DX
+	ADDQ         $0x20, BX
+	DECQ         SI
+	JG           half
 	VZEROUPPER
 	RET
 
 // func loadBucketsAVX2(result uintptr, buckets uintptr)
 // Requires: AVX, AVX2
 TEXT ·loadBucketsAVX2(SB), $0-16
-	MOVQ        result+0(FP), AX
-	MOVQ        buckets+8(FP), CX
-	MOVQ        (CX), DX
-	MOVQ        8(CX), BX
-	MOVQ        16(CX), SI
-	MOVQ        24(CX), DI
-	VMOVUPD     (DX), Y0
-	VMOVUPD     (BX), Y1
-	VMOVUPD     (SI), Y2
-	VMOVUPD     (DI), Y3
+	MOVQ result+0(FP), AX
+	MOVQ buckets+8(FP), CX
+	MOVQ $0x00000002, DX
+
+half:
+	MOVQ        (CX), BX
+	MOVQ        8(CX), SI
+	MOVQ        16(CX), DI
+	MOVQ        24(CX), R8
+	VMOVUPD     (BX), Y0
+	VMOVUPD     (SI), Y1
+	VMOVUPD     (DI), Y2
+	VMOVUPD     (R8), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4157,10 +6644,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 64(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 192(AX)
-	VMOVUPD     32(DX), Y0
-	VMOVUPD     32(BX), Y1
-	VMOVUPD     32(SI), Y2
-	VMOVUPD     32(DI), Y3
+	VMOVUPD     32(BX), Y0
+	VMOVUPD     32(SI), Y1
+	VMOVUPD     32(DI), Y2
+	VMOVUPD     32(R8), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4173,10 +6660,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 320(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 448(AX)
-	VMOVUPD     64(DX), Y0
-	VMOVUPD     64(BX), Y1
-	VMOVUPD     64(SI), Y2
-	VMOVUPD     64(DI), Y3
+	VMOVUPD     64(BX), Y0
+	VMOVUPD     64(SI), Y1
+	VMOVUPD     64(DI), Y2
+	VMOVUPD     64(R8), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4189,10 +6676,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 576(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 704(AX)
-	VMOVUPD     96(DX), Y0
-	VMOVUPD     96(BX), Y1
-	VMOVUPD     96(SI), Y2
-	VMOVUPD     96(DI), Y3
+	VMOVUPD     96(BX), Y0
+	VMOVUPD     96(SI), Y1
+	VMOVUPD     96(DI), Y2
+	VMOVUPD     96(R8), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4205,10 +6692,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 832(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 960(AX)
-	VMOVUPD     128(DX), Y0
-	VMOVUPD     128(BX), Y1
-	VMOVUPD     128(SI), Y2
-	VMOVUPD     128(DI), Y3
+	VMOVUPD     128(BX), Y0
+	VMOVUPD     128(SI), Y1
+	VMOVUPD     128(DI), Y2
+	VMOVUPD     128(R8), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4221,307 +6708,2023 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 1088(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 1216(AX)
-	MOVQ        32(CX), DX
-	MOVQ        40(CX), BX
-	MOVQ        48(CX), SI
-	MOVQ        56(CX), CX
-	VMOVUPD     (DX), Y0
-	VMOVUPD     (BX), Y1
-	VMOVUPD     (SI), Y2
-	VMOVUPD     (CX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 32(AX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 160(AX)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 96(AX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 224(AX)
-	VMOVUPD     32(DX), Y0
-	VMOVUPD     32(BX), Y1
-	VMOVUPD     32(SI), Y2
-	VMOVUPD     32(CX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 288(AX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 416(AX)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 352(AX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 480(AX)
-	VMOVUPD     64(DX), Y0
-	VMOVUPD     64(BX), Y1
-	VMOVUPD     64(SI), Y2
-	VMOVUPD     64(CX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 544(AX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 672(AX)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 608(AX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 736(AX)
-	VMOVUPD     96(DX), Y0
-	VMOVUPD     96(BX), Y1
-	VMOVUPD     96(SI), Y2
-	VMOVUPD     96(CX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 800(AX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 928(AX)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 864(AX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 992(AX)
-	VMOVUPD     128(DX), Y0
-	VMOVUPD     128(BX), Y1
-	VMOVUPD     128(SI), Y2
-	VMOVUPD     128(CX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 1056(AX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 1184(AX)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 1120(AX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 1248(AX)
+	ADDQ        $0x20, AX
+	ADDQ        $0x20, CX
+	DECQ        DX
+	JG          half
 	VZEROUPPER
 	RET
 
-// func storeBucketsAVX2(source uintptr, buckets uintptr)
-// Requires: AVX, AVX2
-TEXT ·storeBucketsAVX2(SB), $0-16
-	MOVQ        source+0(FP), AX
-	MOVQ        buckets+8(FP), CX
-	MOVQ        (CX), DX
-	MOVQ        8(CX), BX
-	MOVQ        16(CX), SI
-	MOVQ        24(CX), DI
-	VMOVUPD     (AX), Y0
-	VMOVUPD     64(AX), Y1
-	VMOVUPD     128(AX), Y2
-	VMOVUPD     192(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, (DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, (SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, (BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, (DI)
-	VMOVUPD     256(AX), Y0
-	VMOVUPD     320(AX), Y1
-	VMOVUPD     384(AX), Y2
-	VMOVUPD     448(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 32(DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 32(SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 32(BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 32(DI)
-	VMOVUPD     512(AX), Y0
-	VMOVUPD     576(AX), Y1
-	VMOVUPD     640(AX), Y2
-	VMOVUPD     704(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 64(DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 64(SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 64(BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 64(DI)
-	VMOVUPD     768(AX), Y0
-	VMOVUPD     832(AX), Y1
-	VMOVUPD     896(AX), Y2
-	VMOVUPD     960(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 96(DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 96(SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 96(BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 96(DI)
-	VMOVUPD     1024(AX), Y0
-	VMOVUPD     1088(AX), Y1
-	VMOVUPD     1152(AX), Y2
-	VMOVUPD     1216(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 128(DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 128(SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 128(BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 128(DI)
-	MOVQ        32(CX), DX
-	MOVQ        40(CX), BX
-	MOVQ        48(CX), SI
-	MOVQ        56(CX), CX
-	VMOVUPD     32(AX), Y0
-	VMOVUPD     96(AX), Y1
-	VMOVUPD     160(AX), Y2
-	VMOVUPD     224(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, (DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, (SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, (BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, (CX)
-	VMOVUPD     288(AX), Y0
-	VMOVUPD     352(AX), Y1
-	VMOVUPD     416(AX), Y2
-	VMOVUPD     480(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 32(DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 32(SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 32(BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 32(CX)
-	VMOVUPD     544(AX), Y0
-	VMOVUPD     608(AX), Y1
-	VMOVUPD     672(AX), Y2
-	VMOVUPD     736(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 64(DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 64(SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 64(BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 64(CX)
-	VMOVUPD     800(AX), Y0
-	VMOVUPD     864(AX), Y1
-	VMOVUPD     928(AX), Y2
-	VMOVUPD     992(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 96(DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 96(SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 96(BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 96(CX)
-	VMOVUPD     1056(AX), Y0
-	VMOVUPD     1120(AX), Y1
-	VMOVUPD     1184(AX), Y2
-	VMOVUPD     1248(AX), Y3
-	VPUNPCKLQDQ Y1, Y0, Y4
-	VPUNPCKLQDQ Y3, Y2, Y5
-	VPERM2I128  $0x20, Y5, Y4, Y6
-	VMOVDQU     Y6, 128(DX)
-	VPERM2I128  $0x31, Y5, Y4, Y4
-	VMOVDQU     Y4, 128(SI)
-	VPUNPCKHQDQ Y1, Y0, Y0
-	VPUNPCKHQDQ Y3, Y2, Y1
-	VPERM2I128  $0x20, Y1, Y0, Y2
-	VMOVDQU     Y2, 128(BX)
-	VPERM2I128  $0x31, Y1, Y0, Y0
-	VMOVDQU     Y0, 128(CX)
-	VZEROUPPER
-	RET
+// func addToSelectedBucketsAVX2(buckets uintptr, source uintptr, signs uintptr)
+// Requires: AVX, AVX2, FMA3
+TEXT ·addToSelectedBucketsAVX2(SB), $3168-24
+	LEAQ 63(SP), AX
+	ANDQ $-64, AX
+	MOVQ buckets+0(FP), CX
+	MOVQ source+8(FP), DX
+	MOVQ signs+16(FP), BX
+	LEAQ 1887(SP), SI
+	ANDQ $-64, SI
+	MOVQ $0x00000002, DI
 
-// func selectLimbsAVX2(result uintptr, positive uintptr, negative uintptr, signs uintptr)
-// Requires: AVX, AVX2
-TEXT ·selectLimbsAVX2(SB), $0-32
-	MOVQ         result+0(FP), AX
-	MOVQ         positive+8(FP), CX
-	MOVQ         negative+16(FP), DX
-	MOVQ         signs+24(FP), BX
+half:
+	MOVQ         (CX), R8
+	MOVQ         8(CX), R9
+	MOVQ         16(CX), R10
+	MOVQ         24(CX), R11
+	VMOVUPD      (R8), Y0
+	VMOVUPD      (R9), Y1
+	VMOVUPD      (R10), Y2
+	VMOVUPD      (R11), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, (SI)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, 128(SI)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, 64(SI)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, 192(SI)
+	VMOVUPD      32(R8), Y0
+	VMOVUPD      32(R9), Y1
+	VMOVUPD      32(R10), Y2
+	VMOVUPD      32(R11), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, 256(SI)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, 384(SI)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, 320(SI)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, 448(SI)
+	VMOVUPD      64(R8), Y0
+	VMOVUPD      64(R9), Y1
+	VMOVUPD      64(R10), Y2
+	VMOVUPD      64(R11), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, 512(SI)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, 640(SI)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, 576(SI)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, 704(SI)
+	VMOVUPD      96(R8), Y0
+	VMOVUPD      96(R9), Y1
+	VMOVUPD      96(R10), Y2
+	VMOVUPD      96(R11), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, 768(SI)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, 896(SI)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, 832(SI)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, 960(SI)
+	VMOVUPD      128(R8), Y0
+	VMOVUPD      128(R9), Y1
+	VMOVUPD      128(R10), Y2
+	VMOVUPD      128(R11), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, 1024(SI)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, 1152(SI)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, 1088(SI)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, 1216(SI)
+	VMOVUPD      320(SI), Y0
+	VPADDQ       avx2Constants<>+64(SB), Y0, Y0
+	VPSUBQ       (SI), Y0, Y0
+	VMOVUPD      384(SI), Y1
+	VPADDQ       avx2Constants<>+96(SB), Y1, Y1
+	VPSUBQ       64(SI), Y1, Y1
+	VMOVUPD      448(SI), Y2
+	VPADDQ       avx2Constants<>+96(SB), Y2, Y2
+	VPSUBQ       128(SI), Y2, Y2
+	VMOVUPD      512(SI), Y3
+	VPADDQ       avx2Constants<>+96(SB), Y3, Y3
+	VPSUBQ       192(SI), Y3, Y3
+	VMOVUPD      576(SI), Y4
+	VPADDQ       avx2Constants<>+96(SB), Y4, Y4
+	VPSUBQ       256(SI), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      (BX), Y5
+	VPBROADCASTQ 320(DX), Y6
+	VPBROADCASTQ (DX), Y7
+	VBLENDVPD    Y5, Y7, Y6, Y6
+	VPBROADCASTQ 384(DX), Y7
+	VPBROADCASTQ 64(DX), Y8
+	VBLENDVPD    Y5, Y8, Y7, Y7
+	VPBROADCASTQ 448(DX), Y8
+	VPBROADCASTQ 128(DX), Y9
+	VBLENDVPD    Y5, Y9, Y8, Y8
+	VPBROADCASTQ 512(DX), Y9
+	VPBROADCASTQ 192(DX), Y10
+	VBLENDVPD    Y5, Y10, Y9, Y9
+	VPBROADCASTQ 576(DX), Y10
+	VPBROADCASTQ 256(DX), Y11
+	VBLENDVPD    Y5, Y11, Y10, Y10
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VORPD        avx2Constants<>+128(SB), Y6, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VORPD        avx2Constants<>+128(SB), Y7, Y6
+	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
+	VORPD        avx2Constants<>+128(SB), Y8, Y7
+	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
+	VORPD        avx2Constants<>+128(SB), Y9, Y8
+	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
+	VORPD        avx2Constants<>+128(SB), Y10, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y5, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1728(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+256(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1696(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+288(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1664(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+320(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y7, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y7, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1632(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+352(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y9, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y0, Y8, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y13
+	VFNMADD231PD Y0, Y8, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y4, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y1, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y1, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y11, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y2, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y2, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y11, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y5, Y13
+	VPADDQ       Y12, Y13, Y5
+	VPADDQ       Y4, Y11, Y4
+	VPSUBQ       Y5, Y10, Y10
+	VMOVDQU      Y10, 1600(AX)
+	VPADDQ       Y4, Y4, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y0, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y0, Y9, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y8, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y11
+	VFNMADD231PD Y1, Y8, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y5, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y2, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y2, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y0, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y6, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y3, Y6, Y11
+	VPADDQ       Y10, Y11, Y6
+	VPADDQ       Y0, Y5, Y0
+	VPSUBQ       Y6, Y4, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       1728(AX), Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VMOVDQU      Y4, 1728(AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y1, Y9, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y5
+	VFNMADD231PD Y1, Y9, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y6
+	VFNMADD231PD Y2, Y8, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y4, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y3, Y7, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y6
+	VFNMADD231PD Y3, Y7, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y1, Y4, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       1696(AX), Y0, Y0
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      Y0, 1696(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y4
+	VFNMADD231PD Y2, Y9, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y8, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y5
+	VFNMADD231PD Y3, Y8, Y5
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       Y1, Y2, Y1
+	VPSUBQ       Y4, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y4
+	VPADDQ       Y2, Y4, Y2
+	VPADDQ       1664(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1664(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y9, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       1632(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1632(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       1600(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 1600(AX)
+	VMOVUPD      320(SI), Y0
+	VPADDQ       (SI), Y0, Y0
+	VMOVUPD      384(SI), Y1
+	VPADDQ       64(SI), Y1, Y1
+	VMOVUPD      448(SI), Y2
+	VPADDQ       128(SI), Y2, Y2
+	VMOVUPD      512(SI), Y3
+	VPADDQ       192(SI), Y3, Y3
+	VMOVUPD      576(SI), Y4
+	VPADDQ       256(SI), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      (BX), Y5
+	VPBROADCASTQ (DX), Y6
+	VPBROADCASTQ 320(DX), Y7
+	VBLENDVPD    Y5, Y7, Y6, Y6
+	VPBROADCASTQ 64(DX), Y7
+	VPBROADCASTQ 384(DX), Y8
+	VBLENDVPD    Y5, Y8, Y7, Y7
+	VPBROADCASTQ 128(DX), Y8
+	VPBROADCASTQ 448(DX), Y9
+	VBLENDVPD    Y5, Y9, Y8, Y8
+	VPBROADCASTQ 192(DX), Y9
+	VPBROADCASTQ 512(DX), Y10
+	VBLENDVPD    Y5, Y10, Y9, Y9
+	VPBROADCASTQ 256(DX), Y10
+	VPBROADCASTQ 576(DX), Y11
+	VBLENDVPD    Y5, Y11, Y10, Y10
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VORPD        avx2Constants<>+128(SB), Y6, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VORPD        avx2Constants<>+128(SB), Y7, Y6
+	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
+	VORPD        avx2Constants<>+128(SB), Y8, Y7
+	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
+	VORPD        avx2Constants<>+128(SB), Y9, Y8
+	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
+	VORPD        avx2Constants<>+128(SB), Y10, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y5, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1568(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+256(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1536(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+288(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1504(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+320(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y0, Y7, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y0, Y7, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1472(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+352(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y4, Y9, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y0, Y8, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y13
+	VFNMADD231PD Y0, Y8, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y4, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y1, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y1, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y11, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y2, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y2, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y4, Y11, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y5, Y13
+	VPADDQ       Y12, Y13, Y5
+	VPADDQ       Y4, Y11, Y4
+	VPSUBQ       Y5, Y10, Y10
+	VMOVDQU      Y10, 1440(AX)
+	VPADDQ       Y4, Y4, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y0, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y0, Y9, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y8, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y11
+	VFNMADD231PD Y1, Y8, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y5, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y2, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y2, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y0, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y6, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y3, Y6, Y11
+	VPADDQ       Y10, Y11, Y6
+	VPADDQ       Y0, Y5, Y0
+	VPSUBQ       Y6, Y4, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       1568(AX), Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VMOVDQU      Y4, 1568(AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y1, Y9, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y5
+	VFNMADD231PD Y1, Y9, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y6
+	VFNMADD231PD Y2, Y8, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y4, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y4
+	VFMADD231PD  Y3, Y7, Y4
+	VSUBPD       avx2Constants<>+224(SB), Y4, Y6
+	VFNMADD231PD Y3, Y7, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y1, Y4, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y4
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       1536(AX), Y0, Y0
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      Y0, 1536(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y4
+	VFNMADD231PD Y2, Y9, Y4
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y8, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y5
+	VFNMADD231PD Y3, Y8, Y5
+	VPADDQ       Y4, Y5, Y4
+	VPADDQ       Y1, Y2, Y1
+	VPSUBQ       Y4, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y4
+	VPADDQ       Y2, Y4, Y2
+	VPADDQ       1504(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1504(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y9, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       1472(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1472(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       1440(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 1440(AX)
+	VMOVUPD      1568(AX), Y0
+	VPADDQ       avx2Constants<>+64(SB), Y0, Y0
+	VPSUBQ       1728(AX), Y0, Y0
+	VMOVUPD      1536(AX), Y1
+	VPADDQ       avx2Constants<>+96(SB), Y1, Y1
+	VPSUBQ       1696(AX), Y1, Y1
+	VMOVUPD      1504(AX), Y2
+	VPADDQ       avx2Constants<>+96(SB), Y2, Y2
+	VPSUBQ       1664(AX), Y2, Y2
+	VMOVUPD      1472(AX), Y3
+	VPADDQ       avx2Constants<>+96(SB), Y3, Y3
+	VPSUBQ       1632(AX), Y3, Y3
+	VMOVUPD      1440(AX), Y4
+	VPADDQ       avx2Constants<>+96(SB), Y4, Y4
+	VPSUBQ       1600(AX), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVDQU      Y4, 1408(AX)
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1376(AX)
+	VORPD        avx2Constants<>+128(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1344(AX)
+	VORPD        avx2Constants<>+128(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1312(AX)
+	VORPD        avx2Constants<>+128(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1280(AX)
+	VMOVUPD      1568(AX), Y0
+	VPADDQ       1728(AX), Y0, Y0
+	VMOVUPD      1536(AX), Y1
+	VPADDQ       1696(AX), Y1, Y1
+	VMOVUPD      1504(AX), Y2
+	VPADDQ       1664(AX), Y2, Y2
+	VMOVUPD      1472(AX), Y3
+	VPADDQ       1632(AX), Y3, Y3
+	VMOVUPD      1440(AX), Y4
+	VPADDQ       1600(AX), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVDQU      Y4, 1248(AX)
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1216(AX)
+	VORPD        avx2Constants<>+128(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1184(AX)
+	VORPD        avx2Constants<>+128(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1152(AX)
+	VORPD        avx2Constants<>+128(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 1120(AX)
 	VMOVUPD      (BX), Y0
-	VMOVUPD      32(BX), Y1
-	VPBROADCASTQ (CX), Y2
-	VPBROADCASTQ (DX), Y3
-	VBLENDVPD    Y0, Y3, Y2, Y4
-	VMOVDQU      Y4, (AX)
-	VBLENDVPD    Y1, Y3, Y2, Y2
-	VMOVDQU      Y2, 32(AX)
-	VPBROADCASTQ 64(CX), Y2
-	VPBROADCASTQ 64(DX), Y3
-	VBLENDVPD    Y0, Y3, Y2, Y4
-	VMOVDQU      Y4, 64(AX)
-	VBLENDVPD    Y1, Y3, Y2, Y2
-	VMOVDQU      Y2, 96(AX)
-	VPBROADCASTQ 128(CX), Y2
-	VPBROADCASTQ 128(DX), Y3
-	VBLENDVPD    Y0, Y3, Y2, Y4
-	VMOVDQU      Y4, 128(AX)
-	VBLENDVPD    Y1, Y3, Y2, Y2
-	VMOVDQU      Y2, 160(AX)
-	VPBROADCASTQ 192(CX), Y2
-	VPBROADCASTQ 192(DX), Y3
-	VBLENDVPD    Y0, Y3, Y2, Y4
-	VMOVDQU      Y4, 192(AX)
-	VBLENDVPD    Y1, Y3, Y2, Y2
-	VMOVDQU      Y2, 224(AX)
-	VPBROADCASTQ 256(CX), Y2
-	VPBROADCASTQ 256(DX), Y3
-	VBLENDVPD    Y0, Y3, Y2, Y0
-	VMOVDQU      Y0, 256(AX)
-	VBLENDVPD    Y1, Y3, Y2, Y0
+	VPBROADCASTQ 640(DX), Y1
+	VPBROADCASTQ 960(DX), Y2
+	VBLENDVPD    Y0, Y2, Y1, Y1
+	VPBROADCASTQ 704(DX), Y2
+	VPBROADCASTQ 1024(DX), Y3
+	VBLENDVPD    Y0, Y3, Y2, Y2
+	VPBROADCASTQ 768(DX), Y3
+	VPBROADCASTQ 1088(DX), Y4
+	VBLENDVPD    Y0, Y4, Y3, Y3
+	VPBROADCASTQ 832(DX), Y4
+	VPBROADCASTQ 1152(DX), Y5
+	VBLENDVPD    Y0, Y5, Y4, Y4
+	VPBROADCASTQ 896(DX), Y5
+	VPBROADCASTQ 1216(DX), Y6
+	VBLENDVPD    Y0, Y6, Y5, Y5
+	VORPD        avx2Constants<>+128(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VORPD        avx2Constants<>+128(SB), Y2, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VORPD        avx2Constants<>+128(SB), Y3, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VORPD        avx2Constants<>+128(SB), Y4, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VORPD        avx2Constants<>+128(SB), Y5, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVUPD      960(SI), Y5
+	VORPD        avx2Constants<>+128(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVUPD      1024(SI), Y6
+	VORPD        avx2Constants<>+128(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
+	VMOVUPD      1088(SI), Y7
+	VORPD        avx2Constants<>+128(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
+	VMOVUPD      1152(SI), Y8
+	VORPD        avx2Constants<>+128(SB), Y8, Y8
+	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      1216(SI), Y9
+	VORPD        avx2Constants<>+128(SB), Y9, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y5, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1088(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+256(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1056(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+288(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 1024(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+320(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y7, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y7, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y3, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VMOVDQU      Y10, 992(AX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+352(SB), Y11
+	VPADDQ       Y10, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y9, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y8, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y13
+	VFNMADD231PD Y1, Y8, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y2, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y2, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y4, Y5, Y13
+	VPADDQ       Y12, Y13, Y5
+	VPADDQ       Y0, Y11, Y0
+	VPSUBQ       Y5, Y10, Y10
+	VMOVDQU      Y10, 960(AX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y1, Y9, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y11
+	VFNMADD231PD Y2, Y8, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y5, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y3, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y1, Y5, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y6, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y4, Y6, Y11
+	VPADDQ       Y10, Y11, Y6
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       1088(AX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y0, 1088(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD Y2, Y9, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y8, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y6
+	VFNMADD231PD Y3, Y8, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y1, Y2, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y4, Y7, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y6
+	VFNMADD231PD Y4, Y7, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       Y1, Y2, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       1056(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1056(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y3, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y3, Y9, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y3
+	VFMADD231PD  Y4, Y8, Y3
+	VSUBPD       avx2Constants<>+224(SB), Y3, Y5
+	VFNMADD231PD Y4, Y8, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       Y1, Y3, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       1024(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 1024(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y4, Y9, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD Y4, Y9, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       992(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 992(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       960(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 960(AX)
+	VMOVUPD      640(SI), Y0
+	VPADDQ       640(SI), Y0, Y0
+	VMOVUPD      704(SI), Y1
+	VPADDQ       704(SI), Y1, Y1
+	VMOVUPD      768(SI), Y2
+	VPADDQ       768(SI), Y2, Y2
+	VMOVUPD      832(SI), Y3
+	VPADDQ       832(SI), Y3, Y3
+	VMOVUPD      896(SI), Y4
+	VPADDQ       896(SI), Y4, Y4
+	VPADDQ       avx2Constants<>+64(SB), Y0, Y5
+	VPSUBQ       1088(AX), Y5, Y5
+	VPADDQ       avx2Constants<>+96(SB), Y1, Y6
+	VPSUBQ       1056(AX), Y6, Y6
+	VPADDQ       avx2Constants<>+96(SB), Y2, Y7
+	VPSUBQ       1024(AX), Y7, Y7
+	VPADDQ       avx2Constants<>+96(SB), Y3, Y8
+	VPSUBQ       992(AX), Y8, Y8
+	VPADDQ       avx2Constants<>+96(SB), Y4, Y9
+	VPSUBQ       960(AX), Y9, Y9
+	VANDPD       avx2Constants<>+0(SB), Y9, Y10
+	VPSRLQ       $0x33, Y9, Y9
+	VPMULUDQ     avx2Constants<>+32(SB), Y9, Y9
+	VANDPD       avx2Constants<>+0(SB), Y5, Y11
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y9, Y11, Y9
+	VANDPD       avx2Constants<>+0(SB), Y6, Y11
+	VPSRLQ       $0x33, Y6, Y6
+	VPADDQ       Y5, Y11, Y5
+	VANDPD       avx2Constants<>+0(SB), Y7, Y11
+	VPSRLQ       $0x33, Y7, Y7
+	VPADDQ       Y6, Y11, Y6
+	VANDPD       avx2Constants<>+0(SB), Y8, Y11
+	VPSRLQ       $0x33, Y8, Y8
+	VPADDQ       Y7, Y11, Y7
+	VPADDQ       Y8, Y10, Y8
+	VORPD        avx2Constants<>+128(SB), Y9, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VMOVDQU      Y9, 928(AX)
+	VORPD        avx2Constants<>+128(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVDQU      Y5, 896(AX)
+	VORPD        avx2Constants<>+128(SB), Y6, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVDQU      Y5, 864(AX)
+	VORPD        avx2Constants<>+128(SB), Y7, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVDQU      Y5, 832(AX)
+	VORPD        avx2Constants<>+128(SB), Y8, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVDQU      Y5, 800(AX)
+	VPADDQ       1088(AX), Y0, Y0
+	VPADDQ       1056(AX), Y1, Y1
+	VPADDQ       1024(AX), Y2, Y2
+	VPADDQ       992(AX), Y3, Y3
+	VPADDQ       960(AX), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPMULUDQ     avx2Constants<>+32(SB), Y4, Y4
+	VANDPD       avx2Constants<>+0(SB), Y0, Y6
+	VPSRLQ       $0x33, Y0, Y0
+	VPADDQ       Y4, Y6, Y4
+	VANDPD       avx2Constants<>+0(SB), Y1, Y6
+	VPSRLQ       $0x33, Y1, Y1
+	VPADDQ       Y0, Y6, Y0
+	VANDPD       avx2Constants<>+0(SB), Y2, Y6
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y1, Y6, Y1
+	VANDPD       avx2Constants<>+0(SB), Y3, Y6
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y3, Y5, Y3
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVDQU      Y4, 768(AX)
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 736(AX)
+	VORPD        avx2Constants<>+128(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 704(AX)
+	VORPD        avx2Constants<>+128(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 672(AX)
+	VORPD        avx2Constants<>+128(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVDQU      Y0, 640(AX)
+	VMOVUPD      928(AX), Y0
+	VMOVUPD      896(AX), Y1
+	VMOVUPD      864(AX), Y2
+	VMOVUPD      832(AX), Y3
+	VMOVUPD      800(AX), Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 608(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y1, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1376(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1376(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 576(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y2, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1376(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1376(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1344(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1344(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 544(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1376(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1376(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1344(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1344(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1312(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1312(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 512(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1376(AX), Y3, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1376(AX), Y3, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1344(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1344(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1312(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1312(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1280(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1280(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y0
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y0, Y5, Y5
+	VMOVDQU      Y5, 480(AX)
+	VPADDQ       Y6, Y6, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  1376(AX), Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 1376(AX), Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1344(AX), Y3, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1344(AX), Y3, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1312(AX), Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1312(AX), Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1280(AX), Y1, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1280(AX), Y1, Y8
+	VPADDQ       Y6, Y8, Y1
+	VPADDQ       Y5, Y7, Y5
+	VPSUBQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       608(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 608(AX)
+	VPADDQ       Y5, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1344(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD 1344(AX), Y4, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1312(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1312(AX), Y3, Y7
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y1, Y6, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1280(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1280(AX), Y2, Y7
+	VPADDQ       Y5, Y7, Y2
+	VPADDQ       Y1, Y6, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       576(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 576(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1312(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 1312(AX), Y4, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  1280(AX), Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 1280(AX), Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       544(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 544(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1280(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 1280(AX), Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       512(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 512(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       480(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 480(AX)
+	VMOVUPD      480(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      608(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      576(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      544(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      512(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, (SI)
+	VMOVDQU      Y2, 64(SI)
+	VMOVDQU      Y3, 128(SI)
+	VMOVDQU      Y4, 192(SI)
+	VMOVDQU      Y1, 256(SI)
+	VMOVUPD      1248(AX), Y0
+	VMOVUPD      1216(AX), Y1
+	VMOVUPD      1184(AX), Y2
+	VMOVUPD      1152(AX), Y3
+	VMOVUPD      1120(AX), Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 448(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y1, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  736(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 736(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 416(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y2, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  736(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 736(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  704(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 704(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 384(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  736(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 736(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  704(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 704(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  672(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 672(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 352(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  768(AX), Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 768(AX), Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  736(AX), Y3, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 736(AX), Y3, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  704(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 704(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  672(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 672(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  640(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 640(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y0
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y0, Y5, Y5
+	VMOVDQU      Y5, 320(AX)
+	VPADDQ       Y6, Y6, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  736(AX), Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 736(AX), Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  704(AX), Y3, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 704(AX), Y3, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  672(AX), Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 672(AX), Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  640(AX), Y1, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 640(AX), Y1, Y8
+	VPADDQ       Y6, Y8, Y1
+	VPADDQ       Y5, Y7, Y5
+	VPSUBQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       448(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 448(AX)
+	VPADDQ       Y5, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  704(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD 704(AX), Y4, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  672(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 672(AX), Y3, Y7
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y1, Y6, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  640(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 640(AX), Y2, Y7
+	VPADDQ       Y5, Y7, Y2
+	VPADDQ       Y1, Y6, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       416(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 416(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  672(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 672(AX), Y4, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  640(AX), Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 640(AX), Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       384(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 384(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  640(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 640(AX), Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       352(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 352(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       320(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 320(AX)
+	VMOVUPD      320(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      448(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      416(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      384(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      352(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 320(SI)
+	VMOVDQU      Y2, 384(SI)
+	VMOVDQU      Y3, 448(SI)
+	VMOVDQU      Y4, 512(SI)
+	VMOVDQU      Y1, 576(SI)
+	VMOVUPD      768(AX), Y0
+	VMOVUPD      736(AX), Y1
+	VMOVUPD      704(AX), Y2
+	VMOVUPD      672(AX), Y3
+	VMOVUPD      640(AX), Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 288(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y1, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  896(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 896(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 256(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y2, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  896(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 896(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  864(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 864(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 224(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  896(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 896(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  864(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 864(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  832(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 832(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 192(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  928(AX), Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 928(AX), Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  896(AX), Y3, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 896(AX), Y3, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  864(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 864(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  832(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 832(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  800(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 800(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y0
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y0, Y5, Y5
+	VMOVDQU      Y5, 160(AX)
+	VPADDQ       Y6, Y6, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  896(AX), Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 896(AX), Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  864(AX), Y3, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 864(AX), Y3, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  832(AX), Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 832(AX), Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  800(AX), Y1, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 800(AX), Y1, Y8
+	VPADDQ       Y6, Y8, Y1
+	VPADDQ       Y5, Y7, Y5
+	VPSUBQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       288(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
 	VMOVDQU      Y0, 288(AX)
+	VPADDQ       Y5, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  864(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD 864(AX), Y4, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  832(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 832(AX), Y3, Y7
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y1, Y6, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  800(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 800(AX), Y2, Y7
+	VPADDQ       Y5, Y7, Y2
+	VPADDQ       Y1, Y6, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       256(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 256(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  832(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 832(AX), Y4, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  800(AX), Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 800(AX), Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       224(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 224(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  800(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 800(AX), Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       192(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 192(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       160(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 160(AX)
+	VMOVUPD      160(AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      288(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      256(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      224(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      192(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 640(SI)
+	VMOVDQU      Y2, 704(SI)
+	VMOVDQU      Y3, 768(SI)
+	VMOVDQU      Y4, 832(SI)
+	VMOVDQU      Y1, 896(SI)
+	VMOVUPD      1248(AX), Y0
+	VMOVUPD      1216(AX), Y1
+	VMOVUPD      1184(AX), Y2
+	VMOVUPD      1152(AX), Y3
+	VMOVUPD      1120(AX), Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 128(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+256(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y1, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1376(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1376(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 96(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+288(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y2, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1376(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1376(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1344(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1344(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 64(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+320(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1376(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1376(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1344(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1344(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1312(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1312(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VMOVDQU      Y5, 32(AX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+352(SB), Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1408(AX), Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1408(AX), Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1376(AX), Y3, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1376(AX), Y3, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1344(AX), Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1344(AX), Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1312(AX), Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1312(AX), Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  1280(AX), Y0, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD 1280(AX), Y0, Y9
+	VPADDQ       Y7, Y9, Y0
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y0, Y5, Y5
+	VMOVDQU      Y5, (AX)
+	VPADDQ       Y6, Y6, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  1376(AX), Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 1376(AX), Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1344(AX), Y3, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1344(AX), Y3, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1312(AX), Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1312(AX), Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y5, Y7, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  1280(AX), Y1, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD 1280(AX), Y1, Y8
+	VPADDQ       Y6, Y8, Y1
+	VPADDQ       Y5, Y7, Y5
+	VPSUBQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y1, Y6, Y1
+	VPADDQ       128(AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 128(AX)
+	VPADDQ       Y5, Y5, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1344(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y5
+	VFNMADD231PD 1344(AX), Y4, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1312(AX), Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1312(AX), Y3, Y7
+	VPADDQ       Y5, Y7, Y5
+	VPADDQ       Y1, Y6, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  1280(AX), Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD 1280(AX), Y2, Y7
+	VPADDQ       Y5, Y7, Y2
+	VPADDQ       Y1, Y6, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y5
+	VPADDQ       Y2, Y5, Y2
+	VPADDQ       96(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 96(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1312(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 1312(AX), Y4, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  1280(AX), Y3, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD 1280(AX), Y3, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       64(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPADDQ       Y1, Y1, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  1280(AX), Y4, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y2
+	VFNMADD231PD 1280(AX), Y4, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y0, Y0, Y2
+	VPSLLQ       $0x04, Y0, Y3
+	VPADDQ       Y2, Y3, Y2
+	VPADDQ       32(AX), Y0, Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 32(AX)
+	VPADDQ       Y1, Y1, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSLLQ       $0x04, Y0, Y2
+	VPADDQ       Y1, Y2, Y1
+	VPADDQ       (AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VMOVUPD      (AX), Y0
+	VANDPD       avx2Constants<>+0(SB), Y0, Y1
+	VPSRLQ       $0x33, Y0, Y0
+	VPMULUDQ     avx2Constants<>+32(SB), Y0, Y0
+	VMOVUPD      128(AX), Y2
+	VANDPD       avx2Constants<>+0(SB), Y2, Y3
+	VPSRLQ       $0x33, Y2, Y2
+	VPADDQ       Y0, Y3, Y0
+	VMOVUPD      96(AX), Y3
+	VANDPD       avx2Constants<>+0(SB), Y3, Y4
+	VPSRLQ       $0x33, Y3, Y3
+	VPADDQ       Y2, Y4, Y2
+	VMOVUPD      64(AX), Y4
+	VANDPD       avx2Constants<>+0(SB), Y4, Y5
+	VPSRLQ       $0x33, Y4, Y4
+	VPADDQ       Y3, Y5, Y3
+	VMOVUPD      32(AX), Y5
+	VANDPD       avx2Constants<>+0(SB), Y5, Y6
+	VPSRLQ       $0x33, Y5, Y5
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       Y5, Y1, Y1
+	VMOVDQU      Y0, 960(SI)
+	VMOVDQU      Y2, 1024(SI)
+	VMOVDQU      Y3, 1088(SI)
+	VMOVDQU      Y4, 1152(SI)
+	VMOVDQU      Y1, 1216(SI)
+	MOVQ         (CX), R8
+	MOVQ         8(CX), R9
+	MOVQ         16(CX), R10
+	MOVQ         24(CX), R11
+	VMOVUPD      (SI), Y0
+	VMOVUPD      64(SI), Y1
+	VMOVUPD      128(SI), Y2
+	VMOVUPD      192(SI), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, (R8)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, (R10)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, (R9)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, (R11)
+	VMOVUPD      256(SI), Y0
+	VMOVUPD      320(SI), Y1
+	VMOVUPD      384(SI), Y2
+	VMOVUPD      448(SI), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, 32(R8)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, 32(R10)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, 32(R9)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, 32(R11)
+	VMOVUPD      512(SI), Y0
+	VMOVUPD      576(SI), Y1
+	VMOVUPD      640(SI), Y2
+	VMOVUPD      704(SI), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, 64(R8)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, 64(R10)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, 64(R9)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, 64(R11)
+	VMOVUPD      768(SI), Y0
+	VMOVUPD      832(SI), Y1
+	VMOVUPD      896(SI), Y2
+	VMOVUPD      960(SI), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, 96(R8)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, 96(R10)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, 96(R9)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, 96(R11)
+	VMOVUPD      1024(SI), Y0
+	VMOVUPD      1088(SI), Y1
+	VMOVUPD      1152(SI), Y2
+	VMOVUPD      1216(SI), Y3
+	VPUNPCKLQDQ  Y1, Y0, Y4
+	VPUNPCKLQDQ  Y3, Y2, Y5
+	VPERM2I128   $0x20, Y5, Y4, Y6
+	VMOVDQU      Y6, 128(R8)
+	VPERM2I128   $0x31, Y5, Y4, Y4
+	VMOVDQU      Y4, 128(R10)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPERM2I128   $0x20, Y1, Y0, Y2
+	VMOVDQU      Y2, 128(R9)
+	VPERM2I128   $0x31, Y1, Y0, Y0
+	VMOVDQU      Y0, 128(R11)
+	ADDQ         $0x20, CX
+	ADDQ         $0x20, BX
+	DECQ         DI
+	JG           half
 	VZEROUPPER
 	RET

@@ -8,8 +8,6 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto/generator/emit"
 )
 
-const halfLaneCount = laneCount / 2
-
 // copyTransposed transposes 4 x 4 limbs.
 func copyTransposed(destinations, sources [halfLaneCount]operand.Mem) {
 	const lowBlocks, highBlocks = operand.U8(0x20), operand.U8(0x31)
@@ -27,39 +25,40 @@ func copyTransposed(destinations, sources [halfLaneCount]operand.Mem) {
 	}
 }
 
-// generateBucketCopy emits a function that passes each 4 x 4 limbs of a point and of 8 buckets to copyLimbs.
-func generateBucketCopy(name, pointName string, copyLimbs func(inPoint, inBuckets [halfLaneCount]operand.Mem)) {
-	emit.BeginFunction(name, pointName+", buckets")
-	point, buckets := emit.LoadPointer(pointName), emit.LoadPointer("buckets")
-	for firstLane := 0; firstLane < laneCount; firstLane += halfLaneCount {
-		var inPoint, inBuckets [halfLaneCount]operand.Mem
+// copyBuckets passes each 4 x 4 limbs of half a point and of 4 buckets to copyLimbs.
+func copyBuckets(point, buckets operand.Mem, copyLimbs func(inPoint, inBuckets [halfLaneCount]operand.Mem)) {
+	var inPoint, inBuckets [halfLaneCount]operand.Mem
+	for index := range halfLaneCount {
+		inPoint[index], inBuckets[index] = point.Offset(index*vectorBytes), getLimbAddress(buckets, index, 0)
+	}
+	for range pointLimbCount / halfLaneCount {
+		copyLimbs(inPoint, inBuckets)
 		for index := range halfLaneCount {
-			inPoint[index], inBuckets[index] = point.Offset(index*vectorBytes+8*firstLane), getLimbAddress(buckets, firstLane+index, 0)
-		}
-		for range pointLimbCount / halfLaneCount {
-			copyLimbs(inPoint, inBuckets)
-			for index := range halfLaneCount {
-				inPoint[index], inBuckets[index] = inPoint[index].Offset(halfLaneCount*vectorBytes), inBuckets[index].Offset(emit.YMMBytes)
-			}
+			inPoint[index], inBuckets[index] = inPoint[index].Offset(halfLaneCount*vectorBytes), inBuckets[index].Offset(emit.YMMBytes)
 		}
 	}
-	emit.EndFunction()
 }
 
-func generateAVX2BucketKernels() {
-	generateBucketCopy("loadBucketsAVX2", "result", copyTransposed)
-	generateBucketCopy("storeBucketsAVX2", "source", func(inPoint, inBuckets [halfLaneCount]operand.Mem) { copyTransposed(inBuckets, inPoint) })
+func (*avx2Kernel) generateLoadBuckets() {
+	emit.BeginFunction("loadBucketsAVX2", "result, buckets")
+	result, buckets := emit.LoadPointer("result"), emit.LoadPointer("buckets")
+	emitForHalves(func() { copyBuckets(result, buckets, copyTransposed) }, result, buckets)
+}
 
-	emit.BeginFunction("selectLimbsAVX2", "result, positive, negative, signs")
-	result, positive, negative, signs := emit.LoadPointer("result"), emit.LoadPointer("positive"), emit.LoadPointer("negative"), emit.LoadPointer("signs")
-	masks := []reg.VecVirtual{emit.LoadYMM(signs), emit.LoadYMM(signs.Offset(emit.YMMBytes))}
-	for offset := 0; offset < elementBytes; offset += vectorBytes {
-		first, second := emit.YMM(build.VPBROADCASTQ, positive.Offset(offset)), emit.YMM(build.VPBROADCASTQ, negative.Offset(offset))
-		for half, mask := range masks {
-			limb := build.YMM()
-			build.VBLENDVPD(mask, second, first, limb)
-			build.VMOVDQU(limb, result.Offset(offset+half*emit.YMMBytes))
-		}
-	}
-	emit.EndFunction()
+func (k *avx2Kernel) generateAddToBuckets() {
+	k.beginFunction("addToSelectedBucketsAVX2", "buckets, source, signs", 11)
+	buckets, source, signs := emit.LoadPointer("buckets"), emit.LoadPointer("source"), emit.LoadPointer("signs")
+	sum := emit.AllocateAligned(pointBytes)
+	emitForHalves(func() {
+		copyBuckets(sum, buckets, copyTransposed)
+		emitAddition(k, sum, sum, newAffineAddend(func(offset, negatedOffset int) halfElement {
+			mask := emit.LoadYMM(signs)
+			return mapLimbs(func(limb int) operand.Op {
+				selected := emit.YMM(build.VPBROADCASTQ, source.Offset(offset+limb*vectorBytes))
+				build.VBLENDVPD(mask, emit.YMM(build.VPBROADCASTQ, source.Offset(negatedOffset+limb*vectorBytes)), selected, selected)
+				return selected
+			})
+		}))
+		copyBuckets(sum, buckets, func(inPoint, inBuckets [halfLaneCount]operand.Mem) { copyTransposed(inBuckets, inPoint) })
+	}, buckets, signs)
 }

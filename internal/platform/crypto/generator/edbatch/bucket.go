@@ -105,7 +105,13 @@ func generateAddToBuckets() {
 	source := emit.LoadPointer("source").Idx(emit.LoadParameter("sourceLane"), 8)
 	sum := emit.AllocateAligned(pointBytes)
 	gatherBuckets(sum, buckets)
-	newKernel().emitAddition(sum, sum, newAffineAddend(source, negationMask))
+	emitAddition(newKernel(), sum, sum, newAffineAddend(func(offset, negatedOffset int) (result element) {
+		for limb := range result {
+			result[limb] = emit.Vector(build.VPBROADCASTQ, source.Offset(offset+limb*vectorBytes))
+			build.VPBROADCASTQ(source.Offset(negatedOffset+limb*vectorBytes), negationMask, result[limb])
+		}
+		return result
+	}))
 	scatterBuckets(buckets, sum)
 	emit.EndFunction()
 }

@@ -51,6 +51,16 @@ func storeElement(destination operand.Mem, value element) {
 	}
 }
 
+func (*kernel) load(source operand.Mem) element { return loadElement(source) }
+
+func (*kernel) store(destination operand.Mem, value element) { storeElement(destination, value) }
+
+func (*kernel) spill(value element) (reload func() element) {
+	slot := emit.AllocateAligned(elementBytes)
+	storeElement(slot, value)
+	return func() element { return loadElement(slot) }
+}
+
 // add returns a + b without a carry.
 func (*kernel) add(a, b element) (result element) {
 	for limb := range result {

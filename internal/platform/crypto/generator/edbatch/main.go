@@ -17,6 +17,5 @@ func main() {
 	generateLoadBuckets()
 	generateAddToBuckets()
 	generateAVX2Kernels()
-	generateAVX2BucketKernels()
 	build.Generate()
 }

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
-	"github.com/mmcloughlin/avo/reg"
 
 	"github.com/salvora/salvora/internal/platform/crypto/generator/emit"
 )
@@ -25,87 +23,86 @@ const (
 	offsetNegatedXY2D
 )
 
-// spillBytes is the stack space that emitAddition needs.
-const spillBytes = 4 * elementBytes
+// arithmetic emits field operations on elements of type E. Only carry returns a reduced element.
+type arithmetic[E any] interface {
+	load(source operand.Mem) E
+	store(destination operand.Mem, value E)
+	// spill frees the registers of a reduced element that only multiply will read.
+	spill(value E) (reload func() E)
+	add(a, b E) E
+	subtract(a, b E) E
+	multiply(a, b E) E
+	carry(value E) E
+}
 
 // addend emits the terms of a point addition that depend on the form of its second operand.
-type addend struct {
+type addend[E any] struct {
 	// yPlusX, yMinusX and t2D return reduced elements; t2D is 2 * d * T.
-	yPlusX, yMinusX, t2D func() element
+	yPlusX, yMinusX, t2D func() E
 	// multiplyByZ returns its argument times Z, within the product bound.
-	multiplyByZ func(element) element
+	multiplyByZ func(E) E
 }
 
-func (k *kernel) computeYPlusX(point operand.Mem) element {
-	return k.carry(k.add(loadElement(point.Offset(offsetY)), loadElement(point.Offset(offsetX))))
+func computeYPlusX[E any](k arithmetic[E], point operand.Mem) E {
+	return k.carry(k.add(k.load(point.Offset(offsetY)), k.load(point.Offset(offsetX))))
 }
 
-func (k *kernel) computeYMinusX(point operand.Mem) element {
-	return k.carry(k.subtract(loadElement(point.Offset(offsetY)), loadElement(point.Offset(offsetX))))
+func computeYMinusX[E any](k arithmetic[E], point operand.Mem) E {
+	return k.carry(k.subtract(k.load(point.Offset(offsetY)), k.load(point.Offset(offsetX))))
 }
 
 // emitAddition emits result = p + q with the Hisil-Wong-Carter-Dawson formula for a = -1, whose
 // letters the variables use. It reads every input before the first write, so result may alias them.
-func (k *kernel) emitAddition(result, p operand.Mem, q addend) {
-	spill := emit.AllocateAligned(spillBytes)
-	e, f, g, h := spill, spill.Offset(elementBytes), spill.Offset(2*elementBytes), spill.Offset(3*elementBytes)
+func emitAddition[E any](k arithmetic[E], result, p operand.Mem, q addend[E]) {
+	a := k.multiply(computeYMinusX(k, p), q.yMinusX())
+	b := k.multiply(computeYPlusX(k, p), q.yPlusX())
+	e, h := k.spill(k.carry(k.subtract(b, a))), k.spill(k.carry(k.add(b, a)))
 
-	a := k.multiply(k.computeYMinusX(p), q.yMinusX())
-	b := k.multiply(k.computeYPlusX(p), q.yPlusX())
-	storeElement(e, k.carry(k.subtract(b, a)))
-	storeElement(h, k.carry(k.add(b, a)))
-
-	c := k.multiply(q.t2D(), loadElement(p.Offset(offsetT)))
-	d := q.multiplyByZ(loadElement(p.Offset(offsetZ)))
+	c := k.multiply(q.t2D(), k.load(p.Offset(offsetT)))
+	d := q.multiplyByZ(k.load(p.Offset(offsetZ)))
 	d = k.add(d, d)
-	storeElement(f, k.carry(k.subtract(d, c)))
-	storeElement(g, k.carry(k.add(d, c)))
+	f, g := k.spill(k.carry(k.subtract(d, c))), k.spill(k.carry(k.add(d, c)))
 
-	storeProduct := func(offset int, left, right operand.Mem) {
-		storeElement(result.Offset(offset), k.carry(k.multiply(loadElement(left), loadElement(right))))
-	}
-	storeProduct(offsetX, e, f)
-	storeProduct(offsetY, g, h)
-	storeProduct(offsetZ, f, g)
-	storeProduct(offsetT, e, h)
+	k.store(result.Offset(offsetX), k.carry(k.multiply(e(), f())))
+	k.store(result.Offset(offsetY), k.carry(k.multiply(g(), h())))
+	k.store(result.Offset(offsetZ), k.carry(k.multiply(f(), g())))
+	k.store(result.Offset(offsetT), k.carry(k.multiply(e(), h())))
 }
 
-// broadcastTwoD returns twice the curve constant d.
-func broadcastTwoD() (result element) {
-	for limb, value := range [limbCount]uint64{0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff} {
-		result[limb] = emit.BroadcastConstant(value)
+// getTwoD returns a limb of twice the curve constant d.
+func getTwoD(limb int) uint64 {
+	return [limbCount]uint64{0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff}[limb]
+}
+
+// newExtendedAddend reads a point in extended coordinates.
+func newExtendedAddend[E any](k arithmetic[E], q operand.Mem, loadTwoD func() E) addend[E] {
+	return addend[E]{
+		yPlusX:      func() E { return computeYPlusX(k, q) },
+		yMinusX:     func() E { return computeYMinusX(k, q) },
+		t2D:         func() E { return k.carry(k.multiply(k.load(q.Offset(offsetT)), loadTwoD())) },
+		multiplyByZ: func(z E) E { return k.multiply(z, k.load(q.Offset(offsetZ))) },
 	}
-	return result
+}
+
+// newAffineAddend reads an affine point, of which selectField negates some lanes. Negation swaps y + x with y - x
+// and negates 2dxy.
+func newAffineAddend[E any](selectField func(offset, negatedOffset int) E) addend[E] {
+	return addend[E]{
+		yPlusX:      func() E { return selectField(offsetYPlusX, offsetYMinusX) },
+		yMinusX:     func() E { return selectField(offsetYMinusX, offsetYPlusX) },
+		t2D:         func() E { return selectField(offsetXY2D, offsetNegatedXY2D) },
+		multiplyByZ: func(z E) E { return z },
+	}
 }
 
 func generateAddPoints() {
 	emit.BeginFunction("addPointsIFMA", "result, p, q")
-	k, q := newKernel(), emit.LoadPointer("q")
-	k.emitAddition(emit.LoadPointer("result"), emit.LoadPointer("p"), addend{
-		yPlusX:      func() element { return k.computeYPlusX(q) },
-		yMinusX:     func() element { return k.computeYMinusX(q) },
-		t2D:         func() element { return k.carry(k.multiply(loadElement(q.Offset(offsetT)), broadcastTwoD())) },
-		multiplyByZ: func(z element) element { return k.multiply(z, loadElement(q.Offset(offsetZ))) },
-	})
-	emit.EndFunction()
-}
-
-// newAffineAddend broadcasts one lane of an affine point, negated in the lanes of negationMask. source
-// is the address of that lane's first limb. Negation swaps y + x with y - x and negates 2dxy.
-func newAffineAddend(source operand.Mem, negationMask reg.OpmaskVirtual) addend {
-	selectField := func(offset, negatedOffset int) func() element {
-		return func() (result element) {
-			for limb := range result {
-				result[limb] = emit.Vector(build.VPBROADCASTQ, source.Offset(offset+limb*vectorBytes))
-				build.VPBROADCASTQ(source.Offset(negatedOffset+limb*vectorBytes), negationMask, result[limb])
-			}
-			return result
+	k := newKernel()
+	emitAddition(k, emit.LoadPointer("result"), emit.LoadPointer("p"), newExtendedAddend(k, emit.LoadPointer("q"), func() (result element) {
+		for limb := range result {
+			result[limb] = emit.BroadcastConstant(getTwoD(limb))
 		}
-	}
-	return addend{
-		yPlusX:      selectField(offsetYPlusX, offsetYMinusX),
-		yMinusX:     selectField(offsetYMinusX, offsetYPlusX),
-		t2D:         selectField(offsetXY2D, offsetNegatedXY2D),
-		multiplyByZ: func(z element) element { return z },
-	}
+		return result
+	}))
+	emit.EndFunction()
 }
