@@ -106,3 +106,9 @@ Each ran once, on 6 to 8 machines unless it has 1,000 validators. The performanc
 
 In the second `kill-all`, the kill fell at the start of an epoch. Members voted to end their terms 2 s after the restart, and one machine's new leaders began 4 s later.
 That is the length of one root run, so the longer runs are the suspect.
+
+## The third design on ordinary CPUs
+
+**Question for many machines.** One machine of 32 cores is saturated by 200 validators in 40 committees at 60,000/s, so it cannot show a
+root of 400 with real throttling beside 40 committees of 25. The simulator predicts a p50 of 1.0-1.1 s and a worst p99 of 1.4-1.5 s for the new root and
+leader rules. Do 1,000 real processes on 192 ordinary cores agree, how do they compare with eb550a5 there, and which stage, role or fault is the next limit?

@@ -298,6 +298,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,
 		OnAddressHint:   n.transport.SetAddressHint,
 		OnProbes:        n.transport.SetProbes,
+		OnStage:         metrics.NewStageObserver(n.registry),
 		OnUpdate:        n.observeRoot,
 	}
 	config.HeartbeatLoop = n.addLoop(HeartbeatLoop, transport.DropOnOverflow)

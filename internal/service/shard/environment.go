@@ -28,6 +28,7 @@ type environment struct {
 	recentRoots []*rootchain.State // Ascending by height, ending with root.
 	barrier     shardvote.RestartBarrier
 	takeovers   []Takeover // The latest by shard, or the zero value.
+	stages      stageTimer
 	// prioritizeVotes runs before and after each scheduled step of a replica.
 	prioritizeVotes func()
 	// retryDeferred schedules the messages that have waited for a later term.
@@ -38,6 +39,7 @@ func (e *environment) observeRoot(update *rootchain.Update) {
 	e.root, e.rootArrival = update.State, e.Loop.Elapsed()
 	e.recentRoots = bounded.Append(e.recentRoots, e.root, maxRootStates)
 	e.barrier.ObserveRoot(update)
+	e.stages.observeRoot(e.root, e.Loop.Now())
 }
 
 func (e *environment) findRoot(height protocol.RootHeight) (*rootchain.State, bool) {

@@ -153,6 +153,7 @@ func (l *leader) proposeIfDue() {
 		execution := l.buildBlock(parent, isClosing, now)
 		l.controller.ObserveProposal(execution.Block, now)
 		l.proposeBlock(&ownBlock{parent: previous}, execution)
+		l.stages.reportStage(StageBuild, l.Loop.Elapsed()-now)
 	}
 }
 
@@ -203,6 +204,7 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 	if index := slices.Index(l.uncertified, own); index >= 0 {
 		l.uncertified = slices.Delete(l.uncertified, index, index+1)
 		l.controller.ObserveCertificate(own.reference.Height, l.Loop.Elapsed())
+		l.stages.observeCertificate(timedBlock{l.pipeline.shard, own.reference.Height, l.Loop.Now()}, l.Loop.Elapsed()-own.tally.proposed)
 	}
 	l.heartbeats.hasNewCertificate.Store(true)
 	l.pipeline.submitCertificate(own.entry, certificate)

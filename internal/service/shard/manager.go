@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -35,6 +36,8 @@ type Config struct {
 	OnProposed func(ingress.ProposedBlock)
 	// OnTakeover receives each term of an open shard that a timeout certificate has ended.
 	OnTakeover func(protocol.Timeout)
+	// OnStage, if set, receives the duration of each stage of the blocks that this validator proposes.
+	OnStage func(Stage, time.Duration)
 	// OnClose reports that the validator has left a shard.
 	OnClose func(protocol.ShardID)
 }
@@ -54,6 +57,7 @@ type Manager struct {
 // New recovers the validator's shard data. The Manager is idle until ObserveRoot is called.
 func New(config Config) (*Manager, error) {
 	env := &environment{Config: config, self: config.Signer.ID(), network: config.Ledger.Network, parameters: &config.Ledger.Parameters}
+	env.stages.onStage = config.OnStage
 	store, err := statesync.NewService(config.Loop, config.FS, env.self, config.Ledger, config.LoadGenesis)
 	if err != nil {
 		return nil, fmt.Errorf("recover shard data: %w", err)

@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/ingress"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/internal/service/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
@@ -40,6 +41,7 @@ type network struct {
 	root           *rootchain.State // The newest at any validator, like final.
 	final          []*ledger.State
 	transferCount  uint64
+	stages         map[shard.Stage][]time.Duration
 	reportedStates []weak.Pointer[ledger.State] // The final states of all validators.
 }
 
@@ -63,6 +65,7 @@ func startSeededNetwork(t *testing.T, seed uint64, epochDuration time.Duration, 
 	n := &network{
 		Network: development, t: t, world: hosttest.NewWorld(seed), nodes: make([]*hosttest.Node, validatorCount),
 		root: schedule.NewGenesisState(development.Genesis), final: append([]*ledger.State(nil), development.States...),
+		stages: map[shard.Stage][]time.Duration{},
 	}
 	for id := range protocol.ValidatorID(validatorCount) {
 		n.disks = append(n.disks, storagetest.NewMemoryFS())
@@ -89,6 +92,7 @@ func (n *network) startValidator(id protocol.ValidatorID) {
 			n.final[header.Shard] = execution.State
 		}
 	}
+	config.OnStage = func(stage shard.Stage, duration time.Duration) { n.stages[stage] = append(n.stages[stage], duration) }
 	var err error
 	n.cores[id], err = validator.New(config)
 	require.NoError(n.t, err)

@@ -3,6 +3,7 @@ package validator
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -56,6 +57,8 @@ type Config struct {
 	OnProbes func(requests map[host.Kind]host.Message)
 	// OnFinal, if set, receives each final shard state on ShardLoop.
 	OnFinal func(*ledger.Execution)
+	// OnStage is that of shard.Config.
+	OnStage func(shard.Stage, time.Duration)
 }
 
 // Validator holds the cores. Each may be used only on its own loop.
@@ -220,6 +223,7 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 				config.OnFinal(execution)
 			}
 		},
+		OnStage:    config.OnStage,
 		OnProposed: func(block ingress.ProposedBlock) { config.QueryLoop.Post(func() { v.Ingress.ObserveProposed(block) }) },
 		OnTakeover: func(timeout protocol.Timeout) { config.QueryLoop.Post(func() { v.Ingress.ObserveTakeover(timeout) }) },
 		OnClose:    func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
