@@ -12,8 +12,8 @@ const (
 	MaxMoveSlots = 32
 	// MaxConcurrentMoves bounds the moves in progress, and so the SlotChanges of one block.
 	MaxConcurrentMoves = 4
-	// MaxMoveSize bounds the records of one move, in bytes.
-	MaxMoveSize = 2 << 20
+	// MaxMoveSize bounds the records of one move, in bytes. A slot has that size with about 550 million accounts in all.
+	MaxMoveSize = 6 << 20
 	// MaxImportSize bounds the records of a SlotImport, in bytes.
 	MaxImportSize = 64 << 10
 	// LoadReportPeriod is the number of blocks between two measurements of one slot's load.

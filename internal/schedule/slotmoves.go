@@ -8,8 +8,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// targetMoveKiB bounds the reported size of a move. It leaves capacity for growth below protocol.MaxMoveSize.
-const targetMoveKiB = protocol.MaxMoveSize / 2 >> 10
+// targetMoveKiB bounds the reported size of a move of several slots.
+const targetMoveKiB = 1 << 10
 
 // movePlan selects one batch of moves.
 type movePlan struct {
@@ -69,7 +69,7 @@ func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []pr
 		}
 		raised := p.rates[destination] + hot.Rate
 		if raised+hot.Rate > p.rates[source] || len(slots) > 0 && raised > p.meanRate ||
-			sizeKiB+uint64(hot.SizeKiB) > targetMoveKiB || slices.Contains(excluded, hot.Slot) {
+			sizeKiB+uint64(hot.SizeKiB) > targetMoveKiB && (len(slots) > 0 || !canMoveAlone(hot)) || slices.Contains(excluded, hot.Slot) {
 			continue
 		}
 		slots, excluded, sizeKiB = append(slots, hot.Slot), append(excluded, hot.Slot), sizeKiB+uint64(hot.SizeKiB)
@@ -77,4 +77,11 @@ func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []pr
 	}
 	slices.Sort(slots)
 	return slots
+}
+
+// canMoveAlone reports whether a slot above targetMoveKiB leaves capacity for growth, and consists mostly of accounts. The copy
+// that its freeze waits for omits most accounts, but no replay entry, and those of maxRate fill targetMoveKiB.
+func canMoveAlone(hot rootchain.HotSlot) bool {
+	const maxRate = 100 * rootchain.RateScale
+	return hot.SizeKiB <= protocol.MaxMoveSize>>10*7/8 && hot.Rate <= maxRate
 }

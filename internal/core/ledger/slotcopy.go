@@ -10,6 +10,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// fullCopySize is the size of a move up to which every copy is complete, so that a lost one delays no other.
+const fullCopySize = 1 << 20
+
 // SlotCopy proves all records of a move's slots after one block of its source.
 type SlotCopy struct {
 	Header  protocol.ShardHeader
@@ -29,25 +32,41 @@ type SlotRecords struct {
 	StartHeight protocol.RootHeight // Of the move.
 	Header      protocol.ShardHeader
 	records     [protocol.SlotTableCount][]byte // In key order.
+	bases       []trie.Base                     // By index in SlotCopy.Proofs.
 }
 
-// CopySlots returns the records of slots with their proofs, or false if they exceed protocol.MaxMoveSize.
-func (s *State) CopySlots(slots []protocol.Slot) (*SlotCopy, bool) {
+// CopySlots returns the records of slots with their proofs, or false if they exceed protocol.MaxMoveSize or a message.
+func (s *State) CopySlots(slots []protocol.Slot) (*SlotCopy, bool) { return s.copySlots(slots, false) }
+
+// CopySlotChanges is CopySlots for a recipient of an earlier copy. Above fullCopySize, it omits the oldest run of
+// accounts, which holds at least four fifths of them.
+func (s *State) CopySlotChanges(slots []protocol.Slot) (*SlotCopy, bool) {
+	return s.copySlots(slots, true)
+}
+
+func (s *State) copySlots(slots []protocol.Slot, mayOmit bool) (*SlotCopy, bool) {
 	slotCopy, size := &SlotCopy{Header: *s.header, Summary: s.summary}, 0
 	for _, slot := range slots {
 		size += getSlotSize(s, slot)
-		if size > protocol.MaxMoveSize {
-			return nil, false
-		}
+	}
+	if size > protocol.MaxMoveSize {
+		return nil, false
+	}
+	for _, slot := range slots {
 		for table := range protocol.SlotTableCount {
-			slotCopy.Proofs = append(slotCopy.Proofs, s.tables[table].ProvePrefix(getSlotPrefix(slot)))
+			prove := s.tables[table].ProvePrefix
+			if mayOmit && size > fullCopySize && table == protocol.TableAccounts {
+				prove = s.tables[table].ProvePrefixChanges
+			}
+			slotCopy.Proofs = append(slotCopy.Proofs, prove(getSlotPrefix(slot)))
 		}
 	}
-	return slotCopy, true
+	return slotCopy, codec.MeasureSize(slotCopy) <= protocol.MaxPayloadSize
 }
 
 // Verify checks that the copy holds every record of the move's slots. The caller authenticates Header.
-func (s *SlotCopy) Verify(move *protocol.SlotMove) (*SlotRecords, error) {
+// previous is nil, or an earlier result for move. The error wraps trie.ErrUnknownBase if the copy needs another.
+func (s *SlotCopy) Verify(move *protocol.SlotMove, previous *SlotRecords) (*SlotRecords, error) {
 	const tableCount = int(protocol.SlotTableCount)
 	if err := cmp.Or(
 		compareField("shard", s.Header.Shard, move.Source),
@@ -56,10 +75,13 @@ func (s *SlotCopy) Verify(move *protocol.SlotMove) (*SlotRecords, error) {
 	); err != nil {
 		return nil, err
 	}
-	verified := &SlotRecords{StartHeight: move.StartHeight, Header: s.Header}
+	verified := &SlotRecords{StartHeight: move.StartHeight, Header: s.Header, bases: make([]trie.Base, len(s.Proofs))}
+	if previous != nil {
+		copy(verified.bases, previous.bases)
+	}
 	for index := range s.Proofs {
 		slot, table := move.Slots[index/tableCount], protocol.Table(index%tableCount)
-		records, err := s.Proofs[index].VerifyPrefix(table.GetLayout(), s.Summary.Tables[table], getSlotPrefix(slot))
+		records, err := s.Proofs[index].VerifyPrefixChanges(table.GetLayout(), s.Summary.Tables[table], getSlotPrefix(slot), &verified.bases[index])
 		if err != nil {
 			return nil, fmt.Errorf("table %d of slot %d: %w", table, slot, err)
 		}

@@ -132,20 +132,36 @@ func (s *State) applySlotChange(change protocol.SlotChange) {
 		record := s.getSlotRecord(slot)
 		if change.Owner != s.header.Shard {
 			record = protocol.SlotRecord{Slot: slot}
-			for _, table := range []protocol.Table{protocol.TableAccounts, protocol.TableReplay, protocol.TableHolds} {
-				s.tables[table] = s.tables[table].DeleteFunc(getSlotPrefix(slot), func(string) bool { return true })
-			}
 		} else if s.owners[slot] != change.Owner {
 			record.OwnedSince = s.header.Slots.Version + 1
 		}
 		record.Owner = change.Owner
 		slotRecords = protocol.AppendSlotRecord(slotRecords, record)
 	}
+	if change.Owner != s.header.Shard {
+		s.deleteSlots(change.Slots)
+	}
 	s.putRecords(protocol.TableSlots, slotRecords)
 	s.owners = s.owners.ApplyChange(change)
 	s.header.Slots.Version++
 	if change.Destination == s.header.Shard {
 		s.header.Slots.Import = protocol.ImportReport{}
+	}
+}
+
+// deleteSlots deletes the records of slots, except those of protocol.TableSlots. It rewrites each partition once.
+func (s *State) deleteSlots(slots []protocol.Slot) {
+	var isDeleted [protocol.SlotCount]bool
+	for _, slot := range slots {
+		isDeleted[slot] = true
+	}
+	for table := protocol.TableAccounts; table < protocol.SlotTableCount; table++ {
+		for _, slot := range slots {
+			if prefix := getSlotPrefix(slot); s.tables[table].CountRecords(prefix) > 0 {
+				prefix.BitCount = table.GetLayout().PartitionBits
+				s.tables[table] = s.tables[table].DeleteFunc(prefix, func(record string) bool { return isDeleted[protocol.GetRecordSlot(record)] })
+			}
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -55,7 +56,7 @@ func (f *moveFixture) commitSelfPayments(count int) {
 func (f *moveFixture) buildImport() *ledger.Execution {
 	slotCopy, fits := f.States[0].CopySlots(f.move.Slots)
 	require.True(f.t, fits)
-	records, err := codec.Clone(slotCopy).Verify(f.move)
+	records, err := codec.Clone(slotCopy).Verify(f.move, nil)
 	require.NoError(f.t, err)
 	execution, _ := f.States[1].Build(f.Root, ledger.Draft{SlotRecords: records})
 	return execution
@@ -238,16 +239,46 @@ func TestIncompleteSlotCopyIsRefused(t *testing.T) {
 		f := newMoveFixture(t)
 		slotCopy, _ := f.States[0].CopySlots(f.move.Slots)
 		alter(slotCopy)
-		_, err := slotCopy.Verify(f.move)
+		_, err := slotCopy.Verify(f.move, nil)
 		require.ErrorContains(t, err, expected)
 	}
 }
 
-func TestOversizedSlotIsNotCopied(t *testing.T) {
+// startLargeMove is startMove for a slot with size bytes of further accounts.
+func startLargeMove(t *testing.T, size int) *moveFixture {
 	f := startMove(t)
-	for f.States[0].CountRecords(protocol.TableReplay)*protocol.TableReplay.GetLayout().RecordSize < protocol.MaxMoveSize {
-		f.commitSelfPayments(protocol.MaxBlockPayments)
-	}
+	f.States[0] = ledgertest.AddEmptyAccounts(f.States[0], f.Genesis, size/protocol.TableAccounts.GetLayout().RecordSize, f.move.Slots...)
+	f.Genesis.Shards[0] = f.States[0].Roots()
+	f.BindGenesis()
+	f.Root.Slots.Moves = []protocol.SlotMove{*f.move}
+	return f
+}
+
+func TestCopyOfChangesNeedsTheSameOldestRun(t *testing.T) {
+	f := startLargeMove(t, 2<<20)
+	fullCopy, _ := f.States[0].CopySlots(f.move.Slots)
+	base, err := codec.Clone(fullCopy).Verify(f.move, nil)
+	require.NoError(t, err)
+	f.commitSelfPayments(1)
+	changes, _ := f.States[0].CopySlotChanges(f.move.Slots)
+	require.Less(t, codec.MeasureSize(changes), 4<<10)
+	_, err = changes.Verify(f.move, nil)
+	require.ErrorIs(t, err, trie.ErrUnknownBase)
+	actual, err := codec.Clone(changes).Verify(f.move, base)
+	require.NoError(t, err)
+	fullCopy, _ = f.States[0].CopySlots(f.move.Slots)
+	expected, err := codec.Clone(fullCopy).Verify(f.move, nil)
+	require.NoError(t, err)
+	require.True(t, reflect.DeepEqual(expected, actual))
+
+	other := startLargeMove(t, 2<<20+protocol.TableAccounts.GetLayout().RecordSize)
+	changes, _ = other.States[0].CopySlotChanges(other.move.Slots)
+	_, err = changes.Verify(f.move, base)
+	require.ErrorIs(t, err, trie.ErrUnknownBase)
+}
+
+func TestOversizedSlotIsNotCopied(t *testing.T) {
+	f := startLargeMove(t, protocol.MaxMoveSize)
 	_, fits := f.States[0].CopySlots(f.move.Slots)
 	require.False(t, fits)
 }

@@ -10,8 +10,10 @@ import (
 
 // The root aborts a move after this many root blocks in one phase.
 const (
-	// copyTimeoutBlocks suffices for protocol.MaxMoveSize at one block of the destination for each.
 	copyTimeoutBlocks = 96
+	// largeCopyTimeoutBlocks applies instead while the destination imports. It suffices for protocol.MaxMoveSize at one
+	// block of the destination for each, and for a change of its leader.
+	largeCopyTimeoutBlocks = 320
 	// freezeTimeoutBlocks bounds the wait of an account, whichever committee stalls.
 	freezeTimeoutBlocks = 12
 )
@@ -52,7 +54,7 @@ func advanceMoves(s *State) {
 			isFreezeTimely(s, &move) && !s.IsAwaitingMovers(move.Destination) {
 			freezeSlots(s, &move)
 		}
-		deadline := move.StartHeight + copyTimeoutBlocks
+		deadline := getCopyDeadline(s, &move)
 		if move.IsFrozen() {
 			deadline = move.FreezeHeight + freezeTimeoutBlocks
 			move.IsFenced = !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return record.Head.RootHeight < move.FreezeHeight })
@@ -69,6 +71,14 @@ func advanceMoves(s *State) {
 		}
 	}
 	s.Slots.Moves = remaining
+}
+
+// getCopyDeadline returns the height at which a move that is not frozen aborts.
+func getCopyDeadline(s *State, move *protocol.SlotMove) protocol.RootHeight {
+	if s.GetHead(move.Destination).Slots.Import.StartHeight == move.StartHeight && !s.IsStalled(move.Destination) {
+		return move.StartHeight + largeCopyTimeoutBlocks
+	}
+	return move.StartHeight + copyTimeoutBlocks
 }
 
 // isFreezeTimely is false while a late shard, a change of leader or an epoch switch would add to the wait of the frozen accounts.

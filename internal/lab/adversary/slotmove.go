@@ -149,7 +149,7 @@ func forgeSlotRecords(i *interceptor) {
 			case i.Random().IntN(forgedBlockPeriod) > 0:
 			case move.Destination == own && latest != nil && latest.Destination == own && latest.StartHeight == move.StartHeight:
 				forged, kind := forgeCopy(latest.Copy, &move, i.Random())
-				if records, err := forged.Verify(&move); err == nil {
+				if records, err := forged.Verify(&move, nil); err == nil {
 					draft.SlotRecords = records
 					i.reportForgery("imported " + kind)
 				}

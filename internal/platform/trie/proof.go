@@ -125,8 +125,23 @@ func (l *Layout) getEnclosingLeaves(r *run, start, end int) (firstLeaf, endLeaf 
 }
 
 // ProvePrefix returns a proof of all records whose keys have the prefix.
-func (t *Trie) ProvePrefix(prefix Prefix) Proof {
+func (t *Trie) ProvePrefix(prefix Prefix) Proof { return t.provePrefix(prefix, nil) }
+
+// ProvePrefixChanges is ProvePrefix, within one partition, without the records of its oldest run. That run is the largest
+// and rarely changes, so the verifier may have its Base from an earlier proof.
+func (t *Trie) ProvePrefixChanges(prefix Prefix) Proof {
+	var oldest *run
+	if runs := t.findRuns(padBits(prefix.Key)); len(runs) > 0 {
+		oldest = &runs[len(runs)-1]
+	}
+	return t.provePrefix(prefix, oldest)
+}
+
+func (t *Trie) provePrefix(prefix Prefix, omitted *run) Proof {
 	return t.provePath(prefix, func(r *run, _ int) (firstLeaf, endLeaf int) {
+		if r == omitted {
+			return 0, 0
+		}
 		start, end := t.layout.findPrefix(r, prefix)
 		return t.layout.getEnclosingLeaves(r, start, end)
 	})

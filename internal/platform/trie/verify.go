@@ -12,6 +12,9 @@ import (
 // ErrInvalidProof is wrapped by every verification error.
 var ErrInvalidProof = errors.New("invalid trie proof")
 
+// ErrUnknownBase reports a proof of changes for a verifier that lacks their Base.
+var ErrUnknownBase = errors.New("the oldest run is omitted")
+
 // VerifyKey returns the record with the given key in the trie that root commits to. With a nil error,
 // found == false proves absence.
 func (p *Proof) VerifyKey(layout Layout, root Root, key []byte) (record string, found bool, err error) {
@@ -29,9 +32,21 @@ func (p *Proof) VerifyKey(layout Layout, root Root, key []byte) (record string, 
 	return "", false, nil
 }
 
+// Base holds the records with one prefix in the oldest run of a partition. The zero value belongs to no run.
+type Base struct {
+	run     Root
+	records string
+}
+
 // VerifyPrefix returns, concatenated in key order, the current records with the prefix in the trie that
 // root commits to.
 func (p *Proof) VerifyPrefix(layout Layout, root Root, prefix Prefix) (records []byte, err error) {
+	return p.VerifyPrefixChanges(layout, root, prefix, new(Base))
+}
+
+// VerifyPrefixChanges is VerifyPrefix, but also takes a result of ProvePrefixChanges if base is from a call with the same
+// prefix and oldest run. It updates base. A proof that needs another one fails with ErrUnknownBase.
+func (p *Proof) VerifyPrefixChanges(layout Layout, root Root, prefix Prefix, base *Base) (records []byte, err error) {
 	partitions, err := p.verifyPath(layout, root, prefix)
 	if err != nil {
 		return nil, err
@@ -41,8 +56,16 @@ func (p *Proof) VerifyPrefix(layout Layout, root Root, prefix Prefix) (records [
 		var current []byte
 		for index, window := range partition.windows {
 			older, isComplete := layout.selectPrefix(window.RunProof, prefix)
-			if !isComplete {
+			isOldest := index == len(partition.windows)-1
+			switch {
+			case isOldest && window.Records == "" && window.root == base.run:
+				older = base.records
+			case isOldest && window.Records == "":
+				return nil, fmt.Errorf("%w: %w", ErrInvalidProof, ErrUnknownBase)
+			case !isComplete:
 				return nil, fmt.Errorf("%w: a leaf with prefix %x is omitted from run %d", ErrInvalidProof, prefix.Key, index)
+			case isOldest:
+				*base = Base{window.root, older}
 			}
 			current = m.mergeOlder(current, older)
 		}
@@ -130,6 +153,7 @@ type provedPartition struct {
 
 type provedWindow struct {
 	*RunProof
+	root   Root
 	leaves []crypto.Hash
 }
 
@@ -216,6 +240,7 @@ func (p *proofParser) parsePartition(n *node, proof *ProofNode, at position) (er
 		if roots[index], err = p.hashWindow(&partition.windows[index]); err != nil {
 			return fmt.Errorf("run %d of partition %d: %w", index, proof.Partition, err)
 		}
+		partition.windows[index].root = roots[index]
 		partition.count += int(roots[index].Count)
 	}
 	*n = node{partition: proof.Partition, runs: make([]run, len(roots)), count: uint32(partition.count)}

@@ -62,6 +62,11 @@ func startSeededNetwork(t *testing.T, seed uint64, epochDuration time.Duration, 
 		Parameters: parameters,
 	})
 	require.NoError(t, err)
+	return startDevelopmentNetwork(t, seed, development)
+}
+
+func startDevelopmentNetwork(t *testing.T, seed uint64, development *genesis.Network) *network {
+	t.Helper()
 	n := &network{
 		Network: development, t: t, world: hosttest.NewWorld(seed), nodes: make([]*hosttest.Node, validatorCount),
 		root: schedule.NewGenesisState(development.Genesis), final: append([]*ledger.State(nil), development.States...),

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/ledger"
@@ -8,12 +9,17 @@ import (
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/trie"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
-// copyPeriod is the number of root blocks between two copies of a move that is not yet fenced.
-const copyPeriod = 4
+const (
+	// copyPeriod is the number of root blocks between two copies of a move that is not yet fenced.
+	copyPeriod = 4
+	// fullCopyPeriod is the number of copies from one complete copy to the next. The others may hold only changes.
+	fullCopyPeriod = 4
+)
 
 // SlotPush carries the slots of a move to the leader of Destination.
 type SlotPush struct {
@@ -52,21 +58,29 @@ func (x *slotExporter) pushSlots(p *pipeline) {
 			continue
 		}
 		x.sentHeights[index] = root.Height
-		var fits bool
-		if push.Copy, fits = state.CopySlots(move.Slots); fits {
+		copySlots, fits := state.CopySlotChanges, false
+		if turn, _ := getCopyTurn(root, &move); turn%fullCopyPeriod == 0 {
+			copySlots = state.CopySlots
+		}
+		if push.Copy, fits = copySlots(move.Slots); fits {
 			p.Loop.Send(push, p.listLeaders(move.Destination)...)
 		}
 	}
 }
 
+// getCopyTurn numbers the copies of move, and reports whether one is due at the height of root.
+func getCopyTurn(root *rootchain.State, move *protocol.SlotMove) (turn int, isDue bool) {
+	if turn = int(root.Height - move.StartHeight); move.IsFenced {
+		return turn, true
+	}
+	return turn / copyPeriod, turn%copyPeriod == 0
+}
+
 // isCopySender reports whether it is this validator's turn at the current root height.
 func isCopySender(env *environment, move *protocol.SlotMove) bool {
-	turn := int(env.root.Height - move.StartHeight)
-	if !move.IsFenced {
-		if turn%copyPeriod != 0 {
-			return false
-		}
-		turn /= copyPeriod
+	turn, isDue := getCopyTurn(env.root, move)
+	if !isDue {
+		return false
 	}
 	term := &env.root.Shards[move.Source].Term
 	relays := schedule.SelectCandidates(env.root, term.Committee)
@@ -115,8 +129,11 @@ func (i *slotImporter) addCopy(push *SlotPush) error {
 			return errEarly
 		}
 	}
-	records, err := push.Copy.Verify(move)
-	if err == nil {
+	records, err := push.Copy.Verify(move, i.getRecords())
+	switch {
+	case errors.Is(err, trie.ErrUnknownBase): // A complete copy follows.
+		return nil
+	case err == nil:
 		i.records = records
 	}
 	return err

@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
@@ -79,4 +81,48 @@ func TestMoveCompletesDespiteForgedAndLostCopies(t *testing.T) {
 	}
 	require.Len(t, hasLost, 2)
 	require.Equal(t, rootchain.MoveCounts{Completed: 1}, n.root.MoveCounts)
+}
+
+// Each slot has the accounts of one among 300 million.
+func TestLargeSlotMovesWithFewCompleteCopies(t *testing.T) {
+	const slotAccountCount, payerCount = 300_000_000 / protocol.SlotCount, 3
+	parameters := protocol.DefaultParameters(validatorCount, 2, time.Hour)
+	parameters.BeaconSize, parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = 5, 1, 0, time.Second
+	development, err := genesis.NewDevelopment(genesis.Options{
+		Seed: 1, ValidatorCount: validatorCount, AccountCount: accountCount, Timestamp: hosttest.StartTime, Parameters: parameters,
+	})
+	require.NoError(t, err)
+	var payers []*protocol.SigningKey
+	var slots []protocol.Slot
+	for index := range payerCount {
+		payer := ledgertest.FindAccount(protocol.NewSlotTable(2), 0, index)
+		payers, slots = append(payers, payer), append(slots, protocol.Address(payer.Public()).Slot())
+	}
+	development.States[0] = ledgertest.AddEmptyAccounts(development.States[0], development.Genesis, slotAccountCount, slots...)
+	development.Genesis.Shards[0] = development.States[0].Roots()
+	for index, state := range development.States {
+		development.States[index] = state.BindGenesis(development.Genesis)
+	}
+	n := startDevelopmentNetwork(t, 1, development)
+	countsByKind := map[bool]int{}
+	filterMessages(n, func(_ hosttest.Packet, sent *shard.SlotPush) bool {
+		countsByKind[codec.MeasureSize(sent) > 1<<20]++
+		return false
+	})
+	var freezeBlockCount protocol.RootHeight
+	for n.root.MoveCounts == (rootchain.MoveCounts{}) {
+		require.Less(t, n.world.Elapsed(), time.Minute)
+		for _, payer := range payers {
+			n.forwardTransfer(n.newTransferFrom(payer))
+		}
+		if n.world.RunFor(parameters.RootInterval); n.root.Slots.GetFreezeHeight() > 0 {
+			freezeBlockCount++
+		}
+	}
+	t.Logf("done after %v, with %d frozen rounds and %v copies", n.world.Elapsed(), freezeBlockCount, countsByKind)
+	require.Equal(t, rootchain.MoveCounts{Completed: 1}, n.root.MoveCounts)
+	require.Less(t, 2*countsByKind[true], countsByKind[false])
+	n.world.RunFor(time.Second)
+	require.Greater(t, n.final[1].CountRecords(protocol.TableAccounts), slotAccountCount)
+	require.Less(t, n.final[0].CountRecords(protocol.TableAccounts), payerCount*slotAccountCount)
 }

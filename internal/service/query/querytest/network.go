@@ -170,7 +170,7 @@ func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 	}
 	if move := root.Slots.FindMove(id); move != nil {
 		slotCopy, _ := n.Shards[move.Source].Executions[root.GetHead(move.Source).Height].State.CopySlots(move.Slots)
-		draft.SlotRecords, _ = slotCopy.Verify(move)
+		draft.SlotRecords, _ = slotCopy.Verify(move, nil)
 	}
 	execution, exclusions := shard.GetState().Build(root, draft)
 	for _, exclusion := range exclusions {
