@@ -15,15 +15,25 @@ var ErrUnknownCommittee = errors.New("unknown committee")
 // VerifySignatures checks every signature in body, for a block that extends s. Only headers need a
 // quorum here, so that a pool can verify single votes; Apply counts the signers of the other items.
 func (s *State) VerifySignatures(bls crypto.BLS, body *protocol.RootBody) error {
-	if err := crypto.BatchVerifications(bls, func(bls crypto.BLS) error { return verifier{s, bls}.verifyItems(body) }); err != nil {
-		return err
-	}
-	return verifier{s, bls}.verifySeed(body.Seed)
+	return verifier{s, bls}.verifyBody(body, crypto.BatchVerifications)
+}
+
+// VerifySigners checks that the signers of every item in body have signed it. That suffices for a vote and costs less than
+// VerifySignatures, but no item may count as verified for another block.
+func (s *State) VerifySigners(bls crypto.BLS, body *protocol.RootBody) error {
+	return verifier{s, bls}.verifyBody(body, crypto.SumVerifications)
 }
 
 type verifier struct {
 	state *State
 	bls   crypto.BLS
+}
+
+func (v verifier) verifyBody(body *protocol.RootBody, combineChecks func(crypto.BLS, func(crypto.BLS) error) error) error {
+	if err := combineChecks(v.bls, func(bls crypto.BLS) error { return verifier{v.state, bls}.verifyItems(body) }); err != nil {
+		return err
+	}
+	return v.verifySeed(body.Seed)
 }
 
 func (v verifier) verifyItems(body *protocol.RootBody) error {

@@ -13,9 +13,24 @@ import (
 // BatchVerifications returns check(bls), but combines the pairing checks of all its Verify calls, which
 // then share one final exponentiation. check must fail if any Verify call fails, and may run twice.
 func BatchVerifications(bls BLS, check func(BLS) error) error {
+	return deferVerifications(bls, check, checkEntries)
+}
+
+// SumVerifications is BatchVerifications at three quarters of the cost. If it succeeds, the keys of each Verify call have signed
+// its message. But it may accept invalid signatures with a valid sum, so the caller must not pass any of them on as verified.
+func SumVerifications(bls BLS, check func(BLS) error) error {
+	return deferVerifications(bls, check, func(entries []blsbatch.Entry) bool {
+		if blsbatch.IsFaster(len(entries)) && len(entries) > 1 {
+			return blsbatch.VerifySum(entries, signatureTag)
+		}
+		return checkEntries(entries)
+	})
+}
+
+func deferVerifications(bls BLS, check func(BLS) error, areValid func([]blsbatch.Entry) bool) error {
 	if scheme, isPairing := bls.(*pairingBLS); isPairing {
 		batch := &batchingBLS{pairingBLS: scheme}
-		if check(batch) == nil && checkEntries(batch.entries) {
+		if check(batch) == nil && areValid(batch.entries) {
 			return nil
 		}
 	}

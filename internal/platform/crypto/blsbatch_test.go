@@ -57,3 +57,36 @@ func TestValidBatchNeedsOnePass(t *testing.T) {
 		require.Equal(t, 1, passCount)
 	}
 }
+
+func TestSumOfSignaturesProvesEverySigner(t *testing.T) {
+	for _, count := range []int{1, 2, 7, 8, 9, 16, 21} {
+		signatures, check := newSignatureCheck(count)
+		passCount := 0
+		require.NoError(t, SumVerifications(NewBLS(), func(bls BLS) error { passCount++; return check(bls) }))
+		require.Equal(t, 1, passCount)
+		for index, valid := range signatures {
+			key := NewBLSSecretKey([32]byte{byte(index)})
+			for _, invalid := range []BLSSignature{key.Sign(nil), NewBLSSecretKey([32]byte{0xff}).Sign([]byte{byte(index)}), {0xc0}, {}} {
+				signatures[index] = invalid
+				require.ErrorContains(t, SumVerifications(NewBLS(), func(bls BLS) error {
+					if _, isDeferred := bls.(*batchingBLS); !isDeferred {
+						return fmt.Errorf("the sum of %d signatures is invalid", count)
+					}
+					return check(bls)
+				}), "is invalid")
+			}
+			signatures[index] = valid
+		}
+	}
+}
+
+func BenchmarkVerifications(b *testing.B) {
+	_, check := newSignatureCheck(40)
+	for name, combineChecks := range map[string]func(BLS, func(BLS) error) error{"batch": BatchVerifications, "sum": SumVerifications} {
+		b.Run(name, func(b *testing.B) {
+			for bls := NewBLS(); b.Loop(); {
+				require.NoError(b, combineChecks(bls, check))
+			}
+		})
+	}
+}

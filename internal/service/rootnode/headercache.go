@@ -50,7 +50,7 @@ func (c *headerCache) verifyBody(parent *rootchain.State, body *protocol.RootBod
 		return cached != nil && cached.Certificate.Signature == certified.Certificate.Signature &&
 			bytes.Equal(cached.Certificate.Signers, certified.Certificate.Signers)
 	})
-	return c.verifyAndStore(parent, body)
+	return parent.VerifySigners(c.bls, body)
 }
 
 // verifyHeader returns the header with a valid certificate: the cached one, or else its own. Signers

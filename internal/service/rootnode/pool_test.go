@@ -153,6 +153,8 @@ func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
 		return voter.VerifySignatures(block)
 	}
 	valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
+	_, err := f.pool.headers.verifyHeader(f.State, valid)
+	require.NoError(t, err)
 	require.NoError(t, verifyProposal(1, valid))
 	require.NoError(t, verifyProposal(2, codec.Clone(valid)))
 	require.Equal(t, 1, f.counter.VerifyCount)

@@ -55,6 +55,16 @@ func SumSignatures[S ~Signature](signatures []S) (sum bls12381.G1Jac, isValid bo
 // 2^-64. A valid batch fails if it is empty, if IsSupported is false, or in the exceptional cases of
 // setKeySum and mapToCurve.
 func Verify(entries []Entry, tag string) bool {
+	return checkEquation(entries, func(e *equation) bool { return e.loadSignatures() && e.loadHashes(tag) })
+}
+
+// VerifySum is Verify with coefficients of 1 and without subgroup checks. It proves that the keys of each entry have signed
+// its message, but only the sum of the signatures need be valid.
+func VerifySum(entries []Entry, tag string) bool {
+	return checkEquation(entries, func(e *equation) bool { return e.loadSum(tag) })
+}
+
+func checkEquation(entries []Entry, loadPoints func(*equation) bool) bool {
 	if !IsSupported() || len(entries) == 0 {
 		return false
 	}
@@ -64,7 +74,7 @@ func Verify(entries []Entry, tag string) bool {
 		batch.entries = nil
 		equationPool.Put(batch)
 	}()
-	if !batch.loadSignatures() || !batch.loadKeys() || !batch.loadHashes(tag) {
+	if !batch.loadKeys() || !loadPoints(batch) {
 		return false
 	}
 	product := runMillerLoop(batch.pairs, len(entries)+1, batch.scratch)
@@ -149,6 +159,32 @@ func (e *equation) loadHashes(tag string) bool {
 	sums.sumLanes(e.scratch)
 	vector, lane := e.locatePair(len(e.entries))
 	vector.p.copyLane(lane, &sums, 0)
+	return true
+}
+
+// loadSum stores each hash in its entry's pair, and the sum of the signatures in the last pair.
+func (e *equation) loadSum(tag string) bool {
+	signatures, hashes := make([]Signature, len(e.entries)), allocateAligned[g1Point]()
+	for index := range e.entries {
+		signatures[index] = e.entries[index].Signature
+	}
+	sum, isValid := SumSignatures(signatures)
+	if !isValid || sum.Z.IsZero() {
+		return false
+	}
+	point := new(bls12381.G1Affine).FromJacobian(&sum)
+	vector, lane := e.locatePair(len(e.entries))
+	vector.p.copyLane(lane, &g1Point{*broadcastElement(point.X), *broadcastElement(point.Y), *one}, 0)
+	for start := 0; start < len(e.entries); start += messagesPerVector {
+		chunk := e.entries[start:min(start+messagesPerVector, len(e.entries))]
+		if !hashMessages(hashes, chunk, tag, e.scratch) {
+			return false
+		}
+		vector, firstLane := e.locatePair(start)
+		for offset := range chunk {
+			vector.p.copyLane(firstLane+offset, hashes, offset)
+		}
+	}
 	return true
 }
 

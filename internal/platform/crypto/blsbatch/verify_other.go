@@ -10,6 +10,9 @@ func IsSupported() bool { return false }
 // Verify accepts no batch in this build.
 func Verify([]Entry, string) bool { return false }
 
+// VerifySum accepts no batch in this build.
+func VerifySum([]Entry, string) bool { return false }
+
 // SumSignatures reports false in this build.
 func SumSignatures[S ~Signature]([]S) (sum bls12381.G1Jac, isValid bool) { return sum, false }
 
