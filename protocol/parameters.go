@@ -202,6 +202,11 @@ func (p Parameters) GetNextRoundStart(timestamp Timestamp) Timestamp {
 	return (timestamp/interval + 1) * interval
 }
 
+// MeasureChainTime returns the time that blockCount root blocks span, if their timestamps advance by elapsed. Halts do not count.
+func (p *Parameters) MeasureChainTime(blockCount RootHeight, elapsed time.Duration) time.Duration {
+	return min(time.Duration(blockCount)*p.RootInterval, elapsed)
+}
+
 // IsSample reports whether header is the first block of its SampleInterval. Votes for sample blocks
 // are the evidence of the scores.
 func (p Parameters) IsSample(parent, header *ShardHeader) bool {

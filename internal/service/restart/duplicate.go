@@ -29,8 +29,10 @@ const (
 	// LeaseInterval is the time between two renewals.
 	LeaseInterval = time.Second
 	leaseDuration = 2 * LeaseInterval
-	// challengeDuration is the time for another process to receive this one's lease, and to sign its ID.
-	challengeDuration = 3 * LeaseInterval
+	// minChallengeDuration is the time for another process to receive this one's lease, and to sign its ID.
+	minChallengeDuration = 3 * LeaseInterval
+	// challengeRounds, plus half of minChallengeDuration, exceed the chain time that faulty leaders can make final at once.
+	challengeRounds = 6
 	// witnessDuration is how long a witness remembers a lease. It outlasts the renewals of an overloaded process.
 	witnessDuration = 15 * LeaseInterval
 	// maxLeaseWait bounds the effect of replayed leases that were signed while the clock was ahead.
@@ -78,7 +80,8 @@ type duplicateDetector struct {
 	predecessorTime protocol.Timestamp
 	// replayLimit bounds the timestamps that do not count as renewals, because a faulty witness may have kept them. It is the
 	// last time at which this data directory had the only process, and at most about the head's, because the local clock may be wrong.
-	replayLimit protocol.Timestamp
+	replayLimit       protocol.Timestamp
+	challengeDuration time.Duration
 	// renewalEnd is challengeDuration after a witness last reported a renewal by another process.
 	renewalEnd time.Duration
 	reporter   protocol.ValidatorID // That witness.
@@ -109,9 +112,10 @@ func newDuplicateDetector(config *Config, hasLostVotes bool, onRenewal func(prot
 	d := &duplicateDetector{
 		loop: loop, signer: config.Signer, config: config, onRenewal: onRenewal, log: log, caughtUpTime: protocol.Timestamp(caughtUpTime),
 		witnessed: map[protocol.ValidatorID][]witnessedLease{}, renewalTimes: map[uint64]protocol.Timestamp{}, otherTimes: map[uint64]protocol.Timestamp{},
-		own:             protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
-		replayLimit:     min(protocol.Timestamp(caughtUpTime), config.Chain.GetHead().Timestamp.Add(leaseDuration)),
-		predecessorTime: protocol.Timestamp(leaseTime),
+		own:               protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
+		replayLimit:       min(protocol.Timestamp(caughtUpTime), config.Chain.GetHead().Timestamp.Add(leaseDuration)),
+		predecessorTime:   protocol.Timestamp(leaseTime),
+		challengeDuration: max(minChallengeDuration, minChallengeDuration/2+challengeRounds*config.Chain.GetHead().Parameters.RootInterval),
 	}
 	host.Handle(loop, func(from protocol.ValidatorID, renewal *LeaseRenewal) error {
 		return d.handleRenewal(from, renewal, false)
@@ -221,12 +225,12 @@ func (d *duplicateDetector) recordLease(other *protocol.Lease, from protocol.Val
 		}
 	}
 	if isFromWitness && other.Timestamp > max(d.replayLimit, d.renewalTimes[other.ProcessID]) {
-		d.renewalTimes[other.ProcessID], d.renewalEnd, d.reporter = other.Timestamp, d.loop.Elapsed()+challengeDuration, from
-		d.loop.After(challengeDuration, d.queryReporter)
+		d.renewalTimes[other.ProcessID], d.renewalEnd, d.reporter = other.Timestamp, d.loop.Elapsed()+d.challengeDuration, from
+		d.loop.After(d.challengeDuration, d.queryReporter)
 	}
 }
 
 func (d *duplicateDetector) hasDuplicate() bool {
 	waitTime := d.loop.Elapsed() - d.detectionTime
-	return len(d.otherTimes) > 0 && waitTime < challengeDuration || d.loop.Elapsed() < d.suspicionEnd && waitTime < maxLeaseWait
+	return len(d.otherTimes) > 0 && waitTime < d.challengeDuration || d.loop.Elapsed() < d.suspicionEnd && waitTime < maxLeaseWait
 }

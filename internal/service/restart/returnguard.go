@@ -54,11 +54,11 @@ func (g *returnGuard) announceUpdate(update *rootchain.Update) {
 	g.own.HasCaughtUp = update.SyncedHeight != 0
 	now, state := g.loop.Elapsed(), update.State
 	if update.SyncedHeight != 0 && state.Height > update.SyncedHeight {
-		chainTime := min(time.Duration(state.Height-g.latest.Height)*state.Parameters.RootInterval, state.Timestamp.Sub(g.latest.Timestamp))
+		chainTime := state.Parameters.MeasureChainTime(state.Height-g.latest.Height, state.Timestamp.Sub(g.latest.Timestamp))
 		g.lead = max(g.lead-(now-g.latestTime), 0) + chainTime
 	}
 	g.latest, g.latestTime = state, now
-	if g.lead >= challengeDuration {
+	if g.lead >= g.challengeDuration {
 		g.suspendProcess()
 	}
 	if g.checkPause(); g.own.IsReturning {
@@ -71,7 +71,7 @@ func (g *returnGuard) announceUpdate(update *rootchain.Update) {
 // checkPause must run at least once in each LeaseInterval. It extends no suspension, so a starved process makes progress.
 func (g *returnGuard) checkPause() {
 	now := g.loop.Elapsed()
-	if g.own.HasCaughtUp && !g.own.IsReturning && g.tickTime > 0 && now-g.tickTime >= challengeDuration {
+	if g.own.HasCaughtUp && !g.own.IsReturning && g.tickTime > 0 && now-g.tickTime >= g.challengeDuration {
 		g.suspendProcess()
 	}
 	g.tickTime = now

@@ -70,8 +70,7 @@ type environment struct {
 	application Application
 	timeout     timeoutEstimator
 	overload    overloadDetector
-	// voteRefillTime is when a whole maxVoteBurst is available again.
-	voteRefillTime time.Duration
+	rateLimiter chainRateLimiter
 	// stepTime is the wall clock's at the latest checkClockGap.
 	stepTime protocol.Timestamp
 	probe    quorumProbe

@@ -167,7 +167,7 @@ func (i *instance) voteToNotarize() {
 	startTime := i.loop.Elapsed()
 	if vote := i.voter.Notarize(i.loop.Now()); vote != nil {
 		if isOrdinary {
-			i.pacemaker.recordVote()
+			i.rateLimiter.recordVote(&i.parameters, &proposal.Header, startTime)
 		}
 		i.votes.notarizeVote = vote
 		i.votes.sendFinalizeVotes()

@@ -13,8 +13,6 @@ const (
 	// blocksPerDoubling is the number of unfinalized blocks that doubles the delay before a run.
 	blocksPerDoubling = 128
 	maxDoublings      = 28
-	// maxVoteBurst is how far the notarize votes for ordinary blocks may be ahead of one per getVoteInterval.
-	maxVoteBurst = 1125 * time.Millisecond
 )
 
 // pacemaker decides by the local clock when a view has timed out (L3).
@@ -117,18 +115,8 @@ func (p *pacemaker) delayRun() bool {
 	return true
 }
 
-// getVoteInterval is shorter than a round, so that a member which has caught up regains its burst.
-func (p *pacemaker) getVoteInterval() time.Duration { return p.parameters.RootInterval * 9 / 10 }
-
-// delayVote reports whether a notarize vote for an ordinary block must wait. An honest leader proposes one per round. A faster one
-// would make every validator assume that it returns from a pause, and suspend itself.
-func (p *pacemaker) delayVote() bool {
-	return !p.voteTimer.hasPassed(p.voteRefillTime - maxVoteBurst)
-}
-
-func (p *pacemaker) recordVote() {
-	p.voteRefillTime = max(p.voteRefillTime, p.loop.Elapsed()) + p.getVoteInterval()
-}
+// delayVote reports whether a notarize vote for an ordinary block must wait.
+func (p *pacemaker) delayVote() bool { return !p.voteTimer.hasPassed(p.rateLimiter.getVoteTime()) }
 
 // checkTimeout reports whether the view has timed out, and sets its timer otherwise.
 func (p *pacemaker) checkTimeout() bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -175,13 +174,10 @@ func TestFastBlocksWithLongRoundsSuspendNoMember(t *testing.T) {
 
 func TestFastBlocksOfConsecutiveLeadersSuspendNoMember(t *testing.T) {
 	t.Parallel()
-	require.False(t, findSuspension(t, testRound, 1500*time.Millisecond, 2))
-	isSuspended := findSuspension(t, testRound, 1500*time.Millisecond, 6)
-	knownbug.Expect(t, "cheaters-10", func(t testing.TB) { require.False(t, isSuspended) })
+	require.False(t, findSuspension(t, testRound, 1500*time.Millisecond, 6))
 }
 
 func TestFastBlocksWithRoundsOfOneSecondSuspendNoMember(t *testing.T) {
 	t.Parallel()
-	isSuspended := findSuspension(t, time.Second, 500*time.Millisecond, 1)
-	knownbug.Expect(t, "cheaters-11", func(t testing.TB) { require.False(t, isSuspended) })
+	require.False(t, findSuspension(t, time.Second, 500*time.Millisecond, 1))
 }
