@@ -299,3 +299,4 @@ The fake connection of `TestLargePageOfTransitionsCrossesASlowLink` treats an un
 | `TestS3NotarizedBlockWithAForgedBodyIsNeitherFinalizedNorExtended`, `TestS3NotarizationCountsOnlyWithValidSignaturesInTheBody` | Signatures are now checked before the vote. `TestS3BlockWithAForgedBodyIsNotNotarized` and `TestS3EveryQuorumHasAsManyCheckersAsAForkNeeds` replace them. |
 | `TestTrafficIsLinearAndPaced` | **Weaker** for a large root, which has a third collector: 15 messages per member and block instead of 13. |
 | `TestRootBodyCodesSharedValuesOnce` | Split into `TestRootBodyCodesRepeatedClaimsOnce` and `TestUnchangedStreamsTakeNoBytes`. |
+| `TestFastBlocks...SuspendNoMember` | No longer expected failures. The faulty leader's monotonic clock runs fast too, or its honest code would limit its rate. **Weaker:** 3 seeds instead of 6, and a fast run must yield 2 s of blocks instead of 8 blocks. `TestNoSequenceOfBlocksOutrunsTheClock` and `TestWithheldFinalizationsWithRoundsOfOneSecondSuspendNoMember` are new. |

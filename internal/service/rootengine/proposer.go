@@ -26,9 +26,7 @@ func (p *proposer) proposeBlock() {
 		return
 	}
 	own, startTime := p.chain.GetProposal(), p.pacemaker.nextRoundTime
-	if delay := p.rateLimiter.getProposalTime() - startTime; delay > 0 {
-		startTime += delay.Truncate(p.parameters.RootInterval) + p.parameters.RootInterval
-	}
+	startTime = max(startTime, p.rateLimiter.getProposalTime(p.parameters.RootInterval))
 	if own != nil {
 		startTime = max(startTime, p.pipelineTime)
 	}

@@ -14,7 +14,8 @@ const maxChainLead = 1125 * time.Millisecond
 // at the rate of the local clock, so no sequence of faulty leaders gains more than maxChainLead.
 type chainRateLimiter struct {
 	// latest is the block of the latest vote, or has height 0.
-	latest protocol.RootHeader
+	latest     protocol.RootHeader
+	latestTime time.Duration
 	// refillTime is when the bucket is full again.
 	refillTime time.Duration
 }
@@ -22,9 +23,11 @@ type chainRateLimiter struct {
 // getVoteTime returns the earliest time for the next vote.
 func (l *chainRateLimiter) getVoteTime() time.Duration { return l.refillTime - maxChainLead }
 
-// getProposalTime returns the earliest time for the next proposal. An honest leader skips a round while little is left in
-// the bucket, or every later vote would wait.
-func (l *chainRateLimiter) getProposalTime() time.Duration { return l.refillTime - maxChainLead*3/4 }
+// getProposalTime returns the earliest time for the next proposal. An honest leader slows down while little is left in
+// the bucket, or every vote after a fast leader would wait.
+func (l *chainRateLimiter) getProposalTime(round time.Duration) time.Duration {
+	return min(l.refillTime-maxChainLead*3/4, l.latestTime+round*5/4)
+}
 
 // recordVote also charges the blocks since the previous vote, because a leader can choose the quorum of each.
 func (l *chainRateLimiter) recordVote(parameters *protocol.Parameters, header *protocol.RootHeader, now time.Duration) {
@@ -34,5 +37,5 @@ func (l *chainRateLimiter) recordVote(parameters *protocol.Parameters, header *p
 	}
 	// The upper bound applies to a member whose clock has stood still.
 	l.refillTime = min(max(l.refillTime+chainTime, now+min(chainTime, parameters.RootInterval)), now+maxChainLead+parameters.RootInterval)
-	l.latest = *header
+	l.latest, l.latestTime = *header, now
 }

@@ -40,3 +40,20 @@ func TestBlocksWithoutAVoteAreCharged(t *testing.T) {
 	require.Positive(t, recordVote(105, 100*testInterval))
 	require.Equal(t, testInterval, recordVote(1000, 101*testInterval), "its clock stood still")
 }
+
+func TestHonestLeaderRefillsTheBucketsWithoutLosingAView(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
+		c.runRandomTime(runDuration)
+		for _, v := range c.validators {
+			v.engine.rateLimiter.refillTime = v.Elapsed() + maxChainLead + testInterval
+		}
+		height := c.getHeight()
+		c.requireProgress(12, 15*testInterval)
+		for _, proof := range c.chain[height:] {
+			require.Equal(t, proof.Header.ParentView+1, proof.Header.View)
+		}
+		last := len(c.chain) - 1
+		require.Less(t, c.finalTimes[last].Sub(c.chain[last].Header.Timestamp), testInterval/4)
+	})
+}

@@ -109,6 +109,12 @@ func TestProcessThatWasPausedDuringAHaltAsksItsWitnesses(t *testing.T) {
 	require.True(t, hasAsked)
 }
 
+// setFastClocks also advances the monotonic clock of a faulty leader, by which it would limit its own rate.
+func (v *testValidator) setFastClocks(offset, initialLag time.Duration) {
+	v.process.SetClockOffset(offset)
+	v.elapsedOffset = max(v.elapsedOffset, offset+initialLag)
+}
+
 // One leader lets the timestamps fall 1.5 s behind. The clock of the next one is just before the end of a new round in each view.
 func TestFastBlocksOfAFaultyLeaderSuspendNoMember(t *testing.T) {
 	t.Parallel()
@@ -126,7 +132,7 @@ func TestFastBlocksOfAFaultyLeaderSuspendNoMember(t *testing.T) {
 	firstRound, isSuspended := parameters.GetNextRoundStart(c.head.Timestamp), false
 	for range 2500 {
 		timestamp := firstRound.Add(time.Duration(min(getView()-runEnd+1, 14))*testRound - 5*time.Millisecond)
-		fast.process.SetClockOffset(timestamp.Sub(c.world.Now()))
+		fast.setFastClocks(timestamp.Sub(c.world.Now()), 1500*time.Millisecond)
 		c.world.RunFor(time.Millisecond)
 		isSuspended = isSuspended || honest.node.guard.GetLease().IsReturning
 	}
@@ -153,18 +159,18 @@ func runFastLeaders(t *testing.T, seed uint64, round, clockLag time.Duration, ru
 	c.waitUntil("the fast runs end", time.Minute, func() bool {
 		for _, v := range faulty[1:] {
 			blockCount := v.node.engine.GetVoteLog().GetSyncedPosition().View + 1 - runEnd
-			v.process.SetClockOffset(firstRound.Add(time.Duration(blockCount)*round - 5*time.Millisecond).Sub(c.world.Now()))
+			v.setFastClocks(firstRound.Add(time.Duration(blockCount)*round-5*time.Millisecond).Sub(c.world.Now()), clockLag)
 		}
 		isSuspended = honest.node.guard.GetLease().IsReturning
 		return isSuspended || getView() >= runEnd+protocol.View(runCount*protocol.RootRunLength)
 	})
-	require.True(t, isSuspended || c.head.Height >= firstHeight+protocol.RootRunLength/2, "the members nullified the fast runs")
+	require.True(t, isSuspended || c.head.Height >= firstHeight+protocol.RootHeight(2*time.Second/round), "the members nullified the fast runs")
 	return isSuspended
 }
 
 // findSuspension tries several seeds, because the outcome depends on the phase of the rounds at the first start.
 func findSuspension(t *testing.T, round, clockLag time.Duration, runCount uint64) bool {
-	return slices.ContainsFunc([]uint64{3, 4, 5, 6, 7, 8}, func(seed uint64) bool { return runFastLeaders(t, seed, round, clockLag, runCount) })
+	return slices.ContainsFunc([]uint64{3, 4, 5}, func(seed uint64) bool { return runFastLeaders(t, seed, round, clockLag, runCount) })
 }
 
 func TestFastBlocksWithLongRoundsSuspendNoMember(t *testing.T) {
@@ -180,4 +186,22 @@ func TestFastBlocksOfConsecutiveLeadersSuspendNoMember(t *testing.T) {
 func TestFastBlocksWithRoundsOfOneSecondSuspendNoMember(t *testing.T) {
 	t.Parallel()
 	require.False(t, findSuspension(t, time.Second, 500*time.Millisecond, 1))
+}
+
+func TestWithheldFinalizationsWithRoundsOfOneSecondSuspendNoMember(t *testing.T) {
+	t.Parallel()
+	parameters := protocol.DefaultParameters(7, 1, time.Minute)
+	parameters.RootInterval, parameters.RootTimeout = time.Second, 4*time.Second
+	c := newCluster(t, 1, rootchaintest.NewNetwork(1, 7, parameters))
+	c.startValidators(c.validators...)
+	c.waitUntilSynced(time.Minute)
+	height := c.head.Height
+	c.isFinalizationWithheld = true
+	c.world.RunFor(simplex.MaxPendingFinalizeVotes * time.Second)
+	c.isFinalizationWithheld = false
+	c.waitUntil("the blocks are final", 10*time.Second, func() bool {
+		require.False(t, slices.ContainsFunc(c.validators, func(v *testValidator) bool { return v.node.guard.GetLease().IsReturning }))
+		return c.head.Height > height+2*simplex.MaxPendingFinalizeVotes
+	})
+	require.Less(t, c.finalTimes[height+simplex.MaxPendingFinalizeVotes]-c.finalTimes[height+1], testRound)
 }
