@@ -51,7 +51,7 @@ func listEmptyMessages() []host.Message {
 	return slices.Concat(listEmptyBroadcastMessages[*simplex.Proposal](), listEmptyBroadcastMessages[*shard.Proposal](), []host.Message{
 		&simplex.Proposal{}, &simplex.Vote{}, &simplex.Certificates{}, &simplex.Status{}, &simplex.Resignation{}, &simplex.Request{},
 		&simplex.BlockResponse{}, &simplex.Omission{}, &simplex.ProposalSignature{}, &simplex.Query{}, &simplex.Poll{}, &simplex.PollVote{}, &simplex.PollResult{},
-		&rootnode.Submission{}, &rootnode.SyncRequest{}, &rootnode.SyncResponse{}, &rootnode.Subscribe{}, &rootnode.BlockShare{}, &rootnode.Unsubscribe{},
+		&rootnode.Submission{}, &rootnode.SyncRequest{}, &rootnode.SyncResponse{}, &rootnode.Subscribe{}, &rootnode.BlockShare{}, &rootnode.BlockProof{}, &rootnode.Unsubscribe{},
 		&restart.HeadRequest{}, &restart.HeadQuery{}, &restart.HeadVote{}, &restart.HeadResult{}, &restart.HeadAlert{}, &restart.LeaseReport{},
 		&shard.SlotPush{}, &shard.Heartbeat{}, &shard.OmittedHeader{}, &shard.Proposal{}, &shard.Vote{}, &shard.CreditPull{}, &shard.Comparison{},
 		&shard.TimeoutVote{}, &shard.Takeover{}, &shard.ProposalRequest{}, &shard.CreditSubscription{}, &shard.CreditPush{}, &beacon.Complaints{}, &beacon.Share{},

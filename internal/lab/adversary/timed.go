@@ -128,6 +128,7 @@ func delayRelays(i *interceptor, delay time.Duration) {
 	delaySends(i, delay, func(fragment *broadcast.Fragment[*shard.Proposal]) bool { return !isFromOrigin(fragment) })
 	delaySends(i, delay, func(fragment *broadcast.Fragment[*simplex.Proposal]) bool { return !isFromOrigin(fragment) })
 	delaySends[rootnode.BlockShare](i, delay, nil)
+	delaySends[rootnode.BlockProof](i, delay, nil)
 	delaySends[ingress.Notification](i, delay, nil)
 	delayReceives[ingress.Relay](i, delay, nil)
 }

@@ -399,9 +399,8 @@ func TestFalseSharesDoNotSpoilTheOthers(t *testing.T) {
 	var decoded []byte
 	for source, share := range slices.Concat(falseShares[:2], shares[2:]) {
 		require.Nil(t, decoded)
-		var err error
-		decoded, err = collector.AddShare(protocol.ValidatorID(source), &share)
-		require.NoError(t, err)
+		require.NoError(t, collector.AddShare(protocol.ValidatorID(source), &share))
+		decoded = collector.DecodePayload(shares[0].Commitment)
 		require.Equal(t, source >= 2, collector.HasShare(protocol.ValidatorID(source), shares[0].Commitment))
 	}
 	require.Equal(t, payload, decoded)

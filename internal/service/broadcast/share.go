@@ -1,6 +1,8 @@
 package broadcast
 
 import (
+	"slices"
+
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/erasure"
 	"github.com/salvora/salvora/protocol"
@@ -31,36 +33,45 @@ func EncodeShares(payload []byte, fragmentSize, sourceCount int) (shares []Share
 	return shares
 }
 
-// Collector decodes one payload from one share of each source. Only shares with equal commitments are
+// maxSharesPerSource lets a source replace the payload that it expected with the one that became final.
+const maxSharesPerSource = 2
+
+// Collector decodes one payload from the shares of several sources. Only shares with equal commitments are
 // combined, so a cheating source cannot spoil those of the others.
 type Collector struct {
-	commitments map[protocol.ValidatorID]erasure.Commitment
+	commitments map[protocol.ValidatorID][]erasure.Commitment
 	decoders    map[erasure.Commitment]*erasure.Decoder
 }
 
 // NewCollector returns a Collector without shares.
 func NewCollector() *Collector {
-	return &Collector{make(map[protocol.ValidatorID]erasure.Commitment), make(map[erasure.Commitment]*erasure.Decoder)}
+	return &Collector{make(map[protocol.ValidatorID][]erasure.Commitment), make(map[erasure.Commitment]*erasure.Decoder)}
 }
 
-// AddShare returns the payload to which share commits, if there are enough shares of it.
-func (c *Collector) AddShare(source protocol.ValidatorID, share *Share) (payload []byte, err error) {
-	if _, isRepeated := c.commitments[source]; isRepeated {
-		return nil, nil
+// AddShare stores share, unless source has sent one with its commitment or has reached maxSharesPerSource.
+func (c *Collector) AddShare(source protocol.ValidatorID, share *Share) error {
+	if len(c.commitments[source]) == maxSharesPerSource || c.HasShare(source, share.Commitment) {
+		return nil
 	}
-	c.commitments[source] = share.Commitment
+	c.commitments[source] = append(c.commitments[source], share.Commitment)
 	decoder := c.decoders[share.Commitment]
 	if decoder == nil {
 		decoder = erasure.NewDecoder(share.Commitment)
 		c.decoders[share.Commitment] = decoder
 	}
-	if _, err := decoder.AddFragment(&share.Part); err != nil || !decoder.IsComplete() {
-		return nil, err
+	_, err := decoder.AddFragment(&share.Part)
+	return err
+}
+
+// DecodePayload returns the payload of commitment, or nil if there are too few shares of it.
+func (c *Collector) DecodePayload(commitment erasure.Commitment) []byte {
+	if decoder := c.decoders[commitment]; decoder != nil && decoder.IsComplete() {
+		return decoder.Decode()
 	}
-	return decoder.Decode(), nil
+	return nil
 }
 
 // HasShare reports whether source has sent a share with commitment.
 func (c *Collector) HasShare(source protocol.ValidatorID, commitment erasure.Commitment) bool {
-	return c.commitments[source] == commitment
+	return slices.Contains(c.commitments[source], commitment)
 }

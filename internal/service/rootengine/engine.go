@@ -41,6 +41,8 @@ type Application interface {
 	// CheckHeaders reports whether block omits a header that its leader has had for minAge. It first sends to
 	// leaders those that they may lack.
 	CheckHeaders(block *protocol.RootBlock, minAge time.Duration, leaders []protocol.ValidatorID) (isOmitted bool)
+	// ObserveNotarized receives the highest notarized block, once this member has it.
+	ObserveNotarized(block *protocol.RootBlock)
 	// IsIdle reports whether no payment waits for the finality of block. It receives the notarized blocks in order.
 	IsIdle(block *protocol.RootBlock) bool
 	// ReportMissingVote reports that a certificate holds a vote of this validator that its log lacks.

@@ -151,7 +151,11 @@ func (i *instance) updateView() {
 	}
 	i.votes.notarizeVote, i.votes.nullifyVote = nil, nil
 	block := i.chain.FindBlock(i.chain.GetNotarizedHash())
-	if block != nil && block.Header.View >= previousView && i.loop.Random().IntN(i.chain.Committee.Size()) < forwarderCount {
+	if block == nil || block.Header.View < previousView {
+		return
+	}
+	i.application.ObserveNotarized(block)
+	if i.loop.Random().IntN(i.chain.Committee.Size()) < forwarderCount {
 		if next := i.heartbeats.selectLeaders(block.Header.View.GetRun()+1, 1); !slices.Contains(next, i.self) {
 			i.loop.Send(&simplex.BlockResponse{Block: block, Certificates: i.chain.GetHighest()}, next...)
 		}

@@ -145,6 +145,8 @@ func (v *testValidator) VerifyBlock(block *protocol.RootBlock) error {
 	return nil
 }
 
+func (*testValidator) ObserveNotarized(*protocol.RootBlock) {}
+
 // VerifySignatures treats any seed as forged.
 func (v *testValidator) VerifySignatures(block *protocol.RootBlock) error {
 	v.getParent(block.Header.Parent)

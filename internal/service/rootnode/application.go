@@ -26,6 +26,7 @@ type application struct {
 	pool    *pool
 	headers *headerCache
 	beacon  *beacon.Beacon
+	server  *server
 	// commitBlock returns false after Host.Fail.
 	commitBlock func(finalState) bool
 	conflicts   conflictQueue
@@ -62,6 +63,9 @@ func (a *application) VerifyBlock(block *protocol.RootBlock) error {
 func (a *application) VerifySignatures(block *protocol.RootBlock) error {
 	return a.headers.verifyBody(a.getState(block.Header.Parent), a.getState(block.Header.Hash()).SelectSignedItems(block.Body))
 }
+
+// ObserveNotarized implements rootengine.Application.
+func (a *application) ObserveNotarized(block *protocol.RootBlock) { a.server.pushNotarized(block) }
 
 // Finalize implements rootengine.Application.
 func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootProof) {

@@ -1,8 +1,10 @@
 package rootnode
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -14,40 +16,110 @@ import (
 // maxPartialBlocks bounds the heights above the head whose shares are kept.
 const maxPartialBlocks = 4
 
-// assembler decodes final blocks from the shares of the follower's sources, and passes them to the importer.
+// assembler decodes final blocks from the shares and proofs of the follower's sources, and passes them to the importer.
+// Shares usually arrive first, so a block is complete with the fastest source's proof.
 type assembler struct {
 	*importer
+	// blocks includes the head's height, to tell the sources that were merely slower from those that have failed.
 	blocks map[protocol.RootHeight]*partialBlock
-	// headCommitment is that of the latest imported block. It tells a spare share from a false one.
-	headCommitment erasure.Commitment
 }
 
 type partialBlock struct {
-	collector   *broadcast.Collector
+	collector *broadcast.Collector
+	// commitments holds that of each source's first proof.
+	commitments map[protocol.ValidatorID]erasure.Commitment
+	unchecked   []receivedProof
 	verified    *FinalBlock        // Nil until the shares yield a proved body.
 	commitment  erasure.Commitment // Of verified.
 	cancelTimer func()
+}
+
+type receivedProof struct {
+	*BlockProof
+	from protocol.ValidatorID
+}
+
+// isDeliveredBy reports whether source has sent both the proof and its share of the verified block.
+func (b *partialBlock) isDeliveredBy(source protocol.ValidatorID) bool {
+	return b.verified != nil && b.commitments[source] == b.commitment && b.collector.HasShare(source, b.commitment)
 }
 
 func newAssembler(importer *importer) *assembler {
 	return &assembler{importer: importer, blocks: make(map[protocol.RootHeight]*partialBlock)}
 }
 
-func (a *assembler) handleShare(from protocol.ValidatorID, message *BlockShare) error {
-	subscriber, height, head := a.follower.subscriber, message.Proof.Header.Height, a.store.head.state.Height
-	switch index := subscriber.findSource(from); {
-	case index < 0:
-	case height == head && message.Share.Commitment == a.headCommitment:
-		subscriber.sources[index].missedCount = 0
-	case height > head+maxPartialBlocks:
-		a.follower.observeLagHint(from)
-	case height > head:
-		if err := a.addShare(from, message); err != nil {
-			return err
-		}
-		return a.importCandidates()
+// openBlock returns nil unless from is a source, and height is the head's or one of the next maxPartialBlocks.
+func (a *assembler) openBlock(from protocol.ValidatorID, height protocol.RootHeight) *partialBlock {
+	head := a.store.head.state.Height
+	if a.follower.subscriber.findSource(from) < 0 || height < head || height > head+maxPartialBlocks {
+		return nil
 	}
-	return nil
+	if a.blocks[height] == nil {
+		maps.DeleteFunc(a.blocks, func(old protocol.RootHeight, _ *partialBlock) bool { return old < head })
+		a.blocks[height] = &partialBlock{collector: broadcast.NewCollector(), commitments: map[protocol.ValidatorID]erasure.Commitment{}}
+	}
+	return a.blocks[height]
+}
+
+func (a *assembler) handleShare(from protocol.ValidatorID, message *BlockShare) error {
+	block := a.openBlock(from, message.Height)
+	if block == nil {
+		return nil
+	}
+	if err := block.collector.AddShare(from, &message.Share); err != nil {
+		return err
+	}
+	return a.assembleBlock(from, message.Height, block)
+}
+
+func (a *assembler) handleProof(from protocol.ValidatorID, message *BlockProof) error {
+	height, head := message.Proof.Header.Height, a.store.head.state
+	block := a.openBlock(from, height)
+	if block == nil {
+		if height > head.Height && a.follower.subscriber.findSource(from) >= 0 {
+			a.follower.observeLagHint(from)
+		}
+		return nil
+	}
+	if _, isRepeated := block.commitments[from]; isRepeated {
+		return nil
+	}
+	block.commitments[from], block.unchecked = message.Commitment, append(block.unchecked, receivedProof{message, from})
+	if block.cancelTimer == nil && height > head.Height {
+		a.follower.restartTimeout()
+		block.cancelTimer = a.loop.After(broadcast.GetRepairDelay(message.Commitment, head.Parameters.FragmentSize), func() {
+			if height > a.store.head.state.Height {
+				a.follower.observeLagHint(from)
+			}
+		})
+	}
+	return a.assembleBlock(from, height, block)
+}
+
+// assembleBlock checks each proof once its shares suffice. It returns the error of only the proof of from.
+func (a *assembler) assembleBlock(from protocol.ValidatorID, height protocol.RootHeight, block *partialBlock) (proofErr error) {
+	if subscriber := a.follower.subscriber; height == a.store.head.state.Height {
+		if block.isDeliveredBy(from) {
+			subscriber.sources[subscriber.findSource(from)].missedCount = 0
+		}
+		return nil
+	}
+	block.unchecked = slices.DeleteFunc(block.unchecked, func(received receivedProof) (isChecked bool) {
+		if block.verified != nil {
+			return true
+		}
+		body := block.collector.DecodePayload(received.Commitment)
+		if body == nil {
+			return false
+		}
+		var err error
+		if block.verified, err = a.verifyBlock(received.Proof, body); received.from == from {
+			proofErr = err
+		}
+		block.commitment = received.Commitment
+		return true
+	})
+	return cmp.Or(a.importCandidates(), proofErr)
 }
 
 // handleResponse also imports the blocks whose shares overtook the response.
@@ -56,29 +128,6 @@ func (a *assembler) handleResponse(from protocol.ValidatorID, response *SyncResp
 		return err
 	}
 	return a.importCandidates()
-}
-
-func (a *assembler) addShare(from protocol.ValidatorID, message *BlockShare) error {
-	height := message.Proof.Header.Height
-	block := a.blocks[height]
-	if block == nil {
-		maps.DeleteFunc(a.blocks, func(old protocol.RootHeight, _ *partialBlock) bool { return old <= a.store.head.state.Height })
-		a.follower.restartTimeout()
-		delay := broadcast.GetRepairDelay(message.Share.Commitment, a.store.head.state.Parameters.FragmentSize)
-		block = &partialBlock{collector: broadcast.NewCollector(), cancelTimer: a.loop.After(delay, func() {
-			if height > a.store.head.state.Height {
-				a.follower.observeLagHint(from)
-			}
-		})}
-		a.blocks[height] = block
-	}
-	body, err := block.collector.AddShare(from, &message.Share)
-	if body == nil || block.verified != nil {
-		return err
-	}
-	block.commitment = message.Share.Commitment
-	block.verified, err = a.verifyBlock(message.Proof, body)
-	return err
 }
 
 // verifyBlock authenticates body before it decodes it, because a forged one can decode to over 50 times its size.
@@ -113,10 +162,7 @@ func (a *assembler) importCandidates() error {
 			return err
 		}
 		block.cancelTimer()
-		a.headCommitment = block.commitment
-		a.follower.subscriber.recordBlock(block.commitment.FragmentCount, func(id protocol.ValidatorID) bool {
-			return block.collector.HasShare(id, block.commitment)
-		})
+		a.follower.subscriber.recordBlock(block.commitment.FragmentCount, block.isDeliveredBy)
 		a.follower.observeProgress()
 	}
 }

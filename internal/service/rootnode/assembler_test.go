@@ -30,11 +30,14 @@ func startLaggingFollower(t *testing.T) laggingFollower {
 	return f
 }
 
-// sendShare sends a share that suffices to decode body.
+// sendShare sends a share that suffices to decode body, and then proof.
 func (f laggingFollower) sendShare(sourceIndex int, proof *protocol.RootProof, body *protocol.RootBody) {
 	encoding, source := codec.Encode(body), f.node.follower.subscriber.sources[sourceIndex].id
 	share := broadcast.EncodeShares(encoding, len(encoding), broadcast.MaxShares)[0]
-	f.cluster.validators[source].process.NewLoop().Send(&BlockShare{Proof: proof, Share: share}, f.id)
+	loop := f.cluster.validators[source].process.NewLoop()
+	loop.Send(&BlockShare{Height: proof.Header.Height, Share: share}, f.id)
+	f.cluster.world.RunFor(hosttest.DefaultLink().Delay + hosttest.DefaultLink().Jitter)
+	loop.Send(&BlockProof{Proof: proof, Commitment: share.Commitment}, f.id)
 	f.cluster.world.RunFor(hosttest.DefaultLink().Delay + hosttest.DefaultLink().Jitter)
 }
 
@@ -80,4 +83,33 @@ func TestForgedBlockSharesDisplaceNoValidOneInAnyOrder(t *testing.T) {
 		f.sendShare(2, &forged, &update.Block.Body)
 	}
 	require.Equal(t, head+maxPartialBlocks, f.last.State.Height)
+}
+
+func TestFinalBlockReplacesTheSharesOfASkippedOne(t *testing.T) {
+	f := startLaggingFollower(t)
+	update := f.cluster.updates[f.last.State.Height+1]
+	skipped := broadcast.EncodeShares([]byte("skipped"), testFragmentSize, broadcast.MaxShares)[0]
+	source := f.cluster.validators[f.node.follower.subscriber.sources[0].id]
+	source.process.NewLoop().Send(&BlockShare{Height: update.State.Height, Share: skipped}, f.id)
+	f.cluster.world.RunFor(testRound)
+	f.sendShare(0, update.Proof, &update.Block.Body)
+	require.Equal(t, update.State.Height, f.last.State.Height)
+}
+
+func TestSharesPrecedeFinality(t *testing.T) {
+	c := startCluster(t, 1)
+	c.world.RunFor(time.Second)
+	height, shareCount := c.head.Height, 0
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		if share := new(BlockShare); packet.Kind == kindBlockShare {
+			require.NoError(t, codec.Decode(packet.Payload, share))
+			require.Greater(t, share.Height, c.validators[packet.From].last.State.Height)
+			shareCount++
+		}
+		return packet.Kind == kindBlockProof
+	})
+	c.isFinalizationWithheld = true
+	c.world.RunFor(3 * testRound)
+	require.LessOrEqual(t, c.head.Height, height+1)
+	require.GreaterOrEqual(t, shareCount, 2*(testValidatorCount-testRootSize))
 }

@@ -74,7 +74,9 @@ type testValidator struct {
 	omitted []protocol.ValidatorID
 	// lags holds, for each update, the time since any validator first announced that height.
 	lags []time.Duration
-	// interceptResponse, if set, replaces the sending of each SyncResponse and BlockShare.
+	// elapsedOffset advances the monotonic clock.
+	elapsedOffset time.Duration
+	// interceptResponse, if set, replaces the sending of each SyncResponse, BlockShare and BlockProof.
 	interceptResponse func(send func())
 }
 
@@ -109,6 +111,10 @@ func (h interceptingHost) Now() protocol.Timestamp {
 	return h.Host.Now().Add(-h.validator.hiddenClockStep)
 }
 
+func (h interceptingHost) Elapsed() time.Duration {
+	return h.Host.Elapsed() + h.validator.elapsedOffset
+}
+
 func (h interceptingHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 	isWithheld := func(vote *simplex.Vote) bool {
 		return h.cluster.isFinalizationWithheld && vote.Statement.Kind == protocol.RootFinalize
@@ -121,7 +127,7 @@ func (h interceptingHost) Send(message host.Message, peers ...protocol.Validator
 			return
 		}
 	}
-	if kind := message.Kind(); kind != kindSyncResponse && kind != kindBlockShare || h.validator.interceptResponse == nil {
+	if kind := message.Kind(); kind != kindSyncResponse && kind != kindBlockShare && kind != kindBlockProof || h.validator.interceptResponse == nil {
 		h.Host.Send(message, peers...)
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/broadcast"
@@ -49,10 +50,17 @@ func TestFollowerReplacesAFaultySource(t *testing.T) {
 			c.world.After(delay, send)
 		}
 	}
+	dropKind := func(kind host.Kind) func(*cluster, *testValidator, *testValidator) {
+		return func(c *cluster, _, source *testValidator) {
+			c.blockPackets(func(packet hosttest.Packet) bool { return packet.From == source.id && packet.Kind == kind })
+		}
+	}
 	faults := map[string]func(c *cluster, follower, source *testValidator){
-		"crashed": func(c *cluster, _, source *testValidator) { c.crashValidators(source) },
-		"silent":  func(_ *cluster, _, source *testValidator) { source.interceptResponse = func(func()) {} },
-		"late":    delayResponses,
+		"crashed":   func(c *cluster, _, source *testValidator) { c.crashValidators(source) },
+		"silent":    func(_ *cluster, _, source *testValidator) { source.interceptResponse = func(func()) {} },
+		"late":      delayResponses,
+		"no shares": dropKind(kindBlockShare),
+		"no proofs": dropKind(kindBlockProof),
 		"late, with the local clock behind": func(c *cluster, follower, source *testValidator) {
 			follower.process.SetClockOffset(-time.Hour)
 			delayResponses(c, follower, source)

@@ -2,6 +2,7 @@ package rootnode
 
 import (
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/erasure"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
@@ -18,6 +19,7 @@ const (
 	kindProofResponse
 	kindHintQuery
 	kindHintResponse
+	kindBlockProof
 )
 
 const (
@@ -93,7 +95,7 @@ func (r *SyncResponse) Code(c *codec.Codec) {
 	c.Bool(&r.HasMore)
 }
 
-// Subscribe asks for a BlockShare of each of the next subscriptionBlocks final blocks of Epoch.
+// Subscribe asks for a BlockShare and a BlockProof of each of the next subscriptionBlocks final blocks of Epoch.
 type Subscribe struct {
 	Epoch      protocol.Epoch
 	ShareIndex int
@@ -108,10 +110,10 @@ func (s *Subscribe) Code(c *codec.Codec) {
 	codec.Enum(c, &s.ShareIndex, broadcast.MaxShares-1)
 }
 
-// BlockShare carries the proof of a final block and a share of its encoded body.
+// BlockShare carries a share of the encoded body of a notarized or final block.
 type BlockShare struct {
-	Proof *protocol.RootProof
-	Share broadcast.Share
+	Height protocol.RootHeight
+	Share  broadcast.Share
 }
 
 // Kind implements host.Message.
@@ -119,8 +121,23 @@ func (*BlockShare) Kind() host.Kind { return kindBlockShare }
 
 // Code implements codec.Value.
 func (s *BlockShare) Code(c *codec.Codec) {
-	codec.Required(c, &s.Proof)
+	codec.Uint(c, &s.Height)
 	s.Share.Code(c)
+}
+
+// BlockProof carries the proof of a final block, and names the shares of its body.
+type BlockProof struct {
+	Proof      *protocol.RootProof
+	Commitment erasure.Commitment
+}
+
+// Kind implements host.Message.
+func (*BlockProof) Kind() host.Kind { return kindBlockProof }
+
+// Code implements codec.Value.
+func (p *BlockProof) Code(c *codec.Codec) {
+	codec.Required(c, &p.Proof)
+	p.Commitment.Code(c)
 }
 
 // Unsubscribe ends the sender's subscription before it expires.

@@ -31,8 +31,13 @@ func FuzzSyncRequest(f *testing.F) {
 	codectest.Fuzz(f, &SyncRequest{Height: 300, Epoch: 2})
 }
 
+func FuzzBlockProof(f *testing.F) {
+	share := broadcast.EncodeShares([]byte("body"), 2, testRootSize)[0]
+	codectest.Fuzz(f, &BlockProof{Proof: newTestCheckpoint().Block.Proof, Commitment: share.Commitment})
+}
+
 func FuzzBlockShare(f *testing.F) {
-	codectest.Fuzz(f, &BlockShare{Proof: newTestCheckpoint().Block.Proof, Share: broadcast.EncodeShares([]byte("body"), 2, testRootSize)[0]})
+	codectest.Fuzz(f, &BlockShare{Height: 1, Share: broadcast.EncodeShares([]byte("body"), 2, testRootSize)[0]})
 }
 
 func FuzzSyncResponse(f *testing.F) {

@@ -96,7 +96,7 @@ func New(config Config) (*Node, error) {
 	n.proofs = &proofTracker{loop: loop, self: self, bls: bls, store: store, follower: n.follower, subscribers: map[protocol.ValidatorID]simplex.Position{}}
 	n.application = &application{
 		proofTracker: n.proofs, loop: loop, store: store, pool: newPool(bls, config.Signer, state, headers), headers: headers, beacon: n.beacon,
-		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
+		server: n.server, commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
 		states: make(map[protocol.Hash]*rootchain.State),
 	}
 	n.proposals = n.newProposalChannel(&config)
@@ -121,6 +121,7 @@ func New(config Config) (*Node, error) {
 	assembler := newAssembler(n.importer)
 	host.Handle(loop, assembler.handleResponse)
 	host.HandleShared(loop, assembler.handleShare)
+	host.Handle(loop, assembler.handleProof)
 	host.Handle(loop, n.handleSubmission)
 	host.Handle(loop, n.proofs.handleProofRequest)
 	host.Handle(loop, n.proofs.handleProofResponse)

@@ -2,6 +2,7 @@ package rootnode
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/erasure"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
@@ -39,12 +41,13 @@ type server struct {
 	self            protocol.ValidatorID
 	store           *store
 	subscriptions   []subscription
+	pushes          map[protocol.RootHeight]*push // Above the head.
 	responseLimiter bounded.CostLimiter[protocol.ValidatorID]
 	onRequest       func(protocol.ValidatorID, *SyncRequest) // May be nil.
 }
 
 func newServer(loop host.Host, self protocol.ValidatorID, store *store) *server {
-	s := &server{loop: loop, self: self, store: store, responseLimiter: bounded.CostLimiter[protocol.ValidatorID]{BurstCost: peerBurst}}
+	s := &server{loop: loop, self: self, store: store, pushes: map[protocol.RootHeight]*push{}, responseLimiter: bounded.CostLimiter[protocol.ValidatorID]{BurstCost: peerBurst}}
 	host.Handle(loop, s.handleRequest)
 	host.Handle(loop, s.handleSubscribe)
 	host.Handle(loop, func(from protocol.ValidatorID, _ *Unsubscribe) error {
@@ -54,24 +57,62 @@ func newServer(loop host.Host, self protocol.ValidatorID, store *store) *server 
 	return s
 }
 
-// pushBlock sends each subscriber its share of a block that has just become final.
+// push is the distribution of one block's body.
+type push struct {
+	bodyHash protocol.Hash
+	shares   []broadcast.Share
+	// shareIndices holds the share that each subscriber was sent.
+	shareIndices map[protocol.ValidatorID]int
+}
+
+// pushNotarized sends the shares of the first notarized block of a height, so that only its proof follows finality.
+func (s *server) pushNotarized(block *protocol.RootBlock) {
+	height, head := block.Header.Height, s.store.head.state.Height
+	if s.pushes[height] == nil && height > head && height <= head+maxPartialBlocks && block.Header.Kind != protocol.RootFiller {
+		s.sendShares(&block.Header, &block.Body)
+	}
+}
+
+// pushBlock sends each subscriber the proof of a block that has just become final, after any share that it lacks.
 func (s *server) pushBlock(block *FinalBlock) {
+	header := &block.Proof.Header
+	if commitment, peers := s.sendShares(header, &block.Body); len(peers) > 0 {
+		s.loop.Send(&BlockProof{Proof: block.Proof, Commitment: commitment}, peers...)
+	}
+	maps.DeleteFunc(s.pushes, func(height protocol.RootHeight, _ *push) bool { return height <= header.Height })
+}
+
+// sendShares returns the subscribers that now have their share of body.
+func (s *server) sendShares(header *protocol.RootHeader, body *protocol.RootBody) (commitment erasure.Commitment, peers []protocol.ValidatorID) {
+	state := s.store.head.state
 	s.subscriptions = slices.DeleteFunc(s.subscriptions, func(entry subscription) bool {
-		return entry.lastHeight < block.Proof.Header.Height || entry.Epoch < block.Proof.Header.Epoch
+		return entry.lastHeight <= state.Height || entry.Epoch < header.Epoch
 	})
 	if len(s.subscriptions) == 0 {
-		return
+		return commitment, nil
 	}
-	state := s.store.head.state
-	for index, share := range broadcast.EncodeShares(codec.Encode(&block.Body), state.Parameters.FragmentSize, len(state.Assignment.RootRelays)) {
-		var peers []protocol.ValidatorID
+	current := s.pushes[header.Height]
+	if current == nil || current.bodyHash != header.BodyHash {
+		shares := broadcast.EncodeShares(codec.Encode(body), state.Parameters.FragmentSize, len(state.Assignment.RootRelays))
+		current = &push{header.BodyHash, shares, map[protocol.ValidatorID]int{}}
+		s.pushes[header.Height] = current
+	}
+	for index, share := range current.shares {
+		var recipients []protocol.ValidatorID
 		for _, entry := range s.subscriptions {
-			if entry.Subscribe == (Subscribe{block.Proof.Header.Epoch, index}) {
-				peers = append(peers, entry.peer)
+			if entry.Subscribe != (Subscribe{header.Epoch, index}) {
+				continue
 			}
+			if sentIndex, isSent := current.shareIndices[entry.peer]; !isSent || sentIndex != index {
+				current.shareIndices[entry.peer], recipients = index, append(recipients, entry.peer)
+			}
+			peers = append(peers, entry.peer)
 		}
-		s.loop.Send(&BlockShare{Proof: block.Proof, Share: share}, peers...)
+		if len(recipients) > 0 {
+			s.loop.Send(&BlockShare{Height: header.Height, Share: share}, recipients...)
+		}
 	}
+	return current.shares[0].Commitment, peers
 }
 
 func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) error {
