@@ -20,7 +20,7 @@ const (
 	aggregateCost    = 15 * time.Microsecond  // For each signature.
 	challengeCost    = time.Millisecond       // Of a capacity probe.
 	handshakeCost    = 700 * time.Microsecond // At each end of a TLS connection; an estimate.
-	verifyCost       = 380 * time.Microsecond
+	verifyCost       = 280 * time.Microsecond
 	verifiedKeyCost  = time.Microsecond
 	// batchCost is paid once by all verifications of one instant.
 	batchCost = 400 * time.Microsecond
