@@ -85,7 +85,7 @@ func (f *fixture) commitBlock() {
 		body.Headers = append(body.Headers, f.Certify(f.NewTakeoverHeader(0)))
 	}
 	update := f.Commit(body)
-	require.NoError(f.t, parent.VerifySignatures(f.BLS, &update.Block.Body))
+	require.NoError(f.t, parent.VerifySignatures(f.BLS, update.State.SelectSignedItems(update.Block.Body)))
 	f.operations = f.State.Filter(&protocol.RootBody{Operations: f.operations}).Operations
 }
 
