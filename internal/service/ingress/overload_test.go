@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/protocol"
 )
 
 func TestOverloadedCommitteeRefusesBeforeTheSignatureCheck(t *testing.T) {
@@ -42,4 +43,21 @@ func TestWatchesOfATransferCannotBlockItsSubmission(t *testing.T) {
 	}
 	watching.RequireStatuses(transfer, receipt.StatusBusy)
 	f.SubmitTransfers(f.Member, transfer).RequireSettled(transfer)
+}
+
+func TestRetryDelayGrowsWithTheRateOfRefusalsAndFallsAfterThem(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	f.Shards[0].Refusal = ingress.BusyOverloaded
+	getRetryDelay := func(refusalCount int) time.Duration {
+		transfers := make([]*protocol.Transfer, refusalCount)
+		for index := range transfers {
+			transfers[index] = f.NewTransfer(f.Payer, f.Payee, 1)
+		}
+		return f.SubmitTransfers(f.Member, transfers...).RequireStatuses(transfers[refusalCount-1], receipt.StatusBusy).RetryAfter
+	}
+	baseDelay := f.Chain.State.Parameters.BlockInterval
+	require.Equal(t, baseDelay, getRetryDelay(10))
+	require.GreaterOrEqual(t, getRetryDelay(1000), 8*baseDelay)
+	f.World.RunFor(2 * time.Second)
+	require.Equal(t, baseDelay, getRetryDelay(10))
 }

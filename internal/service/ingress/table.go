@@ -92,6 +92,7 @@ type table struct {
 	requests     []*request // In arrival order. A finished one stays until the next scan.
 	quota        *bounded.Quota
 	outbox       outbox
+	hints        retryHints
 	guarantees   guaranteeTable
 	proofBudget  proofBudget
 	witnessQuota *bounded.Quota
@@ -253,9 +254,7 @@ func (t *table) reportEvent(e *entry, final *protocol.HeaderProof, event Event) 
 		return // The client keeps waiting, or resends.
 	}
 	event.Key, event.BodyHash = e.Key, e.BodyHash
-	if event.Status == receipt.StatusBusy {
-		event.RetryAfter = t.getRetryDelay(event.BusyReason)
-	}
+	event.RetryAfter = t.hints.observeEvent(&event, t.getRetryDelay(event.BusyReason), t.Loop.Elapsed())
 	t.outbox.addEvent(e.request, final, event)
 	switch stream := e.request.stream; {
 	case event.Status == receipt.StatusPending:
