@@ -49,3 +49,23 @@ Measured on real processes, once each, with the generator on the same 4 cores. O
 | Expiring transfers last | 2,623, 6,638, 6,363, 5,122, 6,328 | 2.6 s |
 
 The first seconds of a step are lost: the window is open until the first refusal, so that a legitimate step waits for no slow start.
+
+## Single calls
+
+Independent wallets share no window. Two more mechanisms hold them back.
+
+**Intake.** A node that spends its CPU on HTTP starves its own votes and proofs, and a refusal costs most of a call. So connections stop reading while a loop has
+been busy for 50 ms and 32 calls, as a kernel avoids receive livelock. Measured once each with `bench --mode wallet` at 5,000/s on 7 machines of 0.15 cores, which carry 1,800/s:
+
+| | Settled in each second, from the third |
+|---|---|
+| Without an intake, two runs | 0, 1,158, 131, 393, 393, 684, 260, 1,518; and 0, 0, 0, 0, 173, 104, 489, 540 |
+| A timeout for each connection, two runs | 2,246, 2,136, 2,448, 2,070, 2,041, 1,613, 1,254, 2,591; and 1,778, 2,841, 3,136, 2,036, 1,030, 1,919, 3,603, 1,152 |
+| **One queue for all connections** | 1,388, 2,206, 896, 348, 1,049, 2,063, 2,977, 2,779 |
+
+The queue did worse here, with about 10 connections for each node. We chose it because separate timeouts admit 4 calls a second for each connection, which bounds nothing for thousands of wallets.
+**At four times the capacity, single calls still collapse**, to about 400/s with either. Calls then wait in socket buffers until their clients give up. Refusing them instead
+would take about 100 us each, which is more CPU than those nodes have left.
+
+**The delay of a resend** grows with the node's ratio of refusals to commits, up to 2 s. With a constant delay, a backlog of 20 s would be refused 160 times for each commit, and now 13 times (computed).
+It did not help a simulated batch client without any window, whose hedges alone overload the members: about 740/s of 4,850 with and without it. The simulator has no intake.

@@ -40,19 +40,20 @@ type loopGroup struct {
 	clock      *realtime.Clock
 	loops      []*loop
 	gate       priorityGate
+	intake     *intake
 	engine     compute.Cached
 	goroutines sync.WaitGroup // the loops and their background work
 }
 
 func newLoopGroup(peers *transport.Transport, traffic *metrics.Peers, limiter *hardware.Limiter, logger *slog.Logger) *loopGroup {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, traffic: traffic, limiter: limiter, logger: logger, startTime: time.Now(), clock: realtime.NewClock()}
+	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, traffic: traffic, limiter: limiter, logger: logger, startTime: time.Now(), clock: realtime.NewClock(), intake: newIntake()}
 }
 
 // addLoop returns a loop that runs from start onwards.
 func (g *loopGroup) addLoop(policy transport.OverflowPolicy) *loop {
 	l := &loop{Engine: &g.engine, group: g, random: rand.New(rand.NewChaCha8(crypto.GenerateSeed())), wakeup: make(chan struct{}, 1)}
-	l.inbox, l.task = transport.NewInbox(policy, l.wake), g.limiter.NewTask()
+	l.inbox, l.task, l.activity = transport.NewInbox(policy, l.wake), g.limiter.NewTask(), g.intake.addLoop()
 	g.loops = append(g.loops, l)
 	return l
 }
@@ -72,11 +73,12 @@ func (g *loopGroup) stop() {
 // loop implements host.Host with one goroutine, the system clock and the peer transport.
 type loop struct {
 	compute.Engine
-	group  *loopGroup
-	inbox  *transport.Inbox
-	task   *hardware.Task
-	random *rand.Rand
-	wakeup chan struct{}
+	group    *loopGroup
+	inbox    *transport.Inbox
+	task     *hardware.Task
+	activity *loopActivity
+	random   *rand.Rand
+	wakeup   chan struct{}
 	// workTime is the duration of the loop's calls since it last enabled preemption, up to measuredAt.
 	workTime, measuredAt time.Duration
 	hasPriority          bool
@@ -99,6 +101,7 @@ func (l *loop) run() {
 		case <-l.group.ctx.Done():
 			return
 		}
+		l.activity.markBusy()
 		wakeupTime := l.Elapsed()
 		holdsGate := l.hasPriority && l.group.gate.closeIfEnabled()
 		l.task.HasPriority = holdsGate
@@ -128,6 +131,9 @@ func (l *loop) run() {
 		l.task.Pause()
 		if holdsGate {
 			l.releaseGate()
+		}
+		if len(l.wakeup) == 0 {
+			l.activity.markIdle()
 		}
 	}
 }
@@ -170,6 +176,7 @@ func (l *loop) measureWork() {
 func (l *loop) isRunning() bool { return l.group.ctx.Err() == nil }
 
 func (l *loop) wake() {
+	l.activity.markBusy()
 	select {
 	case l.wakeup <- struct{}{}:
 	default:

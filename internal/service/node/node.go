@@ -376,7 +376,8 @@ func (n *node) startServer(ctx context.Context, address string, handler http.Han
 		listener = n.limiter.WrapListener(listener)
 	}
 	listener = &gatedListener{Listener: listener, gate: &n.loops.gate, timers: n.limiter.Timers}
-	n.cleanups = append(n.cleanups, ServeHTTP(listener, handler, access, n.logger, n.loops.cancel))
+	listener = &intakeListener{Listener: listener, intake: n.loops.intake}
+	n.cleanups = append(n.cleanups, ServeHTTP(listener, n.loops.intake.countCalls(handler), access, n.logger, n.loops.cancel))
 	return nil
 }
 
