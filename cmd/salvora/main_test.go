@@ -9,9 +9,12 @@ import (
 
 func TestMain(m *testing.M) {
 	clitest.RunTestsOrMain(m, func() {
-		if len(os.Args) == 3 && os.Args[1] == cloneCommand {
+		switch {
+		case len(os.Args) == 3 && os.Args[1] == cloneCommand:
 			runClone(os.Args[2])
-		} else {
+		case len(os.Args) == 4 && os.Args[1] == paidServerCommand:
+			runPaidServer(os.Args[2], os.Args[3])
+		default:
 			main()
 		}
 	})

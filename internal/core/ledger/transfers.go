@@ -147,7 +147,8 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	case !exists:
 		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
 	case !canPayFee:
-		return fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
+		return fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees; an account keeps its held funds and the account price of %d",
+			ErrFeeNotCovered, balance, feePerPayee, payeeCount, t.parent.config.Parameters.AccountPrice)
 	}
 	debit, chargeErr := t.newDebit(transfer, newPayees)
 	if err := cmp.Or(t.checkPayees(view, loaded), proofErr, chargeErr, witnessErr); err != nil {

@@ -21,3 +21,4 @@ export { formatPaymentRequest, parsePaymentRequest, type PaymentRequest } from "
 export { computeBodyHash, decodeTransfer, encodeTransfer, signTransfer, sumPaymentsTo } from "./transfer.js";
 export type { Payment, Transfer, TransferOptions } from "./transfer.js";
 export { WebCryptoKey } from "./webcryptokey.js";
+export { createPayingFetch, PaymentRefusedError, type PayingFetchOptions } from "./x402/payingfetch.js";

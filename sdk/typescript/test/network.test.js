@@ -1,16 +1,12 @@
-// Runs the client and the example against a real cluster and gateway.
+// Runs the client against a real cluster and gateway.
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
-import { createHash, randomBytes } from "node:crypto";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
-import { promisify } from "node:util";
 
 import { create, toBinary } from "@bufbuild/protobuf";
 import { Client, encodeTransfer, InvalidProofError, OutcomeUnknownError, RetiredProofError, SigningKey, signTransfer, verifyPayment, watchPayments } from "salvora";
@@ -122,35 +118,6 @@ test("no node is asked about a transfer of another network, whose absence proves
   for (const method of /** @type {const} */ (["submitTransfer", "settleTransfer", "awaitOutcome"])) {
     await assert.rejects(other[method](transfer), { name: "OutcomeUnknownError", message: /the transfer's network id is 0+, expected/ });
   }
-});
-
-test("the pay-per-request example accepts each payment once, also after a restart", async (context) => {
-  const buildArguments = (/** @type {string} */ script, /** @type {string[]} */ ...flags) => [
-    fileURLToPath(new URL(`../examples/pay-per-request/${script}`, import.meta.url)),
-    ...["--url", gatewayURL, "--checkpoint", "checkpoint.json", ...flags],
-  ];
-  const startServer = async () => {
-    const child = spawn(process.execPath, buildArguments("server.js", "--payee", payee, "--data", "spent", "--port", "0"), { cwd: directory });
-    context.after(() => child.kill());
-    return { child, url: String(await once(createInterface(child.stdout), "line", { signal: AbortSignal.timeout(60_000) })) };
-  };
-  let server = await startServer();
-  const postProof = async (/** @type {unknown} */ proof, secret = "secret") =>
-    (await fetch(server.url, { method: "POST", headers: { "Payment-Secret": secret }, body: JSON.stringify(proof) })).text();
-
-  const customer = await promisify(execFile)(process.execPath, buildArguments("customer.js", "--key", "payer.json", "--server", server.url), { cwd: directory });
-  assert.match(customer.stdout, /First request: 200 .*\nReplayed request: 402 .*already spent/);
-
-  const reference = createHash("sha256").update("secret").digest();
-  const [proof, underpaid] = await Promise.all([5n, 4n].map((amount) => commitTransfer(createTransfer(amount, { reference }))));
-  assert.match(await postProof(underpaid), /less than the price/);
-  assert.match(await postProof(proof, "other"), /not the hash/);
-  assert.match(await postProof(null), /invalid proof/);
-  const answers = await Promise.all(Array.from({ length: 8 }, () => postProof(proof)));
-  assert.equal(answers.filter((answer) => answer.includes("number")).length, 1);
-  server.child.kill("SIGKILL");
-  server = await startServer();
-  assert.match(await postProof(proof), /already spent/);
 });
 
 test("pruned transfers get outcomes and proofs from the archive, and an old proof stays valid", { timeout: 300_000 }, async () => {

@@ -1,28 +1,18 @@
-// Buys one answer from server.js, and shows that the same payment buys no second one.
-import { createHash, randomUUID } from "node:crypto";
+// Buys three numbers. The first request opens a hold, and the others need no ledger.
 import { readFileSync } from "node:fs";
 
-import { SigningKey } from "salvora";
+import { createPayingFetch, SigningKey } from "salvora";
 
 import { parseCommandLine } from "./arguments.js";
 
-const MAX_PRICE = 100n;
-
 const { flags, client } = parseCommandLine(["key", "server"]);
-/** @type {unknown} */
-const offer = await (await fetch(flags.server)).json();
-const { payee, amount } = /** @type {{ payee: string, amount: string }} */ (offer);
-if (BigInt(amount) > MAX_PRICE) throw new Error(`the price is ${amount}, expected at most ${MAX_PRICE}`);
-
-const secret = randomUUID();
-const transfer = await client.createTransfer(SigningKey.fromKeyFile(readFileSync(flags.key, "utf8")), {
-  payments: [{ payee, amount: BigInt(amount) }],
-  reference: createHash("sha256").update(secret).digest(),
+const fetchPaid = await createPayingFetch({
+  networkId: client.getCheckpoint().network_id,
+  voucherKey: SigningKey.generate(),
+  maxPrice: 10n,
+  wallet: { client, key: SigningKey.fromKeyFile(readFileSync(flags.key, "utf8")), holdAmount: 100n },
 });
-const receipt = await client.submitTransfer(transfer);
-if (receipt.status !== "committed") throw new Error(`the transfer is ${receipt.status}`);
-
-for (const label of ["First request", "Replayed request"]) {
-  const response = await fetch(flags.server, { method: "POST", headers: { "Payment-Secret": secret }, body: JSON.stringify(receipt.proof) });
-  console.log(`${label}: ${response.status} ${await response.text()}`);
+for (let count = 0; count < 3; count++) {
+  const response = await fetchPaid(`${flags.server}/number`);
+  console.log(response.status, (await response.text()).trim());
 }

@@ -1,0 +1,304 @@
+package x402
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Defaults of ServerOptions.
+const (
+	DefaultCaptureInterval = time.Minute
+	DefaultCaptureMargin   = 10 * time.Minute
+)
+
+const (
+	// holdReadTimeout bounds the first request of a hold, which waits for the ledger.
+	holdReadTimeout = 10 * time.Second
+	// maxHoldReads bounds the concurrent reads of unknown holds, which anyone can name.
+	maxHoldReads = 128
+)
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	Ledger *client.Client
+	// CaptureKey signs the captures. It can pay only PayTo.
+	CaptureKey *protocol.SigningKey
+	// PayTo gets the payments. The default is the account of CaptureKey.
+	PayTo *protocol.Address
+	// Directory keeps the vouchers. Only one server may use it, and each directory needs its own CaptureKey: two would
+	// both accept one voucher.
+	Directory string
+	// CaptureInterval is the time between two captures of one hold.
+	CaptureInterval time.Duration
+	// CaptureMargin is the time before a hold's expiry at which the server refuses and closes it. A server that is down
+	// for longer can lose the vouchers that it has not captured.
+	CaptureMargin time.Duration
+	// Logger gets failed captures. The default is slog.Default.
+	Logger *slog.Logger
+}
+
+// Server charges for HTTP requests. It stores each voucher before the handler runs, and captures in the background. It is
+// safe for concurrent use.
+type Server struct {
+	options   ServerOptions
+	offer     requirements // Without Amount.
+	store     *store
+	holdReads *semaphore.Weighted
+	capturer  *capturer
+
+	mutex    sync.Mutex
+	sessions map[string]*session // By hold id.
+}
+
+// NewServer loads the vouchers in options.Directory, without waiting for the ledger. The caller must Close it.
+func NewServer(options ServerOptions) (*Server, error) {
+	if options.Ledger == nil || options.CaptureKey == nil || options.Directory == "" {
+		return nil, errors.New("the options Ledger, CaptureKey and Directory are required")
+	}
+	if options.CaptureInterval < 0 || options.CaptureMargin < 0 || options.CaptureMargin > protocol.MaxHoldDuration {
+		return nil, fmt.Errorf("CaptureInterval is %s and CaptureMargin is %s, expected 0 to %s", options.CaptureInterval, options.CaptureMargin, protocol.MaxHoldDuration)
+	}
+	options.CaptureInterval, options.CaptureMargin = cmp.Or(options.CaptureInterval, DefaultCaptureInterval), cmp.Or(options.CaptureMargin, DefaultCaptureMargin)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	captureKey := protocol.Address(options.CaptureKey.Public())
+	s := &Server{options: options, holdReads: semaphore.NewWeighted(maxHoldReads), sessions: map[string]*session{}, offer: requirements{
+		Scheme: scheme, Network: formatNetwork(options.Ledger.GetNetworkID()), Asset: asset, PayTo: *cmp.Or(options.PayTo, &captureKey),
+		MaxTimeoutSeconds: int(protocol.ExecutionWindow.Seconds()),
+		Extra:             extra{CaptureKey: captureKey, CaptureMarginSeconds: uint32(math.Ceil(options.CaptureMargin.Seconds()))},
+	}}
+	store, records, err := openStore(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range records {
+		terms, err := protocol.ParseHold(record.Hold)
+		if err == nil && !record.IsClosed && !s.isOwnHold(terms) {
+			err = fmt.Errorf("it has vouchers for capture key %s and payees %v, expected %s and %s", terms.CaptureKey, terms.Payees, captureKey, s.offer.PayTo)
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.close())
+		}
+		s.sessions[record.Hold] = newSession(record, terms)
+	}
+	s.store, s.capturer = store, startCapturer(s)
+	return s, nil
+}
+
+// CaptureAll captures what each hold owes, and waits until that is committed. The holds stay open.
+func (s *Server) CaptureAll(ctx context.Context) error { return s.capturer.captureAll(ctx) }
+
+// Close stops the captures. The next Server with the same Directory continues them.
+func (s *Server) Close() error {
+	s.capturer.stop()
+	return s.store.close()
+}
+
+func (s *Server) isOwnHold(terms *protocol.Hold) bool {
+	return terms.CaptureKey == s.offer.Extra.CaptureKey && terms.VoucherKey != nil && slices.Contains(terms.Payees, s.offer.PayTo)
+}
+
+func (s *Server) isExpiring(terms *protocol.Hold) bool {
+	return time.Until(terms.Expiry.Time()) < s.options.CaptureMargin
+}
+
+// RequirePayment returns a handler that charges price for each request before it calls next. A response with a status from
+// 400 on costs nothing. It panics if price is 0.
+func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.Handler {
+	if price == 0 {
+		panic("x402: price is 0, expected at least 1")
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Add("Access-Control-Expose-Headers", HeaderRequired+", "+HeaderResponse)
+		writer.Header().Set("Cache-Control", "private, no-store")
+		offer, header := s.offer, request.Header.Get(HeaderSignature)
+		if offer.Amount = price; header == "" {
+			writeRefusal(writer, request, offer, reasonNoPayment)
+			return
+		}
+		var payment paymentPayload
+		if err := decodeHeader(header, &payment); err != nil || payment.Version != protocolVersion || payment.Payload.Voucher == nil {
+			http.Error(writer, fmt.Sprintf("%s is not an x402 payload of version %d with a hold and a voucher", HeaderSignature, protocolVersion), http.StatusBadRequest)
+			return
+		}
+		if payment.Accepted.Extra = offer.Extra; payment.Accepted != offer {
+			writeRefusal(writer, request, offer, reasonRequirements)
+			return
+		}
+		session, reason, err := s.acceptPayment(request.Context(), payment.Payload, &offer)
+		switch {
+		case err != nil:
+			s.options.Logger.Warn("payment check failed", "error", err)
+			writer.Header().Set(HeaderResponse, encodeHeader(settlementResponse{ErrorReason: reasonNotServed, Network: offer.Network}))
+			http.Error(writer, "the payment could not be checked, and nothing was charged", http.StatusServiceUnavailable)
+		case reason != "":
+			writeRefusal(writer, request, offer, reason)
+		default:
+			s.serveRequest(&paidWriter{ResponseWriter: writer, server: s, session: session, sequence: payment.Payload.Voucher.Sequence, price: price}, request, next)
+		}
+	})
+}
+
+func writeRefusal(writer http.ResponseWriter, request *http.Request, offer requirements, reason string) {
+	url := "http://" + request.Host + request.URL.EscapedPath()
+	if request.TLS != nil {
+		url = "https://" + request.Host + request.URL.EscapedPath()
+	}
+	required := paymentRequired{Version: protocolVersion, Error: reason, Resource: resource{url}, Accepts: []json.RawMessage{encodeJSON(offer)}}
+	if writer.Header().Set(HeaderRequired, encodeHeader(required)); reason != reasonNoPayment {
+		writer.Header().Set(HeaderResponse, encodeHeader(settlementResponse{ErrorReason: reason, Network: offer.Network}))
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(http.StatusPaymentRequired)
+	_, _ = writer.Write(encodeJSON(required)) // The client has gone.
+}
+
+// acceptPayment durably charges offer.Amount, or returns the reason for a refusal. It may add the session's state to offer.
+func (s *Server) acceptPayment(ctx context.Context, payment commitment, offer *requirements) (_ *session, reason string, _ error) {
+	session, reason, err := s.findSession(ctx, payment)
+	if session == nil {
+		return nil, reason, err
+	}
+	s.mutex.Lock()
+	session.isClosing = session.isClosing || s.isExpiring(session.terms)
+	if reason = session.chargeRequest(payment.Voucher, offer.Amount); reason != "" {
+		if reason == reasonAmount {
+			offer.Extra.Charged, offer.Extra.LastVoucher = session.Charged, session.Voucher
+		}
+		s.mutex.Unlock()
+		return nil, reason, nil
+	}
+	write := s.store.queueRecord(&session.sessionRecord, true)
+	s.mutex.Unlock()
+	if err := write.waitForWrite(); err != nil {
+		s.finishRequest(session, payment.Voucher.Sequence, false)
+		return nil, "", err
+	}
+	return session, "", nil
+}
+
+// findSession checks the voucher's signature, and reads a hold that the server does not know.
+func (s *Server) findSession(ctx context.Context, payment commitment) (_ *session, reason string, _ error) {
+	s.mutex.Lock()
+	known := s.sessions[payment.Hold]
+	s.mutex.Unlock()
+	var terms *protocol.Hold
+	if known != nil {
+		terms = known.terms
+	} else if terms, _ = protocol.ParseHold(payment.Hold); terms == nil || !s.isOwnHold(terms) || s.isExpiring(terms) {
+		return nil, reasonHold, nil
+	}
+	if payment.Voucher.VerifySignature(terms) != nil {
+		return nil, reasonSignature, nil
+	}
+	if known != nil {
+		return known, "", nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdReadTimeout)
+	defer cancel()
+	if err := s.holdReads.Acquire(ctx, 1); err != nil {
+		return nil, "", err
+	}
+	defer s.holdReads.Release(1)
+	return s.openSession(ctx, terms)
+}
+
+// openSession uses the canonical id, so that another spelling of a hold gets the same session.
+func (s *Server) openSession(ctx context.Context, terms *protocol.Hold) (_ *session, reason string, _ error) {
+	state, err := s.options.Ledger.AwaitHold(ctx, terms)
+	if err != nil {
+		return nil, "", err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	id := terms.String()
+	if s.sessions[id] == nil {
+		if !state.IsOpen() || state.ChargeReserve < s.options.Ledger.GetFees(1) { // The last capture's fee could exceed the revenue.
+			return nil, reasonHold, nil
+		}
+		created := newSession(sessionRecord{Hold: id, Charged: terms.Amount - state.Remaining}, terms)
+		s.sessions[id], created.captured = created, created.Charged
+	}
+	return s.sessions[id], "", nil
+}
+
+func (s *Server) finishRequest(session *session, sequence uint64, isServed bool) {
+	s.mutex.Lock()
+	session.finishRequest(sequence, isServed)
+	write := s.store.queueRecord(&session.sessionRecord, !isServed)
+	s.mutex.Unlock()
+	if !isServed { // A lost record of a served request lets its voucher buy one more, and a lost refund would charge.
+		_ = write.waitForWrite() // The next request reports a failure.
+	}
+}
+
+func (s *Server) serveRequest(writer *paidWriter, request *http.Request, next http.Handler) {
+	defer func() { // A handler that panics before its header has served nothing.
+		if !writer.isRefunded {
+			s.finishRequest(writer.session, writer.sequence, writer.hasHeader)
+		}
+	}()
+	next.ServeHTTP(writer, request)
+	if !writer.hasHeader {
+		writer.settleRequest(http.StatusOK)
+	}
+}
+
+// paidWriter decides the charge by the response's status, and reports it in HeaderResponse.
+type paidWriter struct {
+	http.ResponseWriter
+	server                *Server
+	session               *session
+	sequence              uint64
+	price                 protocol.Amount
+	hasHeader, isRefunded bool
+}
+
+func (w *paidWriter) settleRequest(status int) {
+	terms := w.session.terms
+	response := settlementResponse{ErrorReason: reasonNotServed, Network: w.server.offer.Network, Payer: terms.Payer.String()}
+	if w.hasHeader, w.isRefunded = true, status >= http.StatusBadRequest; w.isRefunded {
+		w.server.finishRequest(w.session, w.sequence, false)
+	} else {
+		response.Success, response.ErrorReason, response.Amount, response.Transaction = true, "", w.price, fmt.Sprintf("%s:%d", terms.Hash(), w.sequence)
+	}
+	w.Header().Set(HeaderResponse, encodeHeader(response))
+}
+
+func (w *paidWriter) WriteHeader(status int) {
+	if !w.hasHeader && (status >= http.StatusOK || status == http.StatusSwitchingProtocols) {
+		w.settleRequest(status)
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *paidWriter) Write(data []byte) (int, error) {
+	if !w.hasHeader {
+		w.settleRequest(http.StatusOK)
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush implements http.Flusher.
+func (w *paidWriter) Flush() {
+	if !w.hasHeader {
+		w.settleRequest(http.StatusOK)
+	}
+	_ = http.NewResponseController(w.ResponseWriter).Flush() // The next Write reports a failure.
+}
+
+// Unwrap serves http.ResponseController.
+func (w *paidWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

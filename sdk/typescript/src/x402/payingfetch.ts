@@ -1,0 +1,176 @@
+import { checkBigint, checkKeys, checkString } from "../arguments.js";
+import { OutcomeUnknownError, type Client } from "../client.js";
+import type { Hold } from "../hold.js";
+import { SigningKey, type Signer } from "../keys.js";
+import { WebCryptoKey } from "../webcryptokey.js";
+import { Channel, type VoucherPayment } from "./channel.js";
+import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
+import type { PaymentRequired, Requirements, SettlementResponse } from "./messages.js";
+
+const DEFAULT_HOLD_DURATION_MS = 3_600_000;
+/** Bounds the vouchers for one request. Of concurrent requests, each round serves at least one. */
+const MAX_ATTEMPTS = 64;
+const MAX_OFFERS = 4096;
+/** Bounds the time by which a server can prolong a new hold. */
+const MAX_CAPTURE_MARGIN_SECONDS = 86_400;
+
+/** It needs holds, a wallet or both. */
+export interface PayingFetchOptions {
+  /** The only network on which it pays. */
+  networkId: string;
+  /** Signs the vouchers. It needs no account, and can spend only the holds. */
+  voucherKey: Signer;
+  /** The most that one request may cost. */
+  maxPrice: bigint;
+  /** They have been opened for voucherKey. Only one process at a time may use each. */
+  holds?: Hold[];
+  /** Opens a hold for any server that asks for payment, when none can pay. */
+  wallet?: {
+    client: Client;
+    key: Signer;
+    holdAmount: bigint;
+    /** The time for which each hold buys requests. The default is an hour. */
+    holdDurationMs?: number;
+    /** Bounds the holds that it opens, and so what it spends. The default is 1. */
+    maxHolds?: number;
+  };
+  fetch?: typeof fetch;
+}
+
+/** The price exceeds maxPrice, or no hold can pay it. The request has cost nothing. */
+export class PaymentRefusedError extends Error {
+  override name = "PaymentRefusedError";
+}
+
+/**
+ * Returns a fetch that pays when a server answers 402. It remembers prices, so later requests take one round trip. It repeats no
+ * request that a server may have served, and follows no redirect of a paid one. It returns a 402 that no further voucher can change.
+ */
+export async function createPayingFetch(options: PayingFetchOptions): Promise<typeof fetch> {
+  checkKeys("options", options, ["networkId", "voucherKey", "maxPrice", "holds", "wallet", "fetch"]);
+  const { networkId, voucherKey, maxPrice, holds = [], wallet } = options;
+  checkString("networkId", networkId);
+  checkBigint("maxPrice", maxPrice);
+  if (holds.some((hold) => hold.voucherKey !== voucherKey.address)) throw new RangeError(`a hold does not have the voucher key ${voucherKey.address}`);
+  if (wallet) {
+    checkKeys("wallet", wallet, ["client", "key", "holdAmount", "holdDurationMs", "maxHolds"]);
+    checkBigint("holdAmount", wallet.holdAmount);
+    if (formatNetwork(wallet.client.getCheckpoint().network_id) !== formatNetwork(networkId)) throw new RangeError(`the wallet's client is not of network ${networkId}`);
+  }
+  // WebCrypto signs several times faster, but a page without HTTPS lacks it.
+  const key = voucherKey instanceof SigningKey && "subtle" in crypto ? await WebCryptoKey.fromSigningKey(voucherKey) : voucherKey;
+  const payer = new RequestPayer({ ...options, voucherKey: key });
+  return (input, init) => payer.fetchPaid(input, init);
+}
+
+type FetchInput = Parameters<typeof fetch>[0];
+
+class RequestPayer {
+  private channels: Channel[];
+  /** By method and URL, without the query. */
+  private readonly offers = new Map<string, Requirements>();
+  private opening?: Promise<void>;
+  private openedCount = 0;
+
+  constructor(private readonly options: PayingFetchOptions) {
+    this.channels = (options.holds ?? []).map((hold) => new Channel(options.voucherKey, hold));
+  }
+
+  async fetchPaid(input: FetchInput, init?: RequestInit): Promise<Response> {
+    // Only a Request can repeat a stream, and it costs more than a payment.
+    const request = input instanceof Request || (init?.body && typeof init.body !== "string") ? new Request(input, init) : undefined;
+    const url = request?.url ?? (input as string | URL).toString();
+    const offerKey = `${(request ?? init)?.method?.toUpperCase() ?? "GET"} ${url.replace(/[?#].*/s, "")}`;
+    const { fetch: baseFetch = fetch } = this.options;
+    const sendRequest = (payment?: string) => {
+      const headers = new Headers((request ?? init)?.headers);
+      if (payment !== undefined) headers.set(HEADER_SIGNATURE, payment);
+      const overrides: RequestInit = { headers, ...(payment !== undefined && { redirect: "manual" }) };
+      return request ? baseFetch(request.clone(), overrides) : baseFetch(input, { ...init, ...overrides });
+    };
+    for (let attempt = 1, offer = this.offers.get(offerKey); ; attempt++) {
+      const { response, next } = offer ? await this.sendPayment(sendRequest, offer) : await this.sendUnpaid(sendRequest);
+      if (!next || attempt === MAX_ATTEMPTS) return response;
+      await response.body?.cancel();
+      if (BigInt(next.amount) > this.options.maxPrice) throw new PaymentRefusedError(`the price is ${next.amount}, expected at most the maxPrice of ${this.options.maxPrice}`);
+      if (this.offers.size >= MAX_OFFERS) this.offers.clear();
+      this.offers.set(offerKey, (offer = next));
+    }
+  }
+
+  private async sendUnpaid(sendRequest: () => Promise<Response>) {
+    const response = await sendRequest();
+    return { response, next: response.redirected ? undefined : this.readOffer(response)?.offer };
+  }
+
+  /** Also returns the offer for a further attempt. */
+  private async sendPayment(sendRequest: (payment: string) => Promise<Response>, offer: Requirements): Promise<{ response: Response; next?: Requirements }> {
+    const [channel, payment] = await this.signPayment(offer);
+    const voucher = await payment.voucher.catch((error: unknown) => {
+      channel.cancelPayment(payment);
+      throw error;
+    });
+    const response = await sendRequest(encodeHeader({ x402Version: PROTOCOL_VERSION, accepted: offer, payload: { hold: channel.id, voucher } })).catch((error: unknown) => {
+      channel.addUnconfirmed(payment);
+      throw error;
+    });
+    const settlement = decodeHeader<SettlementResponse>(response.headers.get(HEADER_RESPONSE));
+    if (!settlement) channel.addUnconfirmed(payment);
+    if (settlement?.success !== false) return { response };
+    const reason = settlement.errorReason;
+    channel.cancelPayment(payment, reason);
+    const refusal = this.readOffer(response);
+    if (!refusal) return { response };
+    const canSucceed =
+      reason === Reason.Sequence ||
+      reason === Reason.Hold ||
+      (reason === Reason.Requirements && !isSameOffer(offer, refusal.offer)) ||
+      (reason === Reason.Amount && (channel.inheritCharges(refusal.charged, refusal.lastVoucher) || payment.isUnconfirmed === true));
+    return { response, ...(canSucceed && { next: refusal.offer }) };
+  }
+
+  /** Returns the requirements of a 402 that this client can meet, and separately their fields about one hold. */
+  private readOffer(response: Response) {
+    const required = response.status === 402 ? decodeHeader<PaymentRequired>(response.headers.get(HEADER_REQUIRED)) : undefined;
+    if (required?.x402Version !== PROTOCOL_VERSION || !Array.isArray(required.accepts)) return undefined;
+    const network = formatNetwork(this.options.networkId);
+    const found = required.accepts.find((offer) => offer?.scheme === SCHEME && offer.network === network && offer.asset === ASSET);
+    const { charged, lastVoucher, ...extra } = found?.extra ?? {};
+    const isValid = typeof found?.amount === "string" && /^[1-9]\d{0,19}$/.test(found.amount) && Number.isSafeInteger(extra.captureMarginSeconds);
+    return isValid ? { offer: { ...found, extra } as Requirements, charged, lastVoucher } : undefined;
+  }
+
+  private async signPayment(offer: Requirements): Promise<[Channel, VoucherPayment]> {
+    for (;;) {
+      for (const channel of this.channels) {
+        const payment = channel.signPayment(offer);
+        if (payment) return [channel, payment];
+      }
+      // Another request's failure may concern another server.
+      await (this.opening?.catch(() => undefined) ?? (this.opening = this.openHold(offer).finally(() => (this.opening = undefined))));
+    }
+  }
+
+  private async openHold({ amount, payTo, extra }: Requirements): Promise<void> {
+    const { wallet, voucherKey } = this.options;
+    const createError = (cause: string) => new PaymentRefusedError(`no hold can pay ${amount} to ${JSON.stringify(payTo)}: ${cause}`);
+    if (!wallet) throw createError("each hold is for another server, used up, about to expire or refused, and there is no wallet");
+    const { client, key, holdAmount, holdDurationMs = DEFAULT_HOLD_DURATION_MS, maxHolds = 1 } = wallet;
+    if (this.openedCount >= maxHolds) throw createError(`the wallet has opened its maxHolds of ${maxHolds}`);
+    if (BigInt(amount) > holdAmount || extra.captureMarginSeconds > MAX_CAPTURE_MARGIN_SECONDS) {
+      throw createError(`holdAmount is ${holdAmount} and the server's margin is ${extra.captureMarginSeconds} s, expected at least the price and at most a day`);
+    }
+    const durationMs = holdDurationMs + extra.captureMarginSeconds * 1000;
+    const open = await client.createOpen(key, { amount: holdAmount, payees: [payTo], durationMs, captureKey: checkString("captureKey", extra.captureKey), voucherKey: voucherKey.address });
+    const addChannel = () => {
+      this.openedCount++;
+      this.channels = [...this.channels.filter(({ terms }) => terms.expiryMs > Date.now()), new Channel(voucherKey, open.hold.terms)];
+    };
+    const receipt = await client.submitTransfer(open).catch((error: unknown) => {
+      if (error instanceof OutcomeUnknownError) addChannel(); // The server refuses a hold whose open has not executed.
+      throw error;
+    });
+    if (receipt.status !== "committed") throw createError(`the open of a hold is ${receipt.status}: ${receipt.reason ?? "insufficient funds"}`);
+    addChannel();
+  }
+}

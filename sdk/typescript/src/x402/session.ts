@@ -1,0 +1,84 @@
+import { computeHoldHash, formatVoucher, parseHold, parseVoucher, type Hold, type Voucher } from "../hold.js";
+import { importPublicKey } from "../webcryptokey.js";
+import { Reason } from "./messages.js";
+
+/** Bounds the concurrent requests of one hold, and so the size of its record. */
+const MAX_UNFINISHED = 256;
+
+/** The durable state of one hold at a server. A later record replaces it. */
+export interface SessionRecord {
+  hold: string;
+  voucher?: string;
+  charged: string;
+  unfinished?: Record<string, string>;
+  closed?: boolean;
+}
+
+/** Decides which vouchers of one hold buy a request. */
+export class VoucherSession {
+  readonly id: string;
+  readonly terms: Hold;
+  readonly hash: Uint8Array;
+  readonly publicKey: Promise<CryptoKey>;
+  /** The last accepted one. It covers charged, the sum of the prices of the accepted requests. */
+  voucher?: Voucher;
+  charged: bigint;
+  /** By sequence, the price of each charged request whose response may not have been sent. */
+  private readonly unfinished: Map<bigint, bigint>;
+  /** The keys of unfinished that this process serves. A crash has interrupted the others. */
+  readonly inFlight = new Set<bigint>();
+  /** Is set once the hold buys no more requests. */
+  isClosing: boolean;
+  /** Keeps the record until the hold's expiry, because a lagging node could still prove the hold open. */
+  isClosed: boolean;
+
+  isCapturing = false;
+  /** Of the latest attempt. */
+  captureTimeMs = Date.now();
+  /** The value of charged that the ledger is known to have reached. */
+  captured = 0n;
+
+  constructor({ hold, voucher, charged, unfinished = {}, closed = false }: SessionRecord) {
+    [this.id, this.terms, this.charged, this.isClosing, this.isClosed] = [hold, parseHold(hold), BigInt(charged), closed, closed];
+    [this.hash, this.publicKey] = [computeHoldHash(this.terms), importPublicKey(this.terms.voucherKey ?? "")];
+    if (voucher !== undefined) this.voucher = parseVoucher(voucher);
+    this.unfinished = new Map(Object.entries(unfinished).map(([sequence, price]) => [BigInt(sequence), BigInt(price)]));
+  }
+
+  toRecord(): SessionRecord {
+    const unfinished = Object.fromEntries(Array.from(this.unfinished, ([sequence, price]) => [String(sequence), String(price)]));
+    return { hold: this.id, voucher: this.voucher && formatVoucher(this.voucher), charged: String(this.charged), unfinished, closed: this.isClosed };
+  }
+
+  /** Accepts a voucher with a valid signature for one request, or returns the reason why not. */
+  chargeRequest(voucher: Voucher, price: bigint): Reason | undefined {
+    const { sequence } = voucher;
+    if (this.isClosing) return Reason.Hold;
+    const isResponseLost = this.unfinished.get(sequence) === price && !this.inFlight.has(sequence);
+    if (!isResponseLost) {
+      if ((this.voucher && sequence <= this.voucher.sequence) || this.inFlight.size >= MAX_UNFINISHED) return Reason.Sequence;
+      if (this.charged + price > this.terms.amount) return Reason.Hold;
+      if (voucher.amount < this.charged + price) return Reason.Amount;
+      if (this.unfinished.size >= MAX_UNFINISHED) {
+        // No client has come back for the interrupted ones.
+        for (const other of this.unfinished.keys()) if (!this.inFlight.has(other)) this.unfinished.delete(other);
+      }
+      [this.voucher, this.charged] = [voucher, this.charged + price];
+      this.unfinished.set(sequence, price);
+    }
+    this.inFlight.add(sequence);
+    return undefined;
+  }
+
+  /** Ends a request that chargeRequest has accepted. One that was not served costs nothing. */
+  finishRequest(sequence: bigint, isServed: boolean): void {
+    if (!isServed) this.charged -= this.unfinished.get(sequence) ?? 0n;
+    this.unfinished.delete(sequence);
+    this.inFlight.delete(sequence);
+  }
+
+  /** Leaves a request whose client has gone before the response. It stays charged, and its voucher buys one repetition. */
+  interruptRequest(sequence: bigint): void {
+    this.inFlight.delete(sequence);
+  }
+}
