@@ -165,6 +165,47 @@ test("a slow look-up does not overwrite a later balance", async () => {
   assert.doesNotMatch(String(await page.locator("body").getAttribute("data-balances")), /200.*100/);
 });
 
+test("keeps the focus and a click in progress while a table changes", async () => {
+  const shards = [3, 4].map((leader) => ({ leader, members: [leader], incoming_count: 0, incoming_ready_count: 0 }));
+  const showCommittees = async (/** @type {number[]} */ order, /** @type {number} */ rate) => {
+    const health = order.map((committee) => ({ committee, condition: "healthy", transfers_per_second: rate, commit_p99_ms: 1, queued_payments: 0, credit_backlog: "0", quorum_capacity: 1 }));
+    await overrideResponse("GetNetworkStatus", { stale: false, problems: [], repairs: [], shards, health });
+    await committeeRows.first().getByText(String(rate)).waitFor();
+  };
+  const link = committeeRows.getByRole("link", { name: "4" });
+  await showCommittees([0, 1], 701);
+  await link.focus();
+  await showCommittees([1, 0], 702);
+  assert(await link.evaluate((element) => element === document.activeElement));
+  await link.hover();
+  await page.mouse.down();
+  await showCommittees([1, 0], 703);
+  await page.mouse.up();
+  await result.getByRole("heading", { name: "Validator 4" }).waitFor();
+});
+
+test("keeps its charts when the gateway restarts", async () => {
+  const createSamples = (/** @type {number[]} */ offsets) => offsets.map((offset) => ({ start_ms: String(1e12 + offset), transfers_per_second: 7, commit_p99_ms: 300, epoch: "0" }));
+  const points = page.locator("#throughput .sample");
+  await overrideResponse("GetGatewayStatus", { samples: createSamples([0, 3000, 6000]), time_ms: String(1e12 + 9000), disk_bytes: "1" });
+  await page.locator("#summary").getByText(/^1 B/).waitFor();
+  await overrideResponse("GetGatewayStatus", { samples: [], time_ms: String(1e12 + 20_000), disk_bytes: "2" });
+  await page.locator("#summary").getByText(/^2 B/).waitFor();
+  assert.equal(await points.count(), 3);
+  await overrideResponse("GetGatewayStatus", { samples: createSamples([30_000]), time_ms: String(1e12 + 33_000) });
+  await points.nth(3).waitFor({ state: "attached" });
+});
+
+test("shows an account's holds", async () => {
+  const address = network.runCommand("key", "development", "--index", "1", "--out", "holder.json");
+  const hold = network.runCommand("hold", "open", "--dir", "net", "--key", "holder.json", "--to", payer, "--amount", "5000", "--duration", "1h");
+  network.runCommand("hold", "capture", hold, "--dir", "net", "--key", "payer.json", "--amount", "300");
+  await submitQuery(address);
+  await result.getByRole("row", { name: /-300.*capture of a hold/ }).waitFor();
+  await result.getByRole("row", { name: /committed open of a hold/ }).waitFor();
+  await result.getByRole("definition").getByText("5,260").waitFor();
+});
+
 test("shows no old sample as the current load", async () => {
   const samples = [0, 3000].map((offset) => ({ start_ms: String(1e12 + offset), transfers_per_second: 777, commit_p99_ms: 300, epoch: "0" }));
   const rate = page.locator("#summary div", { hasText: "Transfers/s" }).locator("dd");
@@ -183,7 +224,9 @@ test("feed gap: warns that a history beyond retention is incomplete", async () =
 test("marks the figures as outdated while the gateway is unreachable", async () => {
   await committeeRows.first().waitFor();
   await page.route("**/GetGatewayStatus", (route) => route.abort());
-  await page.getByText("not current").waitFor();
+  await page.getByText("not current: the gateway is unreachable").waitFor();
+  await page.route("**/GetGatewayStatus", (route) => route.fulfill({ status: 502, body: "<h1>Bad Gateway</h1>" }));
+  await page.getByText("not current: the answer has HTTP status 502").waitFor();
   assert.equal(await committeeRows.count(), 2);
   assert.equal(await page.locator(".healthy").count(), 0);
   await page.unrouteAll();

@@ -9,12 +9,12 @@
  * @typedef {{ status: ValidatorStatus, address: string, bond: string, trust_reason: string, capacity_reason: string,
  *   sample_count: number, vote_count: number, led_term_count: number, failed_term_count: number,
  *   seated_epoch_count: number, window_epoch_count: number }} ValidatorDetails
- * @typedef {{ epoch: string, problems: string[], repairs: string[], health: CommitteeHealth[], shards: ShardStatus[],
+ * @typedef {{ network_id: string, epoch: string, problems: string[], repairs: string[], health: CommitteeHealth[], shards: ShardStatus[],
  *   validators: ValidatorStatus[], validator_details?: ValidatorDetails, stale: boolean, fee: string }} NetworkStatus
  * @typedef {{ start_ms: string, transfers_per_second: number, commit_p99_ms: number, epoch: string }} LoadSample
  * @typedef {{ cursor: string, lag_ms: string, disk_bytes: string, time_ms: string, samples: LoadSample[] }} GatewayStatus
  * @typedef {{ payee: string, amount: string }} Payment
- * @typedef {{ payer: string, id: string, reference: string, payments: Payment[] }} Transfer
+ * @typedef {{ payer: string, id: string, reference: string, payments: Payment[], hold?: { kind: string } }} Transfer
  * @typedef {{ transfer: Transfer, status: string, shard: number, height: string, timestamp_ms: string, fee: string,
  *   account_price: string, reason: string }} PaymentEvent
  * @typedef {{ amount: string, timestamp_ms: string }} PayoutEvent
@@ -22,7 +22,7 @@
  * @typedef {{ message: string, details?: { debug?: { resumeCursor?: string } }[] }} ErrorBody
  * @typedef {{
  *   "LedgerService/GetNetworkStatus": NetworkStatus,
- *   "LedgerService/GetBalance": { balance: string, exists: boolean, shard: number, root_height: string },
+ *   "LedgerService/GetBalance": { balance: string, held: string, exists: boolean, shard: number, root_height: string },
  *   "GatewayService/GetGatewayStatus": GatewayStatus,
  *   "GatewayService/GetHistory": HistoryPage,
  * }} Responses
@@ -57,14 +57,14 @@ export class GapError extends Error {
  * @returns {Promise<Responses[Method]>}
  */
 export async function callMethod(method, request, signal = AbortSignal.timeout(TIMEOUT_MS)) {
-  const response = await fetch(`salvora.v1.${method}`, {
-    method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify(request),
-    signal,
-  });
+  /** @type {(problem: string) => (cause: unknown) => never} */
+  const explainFailure = (problem) => (cause) => {
+    throw signal.aborted ? cause : new Error(problem, { cause });
+  };
+  const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request), signal };
+  const response = await fetch(`salvora.v1.${method}`, options).catch(explainFailure("the gateway is unreachable; the page keeps trying"));
   /** @type {unknown} */
-  const body = await response.json();
+  const body = await response.json().catch(explainFailure(`the answer has HTTP status ${response.status} and is not the gateway's; the page keeps trying`));
   if (response.ok) return /** @type {Responses[Method]} */ (body);
   const { message, details } = /** @type {ErrorBody} */ (body);
   const resumeCursor = details?.[0]?.debug?.resumeCursor;

@@ -55,14 +55,47 @@ export function createExplained(value, explanation) {
 }
 
 /**
- * Leaves equal children in place, which keeps the selection and focus, and keeps screen readers from repeating them.
- * @param {HTMLElement} container
- * @param {HTMLElement[]} children
+ * @param {Node} node
+ * @returns {string} A new node updates the old one with its key.
+ */
+function getKey(node) {
+  return `${node.nodeName} ${node instanceof HTMLElement ? (node.dataset.key ?? "") : ""}`;
+}
+
+/**
+ * Edits the present children instead of replacing them, which keeps the focus, the selection, the scroll position and a
+ * click in progress, and keeps screen readers from repeating them.
+ * @param {Element} container
+ * @param {ChildNode[]} children
  * @returns {void}
  */
 export function updateChildren(container, children) {
-  const current = container.childNodes;
-  if (children.length !== current.length || children.some((child, index) => !child.isEqualNode(current.item(index)))) container.replaceChildren(...children);
+  /** @type {Map<string, ChildNode[]>} */
+  const unused = new Map();
+  for (const child of Array.from(container.childNodes)) unused.set(getKey(child), [...(unused.get(getKey(child)) ?? []), child]);
+  const updated = children.map((child) => updateNode(unused.get(getKey(child))?.shift(), child));
+  for (const child of [...unused.values()].flat()) child.remove();
+  for (const [index, child] of updated.entries()) {
+    // A node that moves loses the focus, so its neighbors move instead.
+    while (child.contains(document.activeElement) && container.childNodes.item(index) !== child) container.childNodes.item(index).remove();
+    if (container.childNodes.item(index) !== child) container.insertBefore(child, container.childNodes.item(index));
+  }
+}
+
+/**
+ * @param {ChildNode | undefined} current
+ * @param {ChildNode} next
+ * @returns {ChildNode} current with the content of next, or else next.
+ */
+function updateNode(current, next) {
+  if (current instanceof Element && next instanceof Element) {
+    for (const name of current.getAttributeNames()) if (!next.hasAttribute(name)) current.removeAttribute(name);
+    for (const { name, value } of Array.from(next.attributes)) if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+    updateChildren(current, Array.from(next.childNodes));
+  } else if (current && current.nodeValue !== next.nodeValue) {
+    current.nodeValue = next.nodeValue;
+  }
+  return current ?? next;
 }
 
 /**
@@ -76,11 +109,13 @@ export function describeError(error) {
 
 /**
  * @param {Record<string, Content>[]} rows Cells by column heading.
+ * @param {string} [keyHeading] Of the column that identifies a row when the table is updated.
  * @returns {HTMLTableElement}
  */
-export function createTable(rows) {
+export function createTable(rows, keyHeading) {
   const headings = Object.keys(rows[0] ?? {}).map((heading) => createElement("th", {}, heading));
   const body = rows.map((row) => createElement("tr", {}, ...Object.entries(row).map(createCell)));
+  for (const row of keyHeading ? body : []) row.dataset.key = row.querySelector(`[data-heading="${keyHeading}"]`)?.textContent ?? "";
   const head = createElement("thead", {}, createElement("tr", {}, ...headings));
   return createElement("table", {}, head, createElement("tbody", {}, ...body));
 }

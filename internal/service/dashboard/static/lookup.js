@@ -25,7 +25,7 @@ function createDetails(kind, name, fields) {
  * @returns {HTMLElement}
  */
 function createScrollableTable(rows) {
-  return createElement("div", { className: "scrollable" }, createTable(rows));
+  return createElement("div", { className: "scrollable" }, createTable(rows, "Transfer"));
 }
 
 /**
@@ -33,9 +33,11 @@ function createScrollableTable(rows) {
  * @returns {Record<string, Content>}
  */
 function describeEvent({ transfer, status, timestamp_ms, reason, fee, account_price }) {
+  const badge = createBadge(status === "STATUS_COMMITTED" ? "committed" : "rejected");
+  const explanation = [transfer.hold && `${transfer.hold.kind} of a hold`, reason].filter(Boolean).join(": ");
   return {
     Time: formatDateTime(timestamp_ms),
-    Status: status === "STATUS_COMMITTED" ? createBadge("committed") : createExplained(createBadge("rejected"), reason),
+    Status: explanation ? createExplained(badge, explanation) : badge,
     Fee: account_price === "0" ? formatInteger(fee) : createExplained(formatInteger(fee), `and ${formatInteger(account_price)} for new accounts`),
     Reference: createElement("span", { className: "reference" }, formatReference(transfer.reference)),
     Payer: createLookupLink(transfer.payer),
@@ -63,7 +65,7 @@ function describeAccountEvent(event, address) {
     Amount: changes.map((change) => `${change > 0n ? "+" : ""}${formatInteger(change)}`).join(", ") || "0",
     ...describeEvent(event),
     ...(payer === address ? {} : { Fee: "" }),
-    Payee: payments.length === 1 && payments[0] ? createLookupLink(payments[0].payee) : `${payments.length} payees`,
+    Payee: payments.length === 1 && payments[0] ? createLookupLink(payments[0].payee) : payments.length > 0 ? `${payments.length} payees` : "",
     Transfer: createLookupLink(id),
   };
 }
@@ -145,7 +147,7 @@ async function lookUpValidator(query) {
 async function describeBalance(address) {
   const signal = AbortSignal.timeout(STATUS_TIMEOUT_MS);
   const { lag_ms } = await callMethod("GatewayService/GetGatewayStatus", {}, signal);
-  const { exists, balance, shard, root_height } = await callMethod("LedgerService/GetBalance", { address }, signal);
+  const { exists, balance, held, shard, root_height } = await callMethod("LedgerService/GetBalance", { address }, signal);
   if (BigInt(root_height) < minRootHeight) {
     throw new Error(`the answer is of root height ${root_height}, expected at least ${minRootHeight}; reload the page if the network was replaced`);
   }
@@ -154,7 +156,11 @@ async function describeBalance(address) {
     ...(exists ? [] : ["nothing received yet"]),
     ...(Number(lag_ms) < MAX_GATEWAY_LAG_MS ? [] : ["may be outdated: the gateway has no recent block of some committee"]),
   ];
-  return { Balance: notes.length > 0 ? createExplained(formatInteger(balance), notes.join("; ")) : formatInteger(balance), Committee: String(shard) };
+  return {
+    Balance: notes.length > 0 ? createExplained(formatInteger(balance), notes.join("; ")) : formatInteger(balance),
+    ...(Number(held) > 0 && { Held: createExplained(formatInteger(held), "reserved by holds, in addition to the balance") }),
+    Committee: String(shard),
+  };
 }
 
 /**

@@ -1,4 +1,4 @@
-/** @import { GatewayStatus, NetworkStatus } from "./api.js" */
+/** @import { GatewayStatus, LoadSample, NetworkStatus } from "./api.js" */
 import { STATUS_TIMEOUT_MS, callMethod, callValidators } from "./api.js";
 import { createErrorNotice, describeError, getElement, updateChildren } from "./elements.js";
 import { PAGE_SIZE, lookUpQuery } from "./lookup.js";
@@ -6,6 +6,7 @@ import { renderOverview } from "./overview.js";
 
 const OVERVIEW_INTERVAL_MS = 750;
 const LOOKUP_INTERVAL_MS = 3000;
+const CHART_SPAN_MS = 600_000;
 
 const queryInput = /** @type {HTMLInputElement} */ (getElement("query"));
 const lookupResult = getElement("lookup");
@@ -27,6 +28,17 @@ async function refreshRegistry(epoch) {
   [registry.epoch, registry.validators] = [status.epoch, status.validators];
 }
 
+/**
+ * A restarted gateway has only the samples since its start.
+ * @param {LoadSample[]} earlier
+ * @param {LoadSample[]} current
+ * @returns {LoadSample[]}
+ */
+function mergeSamples(earlier, current) {
+  const merged = [...earlier.filter(({ start_ms }) => Number(start_ms) < Number(current[0]?.start_ms ?? Infinity)), ...current];
+  return merged.filter(({ start_ms }) => Number(start_ms) > Number(merged.at(-1)?.start_ms) - CHART_SPAN_MS);
+}
+
 /** @returns {Promise<void>} */
 async function refreshOverview() {
   try {
@@ -35,8 +47,9 @@ async function refreshOverview() {
       callMethod("GatewayService/GetGatewayStatus", {}, AbortSignal.timeout(STATUS_TIMEOUT_MS)),
     ]);
     if (network.epoch !== registry.epoch) void refreshRegistry(network.epoch);
-    latest = { network: { ...network, validators: registry.validators }, gateway };
-    renderOverview(latest.network, gateway);
+    const earlier = latest?.network.network_id === network.network_id ? latest.gateway.samples : [];
+    latest = { network: { ...network, validators: registry.validators }, gateway: { ...gateway, samples: mergeSamples(earlier, gateway.samples) } };
+    renderOverview(latest.network, latest.gateway);
   } catch (error) {
     const problem = `The figures are not current: ${describeError(error)}`;
     if (latest) renderOverview({ ...latest.network, stale: true, problems: [problem], repairs: [] }, { ...latest.gateway, lag_ms: "" });

@@ -62,7 +62,7 @@ function createCommitteeTable(network) {
       Handover: createHandover(shard),
     };
   });
-  return createTable(rows);
+  return createTable(rows, "Committee");
 }
 
 /**
