@@ -12,8 +12,9 @@ and 20,000/s for 25 s. At 7f7894a it then settled about 1,400/s, and had not rec
 | A member verified and queued whatever the route to the leader could not send. The leader refuses only what reaches it. | Scans of those transfers took 25% of the members' CPU, which delayed their votes and acknowledgements, which shrank the route further. | A send buffer of four windows. Beyond it the member refuses before the signature check. |
 | Each payer that was refused once got a flow, with its own window of 1,024 and its own hedges. | 600 flows. The shared flow had nothing in flight. | Only a payer with 64 new or refused transfers in one flush gets one. |
 | The shard's window lost 1 for each late transfer, from 131,072. | It closed after 10 s, and then too far: the leader's queue was empty. | One window for each flow (below) |
-| Each term reopened every window to 32,768. | 20,000 transfers and 10,000 hedges after each handover | 8,000 for each second of a pause |
+| Each term reopened every window to 32,768. | 20,000 transfers and 10,000 hedges after each handover | 8,000 for each second of a pause, and at a new term only if refusals had closed it |
 | A saturated member looked silent, and all of its transfers were sent again. | 17,000 hedges in one second | Such a hedge shrinks the window, like a refusal. |
+| A refusal freed its place in the window at once. | 15,000 refusals in a second, at the rate of the flushes | It keeps the place for about 250 ms. |
 | The oldest transfer of a long backlog is always about to expire. | The committee was idle beside a backlog, and proofs of expiry delayed new payments to 5 s. | Transfers with under 4 s left go last. |
 
 ## The client's window
@@ -37,6 +38,9 @@ Simulated with the same committee, whose capacity there is about 4,850/s, at 20,
 | And a route that ignores late acknowledgements (rejected) | 3,267 | 1.5 s |
 | One window for each flow, and few flows | 4,243 | Over 30 s |
 | The chosen window | 4,630, 4,356, 4,252 | 2.5, **3.8**, 3.0 s |
+
+With the committee's takeovers and all changes above, for 21 s and seeds 1-4: 4,424, 4,507, 4,527 and 4,281/s, and then a p99 of 2.1, 2.1, **5.3** and 2.2 s. That committee sustains 4,600/s
+across its handovers, so this is 93-98%. In the slow seed a reshuffle and two takeovers followed the overload.
 
 Measured on real processes, once each, with the generator on the same 4 cores. Other changes of the ledger landed between the rows.
 

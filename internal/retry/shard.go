@@ -85,15 +85,13 @@ func (s *shard) queueTransfer(transfer *Transfer) {
 	}
 }
 
-// recordHead opens the windows at each new term. An earlier leader's refusals may have been false, or due to its own
-// slowness, and say nothing about the next one (L6).
 func (s *shard) recordHead(head *protocol.ShardHeader) {
 	s.expired.recordHead(head)
 	if head.Term > s.term {
 		s.term = head.Term
 		for _, f := range s.flows {
 			if f != s.blocked {
-				f.window.recordPause(time.Second)
+				f.window.recordNewTerm()
 			}
 		}
 	}
@@ -105,12 +103,12 @@ func (s *shard) recordRefusal(transfer *Transfer, event *Event, now time.Duratio
 	switch event.BusyReason {
 	case salvorav1.BusyReason_BUSY_REASON_DESTINATION:
 		transfer.wasBlocked = true
-		s.blocked.window.recordCongestion()
+		s.blocked.window.recordRefusal()
 	case salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE:
 		s.countTransfer(transfer.Payer)
 		fallthrough
 	case salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED:
-		s.getFlow(transfer).window.recordCongestion()
+		s.getFlow(transfer).window.recordRefusal()
 	}
 	if source.refusalTime = now; now-source.proofTime > commitTimeout*s.route.hedgeDelay {
 		source.markSuspect(now)

@@ -21,6 +21,8 @@ const (
 	// New transfers may always have probeGain times the proven rate in flight, up to a latency of probeFactor times the
 	// base. So the leader's queue stays filled in an overload, and refuses only that probe.
 	probeGain, probeFactor = 1.05, 2
+	// refusalDuration is the time constant of window.refusedCount.
+	refusalDuration = 250 * time.Millisecond
 	// The time constant of window.proofRate, and the number of samples in window.latency.
 	rateDuration, latencySampleCount = 2 * time.Second, 256
 )
@@ -32,8 +34,11 @@ type window struct {
 	inFlightCount, backlogInFlightCount int
 	limitedCount                        int // In flight after the latest flush, or 0 if that left no transfer waiting.
 
-	proofRate float64 // Per second, as of rateTime.
-	rateTime  time.Duration
+	// refusedCount keeps refused transfers in the window for a while. Their successors would be refused at once.
+	refusedCount float64
+	isUnproven   bool    // Refusals have lowered size since the latest proof that did.
+	proofRate    float64 // Per second, as of rateTime.
+	rateTime     time.Duration
 	// latency is a moving average. baseLatency is its minimum since the flow last had too little in flight to cause a queue.
 	latency, baseLatency time.Duration
 }
@@ -42,7 +47,7 @@ type window struct {
 // which the latency stays at its target.
 func (w *window) countFree(isBacklog bool) int {
 	probeLatency := min(w.latency, probeFactor*max(w.baseLatency, minBaseLatency))
-	freeCount := int(max(w.size, minWindow, probeGain*w.proofRate*probeLatency.Seconds())) - w.inFlightCount
+	freeCount := int(max(w.size, minWindow, probeGain*w.proofRate*probeLatency.Seconds())-w.refusedCount) - w.inFlightCount
 	if isBacklog {
 		return min(freeCount, int(w.size)-w.backlogInFlightCount)
 	}
@@ -67,7 +72,8 @@ func (w *window) recordProof(transfer *Transfer, now time.Duration) {
 		w.baseLatency = w.latency
 	}
 	if w.limitedCount > 0 { // In one round trip, the size then changes in proportion to the distance from the target.
-		w.size = min(w.size, float64(2*w.limitedCount)) + 1 - float64(latency)/(targetFactor*float64(max(w.baseLatency, minBaseLatency)))
+		change := 1 - float64(latency)/(targetFactor*float64(max(w.baseLatency, minBaseLatency)))
+		w.size, w.isUnproven = min(w.size, float64(2*w.limitedCount))+change, w.isUnproven && change >= 0
 	} else {
 		w.size += windowGrowth
 	}
@@ -79,13 +85,30 @@ func (w *window) recordCongestion() {
 	w.size = max(min(w.size, float64(2*w.inFlightCount))-1, min(w.size, minWindow))
 }
 
+func (w *window) recordRefusal() {
+	w.recordCongestion()
+	w.refusedCount, w.isUnproven = w.refusedCount+1, true
+}
+
+// recordNewTerm outdates the refusals of the earlier leader, which may have been false (L6). Late proofs still count,
+// because a handover is the worst time for a burst.
+func (w *window) recordNewTerm() {
+	if w.isUnproven {
+		w.isUnproven = false
+		w.recordPause(time.Second)
+	}
+}
+
 // recordPause outdates the signs of congestion, after a pause in which a backlog has formed (L6).
 func (w *window) recordPause(duration time.Duration) {
-	w.size, w.limitedCount = min(max(w.size, restartRate*duration.Seconds()), maxWindow), 0
+	w.size, w.limitedCount, w.refusedCount = min(max(w.size, restartRate*duration.Seconds()), maxWindow), 0, 0
 }
 
 func (w *window) finishFlush(hasWaiting bool, now time.Duration) {
-	w.proofRate, w.rateTime = w.proofRate*max(1-float64(now-w.rateTime)/float64(rateDuration), 0), now
+	elapsed := float64(now - w.rateTime)
+	w.proofRate *= max(1-elapsed/float64(rateDuration), 0)
+	w.refusedCount *= max(1-elapsed/float64(refusalDuration), 0)
+	w.rateTime = now
 	if w.limitedCount = 0; hasWaiting {
 		w.limitedCount = w.inFlightCount
 	}
