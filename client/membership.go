@@ -24,8 +24,15 @@ var ErrNoDeposit = rootchain.ErrNoDeposit
 // SubmitMembershipRequest asks the next entry node to carry request to the root chain. A nil error
 // proves nothing: repeat the call until the state of an epoch shows the request.
 func (c *Client) SubmitMembershipRequest(ctx context.Context, request *protocol.MembershipRequest) error {
+	err := c.submitMembership(ctx, &salvorav1.SubmitMembershipRequest{Request: codec.Encode(request)})
+	if err != nil && !errors.Is(err, ErrNoDeposit) {
+		return fmt.Errorf("submit the membership request of %s: %w", request.Info.Identity, err)
+	}
+	return err
+}
+
+func (c *Client) submitMembership(ctx context.Context, message *salvorav1.SubmitMembershipRequest) error {
 	var refusal error
-	message := &salvorav1.SubmitMembershipRequest{Request: codec.Encode(request)}
 	c.directory.advanceEntry()
 	err := c.directory.runRead(ctx, c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
 		// A node that lags would deny a deposit that exists, or drop the request.
@@ -38,10 +45,7 @@ func (c *Client) SubmitMembershipRequest(ctx context.Context, request *protocol.
 		}
 		return err
 	}))
-	if err != nil {
-		return fmt.Errorf("submit the membership request of %s: %w", request.Info.Identity, err)
-	}
-	return refusal
+	return cmp.Or(err, refusal)
 }
 
 // AwaitEpochState calls isExpected with the verified state of the current epoch, and then with that

@@ -43,7 +43,7 @@ func newClusterUpCommand() *cobra.Command {
 	command := newClusterSubcommand("up --dir D [--validators N --committees M --accounts A]",
 		"Create a cluster or start its stopped validators, and wait until payments work",
 		func(command *cobra.Command, directory string, asJSON bool) error {
-			if err := checkPositiveFlags(command, "validators", "committees", "accounts", "epoch", "root-size", "round", "base-port", "timeout"); err != nil {
+			if err := checkPositiveFlags(command, "validators", "committees", "accounts", "epoch", "root-size", "round", "upgrade-notice", "base-port", "timeout"); err != nil {
 				return err
 			}
 			if options.BasePort != 0 && len(options.Hosts) == 0 {
@@ -52,6 +52,7 @@ func newClusterUpCommand() *cobra.Command {
 			options.CommitteeCount, options.EpochDuration = network.CommitteeCount, network.EpochDuration
 			options.RootSize, options.RootInterval, options.GenesisTime = network.RootSize, network.RootInterval, network.genesisTime
 			options.Fee, options.Bond, options.AccountPrice = network.Fee, network.Bond, network.AccountPrice
+			options.UpgradeNotice = network.UpgradeNotice
 			options.Progress = command.ErrOrStderr()
 			c, err := openOrCreateCluster(command.Context(), directory, options)
 			if err != nil {

@@ -42,6 +42,7 @@ func newAccountKeyCommand(use, summary string, createKey func() *crypto.SigningK
 
 func newValidatorKeyCommand() *cobra.Command {
 	var path, peerAddress, apiURL string
+	var owner protocol.Address
 	command := &cobra.Command{
 		Use:   "validator --out FILE",
 		Short: "Write new validator keys, and print their public registration as JSON",
@@ -49,6 +50,7 @@ func newValidatorKeyCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			secrets := keys.GenerateValidator()
 			info := secrets.BuildInfo(peerAddress, apiURL)
+			info.Owner = owner
 			if err := info.Verify(); err != nil {
 				return err
 			}
@@ -59,6 +61,7 @@ func newValidatorKeyCommand() *cobra.Command {
 		},
 	}
 	addKeyOutputFlag(command, &path)
+	addOwnerFlag(command, &owner)
 	command.Flags().StringVar(&peerAddress, "peer-address", "", "`host:port` that peers dial; omit it for an outbound-only validator")
 	command.Flags().StringVar(&apiURL, "api-url", "", "`URL` at which clients reach the validator")
 	return command

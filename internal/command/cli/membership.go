@@ -26,14 +26,18 @@ func newValidatorGroup() *cobra.Command {
 		newFirstStartCommand(),
 		newResumeCommand(),
 		newOperatorCommand("join", "Pay the bond and register, or publish changed addresses", defaultMembershipTimeout, (*operator.Operator).Join),
-		newOperatorCommand("exit", "Give up the seat for good; the bond returns after its lock", defaultMembershipTimeout, (*operator.Operator).Exit),
-		newOperatorCommand("status", "Show the seat, the bond and the account", defaultReadTimeout, (*operator.Operator).GetStatus),
+		newExitCommand(),
+		newApproveCommand(),
+		newNextKeysCommand(),
+		newReplaceKeysCommand(),
+		newOperatorCommand("status", "Show the seat, the bond, the earnings and the account", defaultReadTimeout, (*operator.Operator).GetStatus),
 	)
 	return group
 }
 
 func newValidatorInitCommand() *cobra.Command {
 	var directory, genesisPath, peerAddress, apiURL string
+	var owner protocol.Address
 	var asJSON bool
 	config := node.Config{PeerAddress: &peerAddress, APIURL: &apiURL}
 	command := &cobra.Command{
@@ -51,6 +55,9 @@ func newValidatorInitCommand() *cobra.Command {
 					config.PeerListenAddress = peerAddress
 				}
 			}
+			if command.Flags().Changed("owner") {
+				config.Owner = &owner
+			}
 			identity, err := operator.CreateDirectory(directory, network, config)
 			if err != nil {
 				return err
@@ -61,7 +68,7 @@ func newValidatorInitCommand() *cobra.Command {
 				cost = 0
 			}
 			text := fmt.Sprintf(
-				"Joining needs %d units in the validator's account, %s. Once it holds them, run:\n"+
+				"At the prices of the genesis, joining needs %d units in the validator's account, %s. Once it holds them, run:\n"+
 					"  salvora validator join --config %[3]q\n  salvora validator --config %[3]q", cost, identity, configPath)
 			return printFields(command, map[string]any{"identity": identity, "config": configPath, "join_cost": cost}, text, asJSON)
 		},
@@ -74,6 +81,7 @@ func newValidatorInitCommand() *cobra.Command {
 	flags.StringVar(&apiURL, "api-url", "", "`URL` at which clients reach the validator")
 	flags.StringVar(&config.APIListenAddress, "api-listen-address", "", "`host:port` on which to serve the API (default: no API)")
 	flags.StringSliceVar(&config.BootstrapURLs, "url", nil, "API `URLs` through which to find the network (default: those in the genesis)")
+	addOwnerFlag(command, &owner)
 	AddJSONFlag(command, &asJSON)
 	RequireFlags(command, "out", "genesis")
 	return command

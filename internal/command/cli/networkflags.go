@@ -25,6 +25,7 @@ func (f *networkFlags) addFlags(command *cobra.Command) {
 	flags.DurationVar(&f.EpochDuration, "epoch", 0, fmt.Sprintf("time between reshuffles (default %v; %v on a development network)", genesis.ProductionEpochDuration, genesis.DefaultEpochDuration))
 	flags.IntVar(&f.RootSize, "root-size", 0, "least seats of the root committee; exact on a development network (default 400, and more as safety needs)")
 	flags.DurationVar(&f.RootInterval, "round", 0, "time between root blocks; timeouts scale with it (default 250ms)")
+	flags.DurationVar(&f.UpgradeNotice, "upgrade-notice", 0, fmt.Sprintf("least time from the scheduling of new rules to their activation (default %v)", protocol.DefaultUpgradeNotice))
 	flags.TextVar(&f.Fee, "fee", f.Fee, "`amount` charged for each payee, and paid to the validators")
 	flags.TextVar(&f.Bond, "bond", f.Bond, "`amount` that a seat costs; the first validators' bonds are added to the supply")
 	flags.Func("account-price", fmt.Sprintf("`amount` that stays in each account, and that a smaller payment to a new payee costs (default %d fees; 0 on a development network)", genesis.FeesPerAccount), func(text string) error {

@@ -62,6 +62,8 @@ func (r statusResult) WriteText(writer io.Writer) error {
 	fmt.Fprintf(table, "Network %s, according to validator %d (%s)\n", r.GetNetworkId(), r.GetValidator(), state)
 	fmt.Fprintf(table, "Epoch %d, root height %d, root leader %d, as of %s\n",
 		r.GetEpoch(), r.GetRootHeight(), r.GetRootLeader(), protocol.Timestamp(r.GetRootTimestampMs()).Time().Format(time.RFC3339))
+	writeUpgradeStatus(table, r.GetUpgrade())
+	writeSeatStatus(table, r.GetSeats())
 	if !r.GetStale() {
 		writeHealthTable(table, r.GetHealth())
 	}

@@ -26,6 +26,7 @@ type Options struct {
 	RootInterval          time.Duration
 	Fee, Bond             protocol.Amount
 	AccountPrice          *protocol.Amount
+	UpgradeNotice         time.Duration
 	HasProductionDefaults bool
 	Seed                  uint64           // determines the validator keys, and their classes and positions in Profile
 	GenesisTime           time.Time        // default: now
@@ -47,7 +48,7 @@ type Options struct {
 func (o Options) getGenesisOptions() genesis.Options {
 	shape := genesis.Shape{
 		CommitteeCount: o.CommitteeCount, EpochDuration: o.EpochDuration, RootSize: o.RootSize, RootInterval: o.RootInterval, Fee: o.Fee, Bond: o.Bond,
-		AccountPrice: o.AccountPrice, HasProductionDefaults: o.HasProductionDefaults,
+		AccountPrice: o.AccountPrice, HasProductionDefaults: o.HasProductionDefaults, UpgradeNotice: o.UpgradeNotice,
 	}
 	parameters := shape.GetParameters(o.ValidatorCount)
 	parameters.Development = true
@@ -101,6 +102,7 @@ func (c *Cluster) CheckOptions(options Options) error {
 		compareOption("outbound-only count", options.OutboundOnlyCount, len(outboundOnly)),
 		compareOption("fee", options.Fee, parameters.Fee),
 		compareOption("account price", *cmp.Or(options.AccountPrice, &parameters.AccountPrice), parameters.AccountPrice),
+		compareOption("upgrade notice", options.UpgradeNotice, parameters.UpgradeNotice),
 		compareOption("bond", options.Bond, parameters.Bond),
 		compareOption("genesis time", options.GenesisTime.Truncate(time.Millisecond).UTC(), c.Genesis.Timestamp.Time().UTC()),
 	}

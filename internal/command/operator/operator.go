@@ -90,6 +90,9 @@ func (o *Operator) Join(ctx context.Context) (*Status, error) {
 	return o.awaitStatus(ctx, func(state *rootchain.State) (bool, error) {
 		entry, isRegistered := o.findEntry(state)
 		request := &protocol.MembershipRequest{Info: o.config.GetAddresses().ApplyTo(entry.ValidatorInfo), Sequence: entry.Membership.RequestCount}
+		if owner := o.config.Owner; owner != nil && *owner != entry.GetOwner() {
+			return false, fmt.Errorf("owner is %s, but the validator is registered with owner %s, which cannot change", owner, entry.GetOwner())
+		}
 		if entry.Penalty.HasEquivocated {
 			return false, errors.New("the validator loses its seat, because it has signed two conflicting statements; another seat needs new keys")
 		}
@@ -121,7 +124,11 @@ func (o *Operator) findEntry(state *rootchain.State) (entry *rootchain.Validator
 	if id, isRegistered := state.FindIdentity(o.keys.Identity.Public()); isRegistered {
 		return &state.Validators[id], true
 	}
-	return &rootchain.Validator{ValidatorInfo: o.keys.BuildInfo("", "")}, false
+	entry = &rootchain.Validator{ValidatorInfo: o.keys.BuildInfo("", "")}
+	if o.config.Owner != nil {
+		entry.Owner = *o.config.Owner
+	}
+	return entry, false
 }
 
 // submitRequest fails at once if the verified state refuses request, and so before any payment.
@@ -167,6 +174,11 @@ func (o *Operator) payBond(ctx context.Context, parameters *protocol.Parameters)
 }
 
 func (o *Operator) awaitStatus(ctx context.Context, isDone func(*rootchain.State) (bool, error)) (*Status, error) {
+	return o.awaitStatusOf(ctx, o.keys.Identity.Public(), isDone)
+}
+
+// awaitStatusOf returns the status of identity in the first epoch whose state satisfies isDone.
+func (o *Operator) awaitStatusOf(ctx context.Context, identity protocol.Address, isDone func(*rootchain.State) (bool, error)) (*Status, error) {
 	hasState := false
 	state, err := o.client.AwaitEpochState(ctx, func(state *rootchain.State) (bool, error) {
 		hasState = true
@@ -182,11 +194,11 @@ func (o *Operator) awaitStatus(ctx context.Context, isDone func(*rootchain.State
 	if err != nil {
 		return nil, err
 	}
-	balance, err := o.client.GetBalance(ctx, o.keys.Identity.Public())
+	balance, err := o.client.GetBalance(ctx, identity)
 	if err != nil {
 		return nil, err
 	}
-	status := newStatus(state, o.keys.Identity.Public(), balance.Amount, o.config.DataDirectory)
+	status := newStatus(state, identity, balance.Amount, o.config.DataDirectory)
 	status.AsOf = balance.Timestamp.Time()
 	return status, nil
 }

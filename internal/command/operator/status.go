@@ -17,12 +17,13 @@ import (
 
 // Status describes a validator at the start of Epoch. Balance is its account's current one.
 type Status struct {
-	Identity      protocol.Address `json:"identity"`
-	Epoch         protocol.Epoch   `json:"epoch"`
-	AsOf          time.Time        `json:"as_of"`
-	Status        string           `json:"status"` // A rootchain.MembershipStatus, or "unregistered".
-	Balance       protocol.Amount  `json:"balance"`
-	*Registration                  // Nil if unregistered.
+	Identity        protocol.Address `json:"identity"`
+	Epoch           protocol.Epoch   `json:"epoch"`
+	AsOf            time.Time        `json:"as_of"`
+	Status          string           `json:"status"` // A rootchain.MembershipStatus, or "unregistered".
+	Balance         protocol.Amount  `json:"balance"`
+	ProtocolVersion protocol.Version `json:"protocol_version"`
+	*Registration                    // Nil if unregistered.
 }
 
 // Registration is the part of a Status that comes from the registry.
@@ -34,6 +35,11 @@ type Registration struct {
 	Trust           reputation.Trust     `json:"trust"`
 	WorkShare       reputation.Trust     `json:"work_share"`
 	Bond            protocol.Amount      `json:"bond"`
+	Owner           protocol.Address     `json:"owner"`
+	Earned          protocol.Amount      `json:"earned"`                 // The sum of its rewards, which go to Owner.
+	NextIdentity    protocol.Address     `json:"next_identity,omitzero"` // Of a replacement of its keys that waits for its turn.
+	SignaledVersion protocol.Version     `json:"signaled_version,omitzero"`
+	IsOutdated      bool                 `json:"outdated"`
 	IsBanned        bool                 `json:"banned"`
 	HasEquivocated  bool                 `json:"equivocated"`
 	Forfeit         protocol.Amount      `json:"forfeit"` // The part of Bond that it loses, by the proofs so far.
@@ -47,7 +53,7 @@ type Registration struct {
 }
 
 func newStatus(state *rootchain.State, identity protocol.Address, balance protocol.Amount, dataDirectory string) *Status {
-	status := &Status{Identity: identity, Epoch: state.Epoch, Status: "unregistered", Balance: balance}
+	status := &Status{Identity: identity, Epoch: state.Epoch, Status: "unregistered", Balance: balance, ProtocolVersion: state.ProtocolVersion}
 	id, isRegistered := state.FindIdentity(identity)
 	if !isRegistered {
 		return status
@@ -58,6 +64,10 @@ func newStatus(state *rootchain.State, identity protocol.Address, balance protoc
 		ID: id, SeatEpoch: m.SeatEpoch, PeerAddress: entry.PeerAddress, APIURL: entry.APIURL,
 		Trust: entry.Trust, WorkShare: entry.WorkShare, Bond: m.Bond, IsExitRequested: m.IsExitRequested,
 		IsBanned: entry.Penalty.IsBanned, HasEquivocated: entry.Penalty.HasEquivocated, Forfeit: entry.Penalty.ComputeForfeit(m.Bond),
+		Owner: entry.GetOwner(), Earned: m.Earned, SignaledVersion: m.Signal.Version, IsOutdated: m.IsOutdated && m.Status != rootchain.Exited,
+	}
+	if entry.NextKeys != nil {
+		status.NextIdentity = entry.NextKeys.Identity
 	}
 	if err := rootchain.CheckExit(state, id); err != nil && !errors.Is(err, rootchain.ErrNoSample) && m.IsExitRequested && m.Status == rootchain.Seated {
 		status.ExitWait = err.Error()
@@ -90,6 +100,15 @@ func (s *Status) WriteText(writer io.Writer) error {
 	}
 	fmt.Fprintf(buffer, "Validator %d is %s as of epoch %d, with trust %d and work share %d of %d, and a bond of %d\n",
 		s.ID, s.Status, max(s.Epoch, s.SeatEpoch), s.Trust, s.WorkShare, reputation.MaxTrust, s.Bond)
+	fmt.Fprintf(buffer, "It has earned %d; rewards and the bond go to %s\n", s.Earned, s.Owner)
+	if s.NextIdentity != (protocol.Address{}) {
+		fmt.Fprintf(buffer, "Its keys change to those of %s at the end of an epoch\n", s.NextIdentity)
+	}
+	if s.IsOutdated {
+		fmt.Fprintf(buffer, "It has not reported protocol version %d; install a release that runs it, and restart\n", s.ProtocolVersion)
+	} else if s.SignaledVersion > 0 {
+		fmt.Fprintf(buffer, "It has signaled protocol version %d\n", s.SignaledVersion)
+	}
 	if s.HasEquivocated && !s.IsBanned && s.Bond > 0 {
 		fmt.Fprintf(buffer, "It has signed two conflicting statements; stop any second process with its keys. That costs its seat and %d of its bond, "+
 			"or more if other members of its committees do the same\n", s.Forfeit)
@@ -107,7 +126,7 @@ func (s *Status) WriteText(writer io.Writer) error {
 			fmt.Fprintln(buffer, "No other validator needs its archived blocks")
 		}
 		if s.UnlockEpoch > s.Epoch {
-			fmt.Fprintf(buffer, "The bond returns to its account no sooner than epoch %d and %s\n", s.UnlockEpoch, s.UnlockTime.Format(time.RFC3339))
+			fmt.Fprintf(buffer, "The bond returns no sooner than epoch %d and %s\n", s.UnlockEpoch, s.UnlockTime.Format(time.RFC3339))
 		}
 	case s.ExitWait != "":
 		fmt.Fprintf(buffer, "Its exit waits for a joiner with a peer address, because %s; keep it running\n", s.ExitWait)

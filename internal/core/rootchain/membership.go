@@ -113,6 +113,16 @@ func isBondUnlocked(s *State, m *Membership, epoch protocol.Epoch) bool {
 	return m.Status == Exited && epoch >= m.GetUnlockEpoch(p) && s.Timestamp >= m.GetUnlockTime(p)
 }
 
+// CountValidators returns the number of registry entries with status.
+func (s *State) CountValidators(status MembershipStatus) (count int) {
+	for id := range s.Validators {
+		if s.Validators[id].Membership.Status == status {
+			count++
+		}
+	}
+	return count
+}
+
 // FindIdentity returns the ID of the validator with identity.
 func (s *State) FindIdentity(identity protocol.Address) (protocol.ValidatorID, bool) {
 	for id := range s.Validators {

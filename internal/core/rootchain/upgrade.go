@@ -9,12 +9,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// UpgradePercent is the share of the seats that must signal a rule set. It is below 80, so a fifth has no veto.
-const UpgradePercent = 75
+// upgradePercent is the share of the seats that must signal a rule set. It is below 80, so a fifth has no veto.
+const upgradePercent = 75
 
 // Upgrade is the state of the changes of Rules. The previous release applies all of it, up to the block that activates.
 type Upgrade struct {
-	// Scheduled is the rule set that UpgradePercent of the seats have signaled at each closing block since its notice began.
+	// Scheduled is the rule set that upgradePercent of the seats have signaled at each closing block since its notice began.
 	Scheduled protocol.RuleSet
 	// ActivationTime is the end of that notice. Scheduled takes effect at the first closing block from then on
 	// that passes CheckUpgradeQuorums.
@@ -67,16 +67,17 @@ func recordSignal(s *State, m *Membership, signal protocol.RuleSet) {
 
 // SignalCount is the support of one rule set.
 type SignalCount struct {
-	Rules                  protocol.RuleSet
-	SignalCount, SeatCount int
+	Rules       protocol.RuleSet
+	SignalCount int
+	// RequiredCount is upgradePercent of the seats, rounded up.
+	RequiredCount int
 }
 
-// CountSignals returns the rule set with the most signals of seated validators. Without any, it sets only SeatCount.
+// CountSignals returns the rule set with the most signals of seated validators. Without any, it sets only RequiredCount.
 func CountSignals(s *State) SignalCount {
-	var leading SignalCount
-	counts := map[protocol.RuleSet]int{}
-	for _, id := range listSeated(s) {
-		leading.SeatCount++
+	seated, counts := listSeated(s), map[protocol.RuleSet]int{}
+	leading := SignalCount{RequiredCount: (len(seated)*upgradePercent + 99) / 100}
+	for _, id := range seated {
 		if signal := s.Validators[id].Membership.Signal; signal.Version > 0 && hasSignaled(s, id, signal) {
 			if counts[signal]++; counts[signal] > leading.SignalCount {
 				leading.Rules, leading.SignalCount = signal, counts[signal]
@@ -113,7 +114,7 @@ func CheckUpgradeQuorums(s *State) error {
 // advanceUpgrade runs in a closing block before the next epoch opens, on a copy of the registry.
 func advanceUpgrade(s *State) {
 	switch u, support := &s.Upgrade, CountSignals(s); {
-	case support.SignalCount*100 < support.SeatCount*UpgradePercent:
+	case support.SignalCount < support.RequiredCount:
 		u.Scheduled, u.ActivationTime = protocol.RuleSet{}, 0
 	case support.Rules != u.Scheduled:
 		u.Scheduled, u.ActivationTime = support.Rules, s.Timestamp.Add(s.Parameters.UpgradeNotice)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/command/cli"
 	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/lab/nextrules"
 	"github.com/salvora/salvora/internal/lab/partition"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -19,6 +20,7 @@ import (
 func newValidatorCommand() *cobra.Command {
 	var options node.Options
 	var partitionPath string
+	var hasNextRules bool
 	var faults adversary.Config
 	var colluders []uint
 	command := cli.NewValidatorCommand(&options)
@@ -28,7 +30,11 @@ func newValidatorCommand() *cobra.Command {
 	command.Flags().Uint64Var((*uint64)(&faults.StartEpoch), "start-epoch", 0, "first `epoch` of the faulty behaviors")
 	command.Flags().UintSliceVar(&colluders, "colluders", nil, "`indices` of the colluding validators")
 	command.Flags().IntVar(&faults.FloodRate, "flood-rate", 0, "messages per second of each flooding behavior (default 100)")
+	command.Flags().BoolVar(&hasNextRules, "next-rules", false, "also run, and signal, a further rule set that doubles the fee and the bond, and halves the payees of a transfer")
 	command.PreRun = func(command *cobra.Command, _ []string) {
+		if hasNextRules {
+			options.Release = nextrules.NewRelease()
+		}
 		ctx, stop := context.WithCancelCause(command.Context())
 		command.SetContext(ctx)
 		options.Configure = func(identity *node.Identity, hooks *node.Options) error {

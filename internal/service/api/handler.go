@@ -52,6 +52,7 @@ type Config struct {
 	Archive   *archive.Service  // Runs on QueryLoop.
 	Ancestry  *ancestry.Service // Runs on QueryLoop.
 	Genesis   *protocol.Genesis
+	Release   protocol.Release
 	// GetTransitions returns the transitions that close consecutive epochs. It must be thread-safe.
 	GetTransitions func(from protocol.Epoch, limit int) []*protocol.EpochTransition
 	// SubmitAction sends an action to the root chain as this validator's operation. It runs on RootLoop.

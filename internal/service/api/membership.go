@@ -20,20 +20,33 @@ func newMembershipLimiter() *turnLimiter {
 	return newTurnLimiter("membership requests", maxMembershipRate, 1)
 }
 
-func (s *service) SubmitMembership(ctx context.Context, request *salvorav1.SubmitMembershipRequest) (*salvorav1.SubmitMembershipResponse, error) {
+// decodeMembershipAction verifies one Ed25519 signature, and returns the action with its check of a state. Both are
+// cheap, and only a registered validator, its owner or a depositor passes both.
+func (s *service) decodeMembershipAction(request *salvorav1.SubmitMembershipRequest) (rootchain.Action, func(*rootchain.State) error, error) {
+	if data := request.GetOwnerRequest(); len(data) > 0 {
+		action := new(rootchain.OwnerAction)
+		if err := codec.Decode(data, action); err != nil {
+			return nil, nil, err
+		}
+		return action, func(root *rootchain.State) error { return root.CheckOwnerRequest(&action.OwnerRequest) }, action.OwnerApproval.Verify(s.network)
+	}
 	action := new(rootchain.MembershipAction)
 	if err := codec.Decode(request.GetRequest(), action); err != nil {
-		return nil, newInvalidArgument(err)
+		return nil, nil, err
 	}
-	// These checks are cheap, and only a registered validator or a depositor passes both.
-	if err := action.VerifyIdentity(s.network); err != nil {
+	return action, func(root *rootchain.State) error { return root.CheckMembershipRequest(&action.MembershipRequest) }, action.VerifyIdentity(s.network)
+}
+
+func (s *service) SubmitMembership(ctx context.Context, request *salvorav1.SubmitMembershipRequest) (*salvorav1.SubmitMembershipResponse, error) {
+	action, checkState, err := s.decodeMembershipAction(request)
+	if err != nil {
 		return nil, newInvalidArgument(err)
 	}
 	health, err := s.FetchHealth(ctx)
 	if err != nil {
 		return nil, err
 	}
-	switch err := health.Root.CheckMembershipRequest(&action.MembershipRequest); {
+	switch err := checkState(health.Root); {
 	case errors.Is(err, rootchain.ErrRequestRecorded):
 		return &salvorav1.SubmitMembershipResponse{}, nil
 	case !health.IsCaughtUp && !health.IsLight:

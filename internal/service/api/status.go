@@ -74,6 +74,8 @@ func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNe
 		RootHeight:      uint64(root.Height),
 		RootTimestampMs: uint64(root.Timestamp),
 		RootLeader:      uint32(health.RootLeader),
+		Upgrade:         describeUpgrade(root, s.Release),
+		Seats:           describeSeats(root),
 	}
 	for _, entry := range root.GetAssignmentHashes() {
 		response.AssignmentHashes = append(response.AssignmentHashes, &salvorav1.AssignmentHash{Epoch: uint64(entry.Epoch), Hash: entry.Hash.String()})

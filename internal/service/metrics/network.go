@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"slices"
+
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,7 +30,7 @@ type networkCollector struct {
 // NewNetworkCollector returns a collector that calls fetchHealth at each scrape.
 func NewNetworkCollector(fetchHealth func() (*query.Health, error)) prometheus.Collector {
 	return &networkCollector{
-		fetchHealth: fetchHealth, nodeGauges: append(listNodeGauges(), listValidatorGauges()...), committeeGauges: listCommitteeGauges(),
+		fetchHealth: fetchHealth, nodeGauges: slices.Concat(listNodeGauges(), listValidatorGauges(), listChangeGauges()), committeeGauges: listCommitteeGauges(),
 		ready: prometheus.NewDesc("salvora_ready", "1 if GET /ready succeeds.", nil, nil),
 	}
 }

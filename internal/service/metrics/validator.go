@@ -42,6 +42,14 @@ func listValidatorGauges() (gauges []gauge[*query.Health]) {
 		func(s *rootchain.State, id protocol.ValidatorID) float64 {
 			return float64(s.Validators[id].Membership.Bond)
 		})
+	addGauge("earned_units", "The sum of its rewards, which go to its owner.",
+		func(s *rootchain.State, id protocol.ValidatorID) float64 {
+			return float64(s.Validators[id].Membership.Earned)
+		})
+	addGauge("signaled_protocol_version", "The next version that the root chain has recorded for it, or 0.",
+		func(s *rootchain.State, id protocol.ValidatorID) float64 {
+			return float64(s.Validators[id].Membership.Signal.Version)
+		})
 	addGauge("seated", "1 if it has a seat in the current epoch, without which it earns nothing.",
 		func(s *rootchain.State, id protocol.ValidatorID) float64 {
 			if _, hasSeat := s.Assignment.FindShard(id); hasSeat {
@@ -52,30 +60,30 @@ func listValidatorGauges() (gauges []gauge[*query.Health]) {
 	return gauges
 }
 
-// Earnings counts the treasury's payouts to one address.
+// Earnings counts the treasury's payouts to the owner of one validator.
 type Earnings struct {
-	payee    protocol.Address
+	self     protocol.ValidatorID
 	total    prometheus.Counter
 	previous *rootchain.State
 }
 
-// NewEarnings registers the counter of payee's payouts.
-func NewEarnings(registry prometheus.Registerer, payee protocol.Address) *Earnings {
-	options := prometheus.CounterOpts{Name: "salvora_validator_payout_units_total", Help: "Rewards and returned bonds in the root blocks that this process has applied."}
-	return &Earnings{payee: payee, total: promauto.With(registry).NewCounter(options)}
+// NewEarnings registers the counter for the owner of self.
+func NewEarnings(registry prometheus.Registerer, self protocol.ValidatorID) *Earnings {
+	options := prometheus.CounterOpts{Name: "salvora_validator_payout_units_total", Help: "Rewards and returned bonds of its owner in the root blocks that this process has applied."}
+	return &Earnings{self: self, total: promauto.With(registry).NewCounter(options)}
 }
 
 // ObserveState counts the payouts that were queued since the previous call. Calls must not be concurrent.
 func (e *Earnings) ObserveState(state *rootchain.State) {
 	previous := e.previous
-	if e.previous = state; previous == nil {
+	if e.previous = state; previous == nil || int(e.self) >= len(state.Validators) {
 		return
 	}
 	for index, record := range state.Shards {
 		shard, cursor := protocol.ShardID(index), previous.Shards[index].Head.Treasury.PayoutCursor
 		countedEnd := cursor + protocol.Position(len(previous.GetPayouts(shard, cursor)))
 		for _, payout := range state.GetPayouts(shard, max(countedEnd, record.Head.Treasury.PayoutCursor)) {
-			if payout.Payee == e.payee {
+			if payout.Payee == state.Validators[e.self].GetOwner() {
 				e.total.Add(float64(payout.Amount))
 			}
 		}

@@ -23,26 +23,28 @@ import (
 
 // Config is a validator's configuration file. docs/operations.md describes each key.
 type Config struct {
-	GenesisFile           string         `toml:"genesis_file"`
-	GenesisStateDirectory string         `toml:"genesis_state_directory,omitempty"`
-	KeyFile               string         `toml:"key_file"`
-	EpochMarkerDirectory  string         `toml:"epoch_marker_directory,omitempty"`
-	DataDirectory         string         `toml:"data_directory"`
-	MaxArchiveMiB         uint32         `toml:"max_archive_mib,omitempty"`
-	CPUTimeFile           string         `toml:"cpu_time_file,omitempty"`
-	LimitsFile            string         `toml:"limits_file,omitempty"`
-	PeerListenAddress     string         `toml:"peer_listen_address,omitempty"`
-	APIListenAddress      string         `toml:"api_listen_address,omitempty"`
-	TLSCertificateFile    string         `toml:"tls_certificate_file,omitempty"`
-	TLSKeyFile            string         `toml:"tls_key_file,omitempty"`
-	APIRateLimit          *uint32        `toml:"api_rate_limit,omitempty"`
-	TrustedProxies        []netip.Prefix `toml:"trusted_proxies,omitempty"`
-	AdminListenAddress    string         `toml:"admin_listen_address,omitempty"`
-	PeerAddress           *string        `toml:"peer_address,omitempty"`
-	APIURL                *string        `toml:"api_url,omitempty"`
-	BootstrapURLs         []string       `toml:"bootstrap_urls,omitempty"`
-	LogFile               string         `toml:"log_file,omitempty"`
-	LogLevel              string         `toml:"log_level,omitempty"`
+	GenesisFile           string `toml:"genesis_file"`
+	GenesisStateDirectory string `toml:"genesis_state_directory,omitempty"`
+	KeyFile               string `toml:"key_file"`
+	// Owner is protocol.ValidatorInfo.Owner for the validator's join.
+	Owner                *protocol.Address `toml:"owner,omitempty"`
+	EpochMarkerDirectory string            `toml:"epoch_marker_directory,omitempty"`
+	DataDirectory        string            `toml:"data_directory"`
+	MaxArchiveMiB        uint32            `toml:"max_archive_mib,omitempty"`
+	CPUTimeFile          string            `toml:"cpu_time_file,omitempty"`
+	LimitsFile           string            `toml:"limits_file,omitempty"`
+	PeerListenAddress    string            `toml:"peer_listen_address,omitempty"`
+	APIListenAddress     string            `toml:"api_listen_address,omitempty"`
+	TLSCertificateFile   string            `toml:"tls_certificate_file,omitempty"`
+	TLSKeyFile           string            `toml:"tls_key_file,omitempty"`
+	APIRateLimit         *uint32           `toml:"api_rate_limit,omitempty"`
+	TrustedProxies       []netip.Prefix    `toml:"trusted_proxies,omitempty"`
+	AdminListenAddress   string            `toml:"admin_listen_address,omitempty"`
+	PeerAddress          *string           `toml:"peer_address,omitempty"`
+	APIURL               *string           `toml:"api_url,omitempty"`
+	BootstrapURLs        []string          `toml:"bootstrap_urls,omitempty"`
+	LogFile              string            `toml:"log_file,omitempty"`
+	LogLevel             string            `toml:"log_level,omitempty"`
 }
 
 // ReadConfig reads and validates a configuration file. Relative paths in it are resolved against

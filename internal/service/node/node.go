@@ -81,6 +81,7 @@ type node struct {
 	traffic   *metrics.Peers
 	earnings  *metrics.Earnings
 	transport *transport.Transport
+	data      storage.FS
 	peers     *peerDirectory
 	discovery peerDiscovery
 	loops     *loopGroup
@@ -90,6 +91,15 @@ type node struct {
 // Run runs a validator, and logs to config.LogFile or else to logOutput. It returns nil after ctx is
 // canceled, or the cause of a local failure.
 func Run(ctx context.Context, config *Config, logOutput io.Writer, options Options) error {
+	for {
+		if err := runWithKeys(ctx, config, logOutput, options); !errors.Is(err, errNextKeysActive) {
+			return err
+		}
+	}
+}
+
+// runWithKeys is Run until the registry replaces the validator's keys.
+func runWithKeys(ctx context.Context, config *Config, logOutput io.Writer, options Options) error {
 	level, err := config.parseLogLevel()
 	if err != nil {
 		return err
@@ -147,6 +157,8 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("data_directory: %w", err)
 	}
+	n.data = directory
+	adoptNextKeys(n.config, n.identity, directory)
 	if n.peers, err = loadPeerDirectory(ctx, n.config, n.identity, directory, n.logger); err != nil {
 		return err
 	}
@@ -168,7 +180,8 @@ func (n *node) start(ctx context.Context) error {
 	if access.certificate != nil {
 		n.registry.MustRegister(metrics.NewCertificateExpiry(access.certificate.getExpiry))
 	}
-	n.earnings = metrics.NewEarnings(n.registry, n.identity.Keys.Identity.Public())
+	n.earnings = metrics.NewEarnings(n.registry, n.identity.ID)
+	n.registry.MustRegister(metrics.NewLatestVersion(n.options.Release))
 	n.traffic = metrics.NewPeers(n.registry)
 	if err := n.openTransport(ctx); err != nil {
 		return err
@@ -248,8 +261,8 @@ func (n *node) updatePeers(state *rootchain.State) {
 		n.loops.cancel(fmt.Errorf("the registry of root height %d lacks ID %d, so a reverted root quorum has finalized a second chain; keep data_directory, and tell the other operators", state.Height, n.identity.ID))
 		return
 	}
-	if owner := n.peers.endpoints[n.identity.ID].Identity; owner != n.identity.Keys.Identity.Public() {
-		n.loops.cancel(fmt.Errorf("this validator has exited, and its ID %d now belongs to %s; another seat needs new keys and a new data_directory", n.identity.ID, owner))
+	if n.peers.endpoints[n.identity.ID].Identity != n.identity.Keys.Identity.Public() {
+		n.loops.cancel(n.handleOtherIdentity(&state.Validators[n.identity.ID]))
 		return
 	}
 	n.applyEndpoints()
@@ -320,6 +333,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		Archive:        cores.Archive,
 		Ancestry:       cores.Ancestry,
 		Ingress:        cores.Ingress,
+		Release:        n.options.Release,
 		Genesis:        n.identity.Genesis,
 		RootLoop:       config.RootLoop,
 		SubmitAction:   cores.Root.SubmitAction,

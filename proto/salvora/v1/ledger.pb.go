@@ -2087,7 +2087,9 @@ type GetNetworkStatusResponse struct {
 	// For each payee of a transfer, as a decimal integer.
 	Fee string `protobuf:"bytes,24,opt,name=fee,proto3" json:"fee,omitempty"`
 	// Whether it is too slow for the load of its shard. It then routes the calls for that shard too, and can be ready.
-	Light         bool `protobuf:"varint,30,opt,name=light,proto3" json:"light,omitempty"`
+	Light         bool           `protobuf:"varint,30,opt,name=light,proto3" json:"light,omitempty"`
+	Upgrade       *UpgradeStatus `protobuf:"bytes,40,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	Seats         *SeatStatus    `protobuf:"bytes,41,opt,name=seats,proto3" json:"seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2255,17 +2257,330 @@ func (x *GetNetworkStatusResponse) GetLight() bool {
 	return false
 }
 
+func (x *GetNetworkStatusResponse) GetUpgrade() *UpgradeStatus {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
+}
+
+func (x *GetNetworkStatusResponse) GetSeats() *SeatStatus {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+// A protocol version with its prices, as decimal integers.
+type RuleSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Fee           string                 `protobuf:"bytes,2,opt,name=fee,proto3" json:"fee,omitempty"`
+	AccountPrice  string                 `protobuf:"bytes,3,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
+	Bond          string                 `protobuf:"bytes,4,opt,name=bond,proto3" json:"bond,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleSet) Reset() {
+	*x = RuleSet{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleSet) ProtoMessage() {}
+
+func (x *RuleSet) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
+func (*RuleSet) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RuleSet) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RuleSet) GetFee() string {
+	if x != nil {
+		return x.Fee
+	}
+	return ""
+}
+
+func (x *RuleSet) GetAccountPrice() string {
+	if x != nil {
+		return x.AccountPrice
+	}
+	return ""
+}
+
+func (x *RuleSet) GetBond() string {
+	if x != nil {
+		return x.Bond
+	}
+	return ""
+}
+
+type UpgradeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rules *RuleSet               `protobuf:"bytes,1,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The highest version that the node's executable runs.
+	LatestVersion uint32 `protobuf:"varint,2,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	// The next rules with the most signals. Unset without any.
+	SignaledRules *RuleSet `protobuf:"bytes,3,opt,name=signaled_rules,json=signaledRules,proto3" json:"signaled_rules,omitempty"`
+	SignalCount   uint32   `protobuf:"varint,4,opt,name=signal_count,json=signalCount,proto3" json:"signal_count,omitempty"`
+	// The signals that schedule an activation.
+	RequiredSignalCount uint32 `protobuf:"varint,5,opt,name=required_signal_count,json=requiredSignalCount,proto3" json:"required_signal_count,omitempty"`
+	// The rules that take effect at the first end of an epoch from activation_time_ms on. Until then, a transfer's
+	// max_charge should cover the higher of both prices.
+	ScheduledRules   *RuleSet `protobuf:"bytes,6,opt,name=scheduled_rules,json=scheduledRules,proto3" json:"scheduled_rules,omitempty"`
+	ActivationTimeMs uint64   `protobuf:"varint,7,opt,name=activation_time_ms,json=activationTimeMs,proto3" json:"activation_time_ms,omitempty"`
+	// Why that activation would wait now, if it would.
+	ActivationWait string `protobuf:"bytes,8,opt,name=activation_wait,json=activationWait,proto3" json:"activation_wait,omitempty"`
+	// Seated validators that have not reported the current version.
+	OutdatedCount uint32 `protobuf:"varint,9,opt,name=outdated_count,json=outdatedCount,proto3" json:"outdated_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeStatus) Reset() {
+	*x = UpgradeStatus{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeStatus) ProtoMessage() {}
+
+func (x *UpgradeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeStatus.ProtoReflect.Descriptor instead.
+func (*UpgradeStatus) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *UpgradeStatus) GetRules() *RuleSet {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetLatestVersion() uint32 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetSignaledRules() *RuleSet {
+	if x != nil {
+		return x.SignaledRules
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetSignalCount() uint32 {
+	if x != nil {
+		return x.SignalCount
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetRequiredSignalCount() uint32 {
+	if x != nil {
+		return x.RequiredSignalCount
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetScheduledRules() *RuleSet {
+	if x != nil {
+		return x.ScheduledRules
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetActivationTimeMs() uint64 {
+	if x != nil {
+		return x.ActivationTimeMs
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetActivationWait() string {
+	if x != nil {
+		return x.ActivationWait
+	}
+	return ""
+}
+
+func (x *UpgradeStatus) GetOutdatedCount() uint32 {
+	if x != nil {
+		return x.OutdatedCount
+	}
+	return 0
+}
+
+type SeatStatus struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SeatCount    uint32                 `protobuf:"varint,1,opt,name=seat_count,json=seatCount,proto3" json:"seat_count,omitempty"`
+	WaitingCount uint32                 `protobuf:"varint,2,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
+	// The least mean time between two first seats, or 0.
+	AdmissionIntervalMs uint64 `protobuf:"varint,3,opt,name=admission_interval_ms,json=admissionIntervalMs,proto3" json:"admission_interval_ms,omitempty"`
+	// For how long that limit keeps one party below a third of the seats, if it starts with none or with a fifth.
+	TakeoverTimeMs          uint64 `protobuf:"varint,4,opt,name=takeover_time_ms,json=takeoverTimeMs,proto3" json:"takeover_time_ms,omitempty"`
+	TakeoverTimeFromFifthMs uint64 `protobuf:"varint,5,opt,name=takeover_time_from_fifth_ms,json=takeoverTimeFromFifthMs,proto3" json:"takeover_time_from_fifth_ms,omitempty"`
+	// The active committees, and their highest number.
+	CommitteeCount    uint32 `protobuf:"varint,6,opt,name=committee_count,json=committeeCount,proto3" json:"committee_count,omitempty"`
+	MaxCommitteeCount uint32 `protobuf:"varint,7,opt,name=max_committee_count,json=maxCommitteeCount,proto3" json:"max_committee_count,omitempty"`
+	// The seats for each committee, or 0 if their number is fixed.
+	CommitteeSize uint32 `protobuf:"varint,8,opt,name=committee_size,json=committeeSize,proto3" json:"committee_size,omitempty"`
+	// The change of that number that is in progress, if any.
+	CommitteeChange string `protobuf:"bytes,9,opt,name=committee_change,json=committeeChange,proto3" json:"committee_change,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SeatStatus) Reset() {
+	*x = SeatStatus{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeatStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeatStatus) ProtoMessage() {}
+
+func (x *SeatStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeatStatus.ProtoReflect.Descriptor instead.
+func (*SeatStatus) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SeatStatus) GetSeatCount() uint32 {
+	if x != nil {
+		return x.SeatCount
+	}
+	return 0
+}
+
+func (x *SeatStatus) GetWaitingCount() uint32 {
+	if x != nil {
+		return x.WaitingCount
+	}
+	return 0
+}
+
+func (x *SeatStatus) GetAdmissionIntervalMs() uint64 {
+	if x != nil {
+		return x.AdmissionIntervalMs
+	}
+	return 0
+}
+
+func (x *SeatStatus) GetTakeoverTimeMs() uint64 {
+	if x != nil {
+		return x.TakeoverTimeMs
+	}
+	return 0
+}
+
+func (x *SeatStatus) GetTakeoverTimeFromFifthMs() uint64 {
+	if x != nil {
+		return x.TakeoverTimeFromFifthMs
+	}
+	return 0
+}
+
+func (x *SeatStatus) GetCommitteeCount() uint32 {
+	if x != nil {
+		return x.CommitteeCount
+	}
+	return 0
+}
+
+func (x *SeatStatus) GetMaxCommitteeCount() uint32 {
+	if x != nil {
+		return x.MaxCommitteeCount
+	}
+	return 0
+}
+
+func (x *SeatStatus) GetCommitteeSize() uint32 {
+	if x != nil {
+		return x.CommitteeSize
+	}
+	return 0
+}
+
+func (x *SeatStatus) GetCommitteeChange() string {
+	if x != nil {
+		return x.CommitteeChange
+	}
+	return ""
+}
+
 type SubmitMembershipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded MembershipRequest.
-	Request       []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Request []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// An encoded OwnerRequest, instead of request.
+	OwnerRequest  []byte `protobuf:"bytes,2,opt,name=owner_request,json=ownerRequest,proto3" json:"owner_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitMembershipRequest) Reset() {
 	*x = SubmitMembershipRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2592,7 @@ func (x *SubmitMembershipRequest) String() string {
 func (*SubmitMembershipRequest) ProtoMessage() {}
 
 func (x *SubmitMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,12 +2605,19 @@ func (x *SubmitMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitMembershipRequest.ProtoReflect.Descriptor instead.
 func (*SubmitMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SubmitMembershipRequest) GetRequest() []byte {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *SubmitMembershipRequest) GetOwnerRequest() []byte {
+	if x != nil {
+		return x.OwnerRequest
 	}
 	return nil
 }
@@ -2308,7 +2630,7 @@ type SubmitMembershipResponse struct {
 
 func (x *SubmitMembershipResponse) Reset() {
 	*x = SubmitMembershipResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2642,7 @@ func (x *SubmitMembershipResponse) String() string {
 func (*SubmitMembershipResponse) ProtoMessage() {}
 
 func (x *SubmitMembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2655,7 @@ func (x *SubmitMembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitMembershipResponse.ProtoReflect.Descriptor instead.
 func (*SubmitMembershipResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 type GetGenesisRequest struct {
@@ -2344,7 +2666,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2678,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2691,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 type GetGenesisResponse struct {
@@ -2385,7 +2707,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2719,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2732,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetGenesisResponse) GetNetworkId() string {
@@ -2443,7 +2765,7 @@ type GetEpochTransitionsRequest struct {
 
 func (x *GetEpochTransitionsRequest) Reset() {
 	*x = GetEpochTransitionsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2777,7 @@ func (x *GetEpochTransitionsRequest) String() string {
 func (*GetEpochTransitionsRequest) ProtoMessage() {}
 
 func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2790,7 @@ func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetEpochTransitionsRequest) GetFromEpoch() uint64 {
@@ -2488,7 +2810,7 @@ type GetEpochTransitionsResponse struct {
 
 func (x *GetEpochTransitionsResponse) Reset() {
 	*x = GetEpochTransitionsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2822,7 @@ func (x *GetEpochTransitionsResponse) String() string {
 func (*GetEpochTransitionsResponse) ProtoMessage() {}
 
 func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2835,7 @@ func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetEpochTransitionsResponse) GetTransitions() [][]byte {
@@ -2533,7 +2855,7 @@ type GetEpochStateRequest struct {
 
 func (x *GetEpochStateRequest) Reset() {
 	*x = GetEpochStateRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2867,7 @@ func (x *GetEpochStateRequest) String() string {
 func (*GetEpochStateRequest) ProtoMessage() {}
 
 func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2880,7 @@ func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochStateRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetEpochStateRequest) GetEpoch() uint64 {
@@ -2580,7 +2902,7 @@ type GetEpochStateResponse struct {
 
 func (x *GetEpochStateResponse) Reset() {
 	*x = GetEpochStateResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2914,7 @@ func (x *GetEpochStateResponse) String() string {
 func (*GetEpochStateResponse) ProtoMessage() {}
 
 func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2927,7 @@ func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochStateResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetEpochStateResponse) GetState() []byte {
@@ -2634,7 +2956,7 @@ type GetHeadsRequest struct {
 
 func (x *GetHeadsRequest) Reset() {
 	*x = GetHeadsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2968,7 @@ func (x *GetHeadsRequest) String() string {
 func (*GetHeadsRequest) ProtoMessage() {}
 
 func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2981,7 @@ func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetHeadsRequest) GetMinRootHeight() uint64 {
@@ -2689,7 +3011,7 @@ type GetHeadsResponse struct {
 
 func (x *GetHeadsResponse) Reset() {
 	*x = GetHeadsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +3023,7 @@ func (x *GetHeadsResponse) String() string {
 func (*GetHeadsResponse) ProtoMessage() {}
 
 func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +3036,7 @@ func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetHeadsResponse) GetRootHeight() uint64 {
@@ -2751,7 +3073,7 @@ type GetRootAncestorsRequest struct {
 
 func (x *GetRootAncestorsRequest) Reset() {
 	*x = GetRootAncestorsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +3085,7 @@ func (x *GetRootAncestorsRequest) String() string {
 func (*GetRootAncestorsRequest) ProtoMessage() {}
 
 func (x *GetRootAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +3098,7 @@ func (x *GetRootAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRootAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*GetRootAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetRootAncestorsRequest) GetRootHeight() uint64 {
@@ -2810,7 +3132,7 @@ type GetRootAncestorsResponse struct {
 
 func (x *GetRootAncestorsResponse) Reset() {
 	*x = GetRootAncestorsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +3144,7 @@ func (x *GetRootAncestorsResponse) String() string {
 func (*GetRootAncestorsResponse) ProtoMessage() {}
 
 func (x *GetRootAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +3157,7 @@ func (x *GetRootAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRootAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*GetRootAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetRootAncestorsResponse) GetProofs() [][]byte {
@@ -2857,7 +3179,7 @@ type GetStateChunkRequest struct {
 
 func (x *GetStateChunkRequest) Reset() {
 	*x = GetStateChunkRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3191,7 @@ func (x *GetStateChunkRequest) String() string {
 func (*GetStateChunkRequest) ProtoMessage() {}
 
 func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3204,7 @@ func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetStateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetStateChunkRequest) GetShard() uint32 {
@@ -2916,7 +3238,7 @@ type GetStateChunkResponse struct {
 
 func (x *GetStateChunkResponse) Reset() {
 	*x = GetStateChunkResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3250,7 @@ func (x *GetStateChunkResponse) String() string {
 func (*GetStateChunkResponse) ProtoMessage() {}
 
 func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3263,7 @@ func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetStateChunkResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetStateChunkResponse) GetChunk() []byte {
@@ -2963,7 +3285,7 @@ type PinStateRequest struct {
 
 func (x *PinStateRequest) Reset() {
 	*x = PinStateRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3297,7 @@ func (x *PinStateRequest) String() string {
 func (*PinStateRequest) ProtoMessage() {}
 
 func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[37]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3310,7 @@ func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
 func (*PinStateRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PinStateRequest) GetHeaderProof() []byte {
@@ -3013,7 +3335,7 @@ type PinStateResponse struct {
 
 func (x *PinStateResponse) Reset() {
 	*x = PinStateResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3347,7 @@ func (x *PinStateResponse) String() string {
 func (*PinStateResponse) ProtoMessage() {}
 
 func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[38]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3360,7 @@ func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
 func (*PinStateResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 type GetFinalBlocksRequest struct {
@@ -3052,7 +3374,7 @@ type GetFinalBlocksRequest struct {
 
 func (x *GetFinalBlocksRequest) Reset() {
 	*x = GetFinalBlocksRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[39]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3386,7 @@ func (x *GetFinalBlocksRequest) String() string {
 func (*GetFinalBlocksRequest) ProtoMessage() {}
 
 func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[39]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3399,7 @@ func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetFinalBlocksRequest) GetShard() uint32 {
@@ -3106,7 +3428,7 @@ type GetFinalBlocksResponse struct {
 
 func (x *GetFinalBlocksResponse) Reset() {
 	*x = GetFinalBlocksResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[40]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3440,7 @@ func (x *GetFinalBlocksResponse) String() string {
 func (*GetFinalBlocksResponse) ProtoMessage() {}
 
 func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[40]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3453,7 @@ func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetFinalBlocksResponse) GetBlocks() [][]byte {
@@ -3313,7 +3635,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x11failed_term_count\x18\t \x01(\rR\x0ffailedTermCount\x12,\n" +
 	"\x12seated_epoch_count\x18\n" +
 	" \x01(\rR\x10seatedEpochCount\x12,\n" +
-	"\x12window_epoch_count\x18\v \x01(\rR\x10windowEpochCountJ\x04\b\f\x10\r\"\xd7\x05\n" +
+	"\x12window_epoch_count\x18\v \x01(\rR\x10windowEpochCountJ\x04\b\f\x10\r\"\xba\x06\n" +
 	"\x18GetNetworkStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x1c\n" +
@@ -3339,9 +3661,39 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x05stale\x18\x16 \x01(\bR\x05stale\x12I\n" +
 	"\x11validator_details\x18\x17 \x01(\v2\x1c.salvora.v1.ValidatorDetailsR\x10validatorDetails\x12\x10\n" +
 	"\x03fee\x18\x18 \x01(\tR\x03fee\x12\x14\n" +
-	"\x05light\x18\x1e \x01(\bR\x05light\"3\n" +
+	"\x05light\x18\x1e \x01(\bR\x05light\x123\n" +
+	"\aupgrade\x18( \x01(\v2\x19.salvora.v1.UpgradeStatusR\aupgrade\x12,\n" +
+	"\x05seats\x18) \x01(\v2\x16.salvora.v1.SeatStatusR\x05seats\"n\n" +
+	"\aRuleSet\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
+	"\x03fee\x18\x02 \x01(\tR\x03fee\x12#\n" +
+	"\raccount_price\x18\x03 \x01(\tR\faccountPrice\x12\x12\n" +
+	"\x04bond\x18\x04 \x01(\tR\x04bond\"\xb0\x03\n" +
+	"\rUpgradeStatus\x12)\n" +
+	"\x05rules\x18\x01 \x01(\v2\x13.salvora.v1.RuleSetR\x05rules\x12%\n" +
+	"\x0elatest_version\x18\x02 \x01(\rR\rlatestVersion\x12:\n" +
+	"\x0esignaled_rules\x18\x03 \x01(\v2\x13.salvora.v1.RuleSetR\rsignaledRules\x12!\n" +
+	"\fsignal_count\x18\x04 \x01(\rR\vsignalCount\x122\n" +
+	"\x15required_signal_count\x18\x05 \x01(\rR\x13requiredSignalCount\x12<\n" +
+	"\x0fscheduled_rules\x18\x06 \x01(\v2\x13.salvora.v1.RuleSetR\x0escheduledRules\x12,\n" +
+	"\x12activation_time_ms\x18\a \x01(\x04R\x10activationTimeMs\x12'\n" +
+	"\x0factivation_wait\x18\b \x01(\tR\x0eactivationWait\x12%\n" +
+	"\x0eoutdated_count\x18\t \x01(\rR\routdatedCount\"\x97\x03\n" +
+	"\n" +
+	"SeatStatus\x12\x1d\n" +
+	"\n" +
+	"seat_count\x18\x01 \x01(\rR\tseatCount\x12#\n" +
+	"\rwaiting_count\x18\x02 \x01(\rR\fwaitingCount\x122\n" +
+	"\x15admission_interval_ms\x18\x03 \x01(\x04R\x13admissionIntervalMs\x12(\n" +
+	"\x10takeover_time_ms\x18\x04 \x01(\x04R\x0etakeoverTimeMs\x12<\n" +
+	"\x1btakeover_time_from_fifth_ms\x18\x05 \x01(\x04R\x17takeoverTimeFromFifthMs\x12'\n" +
+	"\x0fcommittee_count\x18\x06 \x01(\rR\x0ecommitteeCount\x12.\n" +
+	"\x13max_committee_count\x18\a \x01(\rR\x11maxCommitteeCount\x12%\n" +
+	"\x0ecommittee_size\x18\b \x01(\rR\rcommitteeSize\x12)\n" +
+	"\x10committee_change\x18\t \x01(\tR\x0fcommitteeChange\"X\n" +
 	"\x17SubmitMembershipRequest\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\x1a\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12#\n" +
+	"\rowner_request\x18\x02 \x01(\fR\fownerRequest\"\x1a\n" +
 	"\x18SubmitMembershipResponse\"\x13\n" +
 	"\x11GetGenesisRequest\"}\n" +
 	"\x12GetGenesisResponse\x12\x1d\n" +
@@ -3447,7 +3799,7 @@ func file_salvora_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_salvora_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                         // 0: salvora.v1.Status
 	(BusyReason)(0),                     // 1: salvora.v1.BusyReason
@@ -3474,24 +3826,27 @@ var file_salvora_v1_ledger_proto_goTypes = []any{
 	(*ValidatorStatus)(nil),             // 22: salvora.v1.ValidatorStatus
 	(*ValidatorDetails)(nil),            // 23: salvora.v1.ValidatorDetails
 	(*GetNetworkStatusResponse)(nil),    // 24: salvora.v1.GetNetworkStatusResponse
-	(*SubmitMembershipRequest)(nil),     // 25: salvora.v1.SubmitMembershipRequest
-	(*SubmitMembershipResponse)(nil),    // 26: salvora.v1.SubmitMembershipResponse
-	(*GetGenesisRequest)(nil),           // 27: salvora.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),          // 28: salvora.v1.GetGenesisResponse
-	(*GetEpochTransitionsRequest)(nil),  // 29: salvora.v1.GetEpochTransitionsRequest
-	(*GetEpochTransitionsResponse)(nil), // 30: salvora.v1.GetEpochTransitionsResponse
-	(*GetEpochStateRequest)(nil),        // 31: salvora.v1.GetEpochStateRequest
-	(*GetEpochStateResponse)(nil),       // 32: salvora.v1.GetEpochStateResponse
-	(*GetHeadsRequest)(nil),             // 33: salvora.v1.GetHeadsRequest
-	(*GetHeadsResponse)(nil),            // 34: salvora.v1.GetHeadsResponse
-	(*GetRootAncestorsRequest)(nil),     // 35: salvora.v1.GetRootAncestorsRequest
-	(*GetRootAncestorsResponse)(nil),    // 36: salvora.v1.GetRootAncestorsResponse
-	(*GetStateChunkRequest)(nil),        // 37: salvora.v1.GetStateChunkRequest
-	(*GetStateChunkResponse)(nil),       // 38: salvora.v1.GetStateChunkResponse
-	(*PinStateRequest)(nil),             // 39: salvora.v1.PinStateRequest
-	(*PinStateResponse)(nil),            // 40: salvora.v1.PinStateResponse
-	(*GetFinalBlocksRequest)(nil),       // 41: salvora.v1.GetFinalBlocksRequest
-	(*GetFinalBlocksResponse)(nil),      // 42: salvora.v1.GetFinalBlocksResponse
+	(*RuleSet)(nil),                     // 25: salvora.v1.RuleSet
+	(*UpgradeStatus)(nil),               // 26: salvora.v1.UpgradeStatus
+	(*SeatStatus)(nil),                  // 27: salvora.v1.SeatStatus
+	(*SubmitMembershipRequest)(nil),     // 28: salvora.v1.SubmitMembershipRequest
+	(*SubmitMembershipResponse)(nil),    // 29: salvora.v1.SubmitMembershipResponse
+	(*GetGenesisRequest)(nil),           // 30: salvora.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),          // 31: salvora.v1.GetGenesisResponse
+	(*GetEpochTransitionsRequest)(nil),  // 32: salvora.v1.GetEpochTransitionsRequest
+	(*GetEpochTransitionsResponse)(nil), // 33: salvora.v1.GetEpochTransitionsResponse
+	(*GetEpochStateRequest)(nil),        // 34: salvora.v1.GetEpochStateRequest
+	(*GetEpochStateResponse)(nil),       // 35: salvora.v1.GetEpochStateResponse
+	(*GetHeadsRequest)(nil),             // 36: salvora.v1.GetHeadsRequest
+	(*GetHeadsResponse)(nil),            // 37: salvora.v1.GetHeadsResponse
+	(*GetRootAncestorsRequest)(nil),     // 38: salvora.v1.GetRootAncestorsRequest
+	(*GetRootAncestorsResponse)(nil),    // 39: salvora.v1.GetRootAncestorsResponse
+	(*GetStateChunkRequest)(nil),        // 40: salvora.v1.GetStateChunkRequest
+	(*GetStateChunkResponse)(nil),       // 41: salvora.v1.GetStateChunkResponse
+	(*PinStateRequest)(nil),             // 42: salvora.v1.PinStateRequest
+	(*PinStateResponse)(nil),            // 43: salvora.v1.PinStateResponse
+	(*GetFinalBlocksRequest)(nil),       // 44: salvora.v1.GetFinalBlocksRequest
+	(*GetFinalBlocksResponse)(nil),      // 45: salvora.v1.GetFinalBlocksResponse
 }
 var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
@@ -3517,43 +3872,48 @@ var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	22, // 20: salvora.v1.GetNetworkStatusResponse.validators:type_name -> salvora.v1.ValidatorStatus
 	20, // 21: salvora.v1.GetNetworkStatusResponse.health:type_name -> salvora.v1.CommitteeHealth
 	23, // 22: salvora.v1.GetNetworkStatusResponse.validator_details:type_name -> salvora.v1.ValidatorDetails
-	6,  // 23: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
-	6,  // 24: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
-	8,  // 25: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
-	12, // 26: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
-	12, // 27: salvora.v1.LedgerService.SubmitBatch:input_type -> salvora.v1.SubmitStreamRequest
-	25, // 28: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
-	10, // 29: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
-	15, // 30: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
-	17, // 31: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
-	27, // 32: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
-	29, // 33: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
-	31, // 34: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
-	33, // 35: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
-	35, // 36: salvora.v1.LedgerService.GetRootAncestors:input_type -> salvora.v1.GetRootAncestorsRequest
-	37, // 37: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	39, // 38: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
-	41, // 39: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	9,  // 40: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	14, // 41: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	14, // 42: salvora.v1.LedgerService.SubmitBatch:output_type -> salvora.v1.SubmitStreamResponse
-	26, // 43: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
-	11, // 44: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	16, // 45: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	24, // 46: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	28, // 47: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	30, // 48: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	32, // 49: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
-	34, // 50: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	36, // 51: salvora.v1.LedgerService.GetRootAncestors:output_type -> salvora.v1.GetRootAncestorsResponse
-	38, // 52: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	40, // 53: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
-	42, // 54: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	40, // [40:55] is the sub-list for method output_type
-	25, // [25:40] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	26, // 23: salvora.v1.GetNetworkStatusResponse.upgrade:type_name -> salvora.v1.UpgradeStatus
+	27, // 24: salvora.v1.GetNetworkStatusResponse.seats:type_name -> salvora.v1.SeatStatus
+	25, // 25: salvora.v1.UpgradeStatus.rules:type_name -> salvora.v1.RuleSet
+	25, // 26: salvora.v1.UpgradeStatus.signaled_rules:type_name -> salvora.v1.RuleSet
+	25, // 27: salvora.v1.UpgradeStatus.scheduled_rules:type_name -> salvora.v1.RuleSet
+	6,  // 28: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
+	6,  // 29: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
+	8,  // 30: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
+	12, // 31: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
+	12, // 32: salvora.v1.LedgerService.SubmitBatch:input_type -> salvora.v1.SubmitStreamRequest
+	28, // 33: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
+	10, // 34: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
+	15, // 35: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
+	17, // 36: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
+	30, // 37: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
+	32, // 38: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
+	34, // 39: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
+	36, // 40: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
+	38, // 41: salvora.v1.LedgerService.GetRootAncestors:input_type -> salvora.v1.GetRootAncestorsRequest
+	40, // 42: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
+	42, // 43: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
+	44, // 44: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	9,  // 45: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	14, // 46: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	14, // 47: salvora.v1.LedgerService.SubmitBatch:output_type -> salvora.v1.SubmitStreamResponse
+	29, // 48: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
+	11, // 49: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	16, // 50: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	24, // 51: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	31, // 52: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	33, // 53: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	35, // 54: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	37, // 55: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	39, // 56: salvora.v1.LedgerService.GetRootAncestors:output_type -> salvora.v1.GetRootAncestorsResponse
+	41, // 57: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	43, // 58: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
+	45, // 59: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	45, // [45:60] is the sub-list for method output_type
+	30, // [30:45] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_salvora_v1_ledger_proto_init() }
@@ -3575,7 +3935,7 @@ func file_salvora_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_ledger_proto_rawDesc), len(file_salvora_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,7 +10,10 @@
  *   sample_count: number, vote_count: number, led_term_count: number, failed_term_count: number,
  *   seated_epoch_count: number, window_epoch_count: number }} ValidatorDetails
  * @typedef {{ network_id: string, epoch: string, problems: string[], repairs: string[], health: CommitteeHealth[], shards: ShardStatus[],
- *   validators: ValidatorStatus[], validator_details?: ValidatorDetails, stale: boolean, fee: string }} NetworkStatus
+ *   validators: ValidatorStatus[], validator_details?: ValidatorDetails, stale: boolean, fee: string,
+ *   upgrade?: UpgradeStatus, seats?: { committee_change: string } }} NetworkStatus
+ * @typedef {{ rules?: { version: number }, signaled_rules?: { version: number }, scheduled_rules?: { version: number },
+ *   signal_count: number, required_signal_count: number, activation_time_ms: string }} UpgradeStatus
  * @typedef {{ start_ms: string, transfers_per_second: number, commit_p99_ms: number, epoch: string }} LoadSample
  * @typedef {{ cursor: string, lag_ms: string, disk_bytes: string, time_ms: string, samples: LoadSample[] }} GatewayStatus
  * @typedef {{ payee: string, amount: string }} Payment

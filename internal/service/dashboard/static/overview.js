@@ -79,6 +79,22 @@ function createMeanScore(network, members, score) {
 
 /**
  * @param {NetworkStatus} network
+ * @returns {string[]}
+ */
+function describeChanges({ upgrade, seats }) {
+  const changes = seats?.committee_change ? [`Change in progress: ${seats.committee_change}`] : [];
+  if (upgrade?.signaled_rules) {
+    changes.push(`Upgrade: ${upgrade.signal_count} seats signal version ${upgrade.signaled_rules.version}, and ${upgrade.required_signal_count} are needed`);
+  }
+  if (upgrade?.scheduled_rules) {
+    const time = new Date(Number(upgrade.activation_time_ms)).toLocaleString();
+    changes.push(`Version ${upgrade.scheduled_rules.version} activates at the first end of an epoch after ${time}`);
+  }
+  return changes;
+}
+
+/**
+ * @param {NetworkStatus} network
  * @param {GatewayStatus} gateway
  * @returns {void}
  */
@@ -93,6 +109,7 @@ export function renderOverview(network, gateway) {
   updateChildren(getElement("notices"), [
     ...problems.map(createErrorNotice),
     ...network.repairs.map((repair) => createElement("p", { className: "notice" }, `Repair in progress: ${repair}`)),
+    ...describeChanges(network).map((change) => createElement("p", { className: "notice" }, change)),
   ]);
   updateChildren(
     getElement("summary"),
@@ -104,6 +121,7 @@ export function renderOverview(network, gateway) {
       ...hideIfStale(network.stale, { "Healthy committees": `${healthyCount} of ${network.health.length}` }),
       Validators: formatInteger(network.shards.reduce((count, shard) => count + shard.members.length, 0)),
       Epoch: formatInteger(network.epoch),
+      "Protocol version": String(network.upgrade?.rules?.version ?? "unknown"),
       "Fee per payee": formatInteger(network.fee),
       "Gateway lag": gateway.lag_ms ? formatDuration(lagMs) : "unknown",
       "History on disk": formatBytes(Number(gateway.disk_bytes)),
