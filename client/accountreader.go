@@ -19,7 +19,7 @@ var ErrIncomplete = errors.New("incomplete")
 func (c *Client) newAccountReader() *Client {
 	reader := &Client{
 		network: c.network, shardCount: c.shardCount, genesis: c.genesis, directory: c.directory,
-		session: receipt.NewSession(c.shardCount), verifier: c.verifier,
+		session: receipt.NewGenesisSession(&c.genesis.Parameters), verifier: c.verifier,
 	}
 	if c.initialCheckpoint.Epoch > 0 {
 		reader.verifier = c.verifier.withCheckpoint(c.GetCheckpoint())

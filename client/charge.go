@@ -56,8 +56,15 @@ func (c *payeeCache) addPayee(payee protocol.Address) {
 // GetRequiredCharge returns the protocol.Transfer.MaxCharge that payments need: the fees, and the account price of each payee that
 // gets less than that price and is proved to have no account.
 func (c *Client) GetRequiredCharge(ctx context.Context, payments ...protocol.Payment) (protocol.Amount, error) {
+	if err := c.RefreshPrices(ctx); err != nil {
+		return 0, err
+	}
+	return c.getCharge(ctx, c.GetPriceLimits(), payments)
+}
+
+func (c *Client) getCharge(ctx context.Context, prices protocol.RuleSet, payments []protocol.Payment) (protocol.Amount, error) {
 	reads, ctx := errgroup.WithContext(ctx)
-	payees := slices.DeleteFunc(c.listSmallPayees(payments), c.payees.hasPayee)
+	payees := slices.DeleteFunc(listSmallPayees(prices, payments), c.payees.hasPayee)
 	exists := make([]bool, len(payees))
 	for index, payee := range payees {
 		reads.Go(func() (err error) {
@@ -69,16 +76,19 @@ func (c *Client) GetRequiredCharge(ctx context.Context, payments ...protocol.Pay
 		return 0, err
 	}
 	newPayeeCount := len(slices.DeleteFunc(exists, func(exists bool) bool { return exists }))
-	return c.computeCharge(len(payments), newPayeeCount), nil
+	return computeCharge(prices, len(payments), newPayeeCount), nil
 }
 
-// getLimitedCharge is GetRequiredCharge, but fails with a ChargeError above limit.
+// getLimitedCharge is GetRequiredCharge up to limit. It fails with a ChargeError if the current prices already exceed limit.
 func (c *Client) getLimitedCharge(ctx context.Context, limit protocol.Amount, payments ...protocol.Payment) (protocol.Amount, error) {
 	charge, err := c.GetRequiredCharge(ctx, payments...)
-	if charge > limit {
+	if charge <= limit {
+		return charge, err
+	}
+	if charge, err = c.getCharge(ctx, c.GetRules(), payments); charge > limit {
 		return 0, &ChargeError{Required: charge, Limit: limit}
 	}
-	return charge, err
+	return limit, err
 }
 
 func (c *Client) readExistence(ctx context.Context, payee protocol.Address) (bool, error) {
@@ -97,9 +107,9 @@ func (c *Client) readExistence(ctx context.Context, payee protocol.Address) (boo
 }
 
 // listSmallPayees returns the distinct payees for which payments can cost the account price.
-func (c *Client) listSmallPayees(payments []protocol.Payment) (payees []protocol.Address) {
+func listSmallPayees(prices protocol.RuleSet, payments []protocol.Payment) (payees []protocol.Address) {
 	for _, payment := range payments {
-		if payment.Amount < c.genesis.Parameters.AccountPrice && !payment.IsDeposit() && !slices.Contains(payees, payment.Payee) {
+		if payment.Amount < prices.AccountPrice && !payment.IsDeposit() && !slices.Contains(payees, payment.Payee) {
 			payees = append(payees, payment.Payee)
 		}
 	}
@@ -108,12 +118,13 @@ func (c *Client) listSmallPayees(payments []protocol.Payment) (payees []protocol
 
 // listPossibleCharges returns each value that GetRequiredCharge can have for payments.
 func (c *Client) listPossibleCharges(payments []protocol.Payment) (charges []protocol.Amount) {
-	for newPayeeCount := range len(c.listSmallPayees(payments)) + 1 {
-		charges = append(charges, c.computeCharge(len(payments), newPayeeCount))
+	prices := c.GetPriceLimits()
+	for newPayeeCount := range len(listSmallPayees(prices, payments)) + 1 {
+		charges = append(charges, computeCharge(prices, len(payments), newPayeeCount))
 	}
 	return charges
 }
 
-func (c *Client) computeCharge(paymentCount, newPayeeCount int) protocol.Amount {
-	return c.GetFees(paymentCount) + c.genesis.Parameters.AccountPrice*protocol.Amount(newPayeeCount)
+func computeCharge(prices protocol.RuleSet, paymentCount, newPayeeCount int) protocol.Amount {
+	return prices.Fee*protocol.Amount(paymentCount) + prices.AccountPrice*protocol.Amount(newPayeeCount)
 }

@@ -107,7 +107,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{
 		network: checkpoint.Network, shardCount: shardCount,
 		genesis: genesis, initialCheckpoint: *checkpoint,
-		session: receipt.NewSession(shardCount), directory: nodes,
+		session: receipt.NewGenesisSession(&genesis.Parameters), directory: nodes,
 	}
 	c.verifier = newVerifier(c, options, cancel)
 	nodes.verifier = c.verifier
@@ -133,15 +133,16 @@ func (c *Client) GetCheckpoint() Checkpoint {
 	checkpoint := c.verifier.light.GetCheckpoint()
 	checkpoint.RootBlock, checkpoint.GenesisCommittee = root, new(c.verifier.getGenesisCheckpoint().Committee).Hash()
 	checkpoint.SetGenesisFields(c.genesis)
+	checkpoint.SetRules(c.GetRules())
 	return checkpoint
 }
 
 // GetNetworkID returns the value for protocol.Transfer.Network.
 func (c *Client) GetNetworkID() protocol.NetworkID { return c.network }
 
-// GetFees returns the protocol.Transfer.MaxCharge that covers paymentCount payments to existing accounts.
+// GetFees returns the protocol.Transfer.MaxCharge that covers paymentCount payments to existing accounts, by GetPriceLimits.
 func (c *Client) GetFees(paymentCount int) protocol.Amount {
-	return c.genesis.Parameters.GetFees(paymentCount)
+	return c.GetPriceLimits().Fee * protocol.Amount(paymentCount)
 }
 
 // GetShard returns the shard that holds the account of address, as far as this client knows. It learns
@@ -154,6 +155,7 @@ func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
 // without paying twice, store it before submitting it. Until the client has verified a recent block, the call
 // waits a few seconds for one: the anchor follows block time, and a local clock beyond Options.MaxAge of it gives ErrStale.
 func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
+	c.awaitPrices()
 	return c.NewTransferWithCharge(key, c.GetFees(len(payments)), reference, payments...)
 }
 
@@ -167,16 +169,16 @@ func (c *Client) NewTransferWithCharge(
 	if err := transfer.Validate(c.network); err != nil {
 		return nil, err
 	}
-	if _, err := c.setOwnFields(transfer, c.GetFees(len(payments)), maxCharge); err != nil {
+	if _, err := c.setOwnFields(transfer, len(payments), maxCharge); err != nil {
 		return nil, err
 	}
 	transfer.Sign(key)
 	return transfer, nil
 }
 
-// setOwnFields gives a new transfer that costs at least fees its id, anchor and MaxCharge. It returns the block time.
-func (c *Client) setOwnFields(transfer *protocol.Transfer, fees, maxCharge protocol.Amount) (protocol.Timestamp, error) {
-	if maxCharge < fees {
+// setOwnFields gives a new transfer that costs feeCount fees its id, anchor and MaxCharge. It returns the block time.
+func (c *Client) setOwnFields(transfer *protocol.Transfer, feeCount int, maxCharge protocol.Amount) (protocol.Timestamp, error) {
+	if fees := c.GetRules().Fee * protocol.Amount(feeCount); maxCharge < fees {
 		return 0, &ChargeError{Required: fees, Limit: maxCharge}
 	}
 	now, err := c.getSigningTime()
@@ -184,7 +186,7 @@ func (c *Client) setOwnFields(transfer *protocol.Transfer, fees, maxCharge proto
 		return 0, err
 	}
 	transfer.AnchorTime, transfer.MaxCharge = protocol.GetAnchorTime(now.Add(DefaultValidity)), maxCharge
-	if maxCharge > fees {
+	if maxCharge > c.GetFees(feeCount) {
 		transfer.AnchorTime = now
 	}
 	rand.Read(transfer.ID[:])

@@ -59,7 +59,7 @@ func (c *Client) getSigningTime() (protocol.Timestamp, error) {
 	v.clock.checkMutex.Lock()
 	defer v.clock.checkMutex.Unlock()
 	lead, isKnown := v.clock.computeLead()
-	if (!isKnown || lead.Abs() > min(v.maxAge, v.defaultMaxAge)) && time.Since(v.clock.checkTime) > clockCheckInterval {
+	if (!isKnown || c.arePricesStale() || lead.Abs() > min(v.maxAge, v.defaultMaxAge)) && time.Since(v.clock.checkTime) > clockCheckInterval {
 		ctx, cancel := context.WithTimeout(c.directory.ctx, clockCheckTimeout*c.directory.answerTimeout)
 		defer cancel()
 		_ = c.directory.runRead(ctx, c.directory.newEntryRead(v.fetchTip)) // lead is the result.

@@ -77,6 +77,9 @@ func (d *directory) refreshMembers(isRetry bool) {
 	d.refreshTime = time.Now().Add(membershipLifetime)
 	d.newMembers = make([][]retry.Member, len(d.routes))
 	for shard, members := range d.groupMembers(status.GetValidators()) {
+		if d.routes[shard].isInactive = shard > 0 && shard >= len(status.GetShards()) && status.GetSeats().GetCommitteeSize() > 0; d.routes[shard].isInactive {
+			members = nil
+		}
 		d.routes[shard].members, d.routes[shard].rankTime = members, time.Time{}
 		leader := d.findLeader(status, shard)
 		for _, m := range members {
@@ -142,10 +145,10 @@ func (d *directory) waitForMembers(ctx context.Context) {
 	}
 }
 
-// hasMembers reports whether shard has enough active members, or one and no prospect of another.
+// hasMembers reports whether shard is inactive, or has enough active members, or one and no prospect of another.
 func (d *directory) hasMembers(shard protocol.ShardID) bool {
 	activeCount := len(d.listActive(shard, time.Now()))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return activeCount >= minRouteWidth || activeCount > 0 && !slices.ContainsFunc(d.routes[shard].members, func(m member) bool { return m.isProbing })
+	return d.routes[shard].isInactive || activeCount >= minRouteWidth || activeCount > 0 && !slices.ContainsFunc(d.routes[shard].members, func(m member) bool { return m.isProbing })
 }

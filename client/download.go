@@ -34,7 +34,7 @@ type StateChunk = ledger.Chunk
 // ChunkReader extracts the balances and the slot owners from the chunks of a download.
 type ChunkReader = ledger.ChunkReader
 
-// DownloadState calls visit once for each chunk of each shard's state at heads, except those of the replay
+// DownloadState calls visit once for each chunk of each active shard's state at heads, except those of the replay
 // table. The slots table of heads.GetSlotAuthority comes first, and the other chunks in any order. Calls for
 // different shards run concurrently.
 // Call it right after GetHeads. After ErrPruned, start again with new heads.
@@ -42,6 +42,9 @@ func (c *Client) DownloadState(ctx context.Context, heads *Heads, visit func(pro
 	authority, slotChunkCount, slotsVisited := heads.GetSlotAuthority(), 0, make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	for _, header := range heads.Headers {
+		if header.IsInactive() {
+			continue
+		}
 		var mutex sync.Mutex
 		download := &stateDownload{nodes: c.directory, heads: heads, header: header, visit: func(ctx context.Context, chunk *StateChunk) error {
 			isSlotChunk := header.Shard == authority && chunk.Index < chunk.SlotChunkCount

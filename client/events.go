@@ -311,7 +311,7 @@ func verifyOpeningTotals(genesis *protocol.Genesis, address protocol.Address, da
 	var account protocol.Account
 	if len(data) > 0 {
 		if err = codec.Decode(data, &proof); err == nil {
-			account, _, err = proof.VerifyAccount(genesis.GetShardHeader(protocol.NewSlotTable(len(genesis.Shards)).GetOwner(address)), address)
+			account, _, err = proof.VerifyAccount(genesis.GetShardHeader(genesis.Parameters.NewGenesisSlotTable().GetOwner(address)), address)
 		}
 	}
 	return protocol.NewAccountTotals(account.Balance, account.DebitCount), len(data) > 0 && err == nil, err

@@ -71,8 +71,9 @@ func (c *Client) NewOpen(key *protocol.SigningKey, options HoldOptions) (*protoc
 		return nil, fmt.Errorf("%w: %d payees and a duration of %s, expected at least 1 and from 1ms to %s",
 			protocol.ErrInvalidHold, len(options.Payees), options.Duration, maxHoldDuration)
 	}
+	c.awaitPrices()
 	transfer := &protocol.Transfer{Network: c.network, Payer: key.Public(), Reference: slices.Clone(options.Reference)}
-	now, err := c.setOwnFields(transfer, c.GetFees(1), c.GetFees(1))
+	now, err := c.setOwnFields(transfer, 1, c.GetFees(1))
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +94,7 @@ const maxHoldDuration = protocol.MaxHoldDuration - 24*time.Hour
 
 // NewCapture is NewTransfer for a capture. key must be the hold's capture key.
 func (c *Client) NewCapture(key *protocol.SigningKey, hold *protocol.Hold, capture Capture) (*protocol.Transfer, error) {
+	c.awaitPrices()
 	transfer, fees := c.newHoldTransfer(protocol.KindCapture, hold), c.GetFees(len(capture.Payments))
 	transfer.Payments, transfer.Reference = slices.Clone(capture.Payments), slices.Clone(capture.Reference)
 	transfer.Hold.IsFinal, transfer.Hold.Voucher, transfer.Hold.MaxCaptured = capture.IsFinal, capture.Voucher, capture.getMaxCaptured(hold)
@@ -101,7 +103,7 @@ func (c *Client) NewCapture(key *protocol.SigningKey, hold *protocol.Hold, captu
 			return nil, err
 		}
 	}
-	if _, err := c.setOwnFields(transfer, fees, cmp.Or(capture.MaxCharge, fees)); err != nil {
+	if _, err := c.setOwnFields(transfer, len(capture.Payments), cmp.Or(capture.MaxCharge, fees)); err != nil {
 		return nil, err
 	}
 	return transfer, c.signHoldTransfer(key, transfer)

@@ -115,6 +115,9 @@ func (r *debitSegmentReader) ReadThrough(shard protocol.ShardID, timestamp proto
 		}
 	}
 	head := r.heads.Headers[shard]
+	if head.Height == 0 && head.IsInactive() {
+		return nil, orders.ErrNoBlocks
+	}
 	if head.Timestamp.Sub(timestamp) > receipt.SegmentTimeResolution {
 		return r.ReadAfter(shard, timestamp)
 	}

@@ -128,7 +128,7 @@ func (p *Payer) ListDebits(ctx context.Context, createdAt time.Time) ([]Debit, e
 type orderCall struct {
 	*Payer
 	template    *protocol.Transfer
-	chargeLimit protocol.Amount
+	chargeLimit protocol.Amount // 0 for the fees.
 	until       Status
 	query       debitQuery
 
@@ -142,7 +142,7 @@ func (p *Payer) startCall(ctx context.Context, order *Order, after []protocol.To
 		return nil, err
 	}
 	call := &orderCall{
-		Payer: p, template: template, chargeLimit: cmp.Or(order.MaxCharge, p.client.GetFees(len(order.Payments))),
+		Payer: p, template: template, chargeLimit: order.MaxCharge,
 		query: debitQuery{id: &template.ID, after: after},
 	}
 	if !p.client.session.IsOwnerCurrent(template.Payer) { // The session's tokens then miss credits, but a new read has them.
@@ -167,7 +167,8 @@ func (c *orderCall) prepareTransfer(ctx context.Context) (*Debit, *protocol.Tran
 		if err != nil || check.debit != nil {
 			return check.debit, nil, err
 		}
-		spendable, fees := c.client.genesis.Parameters.GetSpendableAmount(check.account.Amount), c.client.GetFees(len(c.template.Payments))
+		parameters := c.client.withPrices(c.client.GetRules())
+		spendable, fees := parameters.GetSpendableAmount(check.account.Amount), parameters.GetFees(len(c.template.Payments))
 		switch blockTime := check.account.BlockTime; {
 		case !orders.IsProofRecent(blockTime, protocol.NewTimestamp(time.Now())):
 			if !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
@@ -186,7 +187,7 @@ func (c *orderCall) prepareTransfer(ctx context.Context) (*Debit, *protocol.Tran
 }
 
 func (c *orderCall) signTransfer(ctx context.Context, anchor protocol.Timestamp) (*protocol.Transfer, error) {
-	charge, err := c.client.getLimitedCharge(ctx, c.chargeLimit, c.template.Payments...)
+	charge, err := c.client.getLimitedCharge(ctx, cmp.Or(c.chargeLimit, c.client.GetFees(len(c.template.Payments))), c.template.Payments...)
 	if err != nil {
 		return nil, err
 	}

@@ -121,11 +121,14 @@ func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest)
 	return response, err
 }
 
-// GetNetworkStatus checks the fields that the genesis sets. The others have no proof.
+// GetNetworkStatus checks the network id and the fee. The other fields have no proof.
 func (r relay) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNetworkStatusRequest) (response *salvorav1.GetNetworkStatusResponse, err error) {
-	network, fee := r.client.network.String(), r.client.genesis.Parameters.Fee.String()
+	network := r.client.network.String()
 	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
-		if response, err = node.getService().GetNetworkStatus(ctx, request); err == nil && (response.GetNetworkId() != network || response.GetFee() != fee) {
+		rules, next, _ := r.client.verifier.prices.getRules()
+		fee := rules.Fee.String()
+		response, err = node.getService().GetNetworkStatus(ctx, request)
+		if isNextFee := next.Version > 0 && response.GetFee() == next.Fee.String(); err == nil && (response.GetNetworkId() != network || response.GetFee() != fee && !isNextFee) {
 			err = fmt.Errorf("network_id is %q and fee is %q, expected %s and %s", response.GetNetworkId(), response.GetFee(), network, fee)
 		}
 		return err

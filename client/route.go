@@ -31,6 +31,7 @@ type route struct {
 	readCursor  int
 	probeCursor int
 	probeTime   time.Time
+	isInactive  bool
 }
 
 // isPreferred holds for the members that stay and have at least the median capacity, as for transfers. Capacity can be

@@ -113,7 +113,7 @@ func (c *Client) SubmitAndWait(ctx context.Context, transfer *protocol.Transfer,
 // Pay pays amount to payee and waits until the payment is settled. It can spend every credit that this
 // client has seen committed. The errors are those of SubmitAndWait, and a ChargeError if it would cost an account price.
 func (c *Client) Pay(ctx context.Context, key *protocol.SigningKey, payee protocol.Address, amount protocol.Amount) (Receipt, error) {
-	if _, isKnown := c.verifier.clock.computeLead(); !isKnown { // Following many epochs takes longer than NewTransfer waits.
+	if _, isKnown := c.verifier.clock.computeLead(); !isKnown || c.arePricesStale() { // Following many epochs takes longer than NewTransfer waits.
 		if _, err := c.GetBalance(ctx, key.Public()); err != nil {
 			return Receipt{Status: StatusUnknown}, err
 		}

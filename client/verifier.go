@@ -35,6 +35,7 @@ type verifier struct {
 	session   *receipt.Session
 	directory *directory
 	clock     *networkClock
+	prices    *priceTracker
 
 	maxAge, defaultMaxAge time.Duration
 	getGenesisCheckpoint  func() Checkpoint
@@ -48,7 +49,7 @@ type verifier struct {
 
 func newVerifier(c *Client, options Options, closeClient context.CancelCauseFunc) *verifier {
 	v := &verifier{
-		chain: newRootChain(), session: c.session, directory: c.directory, clock: new(networkClock), closeClient: closeClient,
+		chain: newRootChain(), session: c.session, directory: c.directory, clock: new(networkClock), prices: newPriceTracker(c.genesis), closeClient: closeClient,
 		onStale:              options.OnStale,
 		defaultMaxAge:        receipt.GetDefaultMaxAge(&c.genesis.Parameters),
 		getPresent:           func() *verifier { return c.getAccountReader().verifier },
@@ -115,6 +116,7 @@ func (v *verifier) verifyFinality(ctx context.Context, node *endpoint, proof *pr
 		err = v.verifyBranch(ctx, node, proof, err)
 	}
 	if err == nil {
+		v.prices.observeHeader(&proof.Header)
 		v.clock.observeBlock(proof.Root.Header.Timestamp, min(v.maxAge, v.defaultMaxAge))
 	}
 	return err

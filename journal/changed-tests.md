@@ -265,6 +265,7 @@ The [new leader queue](leader-queue.md) has no background verifier, so its tests
 |---|---|
 | `TestUnboundedGrowthOverEpochs` | Its 40 blocks had one payload of slack for their headers, 410 bytes each, which the rules in a header exceeded by 3. It now allows 512 bytes for each. A 41st block still fails it. |
 | `TestDecodeStateRefusesOtherData` | A state of newer rules now decodes, because wallets read it. A validator stops in `rootnode` instead. |
+| `TestDepositAbortsTheMoveOfItsSlot` | Now `TestDepositFollowsTheMoveOfItsSlot`. An unclaimed deposit no longer pins its slot, because that would let one bond [veto a retirement](committee-count.md). |
 
 ## Takeover inside the committee
 

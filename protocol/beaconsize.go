@@ -7,7 +7,11 @@ const maxDefaultBeaconSize = 100
 // production network, because a few holders are safe only while all attackers together are below their threshold.
 func (p Parameters) GetBeaconSize(validatorCount int) int {
 	size := p.BeaconSize
-	if !p.Development {
+	switch {
+	case p.Development:
+	case p.CommitteeSize > 0:
+		size = max(size, getDefaultBeaconSize(validatorCount, 1))
+	default:
 		size = max(size, getDefaultBeaconSize(validatorCount, p.ShardCount))
 	}
 	return min(size, p.GetRootSize(validatorCount))

@@ -140,6 +140,7 @@ func (g *Genesis) GetShardHeader(shard ShardID) *ShardHeader {
 		Shard:      shard,
 		Rules:      new(g.GetRules()).GetRuleSet(),
 		Timestamp:  g.Timestamp,
+		Slots:      SlotReport{InactiveCount: g.Parameters.ShardCount - g.Parameters.GetInitialShardCount()},
 		StateRoot:  g.Shards[shard].StateRoot,
 		OutboxRoot: g.Shards[shard].OutboxRoot,
 		Sent:       make([]Position, len(g.Shards)),

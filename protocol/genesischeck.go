@@ -83,11 +83,11 @@ func checkPeerAddressRisk(parameters Parameters, validatorCount, reachableCount 
 	rootSize, outboundOnlyShare := parameters.GetRootSize(validatorCount), float64(outboundOnlyCount)/float64(validatorCount)
 	rootRisk := computeRootTail(validatorCount, outboundOnlyCount, rootSize, rootSize)
 	countAllSeats := func(seatCount int) int { return seatCount }
-	reduced := parameters
+	reduced := parameters.WithShardCount(parameters.GetInitialShardCount())
 	for reduced.ShardCount > 0 && rootRisk+reduced.ComputeCommitteeRisk(validatorCount, outboundOnlyShare, countAllSeats) > MaxEpochRisk {
 		reduced.ShardCount--
 	}
-	if reduced.ShardCount == parameters.ShardCount {
+	if reduced.ShardCount == parameters.GetInitialShardCount() {
 		return nil
 	}
 	flags := fmt.Sprintf("--remove-validator for %d of those validators, and lower --committees if the remaining %d are too few for them",
@@ -119,7 +119,7 @@ func checkSeatRisk(parameters Parameters, validatorCount, minProductionCount int
 	if risk := parameters.ComputeEpochRisk(validatorCount); risk > MaxEpochRisk {
 		return fmt.Errorf("%w: %d validators in %d committees with a root of %d have a forgery or fork risk of %.1e "+
 			"per epoch, above the limit of %.0e; enlarge the committees or mark the network as a development network",
-			ErrUnsafeCommittees, validatorCount, parameters.ShardCount, parameters.GetRootSize(validatorCount), risk, MaxEpochRisk)
+			ErrUnsafeCommittees, validatorCount, parameters.GetInitialShardCount(), parameters.GetRootSize(validatorCount), risk, MaxEpochRisk)
 	}
 	if risk := parameters.computeBeaconRisk(validatorCount); risk > MaxEpochRisk {
 		return fmt.Errorf("%w: attackers capture a beacon of %d holders with probability %.1e, above the limit of %.0e",

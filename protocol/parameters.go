@@ -176,7 +176,7 @@ func (p Parameters) ValidateFor(validatorCount int) error {
 	return cmp.Or(
 		checkRange("validator count", validatorCount, 1, MaxValidators),
 		p.Validate(),
-		checkRange("validator count", validatorCount, p.ShardCount, p.ShardCount*MaxCommitteeSize),
+		checkRange("validator count", validatorCount, p.GetInitialShardCount(), p.GetInitialShardCount()*MaxCommitteeSize),
 		checkRange("root size", p.RootSize, 0, validatorCount),
 	)
 }

@@ -53,10 +53,23 @@ func (p Parameters) computeBeaconRisk(validatorCount int) float64 {
 // shard committee has at least getThreshold(its size) attackers.
 func (p Parameters) ComputeCommitteeRisk(validatorCount int, attackerShare float64, getThreshold func(seatCount int) int) float64 {
 	// Committee sizes differ by at most one.
-	minSize, maxSize := validatorCount/p.ShardCount, (validatorCount+p.ShardCount-1)/p.ShardCount
+	shardCount := p.GetInitialShardCount()
+	minSize, maxSize := validatorCount/shardCount, (validatorCount+shardCount-1)/shardCount
 	tail := max(computeCommitteeTail(validatorCount, minSize, attackerShare, getThreshold(minSize)),
 		computeCommitteeTail(validatorCount, maxSize, attackerShare, getThreshold(maxSize)))
-	return min(float64(p.ShardCount)*tail, 1)
+	return min(float64(shardCount)*tail, 1)
+}
+
+// ComputeForgeryRisk returns Risk.Forgery for committees with the given sizes, which may differ by any amount.
+func ComputeForgeryRisk(validatorCount int, sizes []int, attackerShare float64) (risk float64) {
+	tailBySize := map[int]float64{}
+	for _, size := range sizes {
+		if _, isKnown := tailBySize[size]; !isKnown {
+			tailBySize[size] = computeCommitteeTail(validatorCount, size, attackerShare, ShardQuorum(size))
+		}
+		risk += tailBySize[size]
+	}
+	return min(risk, 1)
 }
 
 // CountOverThird returns the smallest count above one third of seatCount.

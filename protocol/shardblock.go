@@ -185,7 +185,7 @@ func (b *ShardBody) Code(c *codec.Codec) {
 	codec.List(c, &b.Debits, MaxBlockPayments)
 	codec.UintList(c, &b.Acknowledged, MaxShards)
 	codec.List(c, &b.Payouts, MaxBlockPayouts)
-	codec.List(c, &b.SlotChanges, MaxConcurrentMoves)
+	codec.List(c, &b.SlotChanges, MaxShards)
 	codec.List(c, &b.SlotExports, MaxConcurrentMoves)
 	codec.Optional(c, &b.SlotImport)
 	c.Bool(&b.BlocksCaptures)

@@ -9,7 +9,7 @@ import (
 // Limits on slot moves. The comment of package rootchain describes the protocol.
 const (
 	// MaxMoveSlots bounds the slots of one move.
-	MaxMoveSlots = 32
+	MaxMoveSlots = 256
 	// MaxConcurrentMoves bounds the moves in progress, and so the SlotChanges of one block.
 	MaxConcurrentMoves = 4
 	// MaxMoveSize bounds the records of one move, in bytes. A slot has that size with about 550 million accounts in all.
@@ -33,6 +33,8 @@ type SlotReport struct {
 	Loads   []SlotLoad     // The highest among the slots that this block measured, in descending order.
 	// SizeKiB covers the records of all slots.
 	SizeKiB uint64
+	// InactiveCount is that of the SlotMap at the block's RootHeight.
+	InactiveCount int
 }
 
 // Code implements codec.Value.
@@ -42,6 +44,7 @@ func (r *SlotReport) Code(c *codec.Codec) {
 	codec.List(c, &r.Exports, MaxConcurrentMoves)
 	codec.List(c, &r.Loads, MaxSlotLoads)
 	codec.Uint(c, &r.SizeKiB)
+	codec.Enum(c, &r.InactiveCount, MaxShards-1)
 }
 
 // ImportStage is a destination's progress in one move.
@@ -128,6 +131,12 @@ func (m *SlotMove) Code(c *codec.Codec) {
 // IsFrozen reports whether the move has reached its FreezeHeight.
 func (m *SlotMove) IsFrozen() bool { return m.FreezeHeight > 0 }
 
+// HasSlot reports whether Slots holds slot.
+func (m *SlotMove) HasSlot(slot Slot) bool {
+	_, isFound := slices.BinarySearch(m.Slots, slot)
+	return isFound
+}
+
 // IsCompleteAfter reports whether the slots have their final records after a block of Source.
 func (m *SlotMove) IsCompleteAfter(source *ShardHeader) bool {
 	return m.IsFenced && source.RootHeight >= m.FreezeHeight &&
@@ -142,7 +151,8 @@ func (m *SlotMove) GetImportStage(destination *ShardHeader) ImportStage {
 	return destination.Slots.Import.Stage
 }
 
-// SlotChange ends a move. Every shard but Owner deletes its records of the slots.
+// SlotChange ends a move. Every shard but Owner deletes its records of the slots. The first block after an inactive
+// one instead has a SlotChange with all slots of each owner.
 type SlotChange struct {
 	Slots       []Slot
 	Destination ShardID // Of the move.
@@ -151,7 +161,7 @@ type SlotChange struct {
 
 // Code implements codec.Value.
 func (s *SlotChange) Code(c *codec.Codec) {
-	codec.List(c, &s.Slots, MaxMoveSlots)
+	codec.List(c, &s.Slots, SlotCount)
 	codec.Uint(c, &s.Destination)
 	codec.Uint(c, &s.Owner)
 }
@@ -200,6 +210,8 @@ type SlotMap struct {
 	Version SlotVersion
 	Changes []SlotChange // The latest ones, up to Version. Every shard's head has applied the earlier ones.
 	Moves   []SlotMove   // At most one for each destination.
+	// InactiveCount is the number of inactive shards.
+	InactiveCount int
 }
 
 // GetChanges returns the changes that a state with version has yet to apply, as far as they are retained.
@@ -220,7 +232,12 @@ func (m *SlotMap) FindMove(destination ShardID) *SlotMove {
 
 // IsFrozen reports whether a move has frozen slot.
 func (m *SlotMap) IsFrozen(slot Slot) bool {
-	return slices.ContainsFunc(m.Moves, func(move SlotMove) bool { return move.IsFrozen() && slices.Contains(move.Slots, slot) })
+	return slices.ContainsFunc(m.Moves, func(move SlotMove) bool { return move.IsFrozen() && move.HasSlot(slot) })
+}
+
+// IsMoving reports whether slot is part of a move.
+func (m *SlotMap) IsMoving(slot Slot) bool {
+	return slices.ContainsFunc(m.Moves, func(move SlotMove) bool { return move.HasSlot(slot) })
 }
 
 // GetFreezeHeight returns the highest FreezeHeight of Moves, which is 0 if no slot is frozen.

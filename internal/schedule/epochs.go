@@ -17,13 +17,13 @@ const shortEpochDivisor = 3
 // So at most one full rotation is short in a row, and each further short epoch needs a full one before it.
 func (Rules) GetEpochDuration(s *rootchain.State, fullDuration time.Duration, excessShortEpochs int) time.Duration {
 	degradedCount := 0
-	for shard := range protocol.ShardID(len(s.Shards)) {
+	for shard := range protocol.ShardID(len(s.ListOpenShards())) {
 		if s.IsStalled(shard) || s.IsSlow(shard) {
 			degradedCount++
 		}
 	}
 	// Rotation helps only if another committee has better members.
-	if degradedCount > 0 && degradedCount < len(s.Shards) && excessShortEpochs < s.Parameters.CohortCount {
+	if degradedCount > 0 && degradedCount < len(s.ListOpenShards()) && excessShortEpochs < s.Parameters.CohortCount {
 		return s.Parameters.ShortEpochDuration / shortEpochDivisor
 	}
 	return fullDuration

@@ -11,6 +11,9 @@ import (
 // targetMoveKiB bounds the reported size of a move of several slots.
 const targetMoveKiB = 1 << 10
 
+// maxHotSlots bounds the slots of a move for load, whose payments all wait during its freeze.
+const maxHotSlots = 32
+
 // movePlan selects one batch of moves.
 type movePlan struct {
 	state    *rootchain.State
@@ -23,7 +26,7 @@ type movePlan struct {
 // It gives each shard below the mean, lightest first, one move from the busiest hot shard that has one.
 func (Rules) PlanSlotMoves(s *rootchain.State, maxCount int) []protocol.SlotMove {
 	p := movePlan{state: s, meanRate: s.GetMeanRate()}
-	for shard := range protocol.ShardID(len(s.Shards)) {
+	for shard := range protocol.ShardID(s.CountDestinations()) {
 		p.rates = append(p.rates, s.GetShardRate(shard))
 	}
 	for _, destination := range p.sortShards() {
@@ -64,7 +67,7 @@ func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []pr
 		excluded = append(excluded, move.Slots...)
 	}
 	for _, hot := range p.state.ListHotSlots(source) {
-		if len(slots) == protocol.MaxMoveSlots || p.rates[source] <= p.meanRate {
+		if len(slots) == maxHotSlots || p.rates[source] <= p.meanRate {
 			break
 		}
 		raised := p.rates[destination] + hot.Rate

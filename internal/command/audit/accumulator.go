@@ -42,7 +42,7 @@ func newAccumulator(heads *client.Heads, genesis *protocol.Genesis, accounts *Ac
 	a := &accumulator{heads: heads, accounts: accounts, report: Report{
 		RootHeight: heads.RootHeight, AsOf: heads.Timestamp.Time(), Epoch: heads.Epoch, Supply: genesis.Supply,
 	}}
-	a.owners, a.report.MovedSlots = protocol.NewSlotTable(len(heads.Headers)), map[protocol.Slot]protocol.ShardID{}
+	a.owners, a.report.MovedSlots = genesis.Parameters.NewGenesisSlotTable(), map[protocol.Slot]protocol.ShardID{}
 	if accounts != nil {
 		a.report.Balances = make([]protocol.Amount, len(accounts.addresses))
 	}

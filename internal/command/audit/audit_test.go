@@ -76,7 +76,7 @@ func TestAuditRestartsAfterItsStateIsPruned(t *testing.T) {
 }
 
 func TestWrongSumsAreReported(t *testing.T) {
-	sums := newAccumulator(&client.Heads{Headers: []*protocol.ShardHeader{{Fees: 3}}}, &protocol.Genesis{Supply: 100}, nil)
+	sums := newAccumulator(&client.Heads{Headers: []*protocol.ShardHeader{{Fees: 3}}}, &protocol.Genesis{Supply: 100, Parameters: protocol.Parameters{ShardCount: 1}}, nil)
 	sums.addBalance(&sums.shards[0], protocol.AccountKey{1}, 98)
 	report, err := sums.finishReport()
 	require.NoError(t, err)

@@ -13,10 +13,12 @@ import (
 	"github.com/salvora/salvora/internal/command/audit"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/protocol"
 )
 
 // runner holds what the phases of one run share.
 type runner struct {
+	firstFee          protocol.Amount // At the audit before the load. An upgrade may change it.
 	selectedStartTime time.Time
 
 	options  *Options
@@ -36,7 +38,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	}
 	r, genesis := &runner{options: &options}, options.Cluster.Genesis
 	rate := float64(len(options.Schedule)) / max(options.Schedule.getDuration(), time.Second).Seconds()
-	r.clients = make([]*client.Client, min(1+int(rate/ratePerClient), genesis.Parameters.ShardCount))
+	r.clients = make([]*client.Client, min(1+int(rate/ratePerClient), genesis.Parameters.GetInitialShardCount()))
 	for index := range r.clients {
 		if r.clients[index], err = client.New(client.Options{Genesis: genesis}); err != nil {
 			return nil, err
@@ -53,13 +55,14 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	r.history.writeRecord(&Record{
 		Type: RecordStart, Version: HistoryVersion, Network: r.client.GetNetworkID(), StartUnixMicros: r.history.origin.UnixMicro(),
 		ShardCount: genesis.Parameters.ShardCount, AccountCount: genesis.DevelopmentAccountCount, Fee: genesis.Parameters.Fee, Supply: genesis.Supply,
-		AccountPrice: genesis.Parameters.AccountPrice,
+		AccountPrice: genesis.Parameters.AccountPrice, InitialShardCount: genesis.Parameters.InitialShardCount,
 	})
 
 	before, err := r.runAudit(ctx, PhaseBefore)
 	if err != nil {
 		return nil, err
 	}
+	r.firstFee = r.client.GetRules().Fee
 	if options.SelectStartTime != nil {
 		if r.selectedStartTime, err = options.SelectStartTime(); err != nil {
 			return nil, err
@@ -135,7 +138,7 @@ func (r *runner) warmUpClient(ctx context.Context) error {
 
 // prepareLoad returns shortly before the start time.
 func (r *runner) prepareLoad(ctx context.Context) (*load, error) {
-	sender := &load{runner: r, calls: callCounter{byURL: make(map[string]int)}, runID: newRandomID(), rows: r.options.Schedule.sortRows()}
+	sender := &load{runner: r, initialFee: r.client.GetFees(1), calls: callCounter{byURL: make(map[string]int)}, runID: newRandomID(), rows: r.options.Schedule.sortRows()}
 	if r.options.SigningTime > 0 {
 		r.selectedStartTime = cmp.Or(r.selectedStartTime, time.Now().Add(r.options.SigningTime+warmUpLead/2))
 	}
@@ -182,7 +185,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	if err := errors.Join(err, sampler.Wait()); err != nil {
 		return nil, nil, err
 	}
-	report := buildReport(r.options.Schedule, sender.outcomes, c.Genesis.Parameters.ShardCount)
+	report := buildReport(r.options.Schedule, sender.outcomes, countUsedShards(sender.outcomes, &c.Genesis.Parameters))
 	report.ReshuffleCount = int(r.client.GetCheckpoint().Epoch - firstEpoch)
 	report.measureReshuffles(r.options.Schedule, sender.switchOffsets)
 	report.measureUsage(startUsage, endUsage, sender.calls.byURL)
@@ -199,7 +202,7 @@ func (r *runner) checkLedger(ctx context.Context, report *Report, before *audit.
 	report.Audit = after
 	report.addViolations(after.CheckSupply())
 	if !r.options.SkipReplay {
-		expected := replayOutcomes(before.Balances, r.options.Schedule, outcomes, &r.options.Cluster.Genesis.Parameters)
+		expected := replayOutcomes(before.Balances, r.options.Schedule, outcomes, r.firstFee, r.client.GetRules().Fee)
 		for funder, debit := range r.chains.funderDebits {
 			expected[funder].lowest -= debit
 		}
@@ -226,4 +229,13 @@ func (r *runner) recordAccounts(before, after *audit.Report) {
 			})
 		}
 	}
+}
+
+// countUsedShards returns the number of shards that were active at genesis, or have served one of outcomes.
+func countUsedShards(outcomes []Outcome, parameters *protocol.Parameters) int {
+	count := parameters.GetInitialShardCount()
+	for index := range outcomes {
+		count = max(count, int(outcomes[index].PayerShard)+1, int(outcomes[index].PayeeShard)+1)
+	}
+	return count
 }

@@ -34,9 +34,9 @@ func (r *balanceRange) addWidth(amount protocol.Amount) {
 	r.width += min(amount, protocol.MaxAmount-r.width)
 }
 
-// replayOutcomes returns the possible balances of each account after the outcomes.
-func replayOutcomes(initial []protocol.Amount, schedule Schedule, outcomes []Outcome, parameters *protocol.Parameters) []balanceRange {
-	ranges, fee := make([]balanceRange, len(initial)), parameters.Fee
+// replayOutcomes returns the possible balances of each account after the outcomes, each of which has cost one of two fees.
+func replayOutcomes(initial []protocol.Amount, schedule Schedule, outcomes []Outcome, firstFee, lastFee protocol.Amount) []balanceRange {
+	ranges, fee := make([]balanceRange, len(initial)), max(firstFee, lastFee)
 	for index, balance := range initial {
 		ranges[index].lowest = balance
 	}
@@ -47,8 +47,10 @@ func replayOutcomes(initial []protocol.Amount, schedule Schedule, outcomes []Out
 		case result.isPaid():
 			payer.lowest -= entry.Amount + fee
 			payee.lowest += entry.Amount
+			payer.addWidth(fee - min(firstFee, lastFee))
 		case result.Status == client.StatusRejected:
 			payer.lowest -= fee
+			payer.addWidth(fee - min(firstFee, lastFee))
 		case result.Status != client.StatusExpired:
 			debit := entry.Amount + min(fee, protocol.MaxAmount-entry.Amount)
 			payer.lowest -= debit

@@ -32,7 +32,7 @@ func TestReplayComparesBalancesWithOutcomes(t *testing.T) {
 		{"pruned and not paid", client.StatusPruned, 100, 100, ""},
 		{"unknown and paid twice", client.StatusBusy, 38, 160, "expected 69 to 100"},
 	} {
-		expected := replayOutcomes([]protocol.Amount{100, 100}, schedule, []Outcome{{Status: test.status}}, &protocol.Parameters{Fee: fee})
+		expected := replayOutcomes([]protocol.Amount{100, 100}, schedule, []Outcome{{Status: test.status}}, fee, fee)
 		if err := checkBalances(expected, []protocol.Amount{test.payer, test.payee}); test.expectedError == "" {
 			require.NoError(t, err, test.name)
 		} else {
@@ -43,7 +43,7 @@ func TestReplayComparesBalancesWithOutcomes(t *testing.T) {
 
 func TestReplayAllowsNoAccountPriceForAnExistingPayee(t *testing.T) {
 	schedule, outcomes := Schedule{{Payer: 0, Payee: 1, Amount: 3}}, []Outcome{{Status: client.StatusSettled}}
-	expected := replayOutcomes([]protocol.Amount{100, 100}, schedule, outcomes, &protocol.Parameters{AccountPrice: 10})
+	expected := replayOutcomes([]protocol.Amount{100, 100}, schedule, outcomes, 0, 0)
 	require.NoError(t, checkBalances(expected, []protocol.Amount{97, 103}))
 	require.ErrorContains(t, checkBalances(expected, []protocol.Amount{87, 103}), "expected 97")
 }

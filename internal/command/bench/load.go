@@ -47,8 +47,9 @@ func (o *Outcome) isResolved() bool {
 // load sends a schedule in an open loop: no send time depends on an answer.
 type load struct {
 	*runner
-	reads *readSampler
-	calls callCounter
+	initialFee protocol.Amount // The limit of the transfers that are signed ahead.
+	reads      *readSampler
+	calls      callCounter
 
 	startTime time.Time
 	runID     protocol.TransferID // Random, so that two runs of one schedule make distinct payments.

@@ -40,14 +40,15 @@ type Record struct {
 	Type       RecordType `json:"type"`
 	TimeMicros int64      `json:"time_us,omitzero"`
 
-	Version         int                `json:"version,omitzero"`
-	Network         protocol.NetworkID `json:"network,omitzero"`
-	StartUnixMicros int64              `json:"start_unix_us,omitzero"`
-	ShardCount      int                `json:"shard_count,omitzero"`
-	AccountCount    uint64             `json:"account_count,omitzero"`
-	Fee             protocol.Amount    `json:"fee,omitzero"`
-	AccountPrice    protocol.Amount    `json:"account_price,omitzero"`
-	Supply          protocol.Amount    `json:"supply,omitzero"`
+	Version           int                `json:"version,omitzero"`
+	Network           protocol.NetworkID `json:"network,omitzero"`
+	StartUnixMicros   int64              `json:"start_unix_us,omitzero"`
+	ShardCount        int                `json:"shard_count,omitzero"`
+	AccountCount      uint64             `json:"account_count,omitzero"`
+	Fee               protocol.Amount    `json:"fee,omitzero"`
+	AccountPrice      protocol.Amount    `json:"account_price,omitzero"`
+	InitialShardCount int                `json:"initial_shard_count,omitzero"`
+	Supply            protocol.Amount    `json:"supply,omitzero"`
 
 	Phase      string                             `json:"phase,omitzero"`
 	Heights    []protocol.Height                  `json:"heights,omitempty"`

@@ -48,7 +48,10 @@ func (l *load) prepareBatch(start int) []*protocol.Transfer {
 
 // buildTransfers returns unsigned transfers whose validity starts at their scheduled time, or at minTime if that is later.
 func (l *load) buildTransfers(rows []int, minTime protocol.Timestamp) []*protocol.Transfer {
-	transfers, maxCharge := make([]*protocol.Transfer, len(rows)), l.client.GetFees(1)
+	transfers, maxCharge := make([]*protocol.Transfer, len(rows)), l.initialFee
+	if minTime > 0 { // It is signed now, and not ahead.
+		maxCharge = l.client.GetFees(1)
+	}
 	for index, row := range rows {
 		entry := l.options.Schedule[row]
 		transfers[index] = &protocol.Transfer{

@@ -174,7 +174,7 @@ func (c *spendChains) recordFunding(funder chainPayer, status client.Status) {
 	var debit protocol.Amount
 	result := Outcome{Status: status}
 	if result.isExecuted() {
-		debit = c.options.Cluster.Genesis.Parameters.Fee
+		debit = c.client.GetRules().Fee
 	}
 	if result.isPaid() {
 		debit += funder.funds

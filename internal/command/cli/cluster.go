@@ -17,7 +17,7 @@ import (
 
 func newClusterCommand() *cobra.Command {
 	return NewCommandGroup("cluster", "Run a development cluster in the background",
-		newClusterUpCommand(), newClusterStatusCommand(), newClusterDownCommand())
+		newClusterUpCommand(), newClusterAddCommand(), newClusterStatusCommand(), newClusterDownCommand())
 }
 
 // newClusterSubcommand returns a command with the flags that all cluster commands share.
@@ -43,7 +43,7 @@ func newClusterUpCommand() *cobra.Command {
 	command := newClusterSubcommand("up --dir D [--validators N --committees M --accounts A]",
 		"Create a cluster or start its stopped validators, and wait until payments work",
 		func(command *cobra.Command, directory string, asJSON bool) error {
-			if err := checkPositiveFlags(command, "validators", "committees", "accounts", "epoch", "root-size", "round", "upgrade-notice", "base-port", "timeout"); err != nil {
+			if err := checkPositiveFlags(command, "validators", "committees", "max-committees", "accounts", "epoch", "root-size", "round", "upgrade-notice", "base-port", "timeout"); err != nil {
 				return err
 			}
 			if options.BasePort != 0 && len(options.Hosts) == 0 {
@@ -52,7 +52,7 @@ func newClusterUpCommand() *cobra.Command {
 			options.CommitteeCount, options.EpochDuration = network.CommitteeCount, network.EpochDuration
 			options.RootSize, options.RootInterval, options.GenesisTime = network.RootSize, network.RootInterval, network.genesisTime
 			options.Fee, options.Bond, options.AccountPrice = network.Fee, network.Bond, network.AccountPrice
-			options.UpgradeNotice = network.UpgradeNotice
+			options.UpgradeNotice, options.CommitteeSize, options.MaxCommitteeCount = network.UpgradeNotice, network.CommitteeSize, network.MaxCommitteeCount
 			options.Progress = command.ErrOrStderr()
 			c, err := openOrCreateCluster(command.Context(), directory, options)
 			if err != nil {
@@ -69,8 +69,12 @@ func newClusterUpCommand() *cobra.Command {
 			if asJSON {
 				return printClusterStatus(command, c, true)
 			}
+			status, err := c.GetStatus(ctx)
+			if err != nil {
+				return err
+			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Cluster %s is ready: %d validators in %d committees. Validator 0 serves the API at %s\n",
-				directory, len(c.Validators), c.Genesis.Parameters.ShardCount, c.Validators[0].APIURL)
+				directory, len(c.Validators), status.CommitteeCount, c.Validators[0].APIURL)
 			return err
 		})
 	network.addFlags(command)
@@ -101,6 +105,32 @@ func openOrCreateCluster(ctx context.Context, directory string, options cluster.
 		return nil, fmt.Errorf("%s holds no cluster; creating one needs --validators, --committees and --accounts", directory)
 	}
 	return cluster.Create(ctx, directory, options)
+}
+
+func newClusterAddCommand() *cobra.Command {
+	var count int
+	var timeout time.Duration
+	command := newClusterSubcommand("add --dir D --validators N", "Join and start further validators, which then wait for their seats",
+		func(command *cobra.Command, directory string, asJSON bool) error {
+			if err := checkPositiveFlags(command, "validators", "timeout"); err != nil {
+				return err
+			}
+			c, err := cluster.Open(directory)
+			if err != nil {
+				return err
+			}
+			c.Progress = command.ErrOrStderr()
+			ctx, cancel := applyTimeoutFlag(command, timeout)
+			defer cancel()
+			if err := c.Add(ctx, count); err != nil {
+				return err
+			}
+			return printClusterStatus(command, c, asJSON)
+		})
+	command.Flags().IntVar(&count, "validators", 0, "number of validators to add, one process each")
+	command.Flags().DurationVar(&timeout, "timeout", defaultMembershipTimeout, "time for the validators to join and become ready")
+	RequireFlags(command, "validators")
+	return command
 }
 
 func newClusterStatusCommand() *cobra.Command {

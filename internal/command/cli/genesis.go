@@ -32,7 +32,7 @@ func newGenesisCommand() *cobra.Command {
 			"The command needs no secret, and equal arguments with --genesis-time give equal files.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (err error) {
-			if err := checkPositiveFlags(command, "committees", "epoch", "root-size", "round"); err != nil {
+			if err := checkPositiveFlags(command, "committees", "max-committees", "upgrade-notice", "epoch", "root-size", "round"); err != nil {
 				return err
 			}
 			if lead := time.Until(network.genesisTime); lead > cluster.MaxGenesisLead {
@@ -40,6 +40,9 @@ func newGenesisCommand() *cobra.Command {
 					network.genesisTime.UTC().Format(time.RFC3339), lead.Round(time.Second), cluster.MaxGenesisLead)
 			}
 			network.HasProductionDefaults = !isDevelopment
+			if !isDevelopment && !command.Flags().Changed("committee-size") {
+				network.CommitteeSize = genesis.ProductionCommitteeSize
+			}
 			if command.Flags().Changed("accounts") {
 				if accounts, err = parseFile(accountsPath, genesis.ReadAccounts); err != nil {
 					return err

@@ -22,6 +22,8 @@ type networkFlags struct {
 func (f *networkFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.IntVar(&f.CommitteeCount, "committees", 0, "number of committees, one for each shard")
+	flags.IntVar(&f.CommitteeSize, "committee-size", 0, fmt.Sprintf("seats for each committee, whose number then follows the seats; 0 keeps --committees (default %d; 0 on a development network)", genesis.ProductionCommitteeSize))
+	flags.IntVar(&f.MaxCommitteeCount, "max-committees", 0, fmt.Sprintf("highest number of committees with --committee-size (default %d)", genesis.DefaultMaxCommitteeCount))
 	flags.DurationVar(&f.EpochDuration, "epoch", 0, fmt.Sprintf("time between reshuffles (default %v; %v on a development network)", genesis.ProductionEpochDuration, genesis.DefaultEpochDuration))
 	flags.IntVar(&f.RootSize, "root-size", 0, "least seats of the root committee; exact on a development network (default 400, and more as safety needs)")
 	flags.DurationVar(&f.RootInterval, "round", 0, "time between root blocks; timeouts scale with it (default 250ms)")

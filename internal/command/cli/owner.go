@@ -17,13 +17,9 @@ import (
 // defaultApprovalValidity leaves time to carry an approval from an offline machine.
 const defaultApprovalValidity = 7 * 24 * time.Hour
 
-// addAddressFlag adds a flag without a default.
-func addAddressFlag(command *cobra.Command, address *protocol.Address, name, usage string) {
-	command.Flags().Func(name, usage, func(text string) error { return address.UnmarshalText([]byte(text)) })
-}
-
 func addOwnerFlag(command *cobra.Command, owner *protocol.Address) {
-	addAddressFlag(command, owner, "owner", "`address` that gets the rewards and the bond, and approves the exit and new keys (default: the validator's identity)")
+	addAddressFlag(command, "owner", "`address` that gets the rewards and the bond, and approves the exit and new keys (default: the validator's identity)",
+		func(address protocol.Address) { *owner = address })
 }
 
 func newApproveCommand() *cobra.Command {
@@ -53,8 +49,8 @@ func newApproveCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&keyPath, "key", "", "the owner's key `file`")
 	flags.StringVar(&genesisPath, "genesis", "", "genesis `file` of the network")
-	addAddressFlag(command, &approval.Identity, "identity", "the validator's current identity `address`")
-	addAddressFlag(command, &approval.NewIdentity, "new-identity", "identity `address` of the keys that replace the current ones")
+	addAddressFlag(command, "identity", "the validator's current identity `address`", func(address protocol.Address) { approval.Identity = address })
+	addAddressFlag(command, "new-identity", "identity `address` of the keys that replace the current ones", func(address protocol.Address) { approval.NewIdentity = address })
 	flags.BoolVar(&isExit, "exit", false, "approve the validator's exit")
 	flags.DurationVar(&validity, "valid-for", defaultApprovalValidity, "time in which the approval can be submitted")
 	AddJSONFlag(command, &asJSON)

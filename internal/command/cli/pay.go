@@ -167,13 +167,14 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 		return err
 	}
 	defer closeWallet()
+	_ = f.client.RefreshPrices(ctx) // The payment's own reads fail too, and know whether it may have been sent.
 	fees := f.client.GetFees(1)
 	order.Name, order.MaxCharge = f.getName(), *cmp.Or(f.maxCharge, &fees)
 	request := wallet.Request{Order: order, RecordPath: f.getTypedName(), IgnoresInterrupted: f.isNew, IsPayoutRow: payout.NewRowMatcher(order.Name)}
 	if err := f.checkProofPath(); err != nil {
 		request.Refusal = fmt.Errorf("nothing was sent: %w", err)
-	} else if order.MaxCharge < fees {
-		request.Refusal = &client.ChargeError{Required: fees, Limit: order.MaxCharge}
+	} else if fee := f.client.GetRules().Fee; order.MaxCharge < fee {
+		request.Refusal = &client.ChargeError{Required: fee, Limit: order.MaxCharge}
 	}
 	payment, err := w.OpenPayment(ctx, request)
 	if err != nil {

@@ -50,11 +50,14 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	}
 	defer closeWallet()
 
+	_ = f.client.RefreshPrices(ctx) // The payout's own reads fail too.
+	rules := f.genesis.GetRules()
+	rules.SetRuleSet(f.client.GetPriceLimits())
 	command.PrintErrf("Paying %d rows; if interrupted, repeat the command\n", len(rows))
 	bar := progressbar.NewOptions(len(rows), progressbar.OptionSetWriter(command.ErrOrStderr()),
 		progressbar.OptionShowCount(), progressbar.OptionThrottle(progressInterval), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	report, err := payout.Run(command.Context(), rows, payout.Options{
-		Ledger: w.Ledger, Payer: w.Payer, Records: w.Records, Address: w.Address, Parameters: f.genesis.Parameters,
+		Ledger: w.Ledger, Payer: w.Payer, Records: w.Records, Address: w.Address, Parameters: rules.Parameters,
 		Networks: w.Ledger.Networks, After: w.After, JournalDirectory: w.Journal.Directory,
 		Name: f.getName(), RecordPath: f.getTypedName(), IsIdempotencyKey: f.idempotencyKey != "", CreatedAt: f.createdAt, MaxCharge: f.maxCharge,
 		FileName: fileName, IsResume: f.isResume, IgnoresOtherPayouts: f.isNew, Timeout: f.timeout,

@@ -84,6 +84,9 @@ func Open(directory string) (*Cluster, error) {
 		validator.Local = err == nil
 		c.Validators = append(c.Validators, validator)
 	}
+	if err := c.openJoiners(); err != nil {
+		return nil, err
+	}
 	// A released validator of another machine is probably stopped, and no command should wait for it.
 	for len(c.Validators) > len(networkGenesis.Validators) && !c.Validators[len(c.Validators)-1].Local {
 		c.Validators = c.Validators[:len(c.Validators)-1]

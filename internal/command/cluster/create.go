@@ -107,18 +107,7 @@ func writeCluster(ctx context.Context, directory string, options Options, addres
 }
 
 func writeValidator(directory string, secrets *keys.Validator, address validatorAddress, limits hardware.Limits) error {
-	config := node.Config{
-		GenesisFile:           filepath.Join("..", "..", genesis.FileName),
-		GenesisStateDirectory: filepath.Join("..", "..", genesis.StateDirectoryName),
-		KeyFile:               filepath.Join(keysDirectoryName, keyFileName),
-		DataDirectory:         dataDirectoryName,
-		CPUTimeFile:           cpuTimeFileName,
-		LogFile:               logFileName,
-		LimitsFile:            limitsFileName,
-		PeerListenAddress:     address.getListenAddress(peerPort),
-		APIListenAddress:      address.getListenAddress(apiPort),
-		AdminListenAddress:    address.getListenAddress(adminPort),
-	}
+	config := newConfig(address)
 	if err := os.MkdirAll(filepath.Join(directory, keysDirectoryName), 0o700); err != nil {
 		return err
 	}

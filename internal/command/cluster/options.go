@@ -18,19 +18,20 @@ const MaxGenesisLead = time.Minute
 
 // Options describes a new cluster. Zero selects the default of each field after AccountCount.
 type Options struct {
-	ValidatorCount        int
-	CommitteeCount        int
-	AccountCount          uint64
-	EpochDuration         time.Duration
-	RootSize              int
-	RootInterval          time.Duration
-	Fee, Bond             protocol.Amount
-	AccountPrice          *protocol.Amount
-	UpgradeNotice         time.Duration
-	HasProductionDefaults bool
-	Seed                  uint64           // determines the validator keys, and their classes and positions in Profile
-	GenesisTime           time.Time        // default: now
-	Profile               hardware.Profile // default: no limits
+	ValidatorCount                   int
+	CommitteeCount                   int
+	AccountCount                     uint64
+	EpochDuration                    time.Duration
+	RootSize                         int
+	RootInterval                     time.Duration
+	Fee, Bond                        protocol.Amount
+	AccountPrice                     *protocol.Amount
+	CommitteeSize, MaxCommitteeCount int
+	UpgradeNotice                    time.Duration
+	HasProductionDefaults            bool
+	Seed                             uint64           // determines the validator keys, and their classes and positions in Profile
+	GenesisTime                      time.Time        // default: now
+	Profile                          hardware.Profile // default: no limits
 	// OutboundOnlyCount is the number of validators, from the highest index, that accept no peer connections.
 	OutboundOnlyCount int
 
@@ -49,6 +50,7 @@ func (o Options) getGenesisOptions() genesis.Options {
 	shape := genesis.Shape{
 		CommitteeCount: o.CommitteeCount, EpochDuration: o.EpochDuration, RootSize: o.RootSize, RootInterval: o.RootInterval, Fee: o.Fee, Bond: o.Bond,
 		AccountPrice: o.AccountPrice, HasProductionDefaults: o.HasProductionDefaults, UpgradeNotice: o.UpgradeNotice,
+		CommitteeSize: o.CommitteeSize, MaxCommitteeCount: o.MaxCommitteeCount,
 	}
 	parameters := shape.GetParameters(o.ValidatorCount)
 	parameters.Development = true
@@ -93,8 +95,10 @@ func (c *Cluster) CheckOptions(options Options) error {
 	outboundOnly := slices.DeleteFunc(slices.Clone(c.Genesis.Validators), func(info protocol.ValidatorInfo) bool { return info.PeerAddress != "" })
 	errs := []error{
 		c.checkProfile(options.Profile),
-		compareOption("validator count", options.ValidatorCount, len(c.Validators)),
-		compareOption("committee count", options.CommitteeCount, parameters.ShardCount),
+		compareOption("validator count", options.ValidatorCount, min(len(c.Validators), c.countFounders())),
+		compareOption("committee count", options.CommitteeCount, parameters.GetInitialShardCount()),
+		compareOption("committee size", options.CommitteeSize, parameters.CommitteeSize),
+		compareOption("highest committee count", options.MaxCommitteeCount, parameters.ShardCount),
 		compareOption("account count", options.AccountCount, c.Genesis.DevelopmentAccountCount),
 		compareOption("epoch duration", options.EpochDuration, parameters.EpochDuration),
 		compareOption("root size", options.RootSize, parameters.GetRootSize(len(c.Genesis.Validators))),

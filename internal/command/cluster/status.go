@@ -25,9 +25,10 @@ const (
 
 // Status is the state of a cluster, according to the validator with the highest root height.
 type Status struct {
-	Epoch      uint64            `json:"epoch"`
-	RootHeight uint64            `json:"root_height"`
-	Validators []ValidatorStatus `json:"validators"`
+	Epoch          uint64            `json:"epoch"`
+	RootHeight     uint64            `json:"root_height"`
+	CommitteeCount int               `json:"committee_count"`
+	Validators     []ValidatorStatus `json:"validators"`
 }
 
 // ValidatorStatus is the state of one validator.
@@ -56,6 +57,7 @@ func (c *Cluster) GetStatus(ctx context.Context) (*Status, error) {
 		}
 	}
 	status.Epoch, status.RootHeight = newest.GetEpoch(), newest.GetRootHeight()
+	status.CommitteeCount = int(newest.GetSeats().GetCommitteeCount())
 	for _, shard := range newest.GetShards() {
 		for _, id := range shard.GetMembers() {
 			if int(id) < len(status.Validators) {

@@ -153,13 +153,15 @@ func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
 	if version == protocol.FirstProtocolVersion {
 		version = 0
 	}
+	shape := getShape(p)
+	shape.CommitteeCount = root.CountActiveShards()
 	return export.Manifest{
 		ProtocolVersion: version,
 		Timestamp:       root.Timestamp,
 		StartTime:       g.Timestamp,
 		Epoch:           &root.Epoch,
 		View:            root.GetLastView(),
-		Shape:           getShape(p),
+		Shape:           shape,
 		IsDevelopment:   p.Development, DevelopmentAccountCount: g.DevelopmentAccountCount, Supply: g.Supply, RewardPool: root.RewardPool,
 		Predecessors: append(g.Predecessors, protocol.Predecessor{
 			Version: g.Version, Network: root.Network, RootHeight: root.Height, RootHash: root.BlockHash, FirstRoot: r.DrawFirstRoot(),
@@ -168,8 +170,13 @@ func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
 }
 
 func getShape(p protocol.Parameters) genesis.Shape {
+	maxCommitteeCount := p.ShardCount
+	if p.CommitteeSize == 0 {
+		maxCommitteeCount = 0
+	}
 	return genesis.Shape{
-		CommitteeCount: p.ShardCount, EpochDuration: p.EpochDuration, RootInterval: p.RootInterval, Fee: p.Fee, Bond: p.Bond,
+		CommitteeSize: p.CommitteeSize, MaxCommitteeCount: maxCommitteeCount,
+		CommitteeCount: p.GetInitialShardCount(), EpochDuration: p.EpochDuration, RootInterval: p.RootInterval, Fee: p.Fee, Bond: p.Bond,
 		UpgradeNotice: p.UpgradeNotice, RootSize: p.RootSize, AccountPrice: &p.AccountPrice, HasProductionDefaults: !p.Development || p.ShortEpochDuration < p.EpochDuration,
 	}
 }
@@ -192,7 +199,7 @@ func listRegistry(root *rootchain.State) (registry []export.Validator) {
 func exportShard(root *rootchain.State, state *ledger.State) (*export.Shard, error) {
 	header := state.Header()
 	shard := &export.Shard{Height: header.Height, SlotVersion: uint64(header.Slots.Version)}
-	for slot, owner := range protocol.NewSlotTable(len(root.Shards)) {
+	for slot, owner := range root.Parameters.NewGenesisSlotTable() {
 		shard.Slots[slot].Owner = owner
 	}
 	var reader ledger.ChunkReader

@@ -92,16 +92,16 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 
 // checkShape checks the counts that allocations depend on, ahead of Genesis.Validate.
 func checkShape(validatorCount int, parameters protocol.Parameters) error {
-	if minimum := max(parameters.ShardCount, parameters.RootSize, 1); validatorCount < minimum || validatorCount > protocol.MaxValidators {
+	if minimum := max(parameters.GetInitialShardCount(), parameters.RootSize, 1); validatorCount < minimum || validatorCount > protocol.MaxValidators {
 		return fmt.Errorf("validator count %d is outside the range [%d, %d] for %d committees and root size %d",
-			validatorCount, minimum, protocol.MaxValidators, parameters.ShardCount, parameters.RootSize)
+			validatorCount, minimum, protocol.MaxValidators, parameters.GetInitialShardCount(), parameters.RootSize)
 	}
 	return parameters.Validate()
 }
 
 func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment, accountRecords, holdRecords [][]byte) error {
 	parameters := n.Genesis.Parameters
-	slots := protocol.NewSlotTable(parameters.ShardCount)
+	slots := parameters.NewGenesisSlotTable()
 	owners := make([]protocol.ShardID, len(accounts))
 	err := parallel.Run(ctx, len(accounts), func(index int) error {
 		owners[index] = slots.GetOwner(accounts[index].Payee)

@@ -49,7 +49,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 		panic(fmt.Sprintf("ledger: Build with a stale view: %v", err))
 	}
 	body, slots := &block.Body, view.GetSlotMap()
-	e := newExecutor(s.withViewRules(view).buildSlotFields(slots, body, draft.SlotRecords), block.Header.Timestamp, len(draft.Transfers))
+	e := newExecutor(s.withViewRules(view).buildSlotFields(slots, block, draft.SlotRecords), block.Header.Timestamp, len(draft.Transfers))
 	defer e.releaseBuffers()
 	body.Payouts, body.BlocksCaptures = getDuePayouts(s, view), s.blocksCaptures(view)
 	e.applyPayouts(body.Payouts)
@@ -92,7 +92,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
 		compareField("blocks captures", block.Body.BlocksCaptures, s.blocksCaptures(view)),
 		newInbox(s).applyCredits(view, &block.Body),
-		s.validateSlotFields(view.GetSlotMap(), &block.Body),
+		s.validateSlotFields(view.GetSlotMap(), block),
 	); err != nil {
 		return wrapBlockError(block, err)
 	}
@@ -116,12 +116,13 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 		compareField("parent", header.Parent, s.headerHash),
 		compareField("length of acknowledged", len(body.Acknowledged), len(s.streams)),
 		s.checkMonotonicity(header),
+		checkInactiveCount(header, len(s.streams)),
 	); err != nil {
 		return nil, wrapBlockError(block, err)
 	}
 	base, err := s.withRules(header.Rules)
 	if err == nil {
-		base, err = base.applySlotFields(body)
+		base, err = base.applySlotFields(block)
 	}
 	if err != nil {
 		return nil, wrapBlockError(block, err)

@@ -31,7 +31,7 @@ func (s *State) IsCreditWindowFull(view RootView, destination protocol.ShardID) 
 }
 
 func (s *State) getCreditWindow() protocol.Position {
-	return slowCreditWindow / protocol.Position(len(s.streams)-1)
+	return slowCreditWindow / protocol.Position(max(s.header.CountActiveShards()-1, 1))
 }
 
 // checkDestination returns ErrDestinationBusy if the root forbids payments from source to destination. A nil view
@@ -45,7 +45,7 @@ func checkDestination(view RootView, source, destination protocol.ShardID) error
 
 // HasBusyDestination reports whether any other shard accepts no credits.
 func (s *State) HasBusyDestination(view RootView) bool {
-	for destination := range protocol.ShardID(len(s.streams)) {
+	for destination := range protocol.ShardID(len(s.streams) - view.GetSlotMap().InactiveCount) {
 		if destination != s.header.Shard && !view.IsAcceptingCredits(destination) {
 			return true
 		}

@@ -94,7 +94,9 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 	state.putPayees(e.transfers.payeeRecords)
 	e.transfers.holds.putRecords(state)
 	state.sweepHolds(header.Height, header.Timestamp, body.BlocksCaptures)
+	inactiveCount := header.Slots.InactiveCount
 	header.Slots = state.finishSlots(header.Height, header.Timestamp)
+	header.Slots.InactiveCount = inactiveCount
 	for peer := range state.streams {
 		next := parent.streams[peer].pruneBatches(body.Acknowledged[peer])
 		next.inbound = e.inbox.streams[peer]
@@ -103,6 +105,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 		}
 		state.streams[peer] = next
 	}
+	state.applyDeactivations(parent.header, &header)
 	state.computeRoots()
 
 	outcomes := e.transfers.outcomes

@@ -20,7 +20,7 @@ func ImportGenesisState(parameters protocol.Parameters, shard protocol.ShardID, 
 	if int(shard) >= parameters.ShardCount || parameters.ShardCount > protocol.MaxShards {
 		return nil, fmt.Errorf("shard %d and shard count %d must satisfy shard < count <= %d", shard, parameters.ShardCount, protocol.MaxShards)
 	}
-	owners := protocol.NewSlotTable(parameters.ShardCount)
+	owners := parameters.NewGenesisSlotTable()
 	var slotRecords []byte
 	for slot, owner := range owners {
 		if owner == shard {
@@ -63,7 +63,9 @@ func (s *State) BindGenesis(genesis *protocol.Genesis) *State {
 	if genesis.Shards[s.header.Shard] != s.Roots() {
 		panic(fmt.Sprintf("ledger: genesis does not list state root %s", s.Roots().StateRoot))
 	}
-	bound.setHeader(*genesis.GetShardHeader(s.header.Shard))
+	if bound.setHeader(*genesis.GetShardHeader(s.header.Shard)); bound.header.IsInactive() {
+		return NewInactiveState(bound.config, bound.header)
+	}
 	return &bound
 }
 

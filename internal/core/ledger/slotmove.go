@@ -34,17 +34,19 @@ func listExports(slots *protocol.SlotMap, shard protocol.ShardID) (exports []pro
 	return exports
 }
 
-// buildSlotFields sets the fields of body that concern slot moves, and returns the result of applySlotFields.
-func (s *State) buildSlotFields(slots *protocol.SlotMap, body *protocol.ShardBody, target *SlotRecords) *State {
-	body.SlotChanges, body.SlotExports = slices.Concat(slots.GetChanges(s.header.Slots.Version)), listExports(slots, s.header.Shard)
+// buildSlotFields sets the fields of block that concern slot moves, and returns the result of applySlotFields.
+func (s *State) buildSlotFields(slots *protocol.SlotMap, block *protocol.ShardBlock, target *SlotRecords) *State {
+	body := &block.Body
+	block.Header.Slots = protocol.SlotReport{Version: slots.Version, InactiveCount: slots.InactiveCount}
+	body.SlotChanges, body.SlotExports = s.listSlotChanges(slots), listExports(slots, s.header.Shard)
 	move := slots.FindMove(s.header.Shard)
 	if next := buildImport(s, move, target); next != nil && checkImportMove(s.header, move, next) == nil {
 		body.SlotImport = next
 	}
-	state, err := s.applySlotFields(body)
+	state, err := s.applySlotFields(block)
 	if err != nil { // A faulty leader of either shard has supplied false records. The move will time out.
 		body.SlotImport = nil
-		state, _ = s.applySlotFields(body) // The other fields come from the root state.
+		state, _ = s.applySlotFields(block) // The other fields come from the root state.
 	}
 	return state
 }
@@ -64,14 +66,21 @@ func excludeFrozen(slots *protocol.SlotMap, transfers []*protocol.Transfer) (rem
 	return remaining, exclusions
 }
 
-// validateSlotFields checks body against the slot map at the block's root height (S17).
-func (s *State) validateSlotFields(slots *protocol.SlotMap, body *protocol.ShardBody) error {
-	version := s.header.Slots.Version
+// validateSlotFields checks block against the slot map at the block's root height (S17).
+func (s *State) validateSlotFields(slots *protocol.SlotMap, block *protocol.ShardBlock) error {
+	version, report, body := s.header.Slots.Version, &block.Header.Slots, &block.Body
 	isSameChange := func(a, b protocol.SlotChange) bool {
 		return a.Destination == b.Destination && a.Owner == b.Owner && slices.Equal(a.Slots, b.Slots)
 	}
-	if version+protocol.SlotVersion(len(body.SlotChanges)) != slots.Version || !slices.EqualFunc(body.SlotChanges, slots.GetChanges(version), isSameChange) {
+	nextVersion := version + protocol.SlotVersion(len(body.SlotChanges))
+	if s.header.IsInactive() {
+		nextVersion = report.Version
+	}
+	if nextVersion != slots.Version || !slices.EqualFunc(body.SlotChanges, s.listSlotChanges(slots), isSameChange) {
 		return fmt.Errorf("slot changes %v do not lead from version %d to version %d", body.SlotChanges, version, slots.Version)
+	}
+	if err := compareField("inactive shard count", report.InactiveCount, slots.InactiveCount); err != nil {
+		return err
 	}
 	isSameExport := func(a, b protocol.SlotExport) bool {
 		return a.Destination == b.Destination && slices.Equal(a.Slots, b.Slots)
@@ -88,10 +97,11 @@ func (s *State) validateSlotFields(slots *protocol.SlotMap, body *protocol.Shard
 	return checkImportMove(s.header, slots.FindMove(s.header.Shard), body.SlotImport)
 }
 
-// applySlotFields returns the state on which the rest of body executes. That state has the parent's
+// applySlotFields returns the state on which the rest of block executes. That state has the parent's
 // header hash, the block's own slot version and import report, and roots that finishBlock has yet to compute.
-func (s *State) applySlotFields(body *protocol.ShardBody) (*State, error) {
-	if len(body.SlotChanges)+len(body.SlotExports)+len(s.exports) == 0 && body.SlotImport == nil {
+func (s *State) applySlotFields(block *protocol.ShardBlock) (*State, error) {
+	body := &block.Body
+	if len(body.SlotChanges)+len(body.SlotExports)+len(s.exports) == 0 && body.SlotImport == nil && !s.header.IsInactive() {
 		return s, nil
 	}
 	state := new(*s)
@@ -101,6 +111,9 @@ func (s *State) applySlotFields(body *protocol.ShardBody) (*State, error) {
 			return nil, fmt.Errorf("slot owner %d is not one of the %d shards", change.Owner, len(s.streams))
 		}
 		state.applySlotChange(change)
+	}
+	if s.header.IsInactive() {
+		state.header.Slots.Version = block.Header.Slots.Version
 	}
 	if body.SlotImport == nil {
 		return state, nil
@@ -173,7 +186,7 @@ func (s *State) adoptOwners(slots *protocol.SlotMap, payer protocol.Address) *St
 	if slots.Version > s.header.Slots.Version {
 		owners = slots.SlotTable
 	}
-	if move := slots.FindMove(s.header.Shard); move != nil && slices.Contains(move.Slots, payer.Slot()) {
+	if move := slots.FindMove(s.header.Shard); move != nil && move.HasSlot(payer.Slot()) {
 		owners = owners.ApplyChange(protocol.SlotChange{Slots: move.Slots, Owner: move.Destination})
 	}
 	if owners == s.owners {
@@ -186,7 +199,9 @@ func (s *State) adoptOwners(slots *protocol.SlotMap, payer protocol.Address) *St
 
 // loadOwners derives the owners of a State under construction from its slots table.
 func (s *State) loadOwners() {
-	s.owners = protocol.NewSlotTable(len(s.streams))
+	if s.owners = new(protocol.SlotTable); !s.header.IsInactive() {
+		s.owners = s.config.Parameters.NewGenesisSlotTable()
+	}
 	for record := range s.tables[protocol.TableSlots].Records(trie.Prefix{}) {
 		slot := protocol.ParseSlotRecord(record)
 		s.owners[slot.Slot] = slot.Owner

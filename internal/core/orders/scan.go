@@ -17,6 +17,9 @@ const maxKnownPeriod = time.Minute
 // ErrBeforeGenesis reports missing debits that executed before a move to a new genesis.
 var ErrBeforeGenesis = errors.New("the debits precede the genesis")
 
+// ErrNoBlocks is the result of SegmentReader.ReadThrough for a shard that has never been active.
+var ErrNoBlocks = errors.New("the shard has no block")
+
 // SegmentReader supplies verified segments.
 type SegmentReader interface {
 	// ReadThrough returns a segment of shard that has its head, or a block after timestamp.
@@ -85,6 +88,10 @@ func (s *Scan) readSegment(cursor *scanCursor, start protocol.Timestamp) (debits
 	} else {
 		segment, cursor.err = s.reader.ReadParent(cursor.first)
 		isOwner = cursor.isOwner
+	}
+	if errors.Is(cursor.err, ErrNoBlocks) {
+		cursor.first, cursor.timestamp, cursor.err = new(protocol.ShardHeader), s.genesisTime-1, nil
+		return nil, false
 	}
 	if cursor.err != nil {
 		return nil, false

@@ -40,11 +40,13 @@ type Checkpoint struct {
 	RootBlock protocol.RootReference `json:"root_block,omitzero"`
 	// GenesisCommittee is the hash of the root committee of epoch 0, from which a client without the genesis proves a fork.
 	GenesisCommittee protocol.Hash `json:"genesis_committee,omitzero"`
-	// Fee and AccountPrice repeat the parameters, for a client that has no genesis.
-	Fee          protocol.Amount `json:"fee"`
-	AccountPrice protocol.Amount `json:"account_price"`
+	// Fee and AccountPrice are those of ProtocolVersion, which is 0 for the first one, for a client that has no genesis.
+	ProtocolVersion protocol.Version `json:"protocol_version,omitzero"`
+	Fee             protocol.Amount  `json:"fee"`
+	AccountPrice    protocol.Amount  `json:"account_price"`
 	// GenesisStateRoots, by shard, prove opening balances to such a client.
 	GenesisStateRoots []protocol.Hash `json:"genesis_state_roots"`
+	InitialShardCount int             `json:"initial_shard_count,omitzero"` // As in protocol.Parameters.
 	// GenesisTime and KeyedSince are Genesis.Timestamp and Genesis.GetKeyedSince, for the orders of such a client.
 	GenesisTime protocol.Timestamp `json:"genesis_timestamp_ms"`
 	KeyedSince  protocol.Timestamp `json:"keyed_since_ms,omitzero"`
@@ -59,9 +61,16 @@ func NewGenesisCheckpoint(genesis *protocol.Genesis) Checkpoint {
 
 // SetGenesisFields sets the fields that repeat parts of genesis.
 func (c *Checkpoint) SetGenesisFields(genesis *protocol.Genesis) {
-	c.Fee, c.AccountPrice = genesis.Parameters.Fee, genesis.Parameters.AccountPrice
-	c.GenesisStateRoots = genesis.ListStateRoots()
+	c.SetRules(new(genesis.GetRules()).GetRuleSet())
+	c.GenesisStateRoots, c.InitialShardCount = genesis.ListStateRoots(), genesis.Parameters.InitialShardCount
 	c.GenesisTime, c.KeyedSince = genesis.Timestamp, genesis.GetKeyedSince()
+}
+
+// SetRules sets ProtocolVersion and the prices.
+func (c *Checkpoint) SetRules(rules protocol.RuleSet) {
+	if c.ProtocolVersion, c.Fee, c.AccountPrice = 0, rules.Fee, rules.AccountPrice; rules.Version > protocol.FirstProtocolVersion {
+		c.ProtocolVersion = rules.Version
+	}
 }
 
 // Validate checks that the checkpoint is well-formed and belongs to network.

@@ -29,6 +29,13 @@ func NewSession(shardCount int) *Session {
 	}
 }
 
+// NewGenesisSession is NewSession for a network in which some shards may start inactive.
+func NewGenesisSession(parameters *protocol.Parameters) *Session {
+	session := NewSession(parameters.ShardCount)
+	session.owners = newOwnerCache(parameters.GetInitialShardCount())
+	return session
+}
+
 // GetOwner returns the shard of address by the newest proof about its slot, or else by the genesis.
 func (s *Session) GetOwner(address protocol.Address) protocol.ShardID {
 	owner, _ := s.owners.getOwner(address.Slot())

@@ -29,7 +29,7 @@ func countReturners(s *State) (count int) {
 		switch m := &s.Validators[id].Membership; {
 		case m.SeatEpoch == 0:
 		case m.Status == Waiting && s.Epoch < m.QueueEpoch+2*window,
-			m.Status == Waiting && seats.total < getMaxSeatCount(&s.Parameters) && checkAdmission(s, seats, &s.Validators[id]) == nil:
+			m.Status == Waiting && seats.total < getMaxSeatCount(s) && checkAdmission(s, seats, &s.Validators[id]) == nil:
 			count++
 		}
 	}
@@ -54,7 +54,7 @@ func isAbsent(s *State, id protocol.ValidatorID) bool {
 }
 
 // IsHeartbeatDue reports whether validator id has been released or, without a heartbeat in this epoch, waits for a seat, has a
-// new signal, is halfway to a release, or has missed the latest sample. The root records no other heartbeats, which bounds their rate.
+// new signal or an idle seat, is halfway to a release, or has missed the latest sample. The root records no other heartbeats, which bounds their rate.
 func IsHeartbeatDue(s *State, id protocol.ValidatorID, signal protocol.RuleSet) bool {
 	validator, err := findValidator(s, id)
 	if err != nil || validator.Penalty.IsBanned {
@@ -64,7 +64,7 @@ func IsHeartbeatDue(s *State, id protocol.ValidatorID, signal protocol.RuleSet) 
 	if isRecorded := m.HeartbeatTime > 0 && m.HeartbeatEpoch == s.Epoch; isRecorded || m.Status != Seated {
 		return m.Status == Released || m.Status == Waiting && !isRecorded
 	}
-	return isSignalNew(s, m, signal) || 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
+	return isSignalNew(s, m, signal) || hasIdleSeat(s, id) || 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
 		slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return slices.Contains(record.Absent, id) })
 }
 

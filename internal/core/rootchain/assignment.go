@@ -20,7 +20,7 @@ const (
 type Assignment struct {
 	Epoch  protocol.Epoch
 	Seed   assignment.Seed
-	Shards []*protocol.Committee
+	Shards []*protocol.Committee // That of an inactive shard is empty, unless it is filling up or its members have yet to move.
 	Root   *protocol.Committee
 	// RootLeaders is the leader of each run of views, and repeats. RootRelays are the root members that may pass root
 	// blocks on. Both are drawn with the seed, so that validators connect to them before the switch, and again
@@ -94,8 +94,8 @@ func dealCohort(s *State, seed assignment.Seed, cohort int, stayerCounts []int, 
 		}
 	}
 	seed = seed.Derive(labelCohorts).Derive(uint64(cohort))
-	shards := assignment.DealCohort(seed, members, s.Parameters.ShardCount, seatOffset)
-	assignment.BalanceSizes(shards, stayerCounts, seatOffset)
+	shards := assignment.DealCohort(seed, members, s.ShardPlan.assignedCount, seatOffset)
+	assignment.BalanceSizes(shards, stayerCounts[:s.ShardPlan.assignedCount], seatOffset)
 	for index, shard := range shards {
 		shardByValidator[members[index].ID] = shard
 	}

@@ -189,8 +189,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 		BodyHash: body.Hash(), AncestorsRoot: s.Ancestors.Root(),
 		ProtocolVersion: t.parent.ProtocolVersion, ParametersHash: t.parent.Parameters.Hash(),
 	}
-	shardCount := protocol.ShardID(len(s.Shards))
-	for shard := range shardCount {
+	for shard := range protocol.ShardID(len(s.ListOpenShards())) {
 		updateCreditBacklog(t, shard)
 		updateLag(t, shard)
 		for hasExpiredSample(s, s.Shards[shard]) {
@@ -202,9 +201,10 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 		closeEpoch(t)
 	}
 	advanceBeacon(s)
-	advanceMoves(s)
+	advanceMoves(t)
+	advanceShardPlan(s)
 	closeLoadWindow(t)
-	for shard := range shardCount {
+	for shard := range protocol.ShardID(len(s.ListOpenShards())) {
 		advanceTerm(t, shard)
 	}
 	recordHeads(t)

@@ -107,7 +107,7 @@ func (d *driver) collectCandidates() *protocol.RootBody {
 	if d.State.NextAssignment == nil && !d.isSeedWithheld {
 		body.Seed = d.SignSeed(d.State.Epoch + 1)
 	}
-	for _, record := range d.State.Shards {
+	for _, record := range d.State.ListOpenShards() {
 		shard := record.Head.Shard
 		if d.isDisconnected[shard] {
 			continue

@@ -51,6 +51,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.Uint(c, &s.ProtocolVersion)
 	s.Parameters.Code(c)
 	s.Upgrade.Code(c)
+	s.ShardPlan.Code(c)
 	codeSlotMap(c, &s.Slots)
 	s.planner.Code(c)
 	codec.Uint(c, &s.MoveCounts.Completed)
@@ -117,8 +118,8 @@ func (d *stateCoder) decodeCommittee(c *codec.Codec) *protocol.Committee {
 	var replaced []seatKey
 	codec.UintList(c, &members, protocol.MaxCommitteeSize)
 	codec.List(c, &replaced, protocol.MaxCommitteeSize)
-	if len(members) == 0 || int(slices.Max(members)) >= len(d.state.Validators) {
-		c.Failf("committee is empty or has a member outside the registry of %d validators", len(d.state.Validators))
+	if len(members) > 0 && int(slices.Max(members)) >= len(d.state.Validators) {
+		c.Failf("committee has a member outside the registry of %d validators", len(d.state.Validators))
 		return nil
 	}
 	committee, minSeat := newCommittee(d.state.Validators, members), 0
@@ -159,6 +160,7 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	r := *pointer
 	codec.Required(c, &r.Head)
 	r.HeadHash.Code(c)
+	c.Bool(&r.IsClosed)
 	codec.Uint(c, &r.ProgressTime)
 	d.codeTerm(c, &r.Term)
 	codec.ListFunc(c, &r.Successors, SuccessorCount, d.codeTerm)

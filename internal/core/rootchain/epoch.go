@@ -74,7 +74,7 @@ func advanceEpoch(s *State) (isComplete bool) {
 	}
 	// A repair epoch keeps the full deadline: unready movers would spread one committee's slowdown to the others.
 	isPastDeadline := elapsed >= duration+duration/2 && s.getElapsed(s.epochDue) >= duration/2
-	for shard, record := range s.Shards {
+	for shard, record := range s.ListOpenShards() {
 		next := s.NextAssignment.Shards[shard]
 		if record.Term.Epoch != s.Epoch || !isPastDeadline && !isCommitteeReady(s, next, listUnawaitedSeats(s, protocol.ShardID(shard)), elapsed >= duration) ||
 			getRemainingWait(s, maxWaitEpochs) > 0 && s.LacksNextQuorum(protocol.ShardID(shard)) {
@@ -110,7 +110,9 @@ func closeEpoch(t *transition) {
 	for shard := range s.Shards {
 		record := t.editRecord(protocol.ShardID(shard))
 		tally.AddShard(record.evidence)
-		record.unready = listUnreadyMembers(record, s.NextAssignment.Shards[shard])
+		if !record.IsClosed {
+			record.unready = listUnreadyMembers(record, s.NextAssignment.Shards[shard])
+		}
 		record.evidence, record.Ready = reputation.ShardTally{}, nil
 	}
 	s.Evidence = s.Evidence.Advance(tally, s.Parameters.WindowEpochs)
@@ -132,6 +134,7 @@ func closeEpoch(t *transition) {
 	advanceUpgrade(s)
 	replaceKeys(s)
 	openEpoch(s, s.NextAssignment)
+	planShardCount(s)
 	changeSeats(s)
 }
 

@@ -59,10 +59,10 @@ func (h *ShardHealth) getDelay() time.Duration {
 	return max(h.HeadAge+queueAge*time.Millisecond, commitP99*time.Millisecond, h.CreditAge)
 }
 
-// RankShards returns the health of every committee of s, worst first.
+// RankShards returns the health of every open shard of s, worst first.
 func RankShards(s *State) []ShardHealth {
-	ranking := make([]ShardHealth, len(s.Shards))
-	for index, record := range s.Shards {
+	ranking := make([]ShardHealth, len(s.ListOpenShards()))
+	for index, record := range s.ListOpenShards() {
 		shard := protocol.ShardID(index)
 		hotSlots := s.ListHotSlots(shard)
 		health := ShardHealth{

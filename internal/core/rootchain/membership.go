@@ -190,8 +190,8 @@ func checkJoin(s *State, request *protocol.MembershipRequest) error {
 		return errors.New("the network has no bond, so it admits no new validators")
 	case !hasFreeID:
 		return fmt.Errorf("the registry has reached its limit of %d validators; join after the bond lock and the archive of an exited one expire", maxRegistrySize)
-	case counts[Seated]+counts[Waiting] >= getMaxSeatCount(parameters):
-		return fmt.Errorf("the committees have reached their limit of %d validators", getMaxSeatCount(parameters))
+	case counts[Seated]+counts[Waiting] >= getMaxSeatCount(s):
+		return fmt.Errorf("the committees have reached their limit of %d validators", getMaxSeatCount(s))
 	case waitingCount >= maxWaitingValidators:
 		return fmt.Errorf("the limit of %d validators that wait for a seat is reached", maxWaitingValidators)
 	case parameters.Bond > 0 && !hasDeposit:

@@ -50,7 +50,7 @@ func (r *ShardRecord) recordHolders(committee *protocol.Committee, signers proto
 // LacksNextQuorum reports whether shard is not stalled, and has too few holders of its state in its next committee.
 // Attackers can cause that only with enough seats to stall that committee by withholding their votes.
 func (s *State) LacksNextQuorum(shard protocol.ShardID) bool {
-	return s.NextAssignment != nil && !s.IsStalled(shard) && countNextHolders(s, shard) < protocol.ShardQuorum(s.NextAssignment.Shards[shard].Size())
+	return s.NextAssignment != nil && !s.Shards[shard].IsClosed && !s.IsStalled(shard) && countNextHolders(s, shard) < protocol.ShardQuorum(s.NextAssignment.Shards[shard].Size())
 }
 
 // IsAwaitingMovers reports whether shard keeps an overdue epoch open. It may be throttled and then paused, so it takes no slots.

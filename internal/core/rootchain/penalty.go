@@ -81,6 +81,9 @@ func recordCommittees(s *State) {
 		return s.Epoch-committee.epoch > protocol.Epoch(s.Parameters.WindowEpochs)
 	})
 	for _, committee := range append(slices.Clip(s.Assignment.Shards), s.Assignment.Root) {
+		if committee.Size() == 0 {
+			continue
+		}
 		s.recentCommittees = append(s.recentCommittees, recentCommittee{s.Epoch, committee.Members})
 		countOffenders(s, committee.Members)
 	}

@@ -84,26 +84,41 @@ func closeLoadWindow(t *transition) {
 		p.epoch, p.epochMoveCount = s.Epoch, 0
 	}
 	p.cooldowns = slices.DeleteFunc(slices.Clone(p.cooldowns), func(entry cooldown) bool { return entry.window <= p.window })
-	for shard := range s.Shards {
+	for shard := range s.ListOpenShards() {
 		load := &t.editRecord(protocol.ShardID(shard)).traffic
 		load.rate, load.transferCount = computeRate(load.transferCount, elapsed), 0
 	}
-	if isDistorted {
+	if !isDistorted {
+		classifyShards(s)
+	}
+	if !canStartMoves(s) {
 		return
 	}
+	var moves []protocol.SlotMove
+	maxCount := min(protocol.MaxConcurrentMoves-len(s.Slots.Moves), s.Parameters.MaxEpochMoves-p.epochMoveCount)
+	s.ShardPlan.IsBalancing = s.ShardPlan.IsBalancing && !s.schedule.AreSlotsBalanced(s)
+	if len(s.Slots.Moves) == 0 && (s.ShardPlan.IsBalancing || s.ShardPlan.Phase == PhaseEmptying) {
+		moves = s.schedule.PlanBalancingMoves(s, maxCount, p.window)
+	}
+	if len(moves) == 0 && isDistorted {
+		return
+	}
+	if s.Slots.Changes = nil; len(moves) == 0 {
+		moves = s.schedule.PlanSlotMoves(s, maxCount)
+	}
+	s.Slots.Moves, p.epochMoveCount = slices.Concat(s.Slots.Moves, moves), p.epochMoveCount+len(moves)
+}
+
+// classifyShards runs on copies of the open records.
+func classifyShards(s *State) {
 	meanRate := s.GetMeanRate()
-	for shard, record := range s.Shards {
+	for shard, record := range s.ListOpenShards() {
 		load := &record.traffic
 		load.classifyWindow(meanRate, Rate(s.Parameters.MinHotRate)*RateScale)
 		isDominant := func(slot HotSlot) bool { return slot.Rate*100 > load.rate*maxSlotPercent }
 		if load.hotWindowCount > 0 && slices.ContainsFunc(s.ListHotSlots(protocol.ShardID(shard)), isDominant) {
 			load.hotWindowCount = 0
 		}
-	}
-	if canStartMoves(s) {
-		s.Slots.Changes = nil
-		moves := s.schedule.PlanSlotMoves(s, min(protocol.MaxConcurrentMoves-len(s.Slots.Moves), s.Parameters.MaxEpochMoves-p.epochMoveCount))
-		s.Slots.Moves, p.epochMoveCount = slices.Concat(s.Slots.Moves, moves), p.epochMoveCount+len(moves)
 	}
 }
 
@@ -124,8 +139,10 @@ func (t *traffic) classifyWindow(meanRate, minHotRate Rate) {
 // canStartMoves requires that every shard has applied the previous moves. A lagging shard would
 // not drain its streams in time, so a move would only freeze its slots until the timeout.
 func canStartMoves(s *State) bool {
-	isOutdated := func(record *ShardRecord) bool { return record.Head.Slots.Version != s.Slots.Version }
-	return RankShards(s)[0].Condition < ConditionLagging && !slices.ContainsFunc(s.Shards, isOutdated)
+	isOutdated := func(record *ShardRecord) bool {
+		return record.Head.Slots.Version != s.Slots.Version || record.Head.IsInactive()
+	}
+	return s.ShardPlan.Phase != PhaseClosing && RankShards(s)[0].Condition < ConditionLagging && !slices.ContainsFunc(s.ListOpenShards(), isOutdated)
 }
 
 // GetMeanRate returns the mean of GetShardRate.
@@ -133,15 +150,20 @@ func (s *State) GetMeanRate() (sum Rate) {
 	for _, record := range s.Shards {
 		sum += record.traffic.rate
 	}
-	return sum / Rate(len(s.Shards))
+	return sum / Rate(s.CountActiveShards())
 }
 
 // IsHot reports whether the load of shard has stayed far above the mean.
 func (s *State) IsHot(shard protocol.ShardID) bool { return s.Shards[shard].traffic.isHot() }
 
+// ListPayoutSlots returns the slots that stay in shard until it has applied their payouts.
+func (s *State) ListPayoutSlots(shard protocol.ShardID) []protocol.Slot {
+	return s.Shards[shard].funds.listSlots()
+}
+
 // ListPinnedSlots returns slots that may not leave shard: they await the treasury, have just moved, or are moving (S17).
 func (s *State) ListPinnedSlots(shard protocol.ShardID) []protocol.Slot {
-	slots := s.Shards[shard].funds.listSlots()
+	slots := s.ListPayoutSlots(shard)
 	for _, entry := range s.planner.cooldowns {
 		slots = append(slots, entry.slots...)
 	}

@@ -19,18 +19,18 @@ func (s *State) GetHead(shard protocol.ShardID) *protocol.ShardHeader { return s
 
 // IsStalled reports whether the root has run for 3 LeaderTimeouts without a header of shard.
 func (s *State) IsStalled(shard protocol.ShardID) bool {
-	return s.hasTimedOut(s.Shards[shard].progressed, stalledShardTimeouts)
+	return !s.Shards[shard].IsClosed && s.hasTimedOut(s.Shards[shard].progressed, stalledShardTimeouts)
 }
 
 // IsSeated reports whether validator id is in shard's committee of this epoch, or in that of its current term,
-// which can outlive its epoch.
+// which can outlive its epoch. A closed shard has no seats.
 func (s *State) IsSeated(id protocol.ValidatorID, shard protocol.ShardID) bool {
-	return s.Assignment.Shards[shard].HasMember(id) || s.Shards[shard].Term.Committee.HasMember(id)
+	return !s.Shards[shard].IsClosed && (s.Assignment.Shards[shard].HasMember(id) || s.Shards[shard].Term.Committee.HasMember(id))
 }
 
 // IsAssigned reports whether id is seated in shard, or has a seat of it in the next epoch.
 func (s *State) IsAssigned(id protocol.ValidatorID, shard protocol.ShardID) bool {
-	return s.IsSeated(id, shard) || s.NextAssignment != nil && s.NextAssignment.Shards[shard].HasMember(id)
+	return s.IsSeated(id, shard) || !s.Shards[shard].IsClosed && s.NextAssignment != nil && s.NextAssignment.Shards[shard].HasMember(id)
 }
 
 // GetAssignmentHashes returns the hashes of the latest epochs, ending with Epoch. The caller must not

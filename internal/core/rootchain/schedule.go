@@ -18,6 +18,11 @@ type Schedule interface {
 	DrawRootRelays(s *State, next *Assignment) []protocol.ValidatorID
 	// PlanSlotMoves returns at most maxCount moves of distinct slots, none of which is in ListPinnedSlots.
 	PlanSlotMoves(s *State, maxCount int) []protocol.SlotMove
+	// PlanBalancingMoves returns at most maxCount moves toward even slot counts among the first CountDestinations shards.
+	// None has a slot of ListPayoutSlots. s has no move, and window numbers the calls.
+	PlanBalancingMoves(s *State, maxCount int, window uint64) []protocol.SlotMove
+	// AreSlotsBalanced reports whether those counts are even enough.
+	AreSlotsBalanced(s *State) bool
 	// GetEpochDuration returns the least duration of the current epoch, which is at most fullDuration.
 	GetEpochDuration(s *State, fullDuration time.Duration, excessShortEpochs int) time.Duration
 }

@@ -75,7 +75,7 @@ func newCohortChange(s *State) *cohortChange {
 			c.members = append(c.members, id)
 		}
 	}
-	for _, stayerCount := range countStayers(s, c.cohort) {
+	for _, stayerCount := range countStayers(s, c.cohort)[:len(s.ListOpenShards())] {
 		if stayerCount == 0 {
 			c.minCohortSize++
 		}
@@ -83,11 +83,18 @@ func newCohortChange(s *State) *cohortChange {
 	return c
 }
 
-// countSpareSeats returns how many of seatCount validators may leave, up to limit. A production network keeps its forgery bound.
+// countSpareSeats returns how many of seatCount validators may leave the next cohort, up to limit. The committees stay
+// safe in the next epoch, and once all cohorts have moved.
 func countSpareSeats(s *State, seatCount, limit int) int {
-	parameters, spareCount := &s.Parameters, min(seatCount-s.minSeatCount, limit)
-	for count := 0; count < spareCount && !parameters.Development; count++ {
-		if parameters.ComputeCommitteeRisk(seatCount-count-1, protocol.AssumedAttackerShare, protocol.ShardQuorum) > protocol.MaxEpochRisk {
+	spareCount, shardCount := min(seatCount-s.minSeatCount, limit), s.ShardPlan.assignedCount
+	stayerCounts, moverCount := countStayers(s, assignment.GetMovingCohort(s.Epoch+1, s.Parameters.CohortCount)), seatCount
+	for _, stayerCount := range stayerCounts {
+		moverCount -= stayerCount
+	}
+	for count := range spareCount {
+		nextSizes := divideSeats(stayerCounts[:shardCount], max(moverCount-count-1, 0))[:len(s.ListOpenShards())]
+		finalSizes := divideSeats(make([]int, shardCount), seatCount-count-1)
+		if !areSizesSafe(&s.Parameters, seatCount-count-1, nextSizes) || !areSizesSafe(&s.Parameters, seatCount-count-1, finalSizes) {
 			return count
 		}
 	}
@@ -106,8 +113,8 @@ func (c *cohortChange) removeMembers(status MembershipStatus, limit int, isRemov
 }
 
 // getMaxSeatCount allows for a committee that exceeds the mean size by one member of each cohort.
-func getMaxSeatCount(parameters *protocol.Parameters) int {
-	return parameters.ShardCount * (protocol.MaxCommitteeSize - parameters.CohortCount)
+func getMaxSeatCount(s *State) int {
+	return s.CountDestinations() * (protocol.MaxCommitteeSize - s.Parameters.CohortCount)
 }
 
 // admitMembers takes waiting validators by the epoch in which they began to wait. It also completes
@@ -127,7 +134,7 @@ func (c *cohortChange) admitMembers() {
 	slices.SortStableFunc(waiting, func(a, b *Validator) int {
 		return cmp.Or(cmp.Compare(a.Membership.QueueEpoch, b.Membership.QueueEpoch), cmp.Compare(a.Membership.JoinHeight, b.Membership.JoinHeight))
 	})
-	freeSeatCount := getMaxSeatCount(&c.state.Parameters) - c.seatCount + c.removedCount
+	freeSeatCount := getMaxSeatCount(c.state) - c.seatCount + c.removedCount
 	remainingCount := min(assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting)), freeSeatCount)
 	counts := countSeats(c.state)
 	for _, validator := range waiting {

@@ -18,6 +18,8 @@ type ShardRecord struct {
 	Head         *protocol.ShardHeader
 	HeadHash     protocol.Hash
 	ProgressTime protocol.Timestamp // Of the root block that recorded Head.
+	// IsClosed is set while Head is inactive and no block can follow it. Term then names only the committee that archives its blocks.
+	IsClosed bool
 	// Term is that of Head, or the next one after a closing block or a forced end. The committee may be further.
 	Term Term
 	// Successors are the next SuccessorCount terms, in order.
@@ -52,6 +54,7 @@ type ShardRecord struct {
 func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee) *ShardRecord {
 	record := &ShardRecord{
 		Head:         genesis,
+		IsClosed:     genesis.IsInactive(),
 		HeadHash:     genesis.Hash(),
 		ProgressTime: genesis.Timestamp,
 		Term:         Term{Committee: committee},
@@ -91,6 +94,9 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	}
 	if header.Closing {
 		completeTerm(s, record)
+	}
+	if header.IsInactive() {
+		closeShard(s, record)
 	}
 	return nil
 }

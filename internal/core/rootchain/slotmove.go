@@ -18,10 +18,13 @@ const (
 	freezeTimeoutBlocks = 12
 )
 
-// checkSlotVersion keeps the slot version of a shard within what the root has issued.
+// checkSlotVersion keeps the slot version and the deactivation of a shard within what the root has issued.
 func checkSlotVersion(parent *State, head, header *protocol.ShardHeader) error {
 	if version := header.Slots.Version; version < head.Slots.Version || version > parent.Slots.Version {
 		return fmt.Errorf("slot version %d is outside the range [%d, %d]", version, head.Slots.Version, parent.Slots.Version)
+	}
+	if header.IsInactive() && int(header.Shard) < parent.CountActiveShards() {
+		return fmt.Errorf("%d shards are inactive, expected at most %d", header.Slots.InactiveCount, parent.Slots.InactiveCount)
 	}
 	return nil
 }
@@ -46,10 +49,11 @@ func recordUnfrozenCredits(s *State, header *protocol.ShardHeader) {
 //
 // Ownership changes here and nowhere else, while the slots are frozen. So the source's blocks debit a
 // slot only below FreezeHeight, and the destination's only from this height on (S17).
-func advanceMoves(s *State) {
+func advanceMoves(t *transition) {
+	s := t.state
 	var remaining []protocol.SlotMove
 	for _, move := range s.Slots.Moves {
-		isPinned := slices.ContainsFunc(s.Shards[move.Source].funds.listSlots(), func(slot protocol.Slot) bool { return slices.Contains(move.Slots, slot) })
+		isPinned := slices.ContainsFunc(s.Shards[move.Source].funds.listSlots(), move.HasSlot)
 		if !move.IsFrozen() && !isPinned && move.GetImportStage(s.GetHead(move.Destination)) == protocol.ImportStaged &&
 			isFreezeTimely(s, &move) && !s.IsAwaitingMovers(move.Destination) {
 			freezeSlots(s, &move)
@@ -57,15 +61,18 @@ func advanceMoves(s *State) {
 		deadline := getCopyDeadline(s, &move)
 		if move.IsFrozen() {
 			deadline = move.FreezeHeight + freezeTimeoutBlocks
-			move.IsFenced = !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return record.Head.RootHeight < move.FreezeHeight })
+			move.IsFenced = !slices.ContainsFunc(s.ListOpenShards(), func(record *ShardRecord) bool { return record.Head.RootHeight < move.FreezeHeight })
 		}
 		switch {
 		case !isPinned && areStreamsDrained(s, &move) && haveEqualDigests(s, &move):
 			endMove(s, &move, move.Destination)
+			moveDeposits(t, &move)
+			s.ShardPlan.AbortCount = max(s.ShardPlan.AbortCount-1, 0)
 			s.MoveCounts.Completed++
 		case isPinned && move.IsFrozen() || s.Height >= deadline:
 			endMove(s, &move, move.Source)
 			s.MoveCounts.Aborted++
+			s.ShardPlan.AbortCount = min(s.ShardPlan.AbortCount+1, maxAbortCount)
 		default:
 			remaining = append(remaining, move)
 		}
@@ -90,7 +97,7 @@ func isFreezeTimely(s *State, move *protocol.SlotMove) bool {
 	if remaining := duration - s.getElapsed(s.epochOpened); remaining > 0 && remaining < min(2*s.Parameters.LeaderTimeout, duration/5) {
 		return false
 	}
-	return !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool {
+	return !slices.ContainsFunc(s.ListOpenShards(), func(record *ShardRecord) bool {
 		return s.Timestamp.Sub(record.Head.Timestamp) >= s.Parameters.LeaderTimeout*3/4 || record.Head.Epoch != s.Epoch
 	})
 }
@@ -133,14 +140,10 @@ func endMove(s *State, move *protocol.SlotMove, owner protocol.ShardID) {
 	s.planner.recordMoveEnd(s.Height, change)
 }
 
-// listSlots returns the slots of the queued payouts and unclaimed deposits. The treasury files both by
-// shard, so these slots cannot move.
+// listSlots returns the slots of the queued payouts. A block that is not yet final may apply them, so these slots cannot move.
 func (f *shardFunds) listSlots() (slots []protocol.Slot) {
 	for _, payout := range f.payouts {
 		slots = append(slots, payout.Payee.Slot())
-	}
-	for _, unclaimed := range f.deposits {
-		slots = append(slots, unclaimed.payer.Slot())
 	}
 	return slots
 }
@@ -150,4 +153,5 @@ func codeSlotMap(c *codec.Codec, slots *protocol.SlotMap) {
 	codec.Uint(c, &slots.Version)
 	codec.List(c, &slots.Changes, protocol.MaxConcurrentMoves)
 	codec.List(c, &slots.Moves, protocol.MaxConcurrentMoves)
+	codec.Enum(c, &slots.InactiveCount, protocol.MaxShards-1)
 }

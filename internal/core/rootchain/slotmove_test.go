@@ -80,7 +80,7 @@ func TestFreezeWaitsForAChangeOfLeader(t *testing.T) {
 	require.Zero(t, d.State.MoveCounts.Aborted)
 }
 
-func TestDepositAbortsTheMoveOfItsSlot(t *testing.T) {
+func TestDepositFollowsTheMoveOfItsSlot(t *testing.T) {
 	d := startMove(t, nil)
 	d.runLoadUntil(func() bool { return d.State.Slots.GetFreezeHeight() > 0 })
 	var depositor protocol.Address
@@ -90,7 +90,11 @@ func TestDepositAbortsTheMoveOfItsSlot(t *testing.T) {
 	header := d.newNextHeader(0)
 	header.Treasury.Depositors = []protocol.Address{depositor}
 	d.CommitHeaders(header)
-	require.Equal(t, rootchain.MoveCounts{Aborted: 1}, d.State.MoveCounts)
+	d.runLoadUntil(func() bool { return len(d.State.Slots.Moves) == 0 })
+	require.Equal(t, rootchain.MoveCounts{Completed: 1}, d.State.MoveCounts)
+	d.runEpochs(rootchain.DepositEpochs + 1)
+	require.Empty(t, d.State.GetPayouts(0, 0))
+	require.Equal(t, []protocol.Payment{{Payee: depositor}}, d.State.GetPayouts(1, 0), "the refund")
 }
 
 func TestS17HeaderCannotClaimAnUnissuedSlotVersion(t *testing.T) {

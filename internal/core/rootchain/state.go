@@ -53,6 +53,7 @@ type State struct {
 	RewardPool protocol.Amount // Fees and forfeited bonds that the next closing block distributes.
 	MoveCounts MoveCounts
 	Upgrade    Upgrade
+	ShardPlan  ShardPlan
 
 	// Neither of these is part of the encoding.
 	schedule  Schedule
@@ -88,7 +89,8 @@ func newGenesisRegistry(genesis *protocol.Genesis) *State {
 	s := &State{
 		Network:    genesis.NetworkID(),
 		Rules:      genesis.GetRules(),
-		Slots:      protocol.SlotMap{SlotTable: protocol.NewSlotTable(parameters.ShardCount)},
+		Slots:      protocol.SlotMap{SlotTable: parameters.NewGenesisSlotTable(), InactiveCount: parameters.ShardCount - parameters.GetInitialShardCount()},
+		ShardPlan:  ShardPlan{assignedCount: parameters.GetInitialShardCount()},
 		EpochStart: genesis.Timestamp,
 		RewardPool: genesis.RewardPool,
 		Timestamp:  genesis.Timestamp,
@@ -110,6 +112,12 @@ func newGenesisRegistry(genesis *protocol.Genesis) *State {
 	for _, id := range genesis.Membership.Exiting {
 		s.Validators[id].Membership.IsExitRequested = true
 	}
+	if parameters.CommitteeSize > 0 { // The network can shrink to one committee.
+		seatCount = min(seatCount, parameters.CommitteeSize)
+	}
+	if !parameters.Development {
+		seatCount = max(seatCount, min(len(genesis.Validators), protocol.MinProductionValidators))
+	}
 	s.minSeatCount = seatCount - seatCount*(100-minSeatPercent)/100
 	return s
 }
@@ -124,13 +132,11 @@ func NewGenesisState(genesis *protocol.Genesis, schedule Schedule) *State {
 	s := newGenesisRegistry(genesis).WithSchedule(schedule)
 	first := dealGenesisAssignment(s)
 	for shard := range s.Shards {
-		s.Shards[shard] = newShardRecord(genesis.GetShardHeader(protocol.ShardID(shard)), first.Shards[shard])
+		s.Shards[shard] = newShardRecord(genesis.GetShardHeader(protocol.ShardID(shard)), first.Shards[shard%s.CountActiveShards()])
 	}
 	openEpoch(s, first)
-	for _, record := range s.Shards {
-		publishSuccessors(s, record, keepTerm)
-		record.startNextTerm(s)
-		publishSuccessors(s, record, keepTerm)
+	for _, record := range s.ListOpenShards() {
+		startFirstTerm(s, record)
 	}
 	s.BlockHash = s.Hash()
 	return s

@@ -47,7 +47,7 @@ func (t *Term) NewAttempt(height protocol.RootHeight) *Term {
 
 // FindTermByIndex returns Term or one of Successors.
 func (r *ShardRecord) FindTermByIndex(index protocol.TermIndex) (*Term, bool) {
-	if index == r.Term.GetIndex() {
+	if index == r.Term.GetIndex() && !r.IsClosed {
 		return &r.Term, true
 	}
 	if later := r.ListTermsAfter(index - 1); len(later) > 0 && later[0].GetIndex() == index {
@@ -94,7 +94,7 @@ func (r *ShardRecord) getLastTerm() *Term {
 // IsEnded reports whether no later root block can record a block with number.
 func (r *ShardRecord) IsEnded(number protocol.TermNumber) bool {
 	_, isPublished := r.FindTermByIndex(number.GetIndex())
-	return number < r.Term.Number || !isPublished && !r.IsUnpublished(number.GetIndex())
+	return r.IsClosed || number < r.Term.Number || !isPublished && !r.IsUnpublished(number.GetIndex())
 }
 
 // MustClose reports whether a block of the term with index must be a closing block. No other block may be one.
@@ -128,6 +128,9 @@ func (r *ShardRecord) GetNewestTerm() *Term { return r.GetRecipientTerm(0) }
 // ListPossibleLeaders returns the validators that lead the shard or lead it next, possibly with repeats. They open
 // their connections ahead of use, because a handshake would add three round trips to a term's first block.
 func (r *ShardRecord) ListPossibleLeaders() []protocol.ValidatorID {
+	if r.IsClosed {
+		return nil
+	}
 	ids := []protocol.ValidatorID{r.Term.Leader}
 	for index := range connectedSuccessorCount {
 		ids = append(ids, r.Successors[index].Leader)
@@ -140,6 +143,13 @@ func (r *ShardRecord) hasBlockInTerm() bool { return r.Head.Term == r.Term.Numbe
 func (r *ShardRecord) startNextTerm(s *State) {
 	r.Term, r.Successors, r.IsHandoverDue = r.Successors[0], r.Successors[1:], false
 	r.termStarted, r.progressHeight = s.now, s.Height
+}
+
+// startFirstTerm takes the record of a shard without successors.
+func startFirstTerm(s *State, record *ShardRecord) {
+	publishSuccessors(s, record, keepTerm)
+	record.startNextTerm(s)
+	publishSuccessors(s, record, keepTerm)
 }
 
 // followHeader makes the attempt of a certified header the current one. An honest signer of that header has seen a

@@ -1,6 +1,7 @@
 package rootchain
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -82,10 +83,32 @@ func recordTreasuryFlow(s *State, record *ShardRecord, parent *protocol.ShardHea
 		funds.payouts = slices.Concat(funds.payouts[appliedCount:])
 	}
 	for _, payer := range flow.Depositors {
-		if len(funds.deposits) == maxShardDeposits {
-			funds.refundOldestDeposit()
+		funds.addDeposits(deposit{payer, s.Epoch, record.Head.Rules.Bond})
+	}
+}
+
+func (f *shardFunds) addDeposits(added ...deposit) {
+	f.deposits = slices.Concat(f.deposits, added)
+	slices.SortStableFunc(f.deposits, func(a, b deposit) int { return cmp.Compare(a.epoch, b.epoch) })
+	for len(f.deposits) > maxShardDeposits {
+		f.refundOldestDeposit()
+	}
+}
+
+// moveDeposits files the unclaimed deposits of a completed move under its destination. If they pinned their slots, one
+// deposit in each few epochs would keep a shard from retiring.
+func moveDeposits(t *transition, move *protocol.SlotMove) {
+	var moved, remaining []deposit
+	for _, unclaimed := range t.state.Shards[move.Source].funds.deposits {
+		if move.HasSlot(unclaimed.payer.Slot()) {
+			moved = append(moved, unclaimed)
+		} else {
+			remaining = append(remaining, unclaimed)
 		}
-		funds.deposits = append(slices.Clip(funds.deposits), deposit{payer, s.Epoch, record.Head.Rules.Bond})
+	}
+	if len(moved) > 0 {
+		t.editRecord(move.Source).funds.deposits = remaining
+		t.editRecord(move.Destination).funds.addDeposits(moved...)
 	}
 }
 
@@ -134,18 +157,19 @@ func distributeRewards(s *State) {
 }
 
 // queuePayouts passes owed amounts and expired deposits to the payees' shards. What a stalled shard's
-// queue cannot take waits for a later epoch.
+// queue cannot take waits for a later epoch, as does a payout that would abort the move of its slot.
 func queuePayouts(s *State) {
 	for _, record := range s.Shards {
 		funds := &record.funds
-		for len(funds.deposits) > 0 && funds.deposits[0].epoch+DepositEpochs <= s.Epoch && len(funds.payouts) < targetQueuedPayouts {
+		for len(funds.deposits) > 0 && funds.deposits[0].epoch+DepositEpochs <= s.Epoch && len(funds.payouts) < targetQueuedPayouts &&
+			!s.Slots.IsMoving(funds.deposits[0].payer.Slot()) {
 			funds.refundOldestDeposit()
 		}
 		funds.payouts = slices.Clip(funds.payouts)
 	}
 	for id := range s.Validators {
 		validator := &s.Validators[id]
-		if validator.Membership.Owed == 0 {
+		if validator.Membership.Owed == 0 || s.Slots.IsMoving(validator.GetOwner().Slot()) {
 			continue
 		}
 		if funds := &s.Shards[s.Slots.GetOwner(validator.GetOwner())].funds; len(funds.payouts) < targetQueuedPayouts {

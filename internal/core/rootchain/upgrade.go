@@ -104,7 +104,7 @@ func CheckUpgradeQuorums(s *State) error {
 	var errs []error
 	for _, a := range []*Assignment{s.Assignment, cmp.Or(s.NextAssignment, s.Assignment)} {
 		errs = append(errs, check("the root", a.Epoch, a.Root, protocol.RootQuorum))
-		for shard, committee := range a.Shards {
+		for shard, committee := range a.Shards[:len(s.ListOpenShards())] {
 			errs = append(errs, check(fmt.Sprint("committee ", shard), a.Epoch, committee, protocol.ShardQuorum))
 		}
 	}

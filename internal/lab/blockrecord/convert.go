@@ -16,6 +16,9 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 		Deposited: uint64(header.Treasury.Deposited), PaidOut: uint64(header.Treasury.PaidOut), Payouts: convertPayments(block.Body.Payouts),
 		Sent: ConvertIntegers[uint64](header.Sent), Cursors: ConvertIntegers[uint64](header.Cursors), SlotVersion: uint64(header.Slots.Version),
 	}
+	if record.IsInactive = header.IsInactive(); header.Rules.Version > protocol.FirstProtocolVersion {
+		record.Upgrade = checker.Upgrade{Version: uint64(header.Rules.Version), Fee: uint64(header.Rules.Fee), AccountPrice: uint64(header.Rules.AccountPrice)}
+	}
 	for _, change := range block.Body.SlotChanges {
 		record.SlotChanges = append(record.SlotChanges, checker.SlotChange{Slots: ConvertIntegers[int](change.Slots), Owner: int(change.Owner)})
 	}

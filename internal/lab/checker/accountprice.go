@@ -47,7 +47,7 @@ func (r *replayer) checkDebit(executed *execution, payer *account, fee uint64) {
 // checkAccountPrices requires the price for each payee that no earlier transfer has paid, and forbids it for one whose
 // credit had settled at the anchor time, or maxProofAge root blocks before the debit. Between these, both are correct.
 func checkAccountPrices(h *history, m *model, report *Report) {
-	price, settledHeights, clock := h.start.AccountPrice, findFirstSettlements(h, m), newRootClock(m.chains)
+	settledHeights, clock := findFirstSettlements(h, m), newRootClock(m.chains)
 	// An earlier run may have created accounts that the history does not list.
 	hasEarlierRun := slices.ContainsFunc(m.chains, func(blocks chain) bool { return blocks.getBase().Fees > 0 })
 	// A proof of a payee is of a root block that is newer than the block that paid it first.
@@ -55,6 +55,7 @@ func checkAccountPrices(h *history, m *model, report *Report) {
 	payingBlocks := map[Address][]*Block{}
 	for _, executed := range m.executions {
 		block, minCount, maxCount := executed.block, uint64(0), uint64(0)
+		_, price := h.getPrices(block)
 		anchorMillis := executed.ValidUntilMillis - min(executed.ValidUntilMillis, executionWindowMillis)
 		oldestProofHeight := max(clock.getHeightBefore(int64(anchorMillis)+1), block.RootHeight-min(block.RootHeight, maxProofAge-1))
 		for _, payee := range executed.unknownPayees {

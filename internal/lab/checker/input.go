@@ -40,7 +40,14 @@ type Block struct {
 	// SlotVersion counts the SlotChanges since genesis, those of this block included.
 	SlotVersion uint64
 	SlotChanges []SlotChange
+	// IsInactive marks a block after which the shard owns nothing. The SlotChanges of its next active one list all slots.
+	IsInactive bool
+	// Upgrade is zero until the first upgrade, before which the prices are those of the history's start.
+	Upgrade Upgrade
 }
+
+// Upgrade is a later protocol version with its prices.
+type Upgrade struct{ Version, Fee, AccountPrice uint64 }
 
 // SlotChange gives slots to a shard, before the block's credits and transfers.
 type SlotChange struct {

@@ -39,10 +39,12 @@ type Record struct {
 	Type       string `json:"type"`
 	TimeMicros int64  `json:"time_us,omitzero"`
 
-	Version    int    `json:"version,omitzero"`
-	ShardCount int    `json:"shard_count,omitzero"`
-	Fee        uint64 `json:"fee,string,omitzero"`
-	Supply     uint64 `json:"supply,string,omitzero"`
+	Version    int `json:"version,omitzero"`
+	ShardCount int `json:"shard_count,omitzero"`
+	// InitialShardCount, if set, is the number of shards that own slots at genesis.
+	InitialShardCount int    `json:"initial_shard_count,omitzero"`
+	Fee               uint64 `json:"fee,string,omitzero"`
+	Supply            uint64 `json:"supply,string,omitzero"`
 	// AccountCount, if set, is the first account index that the genesis does not fund.
 	AccountCount uint64 `json:"account_count,omitzero"`
 	AccountPrice uint64 `json:"account_price,string,omitzero"`

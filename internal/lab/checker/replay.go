@@ -28,8 +28,10 @@ func replayChains(h *history, chains []chain, report *Report) *model {
 	}
 	slices.SortStableFunc(ordered, func(a, b *Block) int { return cmp.Compare(a.SlotVersion, b.SlotVersion) })
 	m.owners = buildOwnership(h, chains, ordered, report)
+	checkUpgrades(ordered, report)
 	for _, block := range ordered {
-		r := replayer{model: m, report: report, fee: h.start.Fee, accountPrice: h.start.AccountPrice, block: block, batches: map[int]*creditBatch{}}
+		fee, accountPrice := h.getPrices(block)
+		r := replayer{model: m, report: report, fee: fee, accountPrice: accountPrice, block: block, batches: map[int]*creditBatch{}}
 		r.applyBlock(chains[block.Shard].findBlock(block.Height - 1))
 	}
 	return m

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 )
 
@@ -16,7 +17,7 @@ type ownership struct {
 func buildOwnership(h *history, chains []chain, blocks []*Block, report *Report) *ownership {
 	o := &ownership{tables: []*[slotCount]int{new([slotCount]int)}}
 	for slot := range slotCount {
-		o.tables[0][slot] = slot % len(chains)
+		o.tables[0][slot] = slot % cmp.Or(h.start.InitialShardCount, len(chains))
 	}
 	if h.before != nil {
 		for slot, owner := range h.before.MovedSlots {
@@ -26,8 +27,14 @@ func buildOwnership(h *history, chains []chain, blocks []*Block, report *Report)
 	for _, shardBlocks := range chains {
 		o.baseVersion = max(o.baseVersion, shardBlocks.getBase().SlotVersion)
 	}
+	var activations []*Block
 	for _, block := range blocks {
-		version := chains[block.Shard].findBlock(block.Height - 1).SlotVersion
+		parent := chains[block.Shard].findBlock(block.Height - 1)
+		if parent.IsInactive || parent.Height == 0 && block.Shard >= cmp.Or(h.start.InitialShardCount, len(chains)) {
+			activations = append(activations, block)
+			continue
+		}
+		version := parent.SlotVersion
 		for _, change := range block.SlotChanges {
 			version++
 			if version > o.baseVersion && !o.applyChange(version, change) {
@@ -36,6 +43,17 @@ func buildOwnership(h *history, chains []chain, blocks []*Block, report *Report)
 		}
 		if block.SlotVersion != version {
 			report.addViolation(Conservation, "%v has slot version %d, expected %d", block, block.SlotVersion, version)
+		}
+	}
+	for _, block := range activations {
+		var table [slotCount]int
+		for _, change := range block.SlotChanges {
+			for _, slot := range change.Slots {
+				table[slot] = change.Owner
+			}
+		}
+		if block.SlotVersion >= o.baseVersion && table != *o.getTable(block.SlotVersion) {
+			report.addViolation(Conservation, "%v starts with other owners than those of slot version %d", block, block.SlotVersion)
 		}
 	}
 	return o

@@ -26,12 +26,13 @@ const (
 
 // Fault is one timed action.
 type Fault struct {
-	At       Duration  `toml:"at"` // since the start of Epoch, or else of the load
-	Epoch    uint64    `toml:"epoch"`
-	Action   Action    `toml:"action"`
-	Targets  *Selector `toml:"targets"`
-	Peers    *Selector `toml:"peers"` // the other side of a partition; default: all other validators
-	Hardware *Throttle `toml:"hardware"`
+	At       Duration   `toml:"at"` // since the start of Epoch, or else of the load
+	Epoch    uint64     `toml:"epoch"`
+	Action   Action     `toml:"action"`
+	Targets  *Selector  `toml:"targets"`
+	Peers    *Selector  `toml:"peers"` // the other side of a partition; default: all other validators
+	Hardware *Throttle  `toml:"hardware"`
+	Until    *Condition `toml:"until"`
 	// OnSettled delays the action until a spend chain has just proved a transfer from Targets.Committee settled.
 	OnSettled bool `toml:"on_settled"`
 }
@@ -68,10 +69,13 @@ func validateFaults(s *Scenario) error {
 
 func (f *Fault) validate(key string, shape *Cluster) error {
 	err := checkChoice(key+".action", f.Action,
-		ActionKill, ActionRestart, ActionPause, ActionPartition, ActionHeal, ActionWipe, ActionBackup, ActionRollback, ActionThrottle, ActionAudit)
-	hasNoTargets := f.Action == ActionHeal || f.Action == ActionRollback || f.Action == ActionAudit
+		ActionKill, ActionRestart, ActionPause, ActionPartition, ActionHeal, ActionWipe, ActionBackup, ActionRollback, ActionThrottle, ActionAudit,
+		ActionUpgrade, ActionJoin, ActionExit, ActionAwait)
+	hasNoTargets := f.Action == ActionHeal || f.Action == ActionRollback || f.Action == ActionAudit || f.Action == ActionJoin || f.Action == ActionAwait
 	switch {
 	case err != nil:
+	case (f.Until != nil) != (f.Action == ActionAwait):
+		err = fmt.Errorf("%s.until is required for action %q, and applies to no other", key, ActionAwait)
 	case f.Targets != nil && hasNoTargets:
 		err = fmt.Errorf("%s.targets does not apply to action %q", key, f.Action)
 	case f.Targets != nil:

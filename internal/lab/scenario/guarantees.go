@@ -41,7 +41,7 @@ func (r *runner) checkGuarantees(ctx context.Context, report *Report, history io
 	if report.Checker, err = checker.Check(input); err != nil {
 		return err
 	}
-	report.SlotMoves.addMoves(input.Blocks, len(r.followers))
+	report.SlotMoves.addMoves(input.Blocks, r.scenario.Cluster.CommitteeCount)
 	for _, violation := range report.Checker.Violations {
 		report.addViolation("%v", violation)
 	}

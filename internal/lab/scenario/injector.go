@@ -27,9 +27,10 @@ type injector struct {
 	cluster  *cluster.Cluster
 	cuts     []partition.Cut
 	backedUp []int
+	leavers  []leaver
 
-	mutex          sync.Mutex
-	killed, paused []int
+	mutex                    sync.Mutex
+	killed, paused, upgraded []int
 }
 
 func (i *injector) getPartitionPath() string {

@@ -35,6 +35,7 @@ type Limits struct {
 	Handover               HandoverLimits `toml:"handover"`
 	Latency                []LatencyLimit `toml:"latency"`
 	SlotMoves              SlotMoveLimits `toml:"slot_moves"`
+	Changes                ChangeLimits   `toml:"changes"`
 	Health                 *HealthLimits  `toml:"health"`
 }
 

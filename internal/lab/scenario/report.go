@@ -22,6 +22,7 @@ type Report struct {
 	Leadership *scorereport.Report `json:"leadership,omitempty"`
 	Health     *Health             `json:"health,omitempty"`
 	SlotMoves  SlotMoveReport      `json:"slot_moves"`
+	Changes    ChangeReport        `json:"changes,omitzero"`
 	Checker    *checker.Report     `json:"checker"` // nil if its input was incomplete
 	Attackers  []int               `json:"attackers,omitempty"`
 	Penalized  []int               `json:"penalized,omitempty"`

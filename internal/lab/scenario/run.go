@@ -49,7 +49,7 @@ type runner struct {
 }
 
 func newRunner(s *Scenario, placement Placement) *runner {
-	return &runner{scenario: s, placement: placement, random: rand.New(rand.NewPCG(s.Seed, 0)), settlements: newSettlementTrigger(s.Cluster.CommitteeCount)}
+	return &runner{scenario: s, placement: placement, random: rand.New(rand.NewPCG(s.Seed, 0)), settlements: newSettlementTrigger(protocol.MaxShards)}
 }
 
 // Run creates a cluster in directory, runs s on it and stops it. Validators are started as
@@ -72,7 +72,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 		return nil, err
 	}
 	defer observer.Close()
-	for shard := range protocol.ShardID(s.Cluster.CommitteeCount) {
+	for shard := range protocol.ShardID(r.cluster.Genesis.Parameters.ShardCount) {
 		r.followers = append(r.followers, &blockrecord.Follower{Client: observer, Shard: shard})
 	}
 	if err := r.waitForNetwork(ctx); err != nil {
@@ -90,6 +90,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	if report, err = r.runLoad(ctx, observer, history); err != nil {
 		return nil, err
 	}
+	r.checkChanges(ctx, observer, report)
 	r.checkScores(ctx, report)
 	r.checkLeadership(ctx, observer, report)
 	r.checkWithholding(ctx, observer, report)
@@ -135,6 +136,10 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 		Progress:       progress,
 
 		OutboundOnlyCount: shape.OutboundOnlyCount,
+		CommitteeSize:     shape.CommitteeSize,
+		MaxCommitteeCount: shape.MaxCommitteeCount,
+		UpgradeNotice:     shape.UpgradeNotice.Duration,
+		Bond:              protocol.Amount(shape.Bond),
 	})
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
@@ -158,12 +163,21 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 	if len(r.cluster.ListLocal()) == 0 {
 		return nil
 	}
-	return r.cluster.Up(ctx)
+	if err := r.cluster.Up(ctx); err != nil {
+		return err
+	}
+	if err := r.prepareJoiners(ctx); err != nil {
+		return errors.Join(err, r.cluster.Down())
+	}
+	return nil
 }
 
 func (r *runner) getArguments(index int) (arguments []string) {
 	if slices.ContainsFunc(r.scenario.Faults, func(fault Fault) bool { return fault.Action == ActionPartition }) {
 		arguments = []string{"--partition-file", r.injector.getPartitionPath()}
+	}
+	if r.injector.isUpgraded(index) {
+		arguments = append(arguments, "--next-rules")
 	}
 	if handover := r.scenario.Cluster.Handover; handover != "" {
 		arguments = append(arguments, "--behaviors", handover)

@@ -52,6 +52,11 @@ type Cluster struct {
 	Hardware       string   `toml:"hardware"`
 	Network        string   `toml:"network"`
 
+	CommitteeSize     int               `toml:"committee_size"`
+	MaxCommitteeCount int               `toml:"max_committees"`
+	JoinerCount       int               `toml:"joiners"` // validators after the founders, which ActionJoin starts
+	UpgradeNotice     Duration          `toml:"upgrade_notice"`
+	Bond              uint64            `toml:"bond"`
 	Fee               uint64            `toml:"fee"`
 	AccountPrice      uint64            `toml:"account_price"`
 	OutboundOnlyCount int               `toml:"outbound_only"`
@@ -129,6 +134,7 @@ func (c *Cluster) resolveShape() error {
 	return errors.Join(
 		checkRange("cluster.committees", c.CommitteeCount, 1, c.ValidatorCount),
 		checkRange("cluster.accounts", c.AccountCount, 2, maxAccounts),
+		checkRange("cluster.joiners", c.JoinerCount, 0, maxValidators-c.ValidatorCount),
 		validateThrottles(c),
 		checkChoice("cluster.handover", c.Handover, "", adversary.StopAndCopy),
 		checkRange("cluster.root_size", c.RootSize, 0, c.ValidatorCount),

@@ -71,7 +71,7 @@ func (s *Selector) isSample() bool { return s.Share != nil || s.Count != nil }
 func (s *Selector) validate(key string, shape *Cluster) error {
 	errs := []error{
 		checkChoice(key+".role", s.Role, "", RoleAll, RoleShardLeaders, RoleRootLeader, RoleRootMembers, RoleMovers, RoleSources),
-		checkOptionalRange(key+".committee", s.Committee, 0, shape.CommitteeCount-1),
+		checkOptionalRange(key+".committee", s.Committee, 0, max(shape.CommitteeCount, shape.MaxCommitteeCount)-1),
 		checkOptionalRange(key+".count", s.Count, 1, shape.ValidatorCount),
 	}
 	switch {
@@ -83,7 +83,7 @@ func (s *Selector) validate(key string, shape *Cluster) error {
 		errs = append(errs, fmt.Errorf("%s.share is %v, expected a value above 0 and at most 1", key, *s.Share))
 	}
 	for position, index := range s.Indices {
-		errs = append(errs, checkRange(fmt.Sprintf("%s.indices[%d]", key, position), index, 0, shape.ValidatorCount-1))
+		errs = append(errs, checkRange(fmt.Sprintf("%s.indices[%d]", key, position), index, 0, shape.ValidatorCount+shape.JoinerCount-1))
 	}
 	for position := range s.Include {
 		errs = append(errs, s.Include[position].validate(fmt.Sprintf("%s.include[%d]", key, position), shape))

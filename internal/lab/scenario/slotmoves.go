@@ -123,7 +123,7 @@ func auditAtStage(ctx context.Context, observer *client.Client, genesis *protoco
 func (m *SlotMoveReport) addMoves(blocks []checker.Block, shardCount int) {
 	for index := range blocks {
 		for _, change := range blocks[index].SlotChanges {
-			if change.Owner == blocks[index].Shard {
+			if change.Owner == blocks[index].Shard && len(change.Slots) > 0 {
 				offset := int64(blocks[index].TimeMillis) - m.loadStart.UnixMilli()
 				m.Moves = append(m.Moves, SlotMoveResult{TimeMillis: offset, Destination: change.Owner, Slots: change.Slots})
 			}

@@ -55,6 +55,8 @@ func (t *timeline) runFaults(ctx context.Context) []FaultResult {
 			t.finishResult(result, timingErr)
 		case fault.OnSettled:
 			t.finishResult(result, t.applyOnSettlement(ctx, index, result))
+		case slices.Contains([]Action{ActionUpgrade, ActionJoin, ActionExit, ActionAwait}, fault.Action):
+			t.finishResult(result, t.applyChange(ctx, &fault, result))
 		case fault.Action != ActionAudit:
 			t.finishResult(result, t.applyFault(ctx, &fault, result))
 		case !t.skipsAudits:

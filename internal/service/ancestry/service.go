@@ -120,7 +120,7 @@ func (s *Service) fillStore(fetched *PageResponse) {
 // fetchPage keeps to one peer while it answers. isRepeated is set if that peer's answer for id was invalid.
 func (s *Service) fetchPage(id merkle.PageID, isRepeated bool) {
 	if isRepeated || s.source == s.config.Self {
-		random, committees := s.config.Loop.Random(), s.root.Assignment.Shards
+		random, committees := s.config.Loop.Random(), s.root.Assignment.Shards[:s.root.CountActiveShards()]
 		members := committees[random.IntN(len(committees))].Members
 		s.source = members[random.IntN(len(members))]
 	}

@@ -34,6 +34,32 @@ func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery)
 	return callLoop(ctx, s.QueryLoop, func(done func([]byte, error)) { s.Archive.FetchSegment(caller, query, done) })
 }
 
+// readArchivedBlocks returns encoded blocks from height from on, for an inactive shard, which no committee serves.
+func (s *service) readArchivedBlocks(ctx context.Context, shard protocol.ShardID, from protocol.Height) (blocks [][]byte, err error) {
+	var segment protocol.Segment
+	data, err := s.fetchSegment(ctx, protocol.SegmentQuery{Shard: shard, Height: from})
+	if err != nil {
+		return nil, convertArchiveError(err)
+	}
+	err = codec.Decode(data, &segment)
+	for _, block := range segment.Blocks {
+		if err == nil && block.Header.Height >= from {
+			blocks = append(blocks, codec.Encode(block))
+		}
+	}
+	return blocks, err
+}
+
+func convertArchiveError(err error) error {
+	switch {
+	case errors.Is(err, archive.ErrNotFound):
+		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, archive.ErrUnavailable):
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return err
+}
+
 func (s archiveService) GetSegment(ctx context.Context, request *salvorav1.GetSegmentRequest) (*salvorav1.GetSegmentResponse, error) {
 	shard, err := parseShard(request.GetShard(), s.shardCount)
 	if err != nil {
@@ -43,12 +69,8 @@ func (s archiveService) GetSegment(ctx context.Context, request *salvorav1.GetSe
 		Shard: shard, Height: protocol.Height(request.GetHeight()), Timestamp: protocol.Timestamp(request.GetTimestampMs()),
 	})
 	switch {
-	case errors.Is(err, archive.ErrNotFound):
-		return nil, connect.NewError(connect.CodeNotFound, err)
-	case errors.Is(err, archive.ErrUnavailable):
-		return nil, connect.NewError(connect.CodeUnavailable, err)
 	case err != nil:
-		return nil, err
+		return nil, convertArchiveError(err)
 	case request.GetTransfersOnly():
 		return extractTransfers(data)
 	}

@@ -143,6 +143,9 @@ func (s *service) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFina
 	page, err := callLoop(ctx, s.QueryLoop, func(done func(*query.BlockPage, error)) {
 		s.Query.GetFinalBlocks(getCaller(ctx), shard, protocol.Height(request.GetFromHeight()), done)
 	})
+	if from := protocol.Height(request.GetFromHeight()); err == nil && page.Head.Header.IsInactive() && from <= page.Head.Header.Height {
+		page.Blocks, err = s.readArchivedBlocks(ctx, shard, from)
+	}
 	if err != nil {
 		return nil, err
 	}

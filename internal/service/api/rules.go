@@ -36,6 +36,7 @@ func describeSeats(root *rootchain.State) *salvorav1.SeatStatus {
 		AdmissionIntervalMs:     uint64(root.Parameters.AdmissionInterval.Milliseconds()),
 		TakeoverTimeMs:          uint64(rootchain.ComputeTakeoverTime(root, 0).Milliseconds()),
 		TakeoverTimeFromFifthMs: uint64(rootchain.ComputeTakeoverTime(root, protocol.AssumedAttackerShare).Milliseconds()),
-		CommitteeCount:          uint32(len(root.Shards)), MaxCommitteeCount: uint32(root.Parameters.ShardCount), CommitteeSize: uint32(root.Parameters.CommitteeSize),
+		CommitteeCount:          uint32(root.CountActiveShards()), MaxCommitteeCount: uint32(root.Parameters.ShardCount), CommitteeSize: uint32(root.Parameters.CommitteeSize),
+		CommitteeChange: rootchain.DescribeShardPlan(root),
 	}
 }

@@ -80,7 +80,7 @@ func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNe
 	for _, entry := range root.GetAssignmentHashes() {
 		response.AssignmentHashes = append(response.AssignmentHashes, &salvorav1.AssignmentHash{Epoch: uint64(entry.Epoch), Hash: entry.Hash.String()})
 	}
-	for shard := range root.Shards {
+	for shard := range root.ListOpenShards() {
 		response.Shards = append(response.Shards, describeShard(root, protocol.ShardID(shard)))
 	}
 	for _, committee := range health.Ranking {

@@ -51,6 +51,7 @@ type follower struct {
 	nextHeight  protocol.Height
 	successTime time.Time // When the latest successful download began.
 	isPruned    bool      // The committee lacks the block at nextHeight.
+	isInactive  bool      // The shard was inactive at its latest known head.
 }
 
 // followBlocks passes each download to write, in order. It returns the error of write or of ctx.
@@ -84,7 +85,11 @@ func (f *follower) fillQueue(ctx context.Context, queue chan<- download) error {
 			case <-ctx.Done():
 			}
 		}
-		realtime.Sleep(ctx, f.config.Genesis.Parameters.RootInterval/2)
+		interval := f.config.Genesis.Parameters.RootInterval / 2
+		if f.isInactive { // Its first slots arrive over a LoadWindow after its first block.
+			interval = f.config.Genesis.Parameters.LoadWindow / 2
+		}
+		realtime.Sleep(ctx, interval)
 	}
 	return ctx.Err()
 }
@@ -102,7 +107,9 @@ func (f *follower) downloadBlocks(ctx context.Context) download {
 		if time.Since(f.successTime) >= maxReadyLag { // A pause or an outage can also begin after skipBacklog.
 			next.blocks = slices.Clone(next.blocks[max(len(next.blocks)-maxBacklogBlocks-1, 0):])
 		}
-		f.successTime = startTime
+		if f.successTime = startTime; next.head != nil {
+			f.isInactive = next.head.Header.IsInactive()
+		}
 	} else if !f.isPruned && ctx.Err() == nil {
 		f.config.Logger.Warn("download failed", "shard", f.shard, "error", err)
 	}
@@ -119,6 +126,7 @@ func (f *follower) skipBacklog(ctx context.Context) error {
 		return err
 	}
 	head := heads.Headers[f.shard].Height
+	f.isInactive = heads.Headers[f.shard].IsInactive()
 	backlog := min(head-min(head, f.nextHeight), maxBacklogBlocks)
 	if f.isPruned {
 		backlog /= 2

@@ -15,7 +15,7 @@ type openingBalances struct {
 }
 
 func newOpeningBalances(config *Config) *openingBalances {
-	o := &openingBalances{owners: protocol.NewSlotTable(len(config.Genesis.Shards))}
+	o := &openingBalances{owners: config.Genesis.Parameters.NewGenesisSlotTable()}
 	for shard := range protocol.ShardID(len(config.Genesis.Shards)) {
 		o.getStates = append(o.getStates, sync.OnceValue(func() *ledger.State {
 			if config.LoadGenesisState == nil {

@@ -64,6 +64,11 @@ func (t *timeline) addBlock(header *protocol.ShardHeader) {
 	previousTime, isNext := t.newestTimes[header.Shard], header.Height == t.nextHeights[header.Shard]
 	t.newestTimes[header.Shard], t.nextHeights[header.Shard] = header.Timestamp, header.Height+1
 	number := uint64(header.Timestamp / sampleMillis)
+	if header.Shard == 0 {
+		for shard := len(t.newestTimes) - header.Slots.InactiveCount; shard < len(t.newestTimes); shard++ { // These miss no block.
+			t.newestTimes[shard], t.nextHeights[shard] = header.Timestamp, max(t.nextHeights[shard], 1)
+		}
+	}
 	if header.Timestamp > previousTime+sampleMillis || !isNext {
 		for age := range min(number-uint64(previousTime.Add(-stallMargin)/sampleMillis)+1, maxSamples) {
 			t.getSample(number - age).isUnknown = true

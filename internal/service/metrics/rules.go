@@ -36,6 +36,6 @@ func listChangeGauges() (gauges []gauge[*query.Health]) {
 	addGauge("takeover_time_seconds", "For how long the limit on admissions keeps a party without seats below a third of them.",
 		func(s *rootchain.State) float64 { return rootchain.ComputeTakeoverTime(s, 0).Seconds() })
 	addGauge("committees", "Active committees.",
-		func(s *rootchain.State) float64 { return float64(len(s.Shards)) })
+		func(s *rootchain.State) float64 { return float64(s.CountActiveShards()) })
 	return gauges
 }

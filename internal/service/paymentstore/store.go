@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,6 +24,7 @@ type Store struct {
 	writeMutexes []sync.Mutex // By shard.
 
 	rootHeightMutex sync.Mutex
+	inactiveCount   atomic.Int64 // By the newest block of shard 0 that this process has stored.
 }
 
 // Close closes the store. No other call may be in progress, or follow.
@@ -34,7 +36,7 @@ func (s *Store) GetDiskBytes() uint64 { return s.db.Metrics().DiskSpaceUsage() }
 // Progress is how far the store has followed the shards.
 type Progress struct {
 	Cursor   protocol.FeedCursor // After each shard's newest block.
-	HeadTime protocol.Timestamp  // The oldest block time among those blocks; 0 if a shard has none.
+	HeadTime protocol.Timestamp  // The oldest block time among those of active shards; 0 if one has none.
 }
 
 func (s *Store) newCursor(offset protocol.TransferOffset) protocol.ShardCursor {
@@ -48,7 +50,7 @@ func (s *Store) GetProgress() (progress Progress, err error) {
 		if err != nil {
 			return Progress{}, s.reportDamage(err)
 		}
-		if shard == 0 || stored.headTime < progress.HeadTime {
+		if isActive := int(shard) < s.ShardCount-int(s.inactiveCount.Load()); shard == 0 || isActive && stored.headTime < progress.HeadTime {
 			progress.HeadTime = stored.headTime
 		}
 		progress.Cursor = append(progress.Cursor, s.newCursor(protocol.NewTransferOffset(stored.getHeight()+1, 0)))
@@ -78,7 +80,9 @@ func (s *Store) AddSegment(segment *protocol.Segment) (err error) {
 		if err := s.writeBlock(block, &record); err != nil {
 			return fmt.Errorf("write height %d of shard %d: %w", height, shard, err)
 		}
-		stored.addHeight(height)
+		if stored.addHeight(height); shard == 0 && block.Header.Timestamp >= stored.headTime {
+			s.inactiveCount.Store(int64(block.Header.Slots.InactiveCount))
+		}
 		stored.headTime = max(stored.headTime, block.Header.Timestamp)
 	}
 	// Pebble recovers a prefix of its log, so the coverage never survives without its blocks.

@@ -63,7 +63,7 @@ func (s *Service) ObserveRoot(root *rootchain.State) {
 	if s.survey != nil {
 		s.survey.stop()
 	}
-	for shard, record := range root.Shards {
+	for shard, record := range root.ListOpenShards() {
 		if record.Term.Leader == s.config.Self {
 			s.survey = startSurvey(&s.config, protocol.ShardID(shard), record.Term)
 			return
@@ -110,7 +110,7 @@ func (s *Service) isLedBy(leader protocol.ValidatorID) bool {
 	isOwnTerm := func(term *rootchain.Term) bool {
 		return term.Leader == leader && term.Committee.HasMember(s.config.Self)
 	}
-	return s.root != nil && slices.ContainsFunc(s.root.Shards, func(record *rootchain.ShardRecord) bool {
+	return s.root != nil && slices.ContainsFunc(s.root.ListOpenShards(), func(record *rootchain.ShardRecord) bool {
 		return isOwnTerm(&record.Term) || isOwnTerm(record.GetActiveTerm(record.Term.GetIndex()))
 	})
 }

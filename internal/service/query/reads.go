@@ -89,7 +89,7 @@ func (s *Service) GetFinalBlocks(caller Caller, shard protocol.ShardID, from pro
 		return
 	}
 	head := heads[shard]
-	if from > head.Header.Height {
+	if from > head.Header.Height || head.Header.IsInactive() {
 		done(&BlockPage{Head: head}, nil)
 		return
 	}

@@ -41,7 +41,7 @@ type openSubject struct {
 }
 
 func listOpenSubjects(state *rootchain.State, shard protocol.ShardID) []openSubject {
-	if int(shard) >= len(state.Shards) {
+	if int(shard) >= len(state.ListOpenShards()) {
 		return nil
 	}
 	record := state.Shards[shard]
@@ -112,7 +112,7 @@ func (p *votePool) pruneSubjects(final *rootchain.State) {
 // appendCertificates adds one verified aggregate to body for each subject that has a vote.
 func (p *votePool) appendCertificates(parent *rootchain.State, body *protocol.RootBody) {
 	// Shards take turns, so that no block has a burst of checks.
-	turnCount := protocol.RootHeight(min((len(parent.Shards)+shardsPerTurn-1)/shardsPerTurn, int(parent.Parameters.RootTimeout/parent.Parameters.RootInterval)))
+	turnCount := protocol.RootHeight(min((parent.CountActiveShards()+shardsPerTurn-1)/shardsPerTurn, int(parent.Parameters.RootTimeout/parent.Parameters.RootInterval)))
 	p.visitCollectors(parent, func(open openSubject, collector *voting.Collector) {
 		if (parent.Height+protocol.RootHeight(open.Shard))%turnCount != 0 || !p.verifier.hasBudget() {
 			return

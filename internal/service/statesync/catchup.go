@@ -72,7 +72,7 @@ func (c *Chain) schedulePoll(headHeight protocol.Height) {
 func (c *Chain) acquireFirstState(record *rootchain.ShardRecord) {
 	local := c.store.getNewestSnapshot()
 	// Just after an epoch change a checkpoint is imminent, which saves replaying a whole epoch.
-	awaitsCheckpoint := record.Head.Epoch < c.service.root.Epoch && c.loop.Elapsed() < c.checkpointDeadline
+	awaitsCheckpoint := !record.Head.IsInactive() && record.Head.Epoch < c.service.root.Epoch && c.loop.Elapsed() < c.checkpointDeadline
 	switch {
 	case c.hasBackgroundTask:
 	case local == nil:
@@ -201,6 +201,8 @@ func (c *Chain) continueDownload() {
 	switch {
 	case current != nil && current.header.Height == checkpoint.Height:
 		current.requestChunks()
+	case checkpoint.IsInactive():
+		c.importState(ledger.NewInactiveState(c.service.config, checkpoint))
 	case checkpoint.Height == 0 && !c.hasTriedGenesis:
 		c.loadGenesis(checkpoint)
 	default:

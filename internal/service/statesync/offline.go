@@ -31,6 +31,9 @@ type snapshotFile struct {
 
 // ReadState rebuilds the state after head from the data directories of stopped validators. It writes nothing.
 func ReadState(config *ledger.Config, head *protocol.ShardHeader, directories []storage.FS, loadGenesis func() (*ledger.State, error)) (*ledger.State, error) {
+	if head.IsInactive() {
+		return ledger.NewInactiveState(config, head), nil
+	}
 	s := readOfflineShard(config, head.Shard, directories)
 	var descendants []*protocol.ShardBlock
 	for hash, height := head.Hash(), head.Height; ; hash, height = s.blocks[hash].Header.Parent, height-1 {

@@ -140,7 +140,7 @@ func (r *replica) recordCertifier(term *rootchain.Term, head *protocol.ShardHead
 // certified a final block, which proves that a quorum of that committee holds the state (S1).
 func (s *Service) maintainClosedShard(closed *replica, record *rootchain.ShardRecord) {
 	stored := closed.store
-	isSuperseded := record.Head.Epoch > stored.lastEpoch
+	isSuperseded := record.Head.Epoch > stored.lastEpoch || record.IsClosed
 	// Peers can verify only the snapshots of the root's checkpoints. A validator that stopped before it
 	// wrote one may hold the last copy of the shard, so it replays its blocks to write one now.
 	needsRebuild := !isSuperseded && stored.blocks.findFinalBlock(record.Head.Height) != nil && !stored.hasAnySnapshot(record.Checkpoints)

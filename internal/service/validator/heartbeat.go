@@ -75,7 +75,7 @@ func listSponsors(root *rootchain.State, sender protocol.ValidatorID) []protocol
 	var all, group []protocol.ValidatorID
 	for id := range protocol.ValidatorID(len(root.Validators)) {
 		if entry := &root.Validators[id]; id != sender && entry.Membership.Status == rootchain.Seated && entry.PeerAddress != "" {
-			if all = append(all, id); (int(id)-int(sender))%len(root.Shards) == 0 {
+			if all = append(all, id); (int(id)-int(sender))%root.CountActiveShards() == 0 {
 				group = append(group, id)
 			}
 		}

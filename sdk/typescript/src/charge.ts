@@ -1,4 +1,5 @@
 // What a transfer costs beyond its payments.
+import type { ShardHeader } from "./headers.js";
 import type { Checkpoint } from "./lightclient.js";
 import type { Payment } from "./transfer.js";
 
@@ -14,16 +15,37 @@ export class ChargeError extends RangeError {
   }
 }
 
-/** Returns the distinct payees for which payments can cost the account price. */
-export function listSmallPayees(checkpoint: Checkpoint, payments: Payment[]): string[] {
-  return [...new Set(payments.filter(({ amount }) => amount < BigInt(checkpoint.account_price)).map(({ payee }) => payee))];
+/** The version of a checkpoint that names none. */
+export const FIRST_PROTOCOL_VERSION = 4;
+
+export interface Prices {
+  version: number;
+  fee: bigint;
+  accountPrice: bigint;
 }
 
-export function computeCharge(checkpoint: Checkpoint, paymentCount: number, newPayeeCount: number): bigint {
-  return BigInt(checkpoint.fee) * BigInt(paymentCount) + BigInt(checkpoint.account_price) * BigInt(newPayeeCount);
+/**
+ * Returns the current prices, and the limits that a new transfer allows. While an upgrade is scheduled, those are the higher of
+ * each, so that the transfer stays valid across the activation. header is the newest verified one.
+ */
+export function derivePrices(checkpoint: Checkpoint, header: ShardHeader | undefined): { current: Prices; limits: Prices } {
+  const initial = { version: checkpoint.protocol_version ?? FIRST_PROTOCOL_VERSION, fee: BigInt(checkpoint.fee), accountPrice: BigInt(checkpoint.account_price) };
+  const current = header && header.rules.version > initial.version ? header.rules : initial;
+  const next = header && header.nextRules.version > current.version ? header.nextRules : current;
+  const getHigher = (a: bigint, b: bigint) => (a > b ? a : b);
+  return { current, limits: { version: next.version, fee: getHigher(current.fee, next.fee), accountPrice: getHigher(current.accountPrice, next.accountPrice) } };
+}
+
+/** Returns the distinct payees for which payments can cost the account price. */
+export function listSmallPayees(prices: Prices, payments: Payment[]): string[] {
+  return [...new Set(payments.filter(({ amount }) => amount < prices.accountPrice).map(({ payee }) => payee))];
+}
+
+export function computeCharge(prices: Prices, paymentCount: number, newPayeeCount: number): bigint {
+  return prices.fee * BigInt(paymentCount) + prices.accountPrice * BigInt(newPayeeCount);
 }
 
 /** Returns each value that Client.getRequiredCharge can have for payments. */
-export function listPossibleCharges(checkpoint: Checkpoint, payments: Payment[]): bigint[] {
-  return Array.from({ length: listSmallPayees(checkpoint, payments).length + 1 }, (_, newPayeeCount) => computeCharge(checkpoint, payments.length, newPayeeCount));
+export function listPossibleCharges(prices: Prices, payments: Payment[]): bigint[] {
+  return Array.from({ length: listSmallPayees(prices, payments).length + 1 }, (_, newPayeeCount) => computeCharge(prices, payments.length, newPayeeCount));
 }

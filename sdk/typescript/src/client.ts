@@ -8,7 +8,7 @@ import { ArchiveSearch, MissingSegmentError, type SegmentReader } from "./archiv
 import { checkBigint, checkKeys } from "./arguments.js";
 import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
-import { ChargeError, computeCharge, listSmallPayees } from "./charge.js";
+import { ChargeError, computeCharge, derivePrices, FIRST_PROTOCOL_VERSION, listSmallPayees, type Prices } from "./charge.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
@@ -34,6 +34,8 @@ const SEGMENT_TIMEOUT_MS = 20_000;
 const MAX_REFUSALS = 4;
 /** Bounds the root blocks for which getHold waits if the local clock is ahead. */
 const MAX_HOLD_READS = 8;
+/** Is far below the notice of an upgrade. */
+const MAX_PRICE_AGE_MS = 60_000;
 const MAX_KNOWN_PAYEES = 2 ** 16;
 
 interface StatusQuery {
@@ -94,7 +96,9 @@ export class Client {
 
   /** Returns a recent verified checkpoint, from which a later client can start. */
   getCheckpoint(): Checkpoint {
-    return this.verifier.addRootBlock(this.verifier.light.getCheckpoint());
+    const { version, fee, accountPrice } = this.getPrices().current;
+    const prices = version > FIRST_PROTOCOL_VERSION ? { protocol_version: version, fee: String(fee), account_price: String(accountPrice) } : {};
+    return { ...this.verifier.addRootBlock(this.verifier.light.getCheckpoint()), ...prices };
   }
 
   /** Returns the newest root block of this client's session. Every proof that it has accepted is of that block or of an ancestor. */
@@ -190,29 +194,61 @@ export class Client {
 
   private async createHead(feeCount: number, chargeLimit: bigint | undefined, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions): Promise<TransferHead> {
     const { clock } = this.verifier;
-    const fees = this.computeFees(feeCount);
-    const maxCharge = checkBigint("maxCharge", chargeLimit ?? fees);
-    if (maxCharge < fees) throw new ChargeError(fees, maxCharge);
+    const checkLimit = () => {
+      const required = computeCharge(this.getPrices().current, feeCount, 0);
+      if (chargeLimit !== undefined && checkBigint("maxCharge", chargeLimit) < required) throw new ChargeError(required, chargeLimit);
+    };
+    checkLimit();
     this.verifier.assertNotFailed();
-    if (clock.needsBlock()) await this.retryCall((connection, answers) => this.verifier.fetchTip(connection, signal, answers), signal);
+    if (clock.needsBlock() || this.arePricesStale()) await this.retryCall((connection, answers) => this.verifier.fetchTip(connection, signal, answers), signal);
+    checkLimit();
+    const fees = this.computeFees(feeCount);
+    const maxCharge = chargeLimit ?? fees;
     // A faulty leader could prove a payee absent at any time from the anchor on, and charge its price (S23).
     const validUntilMs = BigInt(clock.getTimeMs()) + (maxCharge > fees ? EXECUTION_WINDOW_MS : BigInt(DEFAULT_VALIDITY_MS));
     return { networkId: this.initialCheckpoint.network_id, id: createTransferId(), validUntilMs, maxCharge };
   }
 
+  /** Returns the prices by the newest verified block, and the limits that also cover a scheduled upgrade. */
+  getPrices(): { current: Prices; limits: Prices } {
+    return derivePrices(this.initialCheckpoint, this.verifier.light.newestHeader);
+  }
+
+  private arePricesStale(): boolean {
+    const header = this.verifier.light.newestHeader;
+    return header !== undefined && this.verifier.clock.getTimeMs() - Number(header.timestampMs) > MAX_PRICE_AGE_MS;
+  }
+
   /** Returns the maxCharge that covers paymentCount payments to existing accounts. */
   computeFees(paymentCount: number): bigint {
-    return computeCharge(this.initialCheckpoint, paymentCount, 0);
+    return computeCharge(this.getPrices().limits, paymentCount, 0);
   }
 
   /** Returns the maxCharge that payments need: the fees, and the account price of each payee that gets less than that price and is proved to have no account. */
   async getRequiredCharge(payments: Payment[], options: CallOptions = {}): Promise<bigint> {
-    const payees = listSmallPayees(this.initialCheckpoint, parsePayments(payments)).filter((payee) => !this.knownPayees.has(payee));
+    return this.getCharge(this.getPrices().limits, payments, options);
+  }
+
+  /**
+   * Is getRequiredCharge up to limit. Throws ChargeError if the current prices already exceed limit.
+   * @internal
+   */
+  async getLimitedCharge(payments: Payment[], limit: bigint, options: CallOptions): Promise<bigint> {
+    const charge = await this.getRequiredCharge(payments, options);
+    if (charge <= limit) return charge;
+    const { current, limits } = this.getPrices();
+    const required = limits.version === current.version ? charge : await this.getCharge(current, payments, options);
+    if (required > limit) throw new ChargeError(required, limit);
+    return limit;
+  }
+
+  private async getCharge(prices: Prices, payments: Payment[], options: CallOptions): Promise<bigint> {
+    const payees = listSmallPayees(prices, parsePayments(payments)).filter((payee) => !this.knownPayees.has(payee));
     const balances = await Promise.all(payees.map((payee) => this.getBalance(payee, options)));
     const existing = payees.filter((_, index) => balances[index]?.exists);
     if (this.knownPayees.size >= MAX_KNOWN_PAYEES) this.knownPayees.clear();
     for (const payee of existing) this.knownPayees.add(payee);
-    return computeCharge(this.initialCheckpoint, payments.length, payees.length - existing.length);
+    return computeCharge(prices, payments.length, payees.length - existing.length);
   }
 
   /**
@@ -322,8 +358,9 @@ export class Client {
     }
   }
 
-  /** No block admits a transfer that does not allow its fees. */
+  /** No block admits a transfer that does not allow its fees. After an upgrade, it may have executed at earlier prices. */
   private checkCharge(transfer: Transfer): void {
+    if (this.getPrices().limits.version > FIRST_PROTOCOL_VERSION) return;
     const fees = this.computeFees(countFees(transfer));
     if (transfer.maxCharge < fees) throw new ChargeError(fees, transfer.maxCharge);
   }

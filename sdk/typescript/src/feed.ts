@@ -122,7 +122,8 @@ class Feed {
     if (!this.buffer) {
       // Zero is safe to assume: an opening balance is then one more missing credit.
       this.hasOpening = response.openingProof.length > 0;
-      const totals = this.hasOpening ? verifyOpeningTotals(response.openingProof, this.options.checkpoint.genesis_state_roots, this.address) : {};
+      const { genesis_state_roots: stateRoots, initial_shard_count: initialShardCount } = this.options.checkpoint;
+      const totals = this.hasOpening ? verifyOpeningTotals(response.openingProof, stateRoots.slice(0, initialShardCount), this.address) : {};
       this.buffer = new FeedBuffer({ ...this.genesis, ...totals });
     }
     if (this.buffer.addEvents(events)) this.recordProgress();

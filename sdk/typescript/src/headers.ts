@@ -56,9 +56,10 @@ function readValidatorFields(reader: Reader) {
   reader.readList(() => [reader.readUint(), reader.readHash()]); // exports
   reader.readList(() => reader.skipUints(3)); // slot_loads
   reader.readUint(); // size_kib
+  const activeShardCount = sent.length - reader.readNumber();
   const [rules, nextRules] = [readRuleSet(reader), readRuleSet(reader)];
   reader.skipUints(6); // block_limit to commit_p99_ms
-  return { shardCount: sent.length, sent, cursors, slotVersion, rules, nextRules };
+  return { shardCount: sent.length, activeShardCount, sent, cursors, slotVersion, rules, nextRules };
 }
 
 /** Version 0 stands for no rule set, and has no prices. */

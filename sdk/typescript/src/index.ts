@@ -2,7 +2,7 @@ export { ClockAheadError, StaleError, type AgeOptions } from "./age.js";
 export { BeyondHorizonError, ForkedError } from "./ancestry.js";
 export type { Balance } from "./balance.js";
 export { BehindError } from "./behind.js";
-export { ChargeError } from "./charge.js";
+export { ChargeError, type Prices } from "./charge.js";
 export { Client, OutcomeUnknownError, type CallOptions, type HoldState, type SettlementReceipt, type SubmitOptions } from "./client.js";
 export { computeOrderId } from "./debitlog.js";
 export { UncheckedOrderError } from "./debittracker.js";

@@ -33,11 +33,15 @@ export interface Checkpoint {
   root_block?: string;
   /** The hash of the root committee of epoch 0, from which a client proves a fork that began in an earlier epoch. */
   genesis_committee?: string;
-  /** The network's prices, as decimal integers. */
+  /** Unset before the first upgrade. */
+  protocol_version?: number;
+  /** The prices of that version, as decimal integers. */
   fee: string;
   account_price: string;
   /** By shard. They prove opening balances. */
   genesis_state_roots: string[];
+  /** The shards that own slots at genesis, if not all do. */
+  initial_shard_count?: number;
   genesis_timestamp_ms: number;
   /** Payments before this time had no idempotency keys. */
   keyed_since_ms?: number;
@@ -52,6 +56,8 @@ type VotingKey = typeof bls12_381.G2.Point.BASE;
 
 /** Verifies finality by following the root committees from a checkpoint (S10). */
 export class LightClient {
+  /** The verified shard header with the highest block time. */
+  newestHeader?: HeaderProof["header"];
   private newest: Checkpoint;
   /** The earlier committees, oldest first, with the headers that closed their epochs. */
   private retired: { checkpoint: Checkpoint; closing: RootProof["header"]; ageMs: bigint }[] = [];
@@ -100,6 +106,7 @@ export class LightClient {
     assertValid(proof.header.timestampMs <= proof.root.header.timestampMs, `block time ${proof.header.timestampMs} is after the time of its root block`);
     verifyPath(proof.path, proof.leaf, proof.root.header.headersRoot);
     this.verifyRoot(proof.root);
+    if (proof.header.timestampMs > (this.newestHeader?.timestampMs ?? -1n)) this.newestHeader = proof.header;
   }
 
   private verifyRoot(proof: RootProof): void {

@@ -3,7 +3,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 
 import { ForkedError } from "./ancestry.js";
 import { checkBigint, checkKeys, checkString } from "./arguments.js";
-import { ChargeError, listPossibleCharges } from "./charge.js";
+import { ChargeError, computeCharge, listPossibleCharges } from "./charge.js";
 import type { CallOptions, Client } from "./client.js";
 import { waitBeforeRetry } from "./connection.js";
 import { computeOrderId, getEarliestTime, isCreationTimeValid, isProofRecent, type OrderDebit } from "./debitlog.js";
@@ -124,12 +124,13 @@ export class Payer {
     if (createdAt !== undefined && !(createdAt instanceof Date && createdAt.getTime() >= 0)) throw new TypeError("createdAt is not a valid Date");
     const createdAtMs = createdAt && BigInt(createdAt.getTime());
     const template = buildBody(this.key.address, computeOrderId(checkString("name", name)), { networkId: this.client.getCheckpoint().network_id, payments, reference });
-    template.maxCharge = maxCharge === undefined ? this.client.computeFees(payments.length) : checkBigint("maxCharge", maxCharge);
+    const chargeLimit = maxCharge === undefined ? undefined : checkBigint("maxCharge", maxCharge);
     const throwUnknown = (error: unknown): never => {
       const isDefinite = [ChargeError, FeeNotCoveredError, UncheckedOrderError, ForkedError].some((type) => error instanceof type);
       throw isDefinite ? error : new OrderOutcomeUnknownError(name, error);
     };
     const { blockTimeMs } = await this.debits.readAccount(-Infinity, signal).catch(throwUnknown);
+    template.maxCharge = chargeLimit ?? this.client.computeFees(payments.length); // The account proof has shown the prices.
     const earliestMs = createdAtMs === undefined ? 0n : this.getEarliestTime(createdAtMs, blockTimeMs);
     return run({ template, query: { id: template.id, earliestMs, needsAll: false, minReadTimeMs: -Infinity }, sent: [], signal }).catch(throwUnknown);
   }
@@ -150,8 +151,9 @@ export class Payer {
     for (let attempt = 0; ; attempt++) {
       const { debit, account, anchorMs } = await this.debits.checkOrder(query, signal);
       if (debit) return reportDebit(call, debit);
-      const fees = this.client.computeFees(template.payments.length);
-      const spendable = account.amount - BigInt(this.client.getCheckpoint().account_price);
+      const prices = this.client.getPrices().current;
+      const fees = computeCharge(prices, template.payments.length, 0);
+      const spendable = account.amount - prices.accountPrice;
       if (!isProofRecent(account.blockTimeMs, BigInt(Date.now()))) {
         await waitBeforeRetry(attempt);
         if (signal.aborted) throw new Error(`the newest block of the payer's shard is ${Date.now() - Number(account.blockTimeMs)} ms old; check the local clock`);
@@ -160,8 +162,7 @@ export class Payer {
         // A credit may be newer than the proof, or the order itself may have taken the balance.
         Object.assign(query, { needsAll: true, minReadTimeMs: performance.now() });
       } else {
-        const maxCharge = await this.client.getRequiredCharge(template.payments, { signal });
-        if (maxCharge > template.maxCharge) throw new ChargeError(maxCharge, template.maxCharge);
+        const maxCharge = await this.client.getLimitedCharge(template.payments, template.maxCharge, { signal });
         const transfer = await signBody(this.key, { ...template, maxCharge, validUntilMs: anchorMs + EXECUTION_WINDOW_MS });
         sent.push(transfer);
         const { status, outcome, proof } = await this.client.fetchOutcome(transfer, signal);
@@ -181,7 +182,7 @@ export class Payer {
 
   /** Returns the debit of another body with the order's key. */
   private async resolveConflict({ template, query, signal }: OrderCall, outcome: Outcome): Promise<OrderDebit> {
-    for (const maxCharge of listPossibleCharges(this.client.getCheckpoint(), template.payments)) {
+    for (const maxCharge of listPossibleCharges(this.client.getPrices().limits, template.payments)) {
       const other = { ...template, maxCharge, validUntilMs: outcome.anchorTimeMs + EXECUTION_WINDOW_MS };
       if (equalBytes(computeBodyHash(other), outcome.bodyHash)) return this.recordOutcome(await signBody(this.key, other), outcome);
     }

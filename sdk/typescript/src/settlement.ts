@@ -12,9 +12,9 @@ export function getSettledPosition(head: HeaderProof, source: number): bigint {
 }
 
 /** A block does not name the shards that a transfer credits. They follow from the genesis until a slot moves; then the mask covers all. */
-export function estimateDestinationMask({ slotVersion, shardCount }: ShardHeader, { payments }: Transfer): bigint {
+export function estimateDestinationMask({ slotVersion, activeShardCount }: ShardHeader, { payments }: Transfer): bigint {
   if (slotVersion > 0n) return MAX_UINT64;
-  return payments.reduce((mask, { payee }) => mask | (1n << BigInt((computeSlot(payee) % shardCount) % DESTINATION_MASK_BITS)), 0n);
+  return payments.reduce((mask, { payee }) => mask | (1n << BigInt((computeSlot(payee) % activeShardCount) % DESTINATION_MASK_BITS)), 0n);
 }
 
 /** Returns each other shard in destinationMask, with the number of credits that source has sent to it. */

@@ -100,7 +100,7 @@ func (c *Chain) NewHeader(parent *protocol.ShardHeader) *protocol.ShardHeader {
 		StateRoot: parent.StateRoot, OutboxRoot: parent.OutboxRoot, Fees: parent.Fees,
 		Treasury: parent.Treasury.AddBlock(nil, 0, c.State.GetPayouts(parent.Shard, parent.Treasury.PayoutCursor)),
 		Sent:     slices.Clone(parent.Sent), Cursors: slices.Clone(parent.Cursors),
-		Slots: protocol.SlotReport{Version: c.State.Slots.Version},
+		Slots: protocol.SlotReport{Version: c.State.Slots.Version, InactiveCount: c.State.Slots.InactiveCount},
 		Rules: c.State.GetRuleSet(), NextRules: c.State.GetScheduledRules(),
 	}
 }
