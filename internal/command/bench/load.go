@@ -129,6 +129,9 @@ func (l *load) sendTransfer(ctx context.Context, row int, transfer *protocol.Tra
 	entry, result := l.options.Schedule[row], &l.outcomes[row]
 	result.PayerShard, result.PayeeShard = l.client.GetShard(transfer.Payer), l.client.GetShard(transfer.Payments[0].Payee)
 	waitUntil(ctx, l.getScheduledTime(row))
+	if transfer.MaxCharge < l.client.GetPriceLimits().Fee { // An upgrade was scheduled after the signing.
+		transfer = l.signTransfers([]int{row}, protocol.NewTimestamp(time.Now()))[0]
+	}
 	if l.history.isEnabled() {
 		l.history.writeRecord(&Record{
 			Type: RecordSend, Row: row, ScheduledMicros: l.history.getMicros(l.getScheduledTime(row)),
