@@ -119,7 +119,7 @@ func (f *flow) iterateTransfers(target *node) iter.Seq[*Transfer] {
 }
 
 // takeOverdue ends the attempts that make no progress, and returns their transfers. The first node's
-// proofs still count. An attempt is overdue if
+// proofs still count. Each limit grows by the flow's queueing delay, because copies would lengthen that. An attempt is overdue if
 //   - the node has not acknowledged it, or has been silent since a later one, for a hedge delay;
 //   - a later attempt got a proof a hedge delay ago. A fair queue also reorders, so few end at nodes that send proofs; or
 //   - it is older than commitTimeout. The committee is then probably stalled, so one ends in each hedge delay.
@@ -147,16 +147,17 @@ func (a *attempt) checkOverdue(now time.Duration) bool {
 	if !a.isOvertaken && a.sendTime < f.provedSendTime {
 		a.isOvertaken, a.overtakenTime = true, now
 	}
+	timeout := a.timeout + f.window.getQueueingDelay()
 	switch isProving := now-target.proofTime < f.hedgeDelay; {
 	case a.sendTime < target.silenceTime:
-	case !a.isAcknowledged && now-max(a.sendTime, target.acknowledgmentTime) >= a.timeout:
+	case !a.isAcknowledged && now-max(a.sendTime, target.acknowledgmentTime) >= timeout:
 		f.recordFailure(now)
 		if target.reportTime <= a.sendTime {
 			target.silenceTime = now
 		}
-	case a.isOvertaken && now-a.overtakenTime >= a.timeout && (f.isLagging(target, now) || now-f.hedgeTime >= f.hedgeDelay/4):
+	case a.isOvertaken && now-a.overtakenTime >= timeout && (f.isLagging(target, now) || now-f.hedgeTime >= f.hedgeDelay/4):
 		f.hedgeTime = now
-	case now-a.sendTime >= (commitTimeout-1)*f.hedgeDelay+a.timeout && now-f.hedgeTime >= f.hedgeDelay:
+	case now-a.sendTime >= (commitTimeout-1)*f.hedgeDelay+timeout && now-f.hedgeTime >= f.hedgeDelay:
 		if f.hedgeTime = now; isProving {
 			return true // The node works, and the committee's queue is long.
 		}

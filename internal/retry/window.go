@@ -54,6 +54,9 @@ func (w *window) countFree(isBacklog bool) int {
 	return freeCount
 }
 
+// getQueueingDelay returns the part of the latency that load causes, up to maxRetryDelay.
+func (w *window) getQueueingDelay() time.Duration { return min(w.latency-w.baseLatency, maxRetryDelay) }
+
 func (w *window) addInFlight(transfer *Transfer, delta int) {
 	if w.inFlightCount += delta; transfer.isBacklog {
 		w.backlogInFlightCount += delta
