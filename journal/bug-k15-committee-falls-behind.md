@@ -28,4 +28,8 @@ A later attempt gave every term that members end to a leader with twice the capa
 the test, 17,142 payments expired instead of 36,646, but some in every seed. It was not kept: faked capacity would then win those terms (K28).
 No choice of leaders can pass that test. Its 2,500/s cost each member 0.055 cores, and its quorum has 0.03.
 
-**Test.** `TestCommitteeThatFallsBehindLetsNoPaymentExpire`, expected to fail.
+**Since [flow control](flow-control.md).** A committee near its capacity no longer collapses, and one payer's burst of 18,000/s for 10 s on 2 x 25 `mixed` validators
+expired nothing, with a p99 of 1.42-1.46 s for the other payers (three seeds). What remains is a load that the quorum cannot execute within the validity: the test
+settles 18,645 of its 30,000 payments.
+
+**Test.** `TestOverloadOfFourTimesTheCapacityCausesNoCollapse`; `TestCommitteeThatFallsBehindLetsNoPaymentExpire`, expected to fail.

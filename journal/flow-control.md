@@ -14,6 +14,7 @@ and 20,000/s for 25 s. At 7f7894a it then settled about 1,400/s, and had not rec
 | The shard's window lost 1 for each late transfer, from 131,072. | It closed after 10 s, and then too far: the leader's queue was empty. | One window for each flow (below) |
 | Each term reopened every window to 32,768. | 20,000 transfers and 10,000 hedges after each handover | 8,000 for each second of a pause, and at a new term only if refusals had closed it |
 | A saturated member looked silent, and all of its transfers were sent again. | 17,000 hedges in one second | Such a hedge shrinks the window, like a refusal. |
+| Near capacity, members differ in latency by over a hedge delay. | Copies of overtaken transfers added 30-50%, and the committee collapsed at a load that it could carry. | Timeouts grow by the latency above the base. At 1,800/s on 7 simulated machines of 0.08 cores, seeds 1-3 then settled 1,818, 1,782 and 1,624/s instead of 1,401, 1,604 and 1,405. |
 | A refusal freed its place in the window at once. | 15,000 refusals in a second, at the rate of the flushes | It keeps the place for about 250 ms. |
 | The oldest transfer of a long backlog is always about to expire. | The committee was idle beside a backlog, and proofs of expiry delayed new payments to 5 s. | Transfers with under 4 s left go last. |
 

@@ -117,9 +117,12 @@ func (f *fixture) sendProof(node NodeID, transfer *Transfer) {
 }
 
 func (f *fixture) receiveBatch(node NodeID, batch []*Transfer) {
-	if f.intercept != nil && f.intercept(node, batch) {
-		return
+	if f.intercept == nil || !f.intercept(node, batch) {
+		f.admitBatch(node, batch)
 	}
+}
+
+func (f *fixture) admitBatch(node NodeID, batch []*Transfer) {
 	for _, transfer := range batch {
 		switch {
 		case f.isFinal[transfer]:

@@ -300,3 +300,22 @@ func TestBacklogIsNotSpentOnTransfersThatAreAboutToExpire(t *testing.T) {
 	f.blockLimit = minWindow
 	f.runUntilDone()
 }
+
+func TestQueueingDelayLengthensTheWaitBeforeAHedge(t *testing.T) {
+	f := newFixture(t)
+	f.addLoad("payer", 1000, 0, 20*time.Second)
+	f.RunFor(2 * time.Second)
+	f.finalityDelay += time.Second
+	f.RunFor(5 * time.Second)
+	slowNode, sentCount := f.shards[0].route.active[0].id, f.sentCount
+	f.intercept = func(node NodeID, batch []*Transfer) bool {
+		if node != slowNode || f.watchers[batch[0]] != nil {
+			return false
+		}
+		f.sendClaim(node, batch[0], receipt.StatusPending, 0)
+		f.After(minHedgeDelay+round, func() { f.admitBatch(node, batch) })
+		return true
+	}
+	f.RunFor(10 * time.Second)
+	require.Less(t, f.sentCount-sentCount, 10*1000*102/100)
+}

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -12,13 +13,8 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
 
-// Four in five members have 0.03 cores, and the load steps from nothing to several times their capacity for 12 s.
-func TestCommitteeThatFallsBehindLetsNoPaymentExpire(t *testing.T) {
-	t.Parallel()
-	options := newOptions()
-	options.Shape = genesis.Shape{CommitteeCount: 1, RootSize: 7, EpochDuration: 12 * time.Second}
-	options.ValidatorCount, options.Rate = 15, 2500
-	options.WarmUp, options.Duration, options.DrainTimeout = 16*time.Second, 12*time.Second, 35*time.Second
+// runOnDesktops runs the load of options on machines of that class, whose cores getCores replaces unless it returns 0.
+func runOnDesktops(t *testing.T, options Options, getCores func(id int) float64) *Report {
 	initial, err := genesis.NewDevelopmentContext(t.Context(), genesis.Options{
 		Seed: options.Seed, ValidatorCount: options.ValidatorCount, Parameters: options.GetParameters(options.ValidatorCount),
 		Timestamp: hosttest.StartTime, AccountCount: 2000,
@@ -29,15 +25,36 @@ func TestCommitteeThatFallsBehindLetsNoPaymentExpire(t *testing.T) {
 	limits := make([]hardware.Limits, options.ValidatorCount)
 	for id := range limits {
 		require.NoError(t, limits[id].SetClass("desktop"))
-		if id%5 != 0 {
-			limits[id].CPUCores = 0.03
-		}
+		limits[id].CPUCores = cmp.Or(getCores(id), limits[id].CPUCores)
 	}
 	n := newNetwork(options, limits)
 	require.NoError(t, n.startValidators(t.Context(), initial))
 	require.NoError(t, n.runFor(t.Context(), options.WarmUp))
 	report, err := runLoad(t.Context(), n, initial.Genesis, schedule, nil)
 	require.NoError(t, err)
+	return report
+}
+
+// Four in five members have 0.03 cores, and the load steps from nothing to several times their capacity for 12 s.
+func TestCommitteeThatFallsBehindLetsNoPaymentExpire(t *testing.T) {
+	t.Parallel()
+	options := newOptions()
+	options.Shape = genesis.Shape{CommitteeCount: 1, RootSize: 7, EpochDuration: 12 * time.Second}
+	options.ValidatorCount, options.Rate = 15, 2500
+	options.WarmUp, options.Duration, options.DrainTimeout = 16*time.Second, 12*time.Second, 35*time.Second
+	report := runOnDesktops(t, options, func(id int) float64 { return 0.03 * float64(min(id%5, 1)) })
 	require.Positive(t, report.Settled)
 	knownbug.Expect(t, "K15", func(t testing.TB) { require.Equal(t, report.Submitted, report.Settled) })
+}
+
+// The committee sustains about 1,700 transfers/s. The step to the overload and one handover are part of the time.
+func TestOverloadOfFourTimesTheCapacityCausesNoCollapse(t *testing.T) {
+	t.Parallel()
+	const minRate = 1250
+	options := newOptions()
+	options.Shape = genesis.Shape{CommitteeCount: 1, RootSize: 4, EpochDuration: 30 * time.Second}
+	options.ValidatorCount, options.Rate = 7, 7000
+	options.WarmUp, options.Duration, options.DrainTimeout = 20*time.Second, 14*time.Second, time.Second
+	report := runOnDesktops(t, options, func(int) float64 { return 0.08 })
+	require.GreaterOrEqual(t, float64(report.Settled)/options.Duration.Seconds(), float64(minRate))
 }
