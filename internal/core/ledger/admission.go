@@ -50,7 +50,7 @@ func (s *State) CheckAdmissions(view RootView, transfers []*protocol.Transfer) [
 		t, count := &check.transfers, len(transfers)
 		defer t.releaseState()
 		check.outcomes, check.debits, check.bodyHashes = slices.Grow(check.outcomes, count), slices.Grow(check.debits, count), slices.Grow(check.bodyHashes, count)
-		check.balances.resetChanges(s, 2*count)
+		check.balances.resetChanges(s.withViewRules(view), 2*count)
 		t.resetTransfers(&check.balances, view.GetTimestamp(), check.outcomes, check.debits)
 		applied, _ = t.applyTransfers(view, transfers, check.bodyHashes[:count])
 	}

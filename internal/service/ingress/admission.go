@@ -151,7 +151,7 @@ func (a *admitter) shedLoad(r *request) {
 		hasBusyDestination = hasBusyDestination || destination != r.Shard && !root.IsAcceptingCredits(destination)
 	}
 	for e := range r.listOpenEntries() {
-		switch reason := cmp.Or(forwarder.getBackoffReason(e.Payer), forwarder.checkSendBuffer(e)); {
+		switch reason := cmp.Or(forwarder.getBackoffReason(e.transfer.GetSigner()), forwarder.checkSendBuffer(e)); {
 		case a.isLimited(r.peer):
 			a.reportBusy(e, BusyNodeFull)
 		case reason != NotBusy:

@@ -117,13 +117,13 @@ func (b *backlog) sumFlows(source *senderQueue) {
 	source.flowCount = 0
 	for index := range source.items {
 		item := &source.items[index]
-		if index > 0 && source.items[index-1].Payer == item.Payer {
+		if signer := item.GetSigner(); index > 0 && source.items[index-1].GetSigner() == signer {
 			item.payerIndex = source.items[index-1].payerIndex
-		} else if known, isKnown := b.payerIndices[item.Payer]; isKnown {
+		} else if known, isKnown := b.payerIndices[signer]; isKnown {
 			item.payerIndex = known
 		} else {
 			item.payerIndex, b.payers = int32(len(b.payers)), append(b.payers, payerLoad{})
-			b.payerIndices[item.Payer] = item.payerIndex
+			b.payerIndices[signer] = item.payerIndex
 		}
 		payer := &b.payers[item.payerIndex]
 		if payer.source != source {

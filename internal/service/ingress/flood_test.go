@@ -159,3 +159,22 @@ func TestQueueKeepsSomeOfManyBatchesThatEachExceedTheirShare(t *testing.T) {
 	f.queue.Flush()
 	require.Equal(t, maxQueuedPayments, f.queue.CountWaiting())
 }
+
+// Anyone can sign a capture that names another's account.
+func TestCapturesTakeNoTurnFromThePayerThatTheyName(t *testing.T) {
+	f := newQueueFixture(t)
+	keys := f.listPayers(2)
+	payer, merchant := keys[0], keys[1]
+	var forward ingress.Forward
+	for range 2 * proposer.FullBlockPayments {
+		capture := f.NewTransfer(payer, merchant, 1)
+		capture.Hold = &protocol.HoldAction{Kind: protocol.KindCapture, MaxCaptured: 1, Terms: protocol.Hold{
+			Payer: payer.Public(), OpenTime: capture.AnchorTime, Amount: 1, Expiry: capture.GetValidUntil(), CaptureKey: merchant.Public(), Payees: []protocol.Address{merchant.Public()},
+		}}
+		capture.Sign(merchant)
+		forward.Transfers = append(forward.Transfers, capture)
+	}
+	require.NoError(t, f.queue.AddForward(1, &forward))
+	own := f.forwardTransfers(payer)
+	require.Equal(t, own, f.buildBlock(proposer.FullBlockPayments))
+}

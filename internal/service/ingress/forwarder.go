@@ -111,7 +111,7 @@ func (f *forwarder) listLateTransfers(arrivalTime time.Duration) (late []*protoc
 		for _, e := range r.entries {
 			switch {
 			case e.offerTime > lastTime || !f.isNeeded(e) || e.isShared && isLate:
-			case f.monitor.isServed(e.Payer) || f.checkProposed(e) || !f.monitor.isPassedOver(e.transfer):
+			case f.monitor.isServed(e.transfer.GetSigner()) || f.checkProposed(e) || !f.monitor.isPassedOver(e.transfer):
 				e.offerTime = arrivalTime
 			case !f.monitor.isLate(arrivalTime-e.offerTime) || weight >= proposer.FullBlockPayments:
 				return late, isLate
@@ -231,7 +231,7 @@ func (f *forwarder) applyAcknowledgement(acknowledgement *Acknowledgement) {
 // refuseUnsent saves the leader from receiving transfers only to refuse them.
 func (f *forwarder) refuseUnsent() {
 	f.route.unsent.DeleteFunc(func(e *entry) bool {
-		if reason := f.getBackoffReason(e.Payer); reason != NotBusy && f.isNeeded(e) && !f.checkProposed(e) {
+		if reason := f.getBackoffReason(e.transfer.GetSigner()); reason != NotBusy && f.isNeeded(e) && !f.checkProposed(e) {
 			f.refusedCount++
 			f.refuseEntry(e, reason)
 			return true
@@ -252,7 +252,7 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 	case reason == BusyOverloaded:
 		f.overloadEndTime = endTime
 	case reason == BusyPayerOverShare:
-		f.payerEndTimes[e.Payer] = endTime
+		f.payerEndTimes[e.transfer.GetSigner()] = endTime
 	}
 	if f.refused == nil || f.Loop.Random().IntN(2) == 0 { // A fixed choice would let the leader show only excused payers.
 		f.refused = e.transfer

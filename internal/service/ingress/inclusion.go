@@ -62,7 +62,7 @@ func (b *checkedBlock) hasPayer(payer protocol.Address) bool {
 	if b.payers == nil {
 		b.payers = make(map[protocol.Address]bool)
 		for _, transfer := range b.Block.Body.Transfers {
-			b.payers[transfer.Payer] = true
+			b.payers[transfer.GetSigner()] = true
 		}
 	}
 	return b.payers[payer]
@@ -140,7 +140,7 @@ func (m *inclusionMonitor) isPassedOver(transfer *protocol.Transfer) bool {
 		return false
 	}
 	excludesTransfer := func(b *checkedBlock) bool { return !m.isAdmissible(b.View, b.State, transfer) }
-	return !m.isServed(transfer.Payer) && !m.getRoot().IsThrottled(m.shard) &&
+	return !m.isServed(transfer.GetSigner()) && !m.getRoot().IsThrottled(m.shard) &&
 		m.isAdmissible(m.getRoot(), m.recent[len(m.recent)-1].State, transfer) && !slices.ContainsFunc(m.recent, excludesTransfer)
 }
 

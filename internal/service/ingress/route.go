@@ -91,7 +91,7 @@ func (r *route) getHedgeDelay() time.Duration {
 // queueEntry adds e, if it is needed, for the next sendUnsent.
 func (r *route) queueEntry(e *entry) {
 	if r.isNeeded(e) {
-		r.unsent.Push(requesterPayer{e.request.requester, e.Payer}, e, e.transfer.GetWeight())
+		r.unsent.Push(requesterPayer{e.request.requester, e.transfer.GetSigner()}, e, e.transfer.GetWeight())
 	}
 }
 

@@ -19,7 +19,7 @@ func (f *forwarder) checkSendBuffer(e *entry) BusyReason {
 	for _, p := range f.route.paths[:min(len(f.route.paths), f.route.width)] {
 		limit += sendBufferWindows * p.window / paymentBytes
 	}
-	switch weight := unsent.GetWeight(requesterPayer{e.request.requester, e.Payer}); {
+	switch weight := unsent.GetWeight(requesterPayer{e.request.requester, e.transfer.GetSigner()}); {
 	case weight == 0 && unsent.CountOwners() >= limit:
 		return BusyOverloaded
 	case weight > 0 && weight+unsent.GetTotalWeight() >= 2*limit:

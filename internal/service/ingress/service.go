@@ -7,7 +7,8 @@
 // Both hops use the same route: every message is acknowledged, no peer
 // gets more unacknowledged bytes than it has shown to carry (L9), and a silent or refusing peer is replaced (L7).
 //
-// Shares are counted in payments. Routes are fair among the payers of each requester.
+// Shares are counted in payments. Their payer is a transfer's signer, so that a capture takes the turn of its merchant
+// and not that of the hold's payer. Routes are fair among the payers of each requester.
 // The table and a member's verification are fair among requesters, with a separate share for each sizeClass.
 //
 // The leader's Queue is fair among payers. It admits as many payers as one delay target serves at the rate that package
