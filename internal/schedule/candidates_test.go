@@ -64,7 +64,9 @@ func TestL2UntimelyLeadersLeaveHalfOfTheSeatsAsCandidates(t *testing.T) {
 	c.TakeOver(0)
 	var leaders []protocol.ValidatorID
 	for len(leaders) < 5 {
-		leaders = append(leaders, c.State.Shards[0].Term.Leader)
+		if leader := c.State.Shards[0].Term.Leader; leader < 12 && !slices.Contains(leaders, leader) { // The genesis has published slow ones too.
+			leaders = append(leaders, leader)
+		}
 		c.TakeOver(0)
 		passedOver := slices.DeleteFunc(listIDs(0, 12), func(id protocol.ValidatorID) bool { return slices.Contains(selectCandidates(c), id) })
 		require.Len(t, passedOver, min(len(leaders), 2))

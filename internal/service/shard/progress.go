@@ -117,6 +117,9 @@ func (m *progressMonitor) observeTick() (cause string) {
 	}
 	m.now++
 	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, 2*m.getInputLimit()+1)
+	if m.isPipelineFull() {
+		m.expectBlock()
+	}
 	if m.isStagingLate() {
 		m.lateStagingTicks++
 	} else {
@@ -134,8 +137,6 @@ func (m *progressMonitor) observeTick() (cause string) {
 		if len(m.pending) < proposer.MaxUncertifiedBlocks && m.now-m.newestTime >= m.limit {
 			return "no block follows a large one"
 		}
-	case m.isPipelineFull(): // Of certified headers.
-		m.expectBlock()
 	case m.now-m.newestTime >= m.getBlockLimit():
 		return "the leader proposes no block"
 	}

@@ -111,3 +111,17 @@ func TestL3SuccessorGetsNoIdleIntervalForItsFirstBlock(t *testing.T) {
 	}
 	require.Equal(t, "the leader proposes no block", m.observeTick())
 }
+
+func TestL3FullPipelineIsNoGapBetweenBlocks(t *testing.T) {
+	m, c, _ := newTestMonitor()
+	headers := []*protocol.ShardHeader{c.NewHeader(c.State.GetHead(0))}
+	for len(headers) < protocol.MaxPipelineDepth {
+		headers = append(headers, c.NewHeader(headers[len(headers)-1]))
+	}
+	require.Zero(t, m.observeProposal(&protocol.ShardBlock{Header: *headers[len(headers)-1]}))
+	for range progressTicks - 1 {
+		require.Zero(t, m.observeTick())
+	}
+	m.environment.observeRoot(c.CommitHeaders(headers...))
+	require.Zero(t, cmp.Or(m.observeRoot(), m.observeTick()))
+}

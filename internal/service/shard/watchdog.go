@@ -15,7 +15,7 @@ const (
 	responseTicks = 4
 	// progressTicks is the time for a step that also depends on a quorum, another committee or the root.
 	progressTicks = 12
-	// maxBackoffFactor bounds the growth of both in a shard whose terms keep ending without a block.
+	// maxBackoffFactor bounds the growth of both in a shard whose terms keep ending soon, or without a block.
 	maxBackoffFactor = 4
 )
 
@@ -36,7 +36,9 @@ type watchdog struct {
 	rootMeter rootIntervalMeter
 	progress  *progressMonitor
 
-	nextVoteTime time.Duration // 0 before the first vote in term.
+	// shortTermCount counts the consecutive terms before term that a timeout ended soon. A slow committee may get a few blocks in each.
+	shortTermCount int
+	nextVoteTime   time.Duration // 0 before the first vote in term.
 }
 
 // silenceTimer counts the ticks since the leader's latest heartbeat or proposal.
@@ -82,9 +84,12 @@ func (w *watchdog) followTerm() bool {
 	if w.term != nil && w.term.GetIndex() == term.GetIndex() {
 		return false
 	}
+	if w.shortTermCount++; w.term == nil || w.term.GetIndex() > w.takeovers[w.shard].Term || w.progress.now >= finalityFactor*progressTicks {
+		w.shortTermCount = 0
+	}
 	backoffFactor := min(max(countEmptyTerms(record, term), 1), maxBackoffFactor)
 	w.silence = silenceTimer{limit: backoffFactor * responseTicks}
-	w.progress = newProgressMonitor(w.environment, w.shard, term.GetIndex(), backoffFactor*progressTicks)
+	w.progress = newProgressMonitor(w.environment, w.shard, term.GetIndex(), min(max(backoffFactor, w.shortTermCount-1), maxBackoffFactor)*progressTicks)
 	if term == &record.Term { // The leader may learn of this root block later than this member.
 		w.silence.tickCount = -responseTicks
 	} else {
