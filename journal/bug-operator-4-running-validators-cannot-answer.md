@@ -17,12 +17,13 @@
 |---|---|
 | Moved members skip each other | A moved validator looks like an absent holder of a later block. |
 
-## What remains: every validator moves at once
+## Every validator moves at once
 
-No process then knows a working address of another, so no message arrives, whatever the protocol. `TestRootResumesAfterEveryValidatorHasMoved` is an expected failure, and resumes once
-one old address is forwarded. A fix needs an address from an operator. Neither way to supply one was built:
+No process then knows a working address of another, so no message arrives, whatever the protocol. An address must come from an operator, who edits the configuration for the move anyway.
+A moved validator serves its signed hint at `GET /peer-address`, and the lookup that a stalled validator sends to its `bootstrap_urls` fetches it. One such URL connects everybody.
+The hint is signed because the default URLs are the founders', and an unsigned one from a faulty founder could replace the right hints of others.
 
 | Option | Why not |
 |---|---|
 | A configuration key with peer addresses | It is a new interface, and needs an operator's action as forwarding does. |
-| Hints through `bootstrap_urls` | The API has no call for them. The URL's host alone gives neither the peer port nor the identity to expect. |
+| The host of a bootstrap URL | It gives neither the peer port nor the identity to expect. |

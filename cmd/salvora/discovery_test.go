@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,4 +158,24 @@ func TestMigrateRemovesAValidatorThatJoined(t *testing.T) {
 			"migrate", "--dir", n.Directory, "--remove-validator", state.Validators[joinerID].Identity.String())
 		require.Equal(t, isMigrationExpected, result.Migrated)
 	}
+}
+
+// Each validator keeps its ports on another loopback address.
+func TestRootResumesThroughOneBootstrapURLAfterEveryValidatorHasMoved(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, 4)
+	clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory)
+	clitest.RunCommand(t, "cluster", "down", "--dir", c.Directory)
+	moveAddress := strings.NewReplacer("127.0.0.1", "127.0.0.2").Replace
+	for _, validator := range c.Validators {
+		path := filepath.Join(validator.Directory, "config.toml")
+		config, err := node.ReadConfig(path)
+		require.NoError(t, err)
+		config.PeerListenAddress, config.APIListenAddress = moveAddress(config.PeerListenAddress), moveAddress(config.APIListenAddress)
+		config.PeerAddress, config.APIURL = new(config.PeerListenAddress), new(moveAddress(validator.APIURL))
+		config.BootstrapURLs = []string{moveAddress(c.Validators[0].APIURL)}
+		require.NoError(t, config.WriteFile(path))
+		startProcess(t, "validator", "--config", path)
+	}
+	waitForResponse(t, moveAddress(c.Validators[3].APIURL)+"/ready", "^ready")
 }

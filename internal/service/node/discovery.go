@@ -36,6 +36,8 @@ type peerDiscovery struct {
 	onState func(*rootchain.State)
 	// onStatus, if set, receives whether a node claims that its newest root block is older than discoveryInterval.
 	onStatus func(isStalled bool)
+	// onAddressHint, if set, receives the unverified hint of each moved validator that a lookup reaches.
+	onAddressHint func(encoding []byte)
 	// hasStartLookup enables runStartLookup.
 	hasStartLookup bool
 	head           atomic.Pointer[rootchain.State]
@@ -99,6 +101,9 @@ func (d *peerDiscovery) runLookups(ctx context.Context, logger *slog.Logger) {
 			}
 			if head := d.head.Load(); head != stalledHead {
 				stalledHead, knownEpoch, timeout = head, max(knownEpoch, head.Epoch), minDownloadTimeout
+			}
+			if hint, err := fetchAddressHint(ctx, d.urls[index]); err == nil && len(hint) > 0 && d.onAddressHint != nil {
+				d.onAddressHint(hint)
 			}
 			if state, err := d.fetchLaterState(ctx, d.urls[index], knownEpoch, timeout); err != nil {
 				logger.Debug("the registry lookup failed", "url", d.urls[index], "error", err)

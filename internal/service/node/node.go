@@ -326,6 +326,13 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 			cores.Root.ObserveLaterEpoch(state)
 		})
 	}
+	n.discovery.onAddressHint = func(encoding []byte) {
+		config.RootLoop.Post(func() {
+			if err := cores.Root.ImportAddressHint(encoding); err != nil {
+				n.logger.Debug("a bootstrap URL has sent an invalid peer address", "error", err)
+			}
+		})
+	}
 	n.discovery.hasStartLookup = len(n.config.BootstrapURLs) > 0 // The default URLs are those of founders, not of joiners.
 	apiConfig := api.Config{
 		QueryLoop:      config.QueryLoop,
@@ -347,7 +354,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		}
 		return health, err
 	}))
-	handler := api.NewHandler(apiConfig)
+	handler := addAddressHintRoute(api.NewHandler(apiConfig), cores.Root.GetAddressHint)
 	if n.options.WrapHandler != nil {
 		handler = n.options.WrapHandler(handler)
 	}

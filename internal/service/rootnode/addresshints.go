@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -62,7 +63,8 @@ type storedHint struct {
 }
 
 // hintExchange spreads new peer addresses while the root is stalled. Publishing one needs a root block, for which the
-// members must be able to dial their leaders. One validator at its registered address is enough to connect all others.
+// members must be able to dial their leaders. One validator at its registered address, or whose hint arrives through
+// ImportAddressHint, is enough to connect all others.
 type hintExchange struct {
 	loop        host.Host
 	signer      *voting.Signer
@@ -71,8 +73,10 @@ type hintExchange struct {
 	onHint      func(id protocol.ValidatorID, peerAddress string)
 	isStalled   func() bool
 
-	own   *addressHint // Signed at the first announcement.
-	hints map[protocol.ValidatorID]storedHint
+	own *addressHint // Signed at the first announcement.
+	// encodedOwn is own for other goroutines.
+	encodedOwn atomic.Pointer[[]byte]
+	hints      map[protocol.ValidatorID]storedHint
 	// sample is drawn from hints in each tick.
 	sample []*addressHint
 	// queried holds the peers that may send a response, and answered those that have sent a query in this tick.
@@ -119,6 +123,25 @@ func (e *hintExchange) runTick(hasDuplicate bool) {
 
 func (e *hintExchange) signOwnHint(timestamp protocol.Timestamp) {
 	e.own = &addressHint{e.signer.ID(), e.signer.GetIdentity(), e.peerAddress, timestamp, e.signer.SignAddressHint(e.peerAddress, timestamp)}
+	e.encodedOwn.Store(new(codec.Encode(e.own)))
+}
+
+// GetAddressHint returns the signed peer address that this validator announces during a halt, or nil if it has not moved.
+// It is safe for concurrent use.
+func (n *Node) GetAddressHint() []byte {
+	if encoding := n.hints.encodedOwn.Load(); encoding != nil {
+		return *encoding
+	}
+	return nil
+}
+
+// ImportAddressHint takes another validator's GetAddressHint from outside the peer network.
+func (n *Node) ImportAddressHint(encoding []byte) error {
+	hint := new(addressHint)
+	if err := codec.Decode(encoding, hint); err != nil {
+		return err
+	}
+	return n.hints.importHint(hint)
 }
 
 // supersedeHint takes a hint with this validator's ID. An earlier process may have signed it with a clock that was ahead of this one's.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
@@ -151,8 +150,12 @@ func TestRootResumesAfterEveryValidatorHasMoved(t *testing.T) {
 	c.moveValidators(ids)
 	c.startValidators(c.validators...)
 	c.world.RunFor(30 * time.Second)
-	knownbug.Expect(t, "operator-4", func(t testing.TB) { require.NotZero(t, c.findValidator(true).last.SyncedHeight) })
-	c.world.SetOutboundOnly(ids[1:]) // One operator forwards the registered address.
+	require.Zero(t, c.findValidator(true).last.SyncedHeight, "no validator knows a working address")
+	hint := c.validators[0].node.GetAddressHint() // Its API is in everybody's bootstrap_urls.
+	for _, v := range c.validators {
+		require.Error(t, v.node.ImportAddressHint(hint[1:]))
+		require.NoError(t, v.node.ImportAddressHint(hint))
+	}
 	c.waitUntilSynced(30 * time.Second)
 }
 
