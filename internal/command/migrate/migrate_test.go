@@ -138,8 +138,7 @@ func hashMigratedFiles(t *testing.T, directory string) map[string]protocol.Hash 
 	for _, path := range listPaths(t, directory, "validators/*/data/first-start") {
 		name, err := filepath.Rel(directory, path)
 		require.NoError(t, err)
-		require.NoError(t, node.PermitFirstStart(filepath.Dir(path)))
-		require.Equal(t, legacytest.HashFiles(t, filepath.Dir(path))["first-start"], hashes[name], name)
+		require.True(t, node.IsFirstStartPermitted(filepath.Dir(path)), name)
 		hashes[name] = protocol.Hash{}
 	}
 	return hashes

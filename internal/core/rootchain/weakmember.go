@@ -16,11 +16,16 @@ const (
 	weakCapacityDivisor = 3
 )
 
+// HasWeakCapacity reports whether validator id is measured, and among the machines for which IsTooWeak can hold.
+func (s *State) HasWeakCapacity(id protocol.ValidatorID) bool {
+	return s.Validators[id].Capacity > 0 && s.Validators[id].Capacity < maxWeakCapacity
+}
+
 // IsTooWeak reports whether the capacity of validator id shows that it cannot catch up with shard under its load. It keeps its seat,
 // and no quorum or risk bound changes. Unanswered probes show nothing, because a fast machine may have been offline.
 func (s *State) IsTooWeak(id protocol.ValidatorID, shard protocol.ShardID) bool {
 	capacity := s.Validators[id].Capacity
-	return reputation.ComputeRate(reputation.MaxDelay) < capacity && capacity < maxWeakCapacity && s.GetShardRate(shard) >= MinLoadRate &&
+	return reputation.ComputeRate(reputation.MaxDelay) < capacity && s.HasWeakCapacity(id) && s.GetShardRate(shard) >= MinLoadRate &&
 		!s.IsStalled(shard) && capacity < GetCapacityQuantile(s, s.Assignment.Shards[shard], 2)/weakCapacityDivisor
 }
 

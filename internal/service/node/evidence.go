@@ -18,6 +18,11 @@ func PermitFirstStart(dataDirectory string) error {
 	return wrapWriteError(dataDirectory, restart.PermitFirstStart(newIdentifyingDirectory(dataDirectory)))
 }
 
+// IsFirstStartPermitted is restart.IsFirstStartPermitted for a path.
+func IsFirstStartPermitted(dataDirectory string) bool {
+	return restart.IsFirstStartPermitted(newIdentifyingDirectory(dataDirectory))
+}
+
 // PermitResume is restart.PermitResume for a path.
 func PermitResume(dataDirectory string, height protocol.RootHeight, excluded []protocol.ValidatorID) error {
 	return wrapWriteError(dataDirectory, restart.PermitResume(newIdentifyingDirectory(dataDirectory), &restart.ResumePermit{Height: height, Excluded: excluded}))
@@ -26,6 +31,14 @@ func PermitResume(dataDirectory string, height protocol.RootHeight, excluded []p
 // MarkKeysUnused is restart.MarkKeysUnused for a path.
 func MarkKeysUnused(dataDirectory string, identity protocol.Address) error {
 	return wrapWriteError(dataDirectory, restart.MarkKeysUnused(newIdentifyingDirectory(dataDirectory), identity))
+}
+
+// ClearSharedMemory is restart.ClearMemory for this machine.
+func ClearSharedMemory(network protocol.NetworkID, id protocol.ValidatorID) error {
+	if memory := openSharedMemory(); memory != nil {
+		return restart.ClearMemory(memory, network, id)
+	}
+	return nil
 }
 
 func wrapWriteError(dataDirectory string, err error) error {

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
@@ -41,6 +43,21 @@ func (m *epochMarker) Code(c *codec.Codec) {
 
 func getMarkerPrefix(network protocol.NetworkID) string { return fmt.Sprintf("%x-", network[:8]) }
 
+func getMarkerName(network protocol.NetworkID, id protocol.ValidatorID) string {
+	return fmt.Sprintf("%s%d%s", getMarkerPrefix(network), id, markerSuffix)
+}
+
+// ClearMemory removes what validator id has written to a Machine.Memory, as a reboot does.
+func ClearMemory(memory storage.FS, network protocol.NetworkID, id protocol.ValidatorID) error {
+	names, err := memory.List(".")
+	for _, name := range names {
+		if strings.HasPrefix(name, getMarkerName(network, id)) {
+			err = errors.Join(err, memory.Remove(name))
+		}
+	}
+	return err
+}
+
 // evidence reads and maintains every file that says something about earlier processes.
 type evidence struct {
 	*Config
@@ -56,9 +73,9 @@ type evidence struct {
 // loadEvidence returns the lossCause "" if nothing indicates a loss of votes.
 func loadEvidence(config *Config) (e *evidence, lossCause string, err error) {
 	state, identity := config.Chain.GetHead(), config.Signer.GetIdentity()
-	e = &evidence{Config: config, markerName: fmt.Sprintf("%s%d%s", getMarkerPrefix(state.Network), config.Signer.ID(), markerSuffix)}
+	e = &evidence{Config: config, markerName: getMarkerName(state.Network, config.Signer.ID())}
 	e.steps = recordLog{fs: config.Memory, name: fmt.Sprintf("%s.%x", e.markerName, config.LockID)}
-	e.isFirstStartPermitted = readSealedFile(e.Data, firstStartFile, new(ResumePermit)) == nil
+	e.isFirstStartPermitted = IsFirstStartPermitted(e.Data)
 	e.hasFirstStartFile = e.isFirstStartPermitted
 	var unusedIdentity protocol.Address
 	hasUnusedKeys := readSealedFile(e.Data, unusedKeysFile, &unusedIdentity) == nil && unusedIdentity == identity

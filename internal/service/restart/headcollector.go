@@ -3,6 +3,7 @@ package restart
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -45,7 +46,10 @@ type headBatch struct {
 	tree      *merkle.Tree
 	wait      peerWait
 	queryTime time.Duration
-	registry  *protocol.Committee
+	// pushTime is the earliest for the next unrequested result, and pushedCount the length of the latest one's Awaited.
+	pushTime    time.Duration
+	pushedCount int
+	registry    *protocol.Committee
 	// received holds the votes that no element of collectors has yet. Those for a position that this validator lacks stay there.
 	received   map[protocol.ValidatorID]*HeadVote
 	collectors map[simplex.Position]*voting.Collector
@@ -188,21 +192,28 @@ func addVoters(voters map[protocol.ValidatorID]bool, signers protocol.Bitmap) {
 	}
 }
 
-// updateResult sends the result of batch when the wait ends. All others answer repeated requests.
+// updateResult sends the result to the requesters of batch when it lists fewer awaited validators.
 func (c *headCollector) updateResult(batch *headBatch) {
-	if c.aggregateVotes(batch); batch.result.Completion != nil || !batch.wait.isOver(c.loop.Elapsed(), batch.missing, c.isConnected) {
+	c.aggregateVotes(batch)
+	now, result, isKnown := c.loop.Elapsed(), &batch.result, false
+	if result.Awaited, isKnown = batch.wait.listAwaited(now, batch.missing, c.isConnected); !isKnown && result.Position == nil {
 		return
 	}
-	batch.result.Completion = new(c.getKnownPosition())
-	for _, id := range slices.Sorted(maps.Keys(c.requests)) {
-		if c.requests[id].batch == batch {
-			c.sendResult(id)
+	if result.Position == nil {
+		result.Position, batch.pushedCount = new(c.getKnownPosition()), math.MaxInt
+	}
+	if len(result.Awaited) < batch.pushedCount && (len(result.Awaited) == 0 || now >= batch.pushTime) {
+		batch.pushTime, batch.pushedCount = now+c.getRetryInterval()/2, len(result.Awaited)
+		for _, id := range slices.Sorted(maps.Keys(c.requests)) {
+			if c.requests[id].batch == batch {
+				c.sendResult(id)
+			}
 		}
 	}
 }
 
 func (c *headCollector) sendResult(requester protocol.ValidatorID) {
-	if request := c.requests[requester]; request.batch != nil && len(request.batch.result.Certificates) > 0 {
+	if request := c.requests[requester]; request.batch != nil && request.batch.result.Position != nil {
 		result := request.batch.result
 		result.Path = request.batch.tree.Prove(request.leafIndex)
 		c.loop.Send(&result, requester)

@@ -93,8 +93,10 @@ type HeadResult struct {
 	NonceRoot    protocol.Hash
 	Path         merkle.Path // From the recipient's nonce to NonceRoot.
 	Certificates []HeadCertificate
-	// Completion is nil until the collector's wait for the validators is over, and then its known position at that time.
-	Completion *simplex.Position
+	// Position is nil until the collector knows which validators are connected, and then its known position at that time.
+	Position *simplex.Position
+	// Awaited lists the connected validators whose vote the collector still waits for.
+	Awaited []protocol.ValidatorID
 	// Ahead lists some validators that claim a later block. It is unproved, and serves only the operator.
 	Ahead []protocol.ValidatorID
 }
@@ -107,6 +109,7 @@ func (r *HeadResult) Code(c *codec.Codec) {
 	r.NonceRoot.Code(c)
 	r.Path.Code(c)
 	codec.List(c, &r.Certificates, maxHeadCertificates)
-	codec.Optional(c, &r.Completion)
+	codec.Optional(c, &r.Position)
+	codec.UintList(c, &r.Awaited, protocol.MaxValidators)
 	codec.UintList(c, &r.Ahead, maxListedValidators)
 }

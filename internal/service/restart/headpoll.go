@@ -23,8 +23,8 @@ const maxListedValidators = 16
 // the chain runs, is halted or is replayed. The proof of a later block travels the same way. The head is confirmed once:
 //
 //  1. The votes on a fresh nonce satisfy hasHeadQuorum. They are signed, so this rule trusts no collector and no clock.
-//  2. The peerWait for the collectors is over. An honest one completes its result only after its own peerWait for the validators,
-//     so a faulty collector cannot omit a holder that an honest one can connect to.
+//  2. The peerWait for the collectors is over. Each result lists the validators that its collector's own peerWait still needs, so a
+//     faulty collector cannot omit a holder that an honest one can connect to. Their votes may come through any collector.
 //  3. No later block is known.
 //
 // journal/head-poll.md has the proofs, and headmodel_test.go the model.
@@ -43,7 +43,9 @@ type headPoll struct {
 	// been absent until then.
 	startTime, quorumTime time.Duration
 	hadQuorum             bool
-	// pending holds the collectors whose result is not complete. A later epoch does not replace them, so no replay restarts the wait.
+	// awaited holds HeadResult.Awaited of each collector's latest result.
+	awaited map[protocol.ValidatorID][]protocol.ValidatorID
+	// pending holds the collectors without a result, or with one that awaits a validator outside voters. A later epoch does not replace them, so no replay restarts the wait.
 	pending []protocol.ValidatorID
 	// voters holds the validators whose vote a result has proved, and ahead those that claim a later block according to some collector.
 	voters, ahead map[protocol.ValidatorID]bool
@@ -54,6 +56,7 @@ func (p *headPoller) advancePoll() event {
 	now, epoch := p.loop.Elapsed(), p.chain.GetHead().Epoch
 	if p.poll == nil {
 		p.poll = &headPoll{nonce: host.DrawNonce(p.loop), startTime: now, quorumTime: now, pending: slices.Clone(p.collectors), ahead: map[protocol.ValidatorID]bool{}}
+		p.poll.awaited = map[protocol.ValidatorID][]protocol.ValidatorID{}
 	}
 	poll := p.poll
 	if poll.voters == nil || poll.epoch != epoch { // An ID may have passed to a joiner.
@@ -92,9 +95,13 @@ func (p *headPoller) importResult(from protocol.ValidatorID, result *HeadResult)
 			poll.ahead[id] = true
 		}
 	}
-	if result.Completion != nil && !p.engine.GetNotarizedPosition().IsBefore(*result.Completion) {
-		poll.pending = slices.DeleteFunc(poll.pending, func(id protocol.ValidatorID) bool { return id == from })
+	if result.Position != nil && !p.engine.GetNotarizedPosition().IsBefore(*result.Position) && slices.Contains(poll.pending, from) {
+		poll.awaited[from] = result.Awaited
 	}
+	poll.pending = slices.DeleteFunc(poll.pending, func(collector protocol.ValidatorID) bool {
+		awaited, hasAnswered := poll.awaited[collector]
+		return hasAnswered && !slices.ContainsFunc(awaited, func(id protocol.ValidatorID) bool { return !poll.voters[id] })
+	})
 	return nil
 }
 

@@ -42,9 +42,18 @@ func newPeerWait(dialTime, askTime, round time.Duration, isFirstStart bool) peer
 	return peerWait{dialTime + DialTimeout, askTime + AnswerTimeout}
 }
 
-// isOver takes the peers that have not answered.
+// listAwaited takes the peers that have not answered, and returns those that the wait still needs. isKnown is false while
+// others may yet connect.
+func (w peerWait) listAwaited(now time.Duration, pending []protocol.ValidatorID, isConnected func(protocol.ValidatorID) bool) (awaited []protocol.ValidatorID, isKnown bool) {
+	if now < w.answerDeadline {
+		awaited = slices.DeleteFunc(slices.Clone(pending), func(id protocol.ValidatorID) bool { return now >= w.dialDeadline && !isConnected(id) })
+	}
+	return awaited, len(awaited) == 0 || now >= w.dialDeadline
+}
+
 func (w peerWait) isOver(now time.Duration, pending []protocol.ValidatorID, isConnected func(protocol.ValidatorID) bool) bool {
-	return len(pending) == 0 || now >= w.answerDeadline || now >= w.dialDeadline && !slices.ContainsFunc(pending, isConnected)
+	awaited, _ := w.listAwaited(now, pending, isConnected)
+	return len(awaited) == 0
 }
 
 // hasHeadQuorum reports whether enough validators have confirmed a head. missing are those that have not.
@@ -83,10 +92,10 @@ func buildRegistryCommittee(state *rootchain.State) *protocol.Committee {
 	return committee
 }
 
-// ListCollectors returns the first distinct root members with a peer address, in the order of the leaders. opening
-// is the state that opened the epoch, so validators at different heights agree.
+// ListCollectors returns the first distinct root members with a peer address, in the order of the relays, whose draw
+// excludes slow machines by the newest capacities. opening is the state that opened the epoch, so validators at different heights agree.
 func ListCollectors(opening *rootchain.State) (collectors []protocol.ValidatorID) {
-	for _, id := range slices.Concat(opening.Assignment.RootLeaders, opening.Assignment.Root.Members) {
+	for _, id := range slices.Concat(opening.Assignment.RootRelays, opening.Assignment.Root.Members) {
 		if len(collectors) < headCollectorCount && opening.Validators[id].PeerAddress != "" && !slices.Contains(collectors, id) {
 			collectors = append(collectors, id)
 		}
@@ -97,6 +106,9 @@ func ListCollectors(opening *rootchain.State) (collectors []protocol.ValidatorID
 // getSpareCollector rotates with the wall clock, so that a poll ends although every regular collector is faulty or
 // offline. Nobody waits for it, so a wrong clock delays nothing.
 func getSpareCollector(opening *rootchain.State, now protocol.Timestamp) protocol.ValidatorID {
-	members := opening.Assignment.Root.Members
-	return members[uint64(now)/uint64(2*AnswerTimeout.Milliseconds())%uint64(len(members))]
+	spares := opening.Assignment.Root.Members
+	if relays := opening.Assignment.RootRelays; len(relays) > 2*headCollectorCount {
+		spares = relays[headCollectorCount:]
+	}
+	return spares[uint64(now)/uint64(2*AnswerTimeout.Milliseconds())%uint64(len(spares))]
 }

@@ -40,9 +40,13 @@ func newHeadTracker(config *Config, evidence *evidence) *headTracker {
 
 func (t *headTracker) getRound() time.Duration { return t.chain.GetHead().Parameters.RootInterval }
 
-// getRetryInterval returns the interval at which requests and queries are repeated.
+// getRetryInterval returns the interval of requests, queries and batches. A validator that has just started votes later than that
+// anyway, and each batch costs a collector one message to and from every validator.
 func (t *headTracker) getRetryInterval() time.Duration {
-	return t.chain.GetHead().Parameters.RootTimeout / 2
+	if t.isFirstStart() {
+		return t.getRound()
+	}
+	return max(DialTimeout/2, t.getRound())
 }
 
 // isFirstStart trusts no file, because a snapshot can be from before the first block.

@@ -39,6 +39,11 @@ func PermitFirstStart(data storage.FS) error {
 	return writeSealedFile(data, firstStartFile, 0, new(ResumePermit))
 }
 
+// IsFirstStartPermitted reports whether data holds the original file of PermitFirstStart.
+func IsFirstStartPermitted(data storage.FS) bool {
+	return readSealedFile(data, firstStartFile, new(ResumePermit)) == nil
+}
+
 // MarkKeysUnused records that the keys of identity have just been generated, so that an empty vote log is complete.
 func MarkKeysUnused(data storage.FS, identity protocol.Address) error {
 	return writeSealedFile(data, unusedKeysFile, 0, &identity)

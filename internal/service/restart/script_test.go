@@ -121,7 +121,7 @@ func (n *scriptNode) sendResult(voters []protocol.ValidatorID) {
 	tree, position := merkle.NewTree([]protocol.Hash{n.nonce}), n.GetHeadPosition()
 	votes := n.network.Sign(buildRegistryCommittee(n.state), n.state.Network.HeadVoteMessage(tree.Root(), position.Epoch, position.View), voters...)
 	for id := range protocol.ValidatorID(len(n.state.Validators)) {
-		result := &HeadResult{NonceRoot: tree.Root(), Path: tree.Prove(0), Certificates: []HeadCertificate{{position, votes}}, Completion: &position}
+		result := &HeadResult{NonceRoot: tree.Root(), Path: tree.Prove(0), Certificates: []HeadCertificate{{position, votes}}, Position: &position}
 		n.world.DeliverPacket(hosttest.Packet{From: id, To: 0, Kind: result.Kind(), Payload: codec.Encode(result)})
 	}
 }

@@ -45,7 +45,8 @@ func (r *recovery) sendQuery() {
 		return
 	}
 	if isStalled := r.queryView == r.chain.GetView(); isStalled {
-		r.loop.Send(r.restart.GetQuery(), r.listCollectors(true)...)
+		// Each rotating collector pays a handshake for each sender, so only the members that can resume the root use them.
+		r.loop.Send(r.restart.GetQuery(), r.listCollectors(r.chain.IsMember && r.application.GetPermission() == simplex.SignAll)...)
 	} else if !r.hasHorizon() {
 		r.loop.Send(r.restart.GetQuery(), r.listLeaders(r.getRun()+1, successorCount)...)
 	}

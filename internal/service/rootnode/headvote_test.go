@@ -88,7 +88,8 @@ func TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes(t *testing.T) {
 	paused, collector := c.findValidator(false), c.findValidator(true)
 	var votes []restart.HeadVote
 	c.blockPackets(func(packet hosttest.Packet) bool {
-		if vote := new(restart.HeadVote); packet.From == paused.id && packet.Kind == restart.KindHeadVote && codec.Decode(packet.Payload, vote) == nil {
+		if vote := new(restart.HeadVote); packet.From == paused.id && packet.Kind == restart.KindHeadVote && codec.Decode(packet.Payload, vote) == nil &&
+			vote.Subject.NonceRoot == (protocol.Hash{}) {
 			votes = append(votes, *vote)
 		}
 		return packet.To == paused.id && packet.Kind != restart.KindHeadQuery

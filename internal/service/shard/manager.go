@@ -143,6 +143,11 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 		}
 		m.voters[shard].reportOmittedVotes(update.State.Shards[shard])
 	}
+	if update.SyncedHeight == 0 { // A halted root may wait for a weak machine's head vote, which these handshakes would delay by seconds.
+		peers = slices.DeleteFunc(peers, func(id protocol.ValidatorID) bool {
+			return update.State.HasWeakCapacity(id) || update.State.HasWeakCapacity(m.env.self)
+		})
+	}
 	if !slices.Equal(peers, m.peers) {
 		m.peers = peers
 		m.env.Loop.KeepConnected("shard", peers)

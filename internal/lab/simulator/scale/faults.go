@@ -14,15 +14,18 @@ import (
 )
 
 // FaultSyntax describes the elements of Options.Faults.
-const FaultSyntax = "(kill|silence|pause):TARGET[+TARGET]@START[+DURATION], where TARGET is N%, root-leader, next-root-leader, leader-N or committee-N"
+const FaultSyntax = "(kill|silence|pause|reboot):TARGET[+TARGET]@START[+DURATION], where TARGET is all, N%, root-leader, next-root-leader, leader-N or committee-N"
+
+const maxStartDelay = time.Second
 
 var (
-	faultPattern  = regexp.MustCompile(`^(kill|silence|pause):([^@]+)@([^+-]+)(?:\+([^-]+))?$`)
-	targetPattern = regexp.MustCompile(`^(?:(\d{1,2})%|(?:next-)?root-leader|(?:leader|committee)-(\d{1,4}))$`)
+	faultPattern  = regexp.MustCompile(`^(kill|silence|pause|reboot):([^@]+)@([^+-]+)(?:\+([^-]+))?$`)
+	targetPattern = regexp.MustCompile(`^(?:(\d{1,2})%|all|(?:next-)?root-leader|(?:leader|committee)-(\d{1,4}))$`)
 )
 
 // fault stops validators. A kill resets the connections of clients and is permanent. Silence drops
-// all packets from and to a validator. A pause defers its events.
+// all packets from and to a validator. A pause defers its events. A reboot drops the unsynced writes, and
+// starts a new process within maxStartDelay of its end. Recovery from the disk takes no time.
 type fault struct {
 	action          string
 	targets         []string
@@ -31,8 +34,8 @@ type fault struct {
 
 func parseFault(text string, shardCount int) (f fault, err error) {
 	match := faultPattern.FindStringSubmatch(text)
-	if match == nil || match[1] == "kill" && match[4] != "" {
-		return f, fmt.Errorf("fault is %q, expected %s; a kill has no duration", text, FaultSyntax)
+	if match == nil || match[1] == "kill" && match[4] != "" || match[1] == "reboot" && match[4] == "" {
+		return f, fmt.Errorf("fault is %q, expected %s; a kill has no duration, and a reboot has one", text, FaultSyntax)
 	}
 	f.action, f.targets = match[1], strings.Split(match[2], "+")
 	for _, target := range f.targets {
@@ -62,6 +65,8 @@ func (f *fault) selectTargets(n *network) (ids []protocol.ValidatorID) {
 	}
 	for _, target := range f.targets {
 		switch number := getTargetNumber(target); {
+		case target == "all":
+			ids = drawValidators(rand.New(rand.NewPCG(0, 0)), ids, len(n.machines), 1)
 		case target == "root-leader":
 			ids = append(ids, root.Assignment.GetRootLeader(run))
 		case target == "next-root-leader":
@@ -90,11 +95,21 @@ func drawValidators(random *rand.Rand, ids []protocol.ValidatorID, validatorCoun
 func (f *fault) applyFault(n *network) {
 	for _, id := range f.selectTargets(n) {
 		m := n.machines[id]
+		if !m.node.IsRunning() {
+			continue
+		}
 		switch f.action {
 		case "kill":
 			m.node.Crash()
+			m.reconnectionTime = math.MaxInt64
+		case "reboot":
+			m.rebootMachine(f.duration + time.Duration(m.world.Random().Int64N(int64(maxStartDelay))))
+			continue
 		case "silence":
-			m.isSilent = true
+			m.isSilent, m.reconnectionTime = true, math.MaxInt64
+			if f.duration > 0 {
+				m.reconnectionTime = n.elapsed + f.duration
+			}
 		default:
 			m.node.Pause()
 		}

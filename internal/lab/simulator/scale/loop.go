@@ -16,17 +16,18 @@ const maxInboxBytes = 2 << 20
 type timedLoop struct {
 	host.Host
 	machine    *machine
+	process    *hosttest.Node
 	thread     thread
 	inboxBytes int
 }
 
 func newTimedLoop(m *machine) *timedLoop {
-	return &timedLoop{Host: m.node.NewLoop(), machine: m, thread: thread{processor: m.processor, isLoop: true}}
+	return &timedLoop{Host: m.node.NewLoop(), machine: m, process: m.node, thread: thread{processor: m.processor, isLoop: true}}
 }
 
 func (l *timedLoop) runCallback(callback func()) {
 	l.thread.runCallback(func() {
-		if l.machine.node.IsRunning() {
+		if l.process.IsRunning() {
 			callback()
 		}
 	})
@@ -41,7 +42,9 @@ func (l *timedLoop) getUnpaidTime() time.Duration {
 }
 
 // Now implements host.Host.
-func (l *timedLoop) Now() protocol.Timestamp { return hosttest.StartTime.Add(l.Elapsed()) }
+func (l *timedLoop) Now() protocol.Timestamp {
+	return hosttest.StartTime.Add(l.machine.world.Elapsed() + l.getUnpaidTime())
+}
 
 // Elapsed implements host.Host.
 func (l *timedLoop) Elapsed() time.Duration { return l.Host.Elapsed() + l.getUnpaidTime() }

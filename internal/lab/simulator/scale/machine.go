@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,6 +60,11 @@ type machine struct {
 	root             *rootchain.Update
 	refusal          error // The first error of a message handler.
 
+	inputs *sharedInputs
+	disk   *storagetest.MemoryFS
+	// reconnectionTime is when the machine accepts connections again. It changes only between steps, so other groups may read it.
+	reconnectionTime time.Duration
+
 	isAttacker, isSilent bool
 	api                  apiServer
 
@@ -71,7 +77,7 @@ type machine struct {
 func newMachine(id protocol.ValidatorID, options *Options, world *hosttest.World, limits hardware.Limits) *machine {
 	cpu := &processor{world: world, cores: limits.CPUCores}
 	return &machine{
-		id: id, class: limits.Class, options: options, world: world, node: world.StartNode(id), processor: cpu,
+		id: id, class: limits.Class, options: options, world: world, node: world.StartNode(id), processor: cpu, disk: storagetest.NewMemoryFS(),
 		bls:    cryptotest.CountingBLS{BLS: &timedBLS{BLS: cryptotest.NewFastBLS(), processor: cpu}},
 		uplink: newLink(world, limits.UploadMbps), downlink: newLink(world, limits.DownloadMbps), connections: map[protocol.ValidatorID]*tcpSender{},
 	}
@@ -86,8 +92,24 @@ type sharedInputs struct {
 	attackers []protocol.ValidatorID
 }
 
+func (m *machine) rebootMachine(downtime time.Duration) {
+	m.node.Crash()
+	m.disk.Crash(nil)
+	m.reconnectionTime = m.world.Elapsed() + downtime
+	m.world.After(downtime, func() {
+		m.node, m.connections = m.world.StartNode(m.id), map[protocol.ValidatorID]*tcpSender{}
+		clear(m.sessions.sessions)
+		clear(m.sessions.pinnedGroups)
+		m.refusal = cmp.Or(m.refusal, m.startValidator(m.inputs))
+	})
+}
+
 func (m *machine) startValidator(inputs *sharedInputs) error {
-	config := validatortest.NewConfig(inputs.genesis, m.id, deduplicatedFS{storagetest.NewMemoryFS(), inputs.blobs})
+	m.inputs = inputs
+	config := validatortest.NewConfig(inputs.genesis, m.id, deduplicatedFS{m.disk, inputs.blobs})
+	config.Machine.IsPeerConnected = func(id protocol.ValidatorID) bool {
+		return m.world.Elapsed() >= m.sessions.network.machines[id].reconnectionTime
+	}
 	config.BLS, config.RootGenesis, config.OnUpdate = &m.bls, inputs.root, m.observeRoot
 	m.root, m.isAttacker = &rootchain.Update{State: inputs.root}, slices.Contains(inputs.attackers, m.id)
 	wrapLoop := func(loop host.Host) host.Host { return loop }

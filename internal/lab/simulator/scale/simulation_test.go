@@ -44,6 +44,18 @@ func TestFaultDelaysPaymentsAndLosesNone(t *testing.T) {
 	require.Greater(t, report.ByPayerCommittee[1].SettleMaxMillis, float64(pauseDuration.Milliseconds()))
 }
 
+// The first transfers wait for the whole outage.
+func TestPaymentsSettleWithin10SecondsOfARebootOfAllMachines(t *testing.T) {
+	const downtime = 8 * time.Second
+	options := newOptions()
+	options.Duration, options.DrainTimeout, options.Faults = 14*time.Second, 20*time.Second, []string{"kill:8%@1s", "reboot:all@1s+" + downtime.String()}
+	report, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, report.Submitted, report.Settled)
+	require.Greater(t, report.SettleMaxMillis, float64(downtime.Milliseconds()))
+	require.Less(t, report.SettleMaxMillis, float64((downtime + 10*time.Second).Milliseconds()))
+}
+
 func TestInvalidOptionsAreRefused(t *testing.T) {
 	for cause, edit := range map[string]func(*Options){
 		"duration is 0s":             func(o *Options) { o.Duration = 0 },
