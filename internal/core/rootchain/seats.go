@@ -42,11 +42,15 @@ type cohortChange struct {
 func changeSeats(s *State) {
 	c := newCohortChange(s)
 	c.removeMembers(Exited, c.seatCount, func(id protocol.ValidatorID) bool { return s.Validators[id].Penalty.IsActive() })
-	c.removeMembers(Exited, countSpareSeats(s, c.seatCount-c.removedCount, len(c.members)), func(id protocol.ValidatorID) bool {
-		return s.Validators[id].Membership.IsExitRequested && CheckExit(s, id) == nil
-	})
-	releaseLimit := countReleasable(s, c.seatCount-c.removedCount, countAbsentees(s))
-	c.removeMembers(Released, releaseLimit, func(id protocol.ValidatorID) bool { return isAbsent(s, id) })
+	// Each spare seat costs a computation of the risk.
+	isLeaving := func(id protocol.ValidatorID) bool { return s.Validators[id].Membership.IsExitRequested }
+	if slices.ContainsFunc(c.members, isLeaving) {
+		exitLimit := countSpareSeats(s, c.seatCount-c.removedCount, len(c.members))
+		c.removeMembers(Exited, exitLimit, func(id protocol.ValidatorID) bool { return isLeaving(id) && CheckExit(s, id) == nil })
+	}
+	if isDue := func(id protocol.ValidatorID) bool { return isAbsent(s, id) }; slices.ContainsFunc(c.members, isDue) {
+		c.removeMembers(Released, countReleasable(s, c.seatCount-c.removedCount, countAbsentees(s)), isDue)
+	}
 	c.admitMembers()
 	s.absenteeCount = countAbsentees(s)
 }

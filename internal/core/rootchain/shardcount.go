@@ -13,6 +13,9 @@ const (
 	retirementPercent = 90
 	// minSizePercent of Parameters.CommitteeSize is the size of a committee at which exits wait for that retirement.
 	minSizePercent = 75
+	// riskMargin divides the risk that a changing network allows. The cohorts then have unequal parts in a committee, and attackers
+	// can concentrate in those with the largest.
+	riskMargin = 10
 )
 
 // ShardPhase is a step of a change of the number of active shards.
@@ -77,7 +80,11 @@ func areSizesSafe(parameters *protocol.Parameters, seatCount int, sizes []int) b
 	if len(sizes) > 1 && slices.Min(sizes) < parameters.CommitteeSize*minSizePercent/100 {
 		return false
 	}
-	return parameters.Development || protocol.ComputeForgeryRisk(seatCount, sizes, protocol.AssumedAttackerShare) <= protocol.MaxEpochRisk
+	maxRisk := protocol.MaxEpochRisk
+	if parameters.CommitteeSize > 0 {
+		maxRisk /= riskMargin
+	}
+	return parameters.Development || protocol.ComputeForgeryRisk(seatCount, sizes, protocol.AssumedAttackerShare) <= maxRisk
 }
 
 // divideSeats returns sizes after a deal of seatCount seats, which are divided evenly, with the remainder to the smallest.

@@ -99,7 +99,7 @@ func (i *interceptor) repeatFlood(listMessages func(*rootchain.ShardRecord) []ho
 
 // selectTargets returns a random shard, and the honest ones among its leader and the root leader.
 func (i *interceptor) selectTargets() (*rootchain.ShardRecord, []protocol.ValidatorID) {
-	records := i.getRoot().Shards
+	records := i.getRoot().ListOpenShards()
 	record := records[i.Random().IntN(len(records))]
 	_, targets := i.splitPeers([]protocol.ValidatorID{record.Term.Leader, i.listRootLeaders()[0]})
 	return record, targets

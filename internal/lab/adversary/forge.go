@@ -55,7 +55,7 @@ func forgeCertificates(i *interceptor) {
 			i.transmitMessage(proposal, peers...)
 			return
 		}
-		record := root.Shards[int(header.View)%len(root.Shards)]
+		record := root.Shards[int(header.View)%root.CountActiveShards()]
 		forged := *record.Head
 		forged.Epoch, forged.Term, forged.Closing = record.Term.Epoch, record.Term.Number, false
 		forged.Height, forged.Parent, forged.ClaimsHash = forged.Height+1, record.HeadHash, protocol.Hash{}

@@ -18,7 +18,7 @@ func sendFalseTimeouts(i *interceptor) {
 // repeatTimeoutVotes votes in every round to end the current term and the next one, where isTarget is true.
 func (i *interceptor) repeatTimeoutVotes(isTarget func(term, successor *rootchain.Term) bool) {
 	i.repeatWhileActive(i.parameters.RootInterval, func() {
-		for _, record := range i.getRoot().Shards {
+		for _, record := range i.getRoot().ListOpenShards() {
 			for index, term := range []*rootchain.Term{&record.Term, &record.Successors[0]} {
 				if !term.Committee.HasMember(i.config.ID) || !isTarget(term, &record.Successors[index]) {
 					continue

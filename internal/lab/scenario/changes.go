@@ -131,7 +131,8 @@ func (i *injector) awaitOutdatedExits(ctx context.Context, version protocol.Vers
 	expected := (&protocol.UnsupportedVersionError{Required: version, Latest: version - 1}).Error()
 	for _, index := range outdated {
 		exitErr := i.cluster.CheckProcesses(index)
-		for ; exitErr == nil && realtime.Sleep(ctx, awaitInterval); exitErr = i.cluster.CheckProcesses(index) {
+		for exitErr == nil && realtime.Sleep(ctx, awaitInterval) {
+			exitErr = i.cluster.CheckProcesses(index)
 		}
 		if exitErr == nil || !strings.Contains(exitErr.Error(), expected) {
 			err = errors.Join(err, fmt.Errorf("outdated validator %d has not stopped with %q", index, expected), exitErr)

@@ -90,7 +90,6 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	if report, err = r.runLoad(ctx, observer, history); err != nil {
 		return nil, err
 	}
-	r.checkChanges(ctx, observer, report)
 	r.checkScores(ctx, report)
 	r.checkLeadership(ctx, observer, report)
 	r.checkWithholding(ctx, observer, report)
@@ -101,6 +100,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	if err := r.checkGuarantees(ctx, report, history); err != nil {
 		report.addViolation("the guarantees could not be checked: %v", err)
 	}
+	r.checkChanges(ctx, observer, report) // Its wait for bonds outlasts the blocks that checkGuarantees downloads.
 	s.Limits.checkReport(report, r.schedule)
 	s.Limits.Health.checkReport(report, r.schedule, s)
 	return report, context.Cause(ctx)

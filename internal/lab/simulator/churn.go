@@ -16,15 +16,16 @@ const (
 	churnEpochs = 6
 )
 
-// addJoiner adds a machine that stays stopped until the root has registered it.
-func addJoiner(s *simulation, seed uint64) {
+// addJoiner adds a machine that stays stopped until the root has registered it. Its request waits for isDue.
+func addJoiner(s *simulation, seed uint64, isDue func() bool) {
 	id := protocol.ValidatorID(len(s.machines))
 	s.genesis.Keys = append(s.genesis.Keys, genesis.DeriveValidatorKeys(seed, int(id)))
 	m := newMachine(s, id)
 	s.machines = append(s.machines, m)
 	s.superviseMachines()
 	info := s.genesis.Keys[id].BuildInfo("joiner.invalid:1", "")
-	submitRequest(s, id, protocol.MembershipRequest{Info: info}, m.stopProcess())
+	restart := m.stopProcess()
+	callWhen(s, isDue, func() { submitRequest(s, id, protocol.MembershipRequest{Info: info}, restart) })
 }
 
 // scheduleExit lets a random validator of the genesis request its exit within the first two epochs.

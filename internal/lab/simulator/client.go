@@ -58,13 +58,14 @@ type client struct {
 }
 
 func newClient(s *simulation, history *history, index int) *client {
+	shardCount := s.genesis.Genesis.Parameters.ShardCount
 	c := &client{
-		simulation: s, history: history, index: index, session: receipt.NewSession(s.shardCount),
+		simulation: s, history: history, index: index, session: receipt.NewSession(shardCount),
 		light:     receipt.NewLightClient(cryptotest.NewFastBLS(), receipt.NewGenesisCheckpoint(s.genesis.Genesis)),
 		oldProofs: map[*account]*receipt.BalanceProof{},
 	}
 	config := retry.Config{
-		ShardCount: s.shardCount, RootInterval: s.genesis.Genesis.Parameters.RootInterval, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		ShardCount: shardCount, RootInterval: s.genesis.Genesis.Parameters.RootInterval, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 		SendTransfers: c.sendTransfers, PollHeads: c.pollHeads, OnUpdate: c.recordUpdate,
 	}
 	for _, id := range s.random.Perm(len(s.machines)) {

@@ -38,12 +38,16 @@ type shape struct {
 func (c *configuration) getFaultyLimit() int {
 	rootSize := min(c.rootSize, c.validatorCount-c.exitCount)
 	committeeSize := c.validatorCount/c.shardCount - c.exitCount
+	if c.committeeSize > 0 {
+		committeeSize = c.committeeSize - 1
+	}
 	return min((rootSize-1)/3, (committeeSize-1)/2)
 }
 
 // configuration holds the choices of a seed that stay fixed for its whole run.
 type configuration struct {
 	shape
+	changePlan
 	epochDuration time.Duration
 	faultDuration time.Duration // Of the phase before healing.
 	fee           protocol.Amount
@@ -107,7 +111,12 @@ func drawConfiguration(seed uint64, random *rand.Rand) configuration {
 }
 
 func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
-	parameters := genesis.Shape{CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize}.GetParameters(c.validatorCount)
+	parameters := genesis.Shape{
+		CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize, CommitteeSize: c.committeeSize, MaxCommitteeCount: c.maxShardCount,
+	}.GetParameters(c.validatorCount)
+	if c.hasUpgrade {
+		parameters.UpgradeNotice = c.epochDuration
+	}
 	parameters.Fee, parameters.MaxCreditBacklog = c.fee, c.creditBacklog
 	parameters.Bond, parameters.AccountPrice = 1000*c.fee, c.accountPrice
 	if seed%3 > 0 {

@@ -43,9 +43,13 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 	recoveryTime = s.world.Elapsed() - startTime
 
 	requireProgress(s.workload.checkFinished)
-	requireProgress(func() error { return checkJoinRecorded(s) })
+	if s.turnoverCount == 0 {
+		requireProgress(func() error { return checkJoinRecorded(s) })
+	}
 	for _, m := range s.filterMachines((*machine).isHonest) {
-		requireProgress(func() error { return checkReady(m, startEpoch+1) })
+		if int(m.id) < len(s.chain.GetLatest().Validators) {
+			requireProgress(func() error { return checkReady(m, startEpoch+1) })
+		}
 	}
 	rootHeight := s.chain.GetLatest().Height
 	requireProgress(func() error {

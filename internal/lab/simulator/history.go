@@ -19,7 +19,8 @@ func newHistory(s *simulation) *history {
 	h := &history{simulation: s}
 	h.addRecord(checker.Record{
 		Type: checker.TypeStart, Version: checker.HistoryVersion,
-		ShardCount: s.shardCount, Fee: uint64(s.fee), Supply: uint64(s.genesis.Genesis.Supply),
+		ShardCount: s.genesis.Genesis.Parameters.ShardCount, InitialShardCount: s.genesis.Genesis.Parameters.InitialShardCount,
+		Fee: uint64(s.fee), Supply: uint64(s.genesis.Genesis.Supply),
 		AccountCount: accountCount, AccountPrice: uint64(s.accountPrice),
 	})
 	return h

@@ -45,7 +45,7 @@ func startInjector(s *simulation) *injector {
 func (i *injector) observeBlock(state *rootchain.State) {
 	s := i.simulation
 	i.moves.observeBlock(i, state)
-	isBoundary := state.EpochStart == state.Timestamp || slices.ContainsFunc(state.Shards, func(record *rootchain.ShardRecord) bool {
+	isBoundary := state.EpochStart == state.Timestamp || slices.ContainsFunc(state.ListOpenShards(), func(record *rootchain.ShardRecord) bool {
 		return record.IsHandoverDue || record.Successors[rootchain.SuccessorCount-1].OpenHeight == state.Height
 	})
 	if isBoundary && s.random.IntN(4) == 0 {
@@ -84,7 +84,7 @@ func (i *injector) injectKind(kind faultKind, targets []*machine) {
 // drawTargets returns everyone, any subset, a committee, a shard's leader, its successor or one machine.
 func (i *injector) drawTargets() []*machine {
 	s := i.simulation
-	record := drawElement(s.random, s.chain.GetLatest().Shards)
+	record := drawElement(s.random, s.chain.GetLatest().ListOpenShards())
 	switch s.random.IntN(8) {
 	case 0:
 		return s.machines

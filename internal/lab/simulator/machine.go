@@ -37,6 +37,7 @@ type machine struct {
 	memory     *storagetest.MemoryFS // Survives a process, but no power loss.
 	signer     *invariant.Signer     // nil for an attacker.
 	process    *process
+	release    protocol.Release // Of the next process.
 
 	clockSkew, clockJump time.Duration
 	// Faults overlap, so the machine counts those that keep it stopped or paused.
@@ -50,6 +51,7 @@ type process struct {
 	*hosttest.Node
 	*validator.Validator // nil if the start failed.
 	rootLoop, queryLoop  host.Host
+	release              protocol.Release
 }
 
 func newMachine(s *simulation, id protocol.ValidatorID) *machine {
@@ -68,7 +70,7 @@ func (m *machine) isHonest() bool { return m.signer != nil }
 
 // isFaulty reports whether the machine is Byzantine, or lost data that a later committee has not yet replaced.
 func (m *machine) isFaulty() bool {
-	return !m.isHonest() || slices.ContainsFunc(m.simulation.chain.GetLatest().Shards, func(record *rootchain.ShardRecord) bool {
+	return !m.isHonest() || slices.ContainsFunc(m.simulation.chain.GetLatest().ListOpenShards(), func(record *rootchain.ShardRecord) bool {
 		return record.Head.Epoch < m.recoveryEpoch
 	})
 }
@@ -79,12 +81,12 @@ func (m *machine) startProcess() {
 		if previous.IsRunning() || m.stopCount > 0 {
 			return
 		}
-		if err := previous.Err(); err != nil && !errors.Is(err, storagetest.ErrInjected) && !errors.Is(err, storagetest.ErrDiskFull) {
+		if err := previous.Err(); err != nil && !errors.Is(err, storagetest.ErrInjected) && !errors.Is(err, storagetest.ErrDiskFull) && !handleOutdatedExit(m, err) {
 			m.recordViolation(fmt.Errorf("stopped without an injected I/O error: %w", err))
 		}
 	}
 	s := m.simulation
-	m.process = &process{Node: s.world.StartNode(m.endpoint)}
+	m.process = &process{Node: s.world.StartNode(m.endpoint), release: m.release}
 	m.setClockJump(m.clockJump)
 	if m.pauseCount > 0 {
 		m.process.Pause()
@@ -106,7 +108,7 @@ func (m *machine) newValidatorConfig() validator.Config {
 	config := validatortest.NewConfig(s.genesis, m.id, m.disk)
 	config.Machine.Markers, config.Machine.Memory, config.Machine.IsPeerConnected = m.keyDisk, m.memory, m.process.IsConnected
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
-	config.BLS = observedBLS{config.BLS, m}
+	config.BLS, config.Release = observedBLS{config.BLS, m}, m.release
 	config.OnUpdate = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }
 	config.OnCommit = config.OnUpdate // A suspended validator may crash before it announces a block.
 	config.OnFinal = func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) }

@@ -119,8 +119,11 @@ func (s *simulation) startNetwork(seed uint64) (err error) {
 	if s.exitCount > 0 {
 		scheduleExit(s)
 		if s.genesis.Genesis.Parameters.Bond == 0 {
-			addJoiner(s, seed)
+			addJoiner(s, seed, func() bool { return true })
 		}
+	}
+	if s.changePlan != (changePlan{}) {
+		startChanges(s, seed)
 	}
 	for _, id := range s.twins {
 		s.machines = append(s.machines, newMachine(s, id))
@@ -199,7 +202,10 @@ type rootSummary struct{ *rootchain.State }
 // LogValue implements slog.LogValuer.
 func (r rootSummary) LogValue() slog.Value {
 	text := fmt.Sprintf("height %d, epoch %d, root %v", r.Height, r.Epoch, r.Assignment.Root.Members)
-	for shard, record := range r.Shards {
+	if change := rootchain.DescribeShardPlan(r.State); change != "" {
+		text += "; " + change
+	}
+	for shard, record := range r.ListOpenShards() {
 		term := record.Term
 		text += fmt.Sprintf("; shard %d: height %d, term %d, leader %d of %v", shard, record.Head.Height, term.Number, term.Leader, term.Committee.Members)
 	}

@@ -134,6 +134,9 @@ func (w *workload) submitTransfer(id int, payer, payee *account, amount protocol
 		MaxCharge: s.fee,
 		Payments:  []protocol.Payment{{Payee: payee.address, Amount: amount}},
 	}
+	if s.hasUpgrade { // It allows the fee of both rule sets.
+		transfer.MaxCharge *= 2
+	}
 	if allowsAccountPrice(id) {
 		transfer.MaxCharge += s.accountPrice
 	}

@@ -17,7 +17,7 @@ type paidPayee struct {
 // checkDebit checks the charge and the index that a block records for transfer, and reports whether the block may
 // count its payee as new (S23).
 func (l *Ledger) checkDebit(header *protocol.ShardHeader, transfer *protocol.Transfer, debit *protocol.Debit) (mayBeNew bool, err error) {
-	parameters, payment := &l.genesis.Parameters, transfer.Payments[0]
+	parameters, payment := &l.chain.states[header.RootHeight].Parameters, transfer.Payments[0]
 	key := paidPayee{header.Shard, payment.Payee}
 	_, isLocal := l.shards[header.Shard].balances[header.Height][payment.Payee]
 	isUnknown := payment.Amount < parameters.AccountPrice && !isLocal && !l.paidPayees[key]

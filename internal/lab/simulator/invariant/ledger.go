@@ -198,7 +198,8 @@ func (l *Ledger) creditPayee(header *protocol.ShardHeader, executed *outcome) {
 }
 
 func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Transfer, debit *protocol.Debit) (*outcome, error) {
-	balances, fee, price := l.shards[header.Shard].balances[header.Height], l.genesis.Parameters.Fee, l.genesis.Parameters.AccountPrice
+	parameters := &l.chain.states[header.RootHeight].Parameters
+	balances, fee, price := l.shards[header.Shard].balances[header.Height], parameters.Fee, parameters.AccountPrice
 	if err := l.checkOwnership(header, transfer); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,80 @@
+package simulator
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/lab/nextrules"
+)
+
+var (
+	changeSeedCount = flag.Uint64("change-seeds", 2, "number of seeds for upgrades and for changes of the committee count")
+	tracedSeed      = flag.Uint64("trace-change", 0, "the only such seed to run, with a trace on stderr")
+)
+
+// runChangeSeeds applies random faults and one attacker to each simulation that edit configures.
+func runChangeSeeds(t *testing.T, edit func(*configuration), check func(*testing.T, *simulation)) {
+	t.Parallel()
+	first, last, trace := uint64(1), *changeSeedCount, io.Writer(nil)
+	if *tracedSeed > 0 {
+		first, last, trace = *tracedSeed, *tracedSeed, os.Stderr
+	}
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(seed, trace)
+			s.configuration = configuration{
+				epochDuration: 4 * time.Second, loadWindow: time.Second, accountPrice: s.accountPrice,
+				creditBacklog: s.creditBacklog, linkDelay: s.linkDelay, backgroundDelay: s.backgroundDelay,
+			}
+			if seed%2 == 0 {
+				s.adversaries = append(s.adversaries, 0)
+				s.behaviors = drawSubset(rand.New(rand.NewPCG(seed, 0)), adversary.ListBehaviors(), maxBehaviorCount)
+			}
+			edit(&s.configuration)
+			result := s.runPhases(seed)
+			require.NoError(t, result.Violation)
+			check(t, s)
+			require.NoError(t, s.violation)
+			require.NoError(t, s.workload.checkAnswers())
+			t.Logf("%v, moves %+v, faults %v", s.world.Elapsed(), s.chain.GetLatest().MoveCounts, result.FaultCounts)
+		})
+	}
+}
+
+// requireEventually runs the healed network until condition holds, and then requires payments between its accounts.
+func requireEventually(t *testing.T, s *simulation, condition func() bool) {
+	s.runUntil(condition, 10*recoveryTimeout)
+	require.NoError(t, s.violation)
+	require.True(t, condition(), "%v", rootSummary{s.chain.GetLatest()}.LogValue())
+	runHealingPhase(s)
+}
+
+func TestS26UpgradeUnderFaultsKeepsEveryPromise(t *testing.T) {
+	runChangeSeeds(t, func(c *configuration) {
+		c.shape, c.faultDuration, c.fee, c.hasUpgrade = shape{10, 2, 7}, 50*time.Second, 3, true
+	}, func(t *testing.T, s *simulation) {
+		requireEventually(t, s, func() bool { return s.chain.GetLatest().ProtocolVersion == nextrules.NewRelease().GetLatestVersion() })
+		require.Equal(t, 2*s.fee, s.chain.GetLatest().Parameters.Fee)
+	})
+}
+
+func TestS27ShardStartsRetiresAndStartsAgainUnderFaults(t *testing.T) {
+	runChangeSeeds(t, func(c *configuration) {
+		c.shape, c.faultDuration = shape{12, 2, 7}, 150*time.Second
+		c.changePlan = changePlan{committeeSize: 4, maxShardCount: 3, turnoverCount: 2}
+	}, func(t *testing.T, s *simulation) {
+		requireEventually(t, s, func() bool {
+			state := s.chain.GetLatest()
+			return len(state.Validators) == 14 && state.CountActiveShards() == 3 && !state.ShardPlan.IsBalancing
+		})
+	})
+}
