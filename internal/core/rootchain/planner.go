@@ -100,7 +100,8 @@ func closeLoadWindow(t *transition) {
 	if len(s.Slots.Moves) == 0 && (s.ShardPlan.IsBalancing || s.ShardPlan.Phase == PhaseEmptying) {
 		moves = s.schedule.PlanBalancingMoves(s, maxCount, p.window)
 	}
-	if len(moves) == 0 && isDistorted {
+	// A low capacity may last, so it stops only the moves that are optional.
+	if len(moves) == 0 && (isDistorted || RankShards(s)[0].Condition >= ConditionLagging) {
 		return
 	}
 	if s.Slots.Changes = nil; len(moves) == 0 {
@@ -139,10 +140,11 @@ func (t *traffic) classifyWindow(meanRate, minHotRate Rate) {
 // canStartMoves requires that every shard has applied the previous moves. A lagging shard would
 // not drain its streams in time, so a move would only freeze its slots until the timeout.
 func canStartMoves(s *State) bool {
-	isOutdated := func(record *ShardRecord) bool {
-		return record.Head.Slots.Version != s.Slots.Version || record.Head.IsInactive()
+	isBehind := func(record *ShardRecord) bool {
+		head := record.Head
+		return head.Slots.Version != s.Slots.Version || head.IsInactive() || s.IsStalled(head.Shard) || isLagging(s, head.Shard)
 	}
-	return s.ShardPlan.Phase != PhaseClosing && RankShards(s)[0].Condition < ConditionLagging && !slices.ContainsFunc(s.ListOpenShards(), isOutdated)
+	return s.ShardPlan.Phase != PhaseClosing && !slices.ContainsFunc(s.ListOpenShards(), isBehind)
 }
 
 // GetMeanRate returns the mean of GetShardRate.

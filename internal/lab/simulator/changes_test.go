@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/lab/nextrules"
 )
@@ -54,7 +55,7 @@ func runChangeSeeds(t *testing.T, edit func(*configuration), check func(*testing
 func requireEventually(t *testing.T, s *simulation, condition func() bool) {
 	s.runUntil(condition, 10*recoveryTimeout)
 	require.NoError(t, s.violation)
-	require.True(t, condition(), "%v", rootSummary{s.chain.GetLatest()}.LogValue())
+	require.True(t, condition(), "%v; %+v", rootSummary{s.chain.GetLatest()}.LogValue(), rootchain.RankShards(s.chain.GetLatest()))
 	runHealingPhase(s)
 }
 
