@@ -50,3 +50,7 @@ groups:
         expr: salvora_tls_certificate_expiry_timestamp_seconds - time() < 2 * 86400
         labels: { severity: critical }
         annotations: { summary: "The API's TLS certificate has expired, or does so within 2 days." }
+      - alert: SalvoraUpgradeNeeded
+        expr: salvora_scheduled_protocol_version > salvora_latest_protocol_version
+        labels: { severity: critical }
+        annotations: { summary: "Protocol version {{ $value }} is scheduled. The validator stops at its activation, unless it is upgraded." }

@@ -100,6 +100,5 @@ These are decided, and enter the encoding with their features. A field that noth
 | Feature | Fields | Plain transfers pay |
 |---|---|---|
 | Holds | Kinds 1 `open`, 2 `capture` and 3 `void`. Each keeps the common head, so the replay table, the debit index and `max_charge` apply. A capture is a debit of the hold's payer, signed by the capture key; `Debit` then also states the change of held funds, so that histories still sum. A fifth table, keyed by the payer's slot, moves with it. The account proof gains the held sum. | Nothing more than the kind |
-| Live upgrades | The root state also holds the scheduled `Rules` with their epoch, and each registry entry its signal. The ledger selects them by a header's epoch, and a genesis may name its first version. A deposit records its amount in the shard header, as a bond already does. | Nothing |
-| A changing committee count | `shard_count` becomes the capacity, which fixes the lengths of `sent`, `cursors` and feed cursors. The genesis and the root state gain the active count. Encodings omit trailing zeros. | Nothing |
-| Owners | `ValidatorInfo` gains an owner address, which a migration sets to the identity. Rewards and the bond go to it, and no request of the online keys changes it. Exits and key changes that it signs are a further operation kind. | Nothing |
+
+[Live upgrades](live-upgrades.md), [the committee count](committee-count.md) and [owners](owner-keys.md) have their own pages, with the fields as built.

@@ -13,7 +13,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestS13OfflineOwnerGetsTheFundsAndApprovesNewKeysAndTheExit(t *testing.T) {
+func TestS28OfflineOwnerGetsTheFundsAndApprovesNewKeysAndTheExit(t *testing.T) {
 	t.Parallel()
 	n, directory := startOpenNetwork(t, 6), t.TempDir()
 	genesisPath, ownerPath, payerPath := getGenesisPath(n.Directory), filepath.Join(directory, "owner.json"), filepath.Join(directory, "payer.json")

@@ -103,12 +103,17 @@
 // Exits and releases can raise the outbound-only share above half. Nobody can then become outbound-only until it
 // falls.
 //
+// # Upgrades, keys and the number of committees (S26-S28)
+//
+// A closing block advances the Upgrade, installs approved keys, opens the epoch, advances the ShardPlan and then changes the
+// seats. len(State.Shards) is the capacity; ListOpenShards returns the records that have terms and blocks.
+//
 // # The treasury
 //
 // The treasury is the part of the supply that the root chain controls. Every inflow and outflow is a counter in a
 // shard header, so salvora audit computes it from the heads at one root height:
 //
-//		treasury = genesis validators * bond + sum over shards of (fees + deposited - paid_out)
+//		treasury = genesis bonds + sum over shards of (fees + deposited - paid_out)
 //		supply   = account balances + credits in transit + treasury
 //
 //	  - Deposit: A transfer with one payment of exactly the bond to the bond address. Its block's header names the
@@ -146,7 +151,7 @@
 //
 // The root aborts a move after 96 root blocks of copying, or 12 root blocks after the freeze. The source has deleted
 // nothing by then, so it keeps the slots, and a slot change makes the destination delete its copy. A frozen move is
-// also aborted if the treasury gets a payout or an unclaimed deposit for one of its accounts.
+// also aborted if the treasury gets a payout for one of its accounts. An unclaimed deposit follows its slot.
 //
 // All state of a move is in the root state and in shard blocks, so a snapshot or a block log restores it at any
 // step. A new leader of the destination continues with the next copy that it receives.

@@ -15,6 +15,8 @@
 //   - [[cluster.throttles]]: targets and hardware, as in the fault throttle, applied before the first start
 //     (default: none).
 //   - cluster.fee, .account_price, .outbound_only: The flags of salvora cluster up (default: 0).
+//   - cluster.committee_size, .max_committees, .bond, .upgrade_notice: The flags of salvora cluster up (default: as there).
+//   - cluster.joiners: Validators that the fault join adds (default: 0).
 //   - workload.spend_chains: Chains of batches that read and spend each credit once it is settled (default: 0).
 //   - attackers.flood_rate: Messages per second of each flooding behavior (default: 100).
 //   - client_flood.validators, .rate: The number of flooded APIs, from index 0, and the calls of each kind per
@@ -61,6 +63,10 @@
 //   - rollback: Restarts every validator that has a backup from that backup.
 //   - throttle: required; Sets the keys of hardware: class, cpu_cores, download_mbps, upload_mbps, send_delay.
 //   - audit: Sums all balances in the background. It must finish before the next recovery, or else within 2 minutes.
+//   - upgrade: required; Restarts the targets, one at a time, with the rules of package nextrules.
+//   - join, exit: Registers and starts the joiners; requests the exits of the targets.
+//   - await: Delays the later faults until the Condition until holds. With protocol_version, each validator that has not
+//     been upgraded must stop and name that version.
 //
 // A recovery is a restart, heal, wipe or rollback.
 //
@@ -111,6 +117,7 @@
 //     validator. The block archive fills for a day, so the ratio applies to its growth per quarter, and to its size
 //     divided by max_archive_mib. The limit needs a load of over 16 s.
 //   - handover: See Handovers.
+//   - changes: See ChangeLimits.
 //   - health.max_queued_payments, .max_credit_backlog: Bounds on every committee's status, which is sampled twice a
 //     second.
 //   - [[limits.health.throughput]]: At least min_rate payments per second settle from from until until.
