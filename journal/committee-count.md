@@ -55,4 +55,4 @@ Only a lagging or stalled committee now delays such a move.
 | Over 256 deposits in one shard cause early refunds, which pin their slots | Queue such a refund for the slot's next owner |
 | Clients dial only the URLs of the genesis, so founders relay for all later committees | Take URLs from the verified registry |
 | Growth needs no load, and a retirement checks none | Delay a retirement while the mean rate exceeds what the other shards have sustained |
-| A search of the archive reports `pruned` instead of `expired` if a shard was inactive during part of it | Accept an inactive header as the proof of the gap |
+| A search of an exported archive reports `pruned` instead of `expired` if a shard retired during the transfer's validity | Accept an inactive header as the proof of the gap |

@@ -25,6 +25,8 @@ func addUnknownOutcomesFlag(command *cobra.Command, overrides *migrate.Overrides
 func addChangeFlags(command *cobra.Command, changes *migrate.Changes) {
 	addUnknownOutcomesFlag(command, &changes.Overrides)
 	command.Flags().IntVar(&changes.CommitteeCount, "committees", 0, "new number of committees (default: unchanged)")
+	command.Flags().IntVar(&changes.CommitteeSize, "committee-size", 0, "new seats for each committee, whose number then follows the seats (default: unchanged)")
+	command.Flags().IntVar(&changes.MaxCommitteeCount, "max-committees", 0, "new highest number of committees with --committee-size (default: unchanged, or 64)")
 	command.Flags().DurationVar(&changes.EpochDuration, "epoch", 0, "new time between reshuffles (default: unchanged)")
 	addAmountFlag := func(name, usage string, amount **protocol.Amount) {
 		command.Flags().Func(name, usage, func(text string) error {
@@ -42,7 +44,9 @@ func addChangeFlags(command *cobra.Command, changes *migrate.Changes) {
 		changes.RemovedValidators = append(changes.RemovedValidators, identity)
 		return err
 	})
-	command.PreRunE = func(*cobra.Command, []string) error { return checkPositiveFlags(command, "committees", "epoch") }
+	command.PreRunE = func(*cobra.Command, []string) error {
+		return checkPositiveFlags(command, "committees", "committee-size", "max-committees", "epoch")
+	}
 }
 
 func readExport(path string) (*export.Ledger, error) {

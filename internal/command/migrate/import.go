@@ -21,9 +21,11 @@ import (
 
 // Changes holds what an import replaces. The zero value keeps everything.
 type Changes struct {
-	CommitteeCount    int
-	EpochDuration     time.Duration
-	Fee, AccountPrice *protocol.Amount
+	CommitteeCount int
+	// CommitteeSize, if positive, makes the number of committees follow the seats, up to MaxCommitteeCount.
+	CommitteeSize, MaxCommitteeCount int
+	EpochDuration                    time.Duration
+	Fee, AccountPrice                *protocol.Amount
 	// GenesisTime replaces the time of the last root block.
 	GenesisTime       time.Time
 	RemovedValidators []protocol.Address
@@ -56,6 +58,7 @@ func (c Changes) getTimestamp(last protocol.Timestamp) (protocol.Timestamp, erro
 
 func (c Changes) applyTo(shape genesis.Shape) genesis.Shape {
 	shape.CommitteeCount, shape.Fee = cmp.Or(c.CommitteeCount, shape.CommitteeCount), *cmp.Or(c.Fee, &shape.Fee)
+	shape.CommitteeSize, shape.MaxCommitteeCount = cmp.Or(c.CommitteeSize, shape.CommitteeSize), cmp.Or(c.MaxCommitteeCount, shape.MaxCommitteeCount)
 	shape.EpochDuration, shape.AccountPrice = cmp.Or(c.EpochDuration, shape.EpochDuration), cmp.Or(c.AccountPrice, shape.AccountPrice)
 	return shape
 }
@@ -80,6 +83,9 @@ func Import(ctx context.Context, source *export.Ledger, changes Changes, directo
 
 func writeNetwork(ctx context.Context, source *export.Ledger, changes Changes, directory string) (*protocol.Genesis, error) {
 	source.Shape = changes.applyTo(source.Shape)
+	if source.Shape.CommitteeSize == 0 && changes.MaxCommitteeCount > 0 {
+		return nil, errors.New("--max-committees needs --committee-size")
+	}
 	timestamp, err := changes.getTimestamp(source.Timestamp)
 	if err = cmp.Or(err, source.RemoveValidators(changes.RemovedValidators)); err != nil {
 		return nil, err

@@ -86,13 +86,17 @@ type Block struct {
 	Height      protocol.Height
 	Timestamp   protocol.Timestamp
 	SlotVersion uint64
-	Events      []Event
+	// InactiveCount is the number of the highest shards that own no slot.
+	InactiveCount int
+	Events        []Event
 }
 
 // DescribeBlock returns the Block of one of the current format.
 func DescribeBlock(source *protocol.ShardBlock) *Block {
 	header := &source.Header
-	block := &Block{Shard: header.Shard, Height: header.Height, Timestamp: header.Timestamp, SlotVersion: uint64(header.Slots.Version)}
+	block := &Block{
+		Shard: header.Shard, Height: header.Height, Timestamp: header.Timestamp, SlotVersion: uint64(header.Slots.Version), InactiveCount: header.Slots.InactiveCount,
+	}
 	for index, transfer := range source.Body.Transfers {
 		block.AddEvent(index, DescribeDebit(transfer, source.Body.Debits[index]))
 	}

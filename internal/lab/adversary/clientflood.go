@@ -85,7 +85,7 @@ func listFloodCalls(genesis *protocol.Genesis, service salvorav1connect.LedgerSe
 		batch.Transfers = append(batch.Transfers, codec.Encode(transfer))
 	}
 	var address protocol.Address
-	shard := protocol.NewSlotTable(genesis.Parameters.ShardCount).GetOwner(address)
+	shard := genesis.Parameters.NewGenesisSlotTable().GetOwner(address)
 	unreachable := []string{receipt.NewHeightToken(0, shard, inventedHeightOffset).String()}
 	submitEncoding := func(encoding []byte) func(context.Context) error {
 		return bindRequest(service.Submit, &salvorav1.SubmitRequest{Form: &salvorav1.SubmitRequest_EncodedTransfer{EncodedTransfer: encoding}})

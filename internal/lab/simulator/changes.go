@@ -15,7 +15,7 @@ type changePlan struct {
 	hasUpgrade bool
 	// committeeSize, if positive, lets the number of committees follow the seats up to maxShardCount.
 	committeeSize, maxShardCount int
-	// turnoverCount validators exit when all shards are active. As many join after the highest shard has closed.
+	// turnoverCount validators exit when all shards are active. They and the attackers are replaced after the highest shard has closed.
 	turnoverCount int
 }
 
@@ -36,6 +36,8 @@ func startChanges(s *simulation, seed uint64) {
 		callWhen(s, hasSlots, func() {
 			s.world.After(drawDuration(s.random, 0, s.epochDuration), func() { submitRequest(s, protocol.ValidatorID(index), request, func() {}) })
 		})
+	}
+	for range s.turnoverCount + min(s.turnoverCount, len(s.adversaries)) {
 		id := len(s.machines) // The joiners register in the order of their IDs.
 		addJoiner(s, seed, func() bool {
 			return len(s.chain.GetLatest().Validators) == id && (id > s.validatorCount || isRetired())

@@ -75,7 +75,7 @@ func TestS27ShardStartsRetiresAndStartsAgainUnderFaults(t *testing.T) {
 	}, func(t *testing.T, s *simulation) {
 		requireEventually(t, s, func() bool {
 			state := s.chain.GetLatest()
-			return len(state.Validators) == 14 && state.CountActiveShards() == 3 && !state.ShardPlan.IsBalancing
+			return len(state.Validators) == len(s.genesis.Keys) && state.CountActiveShards() == 3 && !state.ShardPlan.IsBalancing
 		})
 	})
 }

@@ -108,11 +108,14 @@ type finding struct {
 	event    *export.Event // Its execution, or nil.
 	segment  *indexedSegment
 	isIDUsed bool // By another body.
+	// activeCount is the highest number of active shards in the blocks that the search has read of shard 0.
+	activeCount int
 }
 
 // searchPeriod returns an error unless it has found transfer, or has read every block of period that can hold it: those of
-// one shard that owned the payer throughout, or else those of all shards.
-func (s *Searcher) searchPeriod(transfer *export.Transfer, period export.Period) (found finding, firstErr error) {
+// one shard that owned the payer throughout, or else those of all active shards. A shard gets slots only after
+// a block of shard 0 has shown it active.
+func (s *Searcher) searchPeriod(transfer *export.Transfer, period export.Period) (found finding, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if period.First > period.Last {
@@ -121,15 +124,18 @@ func (s *Searcher) searchPeriod(transfer *export.Transfer, period export.Period)
 	if err := s.readShardCount(); err != nil {
 		return found, err
 	}
-	firstOwner := int(transfer.Payer.Slot()) % s.shardCount
+	likelyOwner, errs := int(transfer.Payer.Slot())%s.shardCount, make([]error, s.shardCount)
 	for step := range s.shardCount {
-		isOwner, err := s.searchShard((firstOwner+step)%s.shardCount, transfer, period, &found)
-		if found.event != nil || err == nil && isOwner {
+		shard := (likelyOwner + step) % s.shardCount
+		isOwner, err := s.searchShard(shard, transfer, period, &found)
+		if errs[shard] = err; found.event != nil || err == nil && isOwner {
 			return found, nil
 		}
-		firstErr = cmp.Or(firstErr, err)
 	}
-	return found, firstErr
+	if errs[0] == nil {
+		clear(errs[found.activeCount:])
+	}
+	return found, cmp.Or(errs[likelyOwner], cmp.Or(errs...))
 }
 
 func (s *Searcher) readShardCount() error {
@@ -185,8 +191,11 @@ func (s *Searcher) searchShard(shard int, transfer *export.Transfer, period expo
 			found.isIDUsed = true
 		}
 		for _, block := range segment.Blocks {
-			version := block.SlotVersion
-			ownership[version] = ownership[version] || version == 0 && int(slot)%s.shardCount == shard || segment.ownedSlots[versionedSlot{slot, version}]
+			version, activeCount := block.SlotVersion, s.shardCount-block.InactiveCount
+			ownership[version] = ownership[version] || version == 0 && int(slot)%activeCount == shard || segment.ownedSlots[versionedSlot{slot, version}]
+			if shard == 0 {
+				found.activeCount = max(found.activeCount, activeCount)
+			}
 		}
 		if nextHeight, readErr = file.LastHeight+1, nil; file.LastTime > period.Last {
 			return !slices.Contains(slices.Collect(maps.Values(ownership)), false), gapErr
