@@ -24,7 +24,7 @@ The head poll now works whether the chain runs or not:
 
 Partial results, the position search, the second check of blocked results and the rule on views without notarizations are gone. Followers request no head poll, unless they are in the next root.
 
-**A cheating fifth** can sign no poll and no head vote, which keeps the restarted members out for about 36 s while the chain runs. A faulty collector gets one signature of each validator in four rounds,
+**A cheating fifth** can sign no poll and no head vote, which keeps the restarted members out for about 37 s while the chain runs. A faulty collector gets one signature of each validator in four rounds,
 and can keep the outbound-only validators connected to the collectors.
 
 | Rejected on paper | Why |

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -67,6 +68,7 @@ type scriptNode struct {
 	state            *rootchain.State
 
 	isCaughtUp, hasPassedHorizon bool
+	provedPosition               simplex.Position
 	nonce                        protocol.Hash // Of the latest HeadRequest.
 }
 
@@ -76,8 +78,8 @@ func (n *scriptNode) GetHeadPosition() simplex.Position {
 	return simplex.Position{Epoch: n.state.Epoch}
 }
 func (n *scriptNode) GetNotarizedPosition() simplex.Position               { return n.GetHeadPosition() }
-func (n *scriptNode) GetProvedPosition() simplex.Position                  { return simplex.Position{} }
-func (n *scriptNode) ListRelays() []protocol.ValidatorID                   { return nil }
+func (n *scriptNode) GetProvedPosition() simplex.Position                  { return n.provedPosition }
+func (n *scriptNode) ListRelays() []protocol.ValidatorID                   { return []protocol.ValidatorID{1} }
 func (n *scriptNode) SyncFinalBlocks() bool                                { return true }
 func (n *scriptNode) ReportLag(protocol.ValidatorID)                       {}
 func (n *scriptNode) SubscribePeer(protocol.ValidatorID, simplex.Position) {}
@@ -98,8 +100,9 @@ func (n *scriptNode) setHead(height protocol.RootHeight, epoch protocol.Epoch) {
 	require.NoError(n.t, storage.WriteFile(n.disks["data"], "head", []byte{byte(height), byte(epoch)}))
 }
 
-func (n *scriptNode) startProcess() {
+func (n *scriptNode) startProcess(clockOffset time.Duration) {
 	n.process, n.isCaughtUp, n.hasPassedHorizon = n.world.StartNode(0), false, false
+	n.process.SetClockOffset(clockOffset)
 	n.loop, n.state = n.process.NewLoop(), n.network.NewGenesisState()
 	head, err := storage.ReadFile(n.disks["data"], "head")
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -107,8 +110,8 @@ func (n *scriptNode) startProcess() {
 	}
 	n.log, err = simplex.OpenVoteLog(n.disks["data"], n.loop.Fail)
 	require.NoError(n.t, err)
-	machine := Machine{Data: n.disks["data"], Markers: n.disks["markers"], Memory: n.memory}
-	n.guard, err = New(Config{Machine: machine, Loop: n.loop, Signer: n.network.NewSigner(0), Chain: n, Engine: n})
+	machine := Machine{Data: n.disks["data"], Markers: n.disks["markers"], Memory: n.memory, IsPeerConnected: func(protocol.ValidatorID) bool { return true }}
+	n.guard, err = New(Config{Machine: machine, Loop: n.loop, Signer: n.network.NewSigner(0), Chain: n, Engine: n, OnUpdate: func(*rootchain.Update) {}})
 	require.NoError(n.t, err)
 	n.log.OnSync = func() { n.guard.ReportStep(n.loop.Now()) }
 	host.Repeat(n.loop, testRound, n.log.OnSync)
@@ -116,12 +119,22 @@ func (n *scriptNode) startProcess() {
 	n.guard.Start()
 }
 
-// sendResult delivers a complete result from each other validator, with the votes of voters.
-func (n *scriptNode) sendResult(voters []protocol.ValidatorID) {
-	tree, position := merkle.NewTree([]protocol.Hash{n.nonce}), n.GetHeadPosition()
+// sendResult delivers a result from each collector, with the votes of voters. flags alter it.
+func (n *scriptNode) sendResult(voters []protocol.ValidatorID, flags []string) {
+	tree, head, position := merkle.NewTree([]protocol.Hash{n.nonce}), n.GetHeadPosition(), n.GetHeadPosition()
+	result := &HeadResult{NonceRoot: tree.Root(), Path: tree.Prove(0), Position: &head}
+	if slices.Contains(flags, "for-a-later-block") {
+		position.View++
+	}
 	votes := n.network.Sign(buildRegistryCommittee(n.state), n.state.Network.HeadVoteMessage(tree.Root(), position.Epoch, position.View), voters...)
+	if slices.Contains(flags, "forging-3") {
+		votes.Signers.Set(3)
+	}
+	if slices.Contains(flags, "awaiting-3") {
+		result.Awaited = []protocol.ValidatorID{3}
+	}
+	result.Certificates = []HeadCertificate{{position, votes}}
 	for id := range protocol.ValidatorID(len(n.state.Validators)) {
-		result := &HeadResult{NonceRoot: tree.Root(), Path: tree.Prove(0), Certificates: []HeadCertificate{{position, votes}}, Position: &position}
 		n.world.DeliverPacket(hosttest.Packet{From: id, To: 0, Kind: result.Kind(), Payload: codec.Encode(result)})
 	}
 }
@@ -135,7 +148,7 @@ func (n *scriptNode) runCommand(name string, arguments []string) {
 	}
 	switch name {
 	case "start":
-		n.startProcess()
+		n.startProcess(0)
 	case "kill":
 		n.process.Crash()
 	case "reboot":
@@ -158,7 +171,17 @@ func (n *scriptNode) runCommand(name string, arguments []string) {
 	case "pass-horizon":
 		n.isCaughtUp, n.hasPassedHorizon = true, true
 	case "head-votes":
-		n.sendResult(numbers)
+		n.sendResult(numbers, arguments)
+	case "proof": // Of a later block of that epoch.
+		n.provedPosition = simplex.Position{Epoch: protocol.Epoch(numbers[0]), View: 1}
+	case "start-behind":
+		n.startProcess(-time.Minute)
+	case "pause":
+		const pauseDuration = 5 * LeaseInterval
+		n.guard.AnnounceUpdate(&rootchain.Update{State: n.state, SyncedHeight: n.state.Height})
+		n.process.Pause()
+		n.world.After(pauseDuration, n.process.Resume)
+		n.world.RunFor(pauseDuration)
 	case "missing-vote":
 		n.guard.ReportMissingVote()
 	case "clock-gap":

@@ -1,0 +1,47 @@
+# A power loss of 1,000 validators
+
+## The problem
+
+The head poll's cost had never been measured on a large network. `simulate-scale` now has the fault `reboot`. All figures are simulated, one run each, with:
+
+```sh
+salvora-lab simulate-scale --validators 1000 --committees 10 --hardware mixed --rate 500 --epoch 10s --warm-up 70s --duration 24s \
+  --fault kill:8%@1s --fault reboot:all@1s+8s --log
+```
+
+The starts spread over one second, and recovery from the disk takes no time. In the first run, two thirds had voted 3.1 s after the first start, but no member was confirmed after 18 s.
+**The poll waits for the slowest connected validator, so any overloaded machine costs what a cheater does.**
+
+## Causes
+
+I made these changes in order, with a warm-up of 14 or 40 s. Each exposed the next cause, so the root resumed only after the last one, and I have no gain for each alone.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A `home` collector opened a batch in each tick, and repeated each query twice a second | Up to 12,790 callbacks waited on its root loop | Batches, queries and requests follow each other by 1 s. A validator that has just started votes after 2 s anyway. |
+| A `weak` machine opened about 280 TLS connections, 6 s of its CPU time, most of them to its committee | Handshakes were 87% of its work | Until a validator has caught up, it pins no shard connection from or to a weak machine. |
+| Each of 17 collectors needed each slow validator's own answer | The collectors still lacked 3 to 8 votes, and not the same ones | A result lists the validators that its collector awaits, and their votes may come through any collector. |
+| Three collectors, and then the spare one, were `weak`. 1,000 handshakes take them 23 s. | They never ran a second tick | Collectors come from the relays, which are drawn again with the newest capacities when the epoch opens. |
+| Every validator sent its query to two more leaders each second | 9,420 handshakes in 8 s | Only confirmed members do. |
+
+## Result
+
+| Seconds after the first start | Event |
+|---|---|
+| 2.9 | Two thirds have voted |
+| 4.3-4.6 | The members are confirmed |
+| 5.7-5.9 | Nine tenths of the validators have a new final block, by 6.2 s |
+| 5-7 | The first payments settle |
+| 10 | The backlog of 8,000 payments is gone |
+
+A collector's handshakes take 0.7 s of CPU time, so 1.4 s on a `desktop`. At 4,000 validators that is 5.6 s (extrapolated), and the restart about 4 s longer.
+
+## What remains
+
+In the first three epochs of these runs, some weak machines had no measured capacity yet, and one was a collector. The root then did not resume in the 14 s that were simulated; by the rule it waits 30 s.
+
+| Not built | Why |
+|---|---|
+| Answer head queries on the heartbeat loop | The weak machines were short of CPU time, not of turns. |
+| More collectors, each for a part of the validators | A requester would wait for the slowest of 68. |
+| Batches that include all earlier nonces | It saves signatures, which were 5% of a weak machine's work. |
