@@ -11,8 +11,6 @@ const (
 	// maxSmallRootSeats is the largest root in which the leader and both successors collect every vote. That costs
 	// each of them four messages per seat and view: 2,000 a second, or about a tenth of a core.
 	maxSmallRootSeats = 128
-	// collectorRuns is the number of runs whose leaders divide the votes of a larger root.
-	collectorRuns = 8
 	// maxEarlyViews bounds how far a buffered vote is ahead of its collector's view.
 	maxEarlyViews = 2
 )
@@ -22,28 +20,29 @@ func (s *epochState) isLargeRoot() bool { return s.chain.Committee.Size() > maxS
 // selectCollectors returns the recipients of a notarize or finalize vote. Each primary broadcasts its certificate,
 // and members use the first. A backup does so once the primaries have failed.
 //
-// In a large root, proposing takes most of a leader's CPU, and so does one certificate in each view. Later leaders
-// therefore take turns as primaries. One pair notarizes a whole run. Pairs alternate for finalizations,
-// because the next one covers a missing one. The load falls as a member's own run nears.
+// In a large root, proposing takes most of a leader's CPU, and so does one certificate in each view. The most distant monitors
+// therefore take turns as primaries, and have worked off any backlog before they must collect nullify votes or lead. One pair
+// notarizes a whole run. Pairs alternate for finalizations, because the next one covers a missing one.
 //
-// The two fastest of the remaining monitors each collect one kind of vote too. Cheaters can claim that rank, and gain nothing by it.
+// The two fastest of the nearer monitors each collect one kind of vote too. Cheaters can claim that rank, and gain nothing by it.
 func (s *epochState) selectCollectors(statement simplex.Statement) (primaries, backups []protocol.ValidatorID) {
+	const distantCount = 6
 	view := statement.View
 	leaders := s.listLeaders(view.GetRun(), 1+MonitorCount)
 	if !s.isLargeRoot() || len(leaders) <= MonitorCount {
 		return s.listLeaders(view.GetRun(), 1+successorCount), nil
 	}
-	fastest := leaders[collectorRuns:]
+	fastest, distant := leaders[1+successorCount:len(leaders)-distantCount], leaders[len(leaders)-distantCount:]
 	slices.SortFunc(fastest, func(a, b protocol.ValidatorID) int {
 		return slices.Index(s.chain.SlowestFirst, b) - slices.Index(s.chain.SlowestFirst, a)
 	})
 	switch {
 	case statement.Kind == protocol.RootFinalize:
-		return []protocol.ValidatorID{fastest[1], leaders[2+view%2], leaders[5+view%2]}, nil
+		return []protocol.ValidatorID{fastest[1], distant[view%2], distant[3+view%2]}, nil
 	case view == simplex.GetRunEnd(view): // The next leader waits for this notarization.
-		return []protocol.ValidatorID{fastest[0], leaders[4], leaders[7]}, leaders[:2]
+		return []protocol.ValidatorID{fastest[0], distant[2], distant[5]}, leaders[:2]
 	default:
-		return []protocol.ValidatorID{fastest[0], leaders[4], leaders[7]}, leaders[:1]
+		return []protocol.ValidatorID{fastest[0], distant[2], distant[5]}, leaders[:1]
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/restart"
+	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -62,7 +63,7 @@ func selectRoles(genesis *rootchain.State, run uint64) map[protocol.ValidatorID]
 		follower++
 	}
 	return map[protocol.ValidatorID]string{
-		assignment.GetRootLeader(run): "leader", assignment.GetRootLeader(run + 4): "collector",
+		assignment.GetRootLeader(run): "leader", assignment.GetRootLeader(run + rootengine.MonitorCount): "collector",
 		plain[0]: "checker", plain[len(plain)-1]: "exempt", follower: "follower",
 	}
 }
