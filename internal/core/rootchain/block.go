@@ -79,7 +79,7 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 }
 
 // Build returns the next block, made of the candidates that apply, and the state after it. Every
-// candidate must have passed VerifySignatures on a final state.
+// candidate but the headers must have passed VerifySignatures on a final state. The caller must check the certificates that remain.
 func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, candidates *protocol.RootBody) (*protocol.RootBlock, *State) {
 	t := newTransition(s, view, max(now, s.Timestamp+1))
 	headers := filterItems(s, candidates.Headers, func(_ *State, h *protocol.CertifiedHeader) bool { return h.HasListedClaims() })

@@ -52,6 +52,9 @@ func (d *omissionDetector) reportOmission(view protocol.View, hash protocol.Hash
 	if block == nil || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || !slices.Contains(d.listMonitors(), d.self) {
 		return
 	}
+	if own := d.reports[d.self]; own != nil && own.View.GetRun() == view.GetRun() {
+		return
+	}
 	minAge := d.getMinAge(view)
 	report := &simplex.Omission{Epoch: d.chain.Epoch, View: view}
 	isOmitted := d.loop.Now().Sub(block.Header.Timestamp) > simplex.MaxTimestampLead+minAge ||

@@ -42,10 +42,11 @@ func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView prot
 	parent := a.getState(parentHash)
 	candidates := a.pool.collectCandidates(parent)
 	a.pool.operations.precheckOperations(a.loop, func() *rootchain.State { return a.pool.final })
-	candidates.Headers = limitHeaders(parent, candidates.Headers)
 	candidates.Seed = a.beacon.PollSeed(parent)
 	candidates.Operations = slices.Concat(a.beacon.ListComplaints(), a.beacon.ListConfirmations(parent), candidates.Operations)
-	block, state := parent.Build(view, parentView, a.loop.Now(), candidates)
+	block, state := a.pool.buildBlock(parent, candidates, func(items *protocol.RootBody) (*protocol.RootBlock, *rootchain.State) {
+		return parent.Build(view, parentView, a.loop.Now(), items)
+	})
 	a.states[state.BlockHash] = state
 	return block
 }

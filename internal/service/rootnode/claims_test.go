@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -49,13 +50,13 @@ func TestOverdueHeaderFromAnAbandonedProposalKeepsItsListedClaims(t *testing.T) 
 }
 
 func TestCopiesOfOneHeaderDisplaceNoOtherShard(t *testing.T) {
-	const senderCount = maxBuiltHeaders + 1 // Each needs a seat.
+	const senderCount = schedule.MinRootHeaderLimit + 1 // Each needs a seat.
 	f := newPoolFixtureOf(rootchaintest.NewNetwork(1, senderCount, protocol.DefaultParameters(senderCount, 2, testEpochDuration)))
 	repeated := f.certifyWithClaim()
-	for sender := range protocol.ValidatorID(maxBuiltHeaders) {
+	for sender := range protocol.ValidatorID(schedule.MinRootHeaderLimit) {
 		f.pool.addItems(sender, newHeaderBody(codec.Clone(repeated)))
 	}
-	f.pool.addItems(maxBuiltHeaders, newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(1)))))
+	f.pool.addItems(schedule.MinRootHeaderLimit, newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(1)))))
 	limited := limitHeaders(f.State, f.pool.collectCandidates(f.State).Headers)
 	require.Len(t, f.Commit(newHeaderBody(limited...)).Block.Body.Headers, 2)
 }

@@ -18,7 +18,7 @@
 // checks only those that a block seems to omit (omission.go).
 //
 // It takes headers from any validator, reports with delays or several signers from the term's leader, and other
-// votes only from their signer. It checks each header once, and votes as an aggregate, with bisection if that fails.
+// votes only from their signer. It checks only the certificates that its block needs, once each, and votes as an aggregate, with bisection if that fails.
 //
 // With over 10 shards, the shards take turns to have their readiness and single sample votes included.
 //

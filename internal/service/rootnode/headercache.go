@@ -45,12 +45,17 @@ func (c *headerCache) getReference(certified *protocol.CertifiedHeader) protocol
 
 // verifyBody checks the signed items of a body that passed parent.Apply. It removes the headers with cached certificates.
 func (c *headerCache) verifyBody(parent *rootchain.State, body *protocol.RootBody) error {
-	body.Headers = slices.DeleteFunc(body.Headers, func(certified *protocol.CertifiedHeader) bool {
+	body.Headers = c.removeVerified(body.Headers)
+	return parent.VerifySigners(c.bls, body)
+}
+
+// removeVerified deletes the headers whose own certificates are cached.
+func (c *headerCache) removeVerified(headers []*protocol.CertifiedHeader) []*protocol.CertifiedHeader {
+	return slices.DeleteFunc(headers, func(certified *protocol.CertifiedHeader) bool {
 		cached := c.verified[c.getReference(certified)]
 		return cached != nil && cached.Certificate.Signature == certified.Certificate.Signature &&
 			bytes.Equal(cached.Certificate.Signers, certified.Certificate.Signers)
 	})
-	return parent.VerifySigners(c.bls, body)
 }
 
 // verifyHeader returns the header with a valid certificate: the cached one, or else its own. Signers

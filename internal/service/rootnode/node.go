@@ -196,7 +196,7 @@ func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submissio
 		n.isVerificationScheduled = true
 		n.loop.After(n.store.head.state.Parameters.RootInterval/verificationsPerRound, func() {
 			n.isVerificationScheduled = false
-			n.application.pool.verifyInboxes(n.store.head.state)
+			n.application.pool.prepareProposal()
 		})
 	}
 	return nil

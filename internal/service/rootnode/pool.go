@@ -126,9 +126,10 @@ func (p *pool) observeFinal(final *rootchain.State) {
 	})
 }
 
-// collectCandidates returns the verified items that parent does not include.
+// collectCandidates returns the items that parent does not include. All are verified but the headers that their own leaders
+// have sent. A block needs only the last certificate of each shard, so a backlog does not slow the leader that must record it.
 func (p *pool) collectCandidates(parent *rootchain.State) *protocol.RootBody {
-	candidates := p.verifyInboxes(parent)
+	candidates := p.selectItems(parent, p.listOwnHeaders(getAllHeaders))
 	p.votes.appendCertificates(parent, candidates)
 	candidates.Operations = p.operations.collectOperations(parent, p.blocked)
 	return candidates
@@ -151,31 +152,62 @@ func (p *pool) listSenders() []protocol.ValidatorID {
 	})
 }
 
-// verifyInboxes returns the valid headers and reports that parent does not include.
-func (p *pool) verifyInboxes(parent *rootchain.State) *protocol.RootBody {
-	senders := p.listSenders()
-	// Only the leaders' own headers share a batch, so that no other validator can make it fail.
-	var batch protocol.RootBody
-	for _, sender := range senders {
-		for _, certified := range p.inboxes[sender].items.Headers {
+func getAllHeaders(held *inbox) []*protocol.CertifiedHeader { return held.items.Headers }
+
+// listOwnHeaders returns those results of selectHeaders that are unverified, and whose senders led their terms. Only those
+// share a batch, so that no other validator can make it fail.
+func (p *pool) listOwnHeaders(selectHeaders func(*inbox) []*protocol.CertifiedHeader) (headers []*protocol.CertifiedHeader) {
+	for _, sender := range slices.Sorted(maps.Keys(p.inboxes)) {
+		for _, certified := range selectHeaders(p.inboxes[sender]) {
 			block := p.headers.getReference(certified)
 			if _, leader, err := p.final.FindVoters(block); err == nil && leader == sender && p.headers.verified[block] == nil {
-				batch.Headers = append(batch.Headers, certified)
+				headers = append(headers, certified)
 			}
 		}
 	}
-	_ = p.headers.verifyAndStore(p.final, &batch) // After a failure, verifyInbox finds the sender.
-	verified := new(protocol.RootBody)
-	for _, sender := range senders {
-		headers, reports := p.verifyInbox(parent, sender)
-		verified.Headers, verified.Reports = append(verified.Headers, headers...), append(verified.Reports, reports...)
-	}
-	return verified
+	return headers
 }
 
-// verifyInbox returns the valid items of sender that parent does not include. It keeps the items of a
-// term that is not yet final here, and blocks the sender at any other error.
-func (p *pool) verifyInbox(parent *rootchain.State, sender protocol.ValidatorID) ([]*protocol.CertifiedHeader, []*protocol.VoteReport) {
+func (p *pool) verifyOwnHeaders(selectHeaders func(*inbox) []*protocol.CertifiedHeader) (isValid bool) {
+	return p.headers.verifyAndStore(p.final, &protocol.RootBody{Headers: p.listOwnHeaders(selectHeaders)}) == nil
+}
+
+// prepareProposal verifies the items that the next block is likely to need.
+func (p *pool) prepareProposal() {
+	getNewest := func(held *inbox) []*protocol.CertifiedHeader {
+		return held.items.Headers[max(len(held.items.Headers)-1, 0):]
+	}
+	if p.verifyOwnHeaders(getNewest) {
+		p.selectItems(p.final, p.listOwnHeaders(getAllHeaders))
+	} else {
+		p.selectItems(p.final, nil)
+	}
+}
+
+// verifyInboxes returns the valid headers and reports that parent does not include.
+func (p *pool) verifyInboxes(parent *rootchain.State) *protocol.RootBody {
+	p.verifyOwnHeaders(getAllHeaders) // After a failure, verifyInbox finds the sender.
+	return p.selectItems(parent, nil)
+}
+
+// selectItems is verifyInboxes, but returns each of unchecked in place of all its copies.
+func (p *pool) selectItems(parent *rootchain.State, unchecked []*protocol.CertifiedHeader) *protocol.RootBody {
+	selected, uncheckedByBlock := new(protocol.RootBody), make(map[protocol.BlockReference]*protocol.CertifiedHeader, len(unchecked))
+	for _, certified := range unchecked {
+		uncheckedByBlock[p.headers.getReference(certified)] = certified
+	}
+	for _, sender := range p.listSenders() {
+		headers, reports := p.verifyInbox(parent, sender, uncheckedByBlock)
+		selected.Headers, selected.Reports = append(selected.Headers, headers...), append(selected.Reports, reports...)
+	}
+	return selected
+}
+
+// verifyInbox returns the items of sender that parent does not include, and that are valid or in unchecked. It keeps the
+// items of a term that is not yet final here, and blocks the sender at any other error.
+func (p *pool) verifyInbox(
+	parent *rootchain.State, sender protocol.ValidatorID, unchecked map[protocol.BlockReference]*protocol.CertifiedHeader,
+) ([]*protocol.CertifiedHeader, []*protocol.VoteReport) {
 	held := p.inboxes[sender]
 	isLedBySender := func(record *rootchain.ShardRecord) bool {
 		return slices.Contains(record.ListPossibleLeaders(), sender)
@@ -185,6 +217,9 @@ func (p *pool) verifyInbox(parent *rootchain.State, sender protocol.ValidatorID)
 	}
 	items := parent.Filter(&held.items)
 	headers, isValid := selectVerified(items.Headers, func(header *protocol.CertifiedHeader) (*protocol.CertifiedHeader, error) {
+		if own := unchecked[p.headers.getReference(header)]; own != nil {
+			return own, nil
+		}
 		return p.headers.verifyHeader(p.final, header)
 	})
 	if isValid {
@@ -213,4 +248,20 @@ func selectVerified[T any](items []T, verify func(T) (T, error)) (verified []T, 
 		}
 	}
 	return verified, true
+}
+
+// buildBlock returns the block that build makes of candidates, which come from collectCandidates. It has only valid certificates.
+func (p *pool) buildBlock(
+	parent *rootchain.State, candidates *protocol.RootBody, build func(*protocol.RootBody) (*protocol.RootBlock, *rootchain.State),
+) (*protocol.RootBlock, *rootchain.State) {
+	candidates.Headers = limitHeaders(parent, candidates.Headers)
+	block, state := build(candidates)
+	// An omitted candidate may be a forgery that has displaced others.
+	omitted := slices.DeleteFunc(slices.Clone(candidates.Headers), func(h *protocol.CertifiedHeader) bool { return slices.Contains(state.Recorded, &h.Header) })
+	batch := p.headers.removeVerified(append(state.SelectSignedItems(block.Body).Headers, omitted...))
+	if p.headers.verifyAndStore(parent, &protocol.RootBody{Headers: batch}) == nil {
+		return block, state
+	}
+	candidates.Headers = limitHeaders(parent, p.verifyInboxes(parent).Headers)
+	return build(candidates)
 }

@@ -41,8 +41,12 @@ func newHeaderBody(headers ...*protocol.CertifiedHeader) *protocol.RootBody {
 // commitCandidates finalizes a block of the pool's candidates, all of which must be valid.
 func (f *poolFixture) commitCandidates(t *testing.T) protocol.RootBody {
 	t.Helper()
-	candidates := f.pool.collectCandidates(f.State)
-	require.NoError(t, f.State.VerifySignatures(f.BLS, candidates))
+	var candidates *protocol.RootBody
+	block, state := f.pool.buildBlock(f.State, f.pool.collectCandidates(f.State), func(items *protocol.RootBody) (*protocol.RootBlock, *rootchain.State) {
+		candidates = items
+		return f.State.Build(1, 0, 0, items)
+	})
+	require.NoError(t, f.State.VerifySignatures(f.BLS, state.SelectSignedItems(block.Body)))
 	update := f.Commit(candidates)
 	f.pool.observeFinal(f.State)
 	f.pool.headers.observeFinal(f.State)
@@ -93,6 +97,43 @@ func TestPoolCannotBePoisonedOrFilledByOneSender(t *testing.T) {
 			require.Equal(t, *newHeaderBody(valid), f.commitCandidates(t))
 			require.LessOrEqual(t, f.counter.VerifyCount, 2)
 		})
+	}
+}
+
+// certifyChain returns count headers of shard 0 that extend its head.
+func (f *poolFixture) certifyChain(count int) (headers []*protocol.CertifiedHeader) {
+	for parent := f.State.GetHead(0); len(headers) < count; parent = &headers[len(headers)-1].Header {
+		headers = append(headers, f.Certify(f.NewHeader(parent)))
+	}
+	return headers
+}
+
+func TestBacklogCostsOneCheckForEachShard(t *testing.T) {
+	f := newPoolFixture()
+	headers := f.certifyChain(protocol.MaxPipelineDepth)
+	f.pool.addItems(f.leader, newHeaderBody(headers...))
+	for _, header := range headers {
+		f.pool.addItems(f.others[0], newHeaderBody(codec.Clone(header)))
+	}
+	f.pool.prepareProposal()
+	require.Len(t, f.commitCandidates(t).Headers, len(headers))
+	require.Equal(t, 1, f.counter.VerifyCount)
+}
+
+func TestForgeriesOfAShardLeaderAreNotProposedAndDisplaceNothing(t *testing.T) {
+	for name, forge := range map[string]func(*protocol.CertifiedHeader){
+		"certificate":         func(forged *protocol.CertifiedHeader) { forged.Certificate.Signature[0]++ },
+		"state":               func(forged *protocol.CertifiedHeader) { forged.Header.StateRoot[0]++ },
+		"inapplicable header": func(forged *protocol.CertifiedHeader) { forged.Header.Cursors[1]++ },
+	} {
+		f := newPoolFixture()
+		valid := f.certifyChain(1)[0]
+		forged := codec.Clone(valid)
+		forge(forged)
+		f.pool.addItems(f.leader, newHeaderBody(forged))
+		f.pool.addItems(f.others[0], newHeaderBody(valid))
+		require.Equal(t, *newHeaderBody(valid), f.commitCandidates(t), name)
+		require.Empty(t, f.pool.inboxes, name)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -104,7 +105,8 @@ func (b *backupCollector) observeRoot() {
 		return isObsolete
 	})
 	for _, t := range b.listQuorums() {
-		if b.root.Timestamp.Sub(t.quorumTime) >= b.getTickInterval() {
+		// A full block has deferred the header, and copies of it would only slow the root further.
+		if b.root.Timestamp.Sub(t.quorumTime) >= b.getTickInterval() && len(b.root.Recorded) < schedule.GetRootHeaderLimit(b.root) {
 			t.passedCount++
 		}
 		if t.passedCount >= 2*overdueRootBlocks || t.passedCount >= overdueRootBlocks && b.isConnected() {
