@@ -1,5 +1,7 @@
 # Timelines of an attack
 
+[Takeover inside the committee](leader-takeover.md) has since replaced the nominees, standbys, exclusions and escalations of this page.
+
 All figures are measured on `cheating-fifth`'s network of 1,000 processes, on virtual machines of 8 cores. Temporary logs gave each
 term's leader, blocks and votes. Each row is one run, and the machines differ between rows.
 

@@ -39,5 +39,5 @@ needs proven lag [ends that lag](scenario-failures.md#a-credit-window-for-slow-c
 
 ## Tests
 
-`TestL4TwoColludersGetNoHonestLeaderExcluded` and `TestL3OmittedPaymentBesideAFreeCreditWindowIsAFault` failed before the fixes. The last
-assertion of the first, and `TestReportsOfLeadersAloneMakeNoCommitteeSlow`, are expected to fail.
+[The takeover inside the committee](leader-takeover.md) closed the first half: a member now judges only transfers that it has forwarded itself
+(`TestSharedTransfersDoNotDeposeAnHonestLeader`). `TestReportsOfLeadersAloneMakeNoCommitteeSlow` is expected to fail.

@@ -15,5 +15,10 @@ Known from the journal. None of these faults leaves a proof, and each attempt hi
 | False delay reports make honest members look slow | Score by the upper quartile of the reports instead of the median | The fifth's share of terms falls from 27.8% to 25.0% in 24 seeds. But one liar then raises a slow machine: `TestUnfairScoreLyingLeaderDoesNotMoveTheMedian` fails. |
 | | Discount a leader by the median of its reports instead of their upper quartile | 28.3%: no gain. |
 
-These tests are expected to fail: `TestLeaderThatProposesNothingOrPushesFalseCreditsLosesTrust`, `TestLeaderThatDelaysItsCertificatesIsReplaced`,
-`TestLeaderThatRefusesMostTransfersOfEachPayerIsReplaced` and `TestFakedCapacityWinsNoDeclinedTerm`.
+## After the takeover inside the committee
+
+[That design](leader-takeover.md) makes a false vote cost only a term, so refusals now count, and it has no declined terms. Backups submit delayed
+certificates and push withheld credits after about a second.
+
+**Open.** Such a leader keeps its work share, because only its backups and the destinations see the fault. The case `push-false-credits` of
+`TestLeaderThatProposesNothingOrPushesFalseCreditsLosesWorkShare` is expected to fail.

@@ -1,5 +1,7 @@
 # Judging a shard leader
 
+[Takeover inside the committee](leader-takeover.md) has since replaced the nominees, standbys, exclusions and escalations of this page.
+
 Simulated figures are from `salvora-lab simulate-scale --hardware mixed` at 1,500 transfers/s per committee, with 250 ms
 rounds, unless stated. Real processes shared a 32-core machine whose load average was 45-130.
 

@@ -1,5 +1,7 @@
 # Recovery from faulty leaders
 
+[Takeover inside the committee](leader-takeover.md) has since replaced the nominees, standbys, exclusions and escalations of this page.
+
 Figures are from `salvora-lab simulate-scale --hardware mixed` at 1,500 transfers/s per committee, unless stated.
 
 ## Problem

@@ -1,9 +1,96 @@
 # Takeover inside the committee
 
+Simulated figures are from `salvora-lab simulate-scale --validators 100 --committees 4 --hardware mixed --rate 6000`, with 250 ms rounds,
+unless stated. Each is the worst committee's p99 in seconds, by seed. "Before" is 7f7894a. Other components changed between the two
+columns too, and every change of the root state redraws the leaders, so single runs differ by about a second under attack.
+
 ## Problem
 
-A shard leader could be replaced only through the root. With 10% killed the worst committee's p99 was 4.1 s, and under attack 8 s (measured).
+A shard leader could be replaced only through the root. Timeout votes, a nominee's vote and the new term each needed a root pass, and
+faulty root leaders could omit all three. Five reasons for a vote had five consequences, and [cheaters gamed them](bug-k28-unproven-leader-faults.md).
+On 1,000 processes the p99 was 4.1 s with 10% killed and 8 s under attack (measured).
 
-## Restart rule
+## Results
 
-A term number includes the root height at which its chain of proposals starts. `internal/core/shardvote/model_test.go` searches that rule exhaustively.
+| Simulated | Before | After |
+|---|---|---|
+| No fault, 40 s, seed 1 | 1.14 | 1.14 |
+| 10% and a shard leader killed, 20 s | 2.89, 2.41, 1.98 | 1.69, 2.41, 1.66 |
+| 20% and a shard leader killed, 50 s, seed 1 | 2.16 | 1.46 |
+| `--internet`, 40 s, seed 1 | 1.28 | 1.25; 1.15 with 167 ms rounds |
+| The behaviors of `cheating-fifth`, 90 s | 5.60, 5.45, 4.75 | 2.95, 2.51, 3.62 |
+
+In the last row no honest leader was replaced under load. With packet loss, at most one member voted in any term, so the limits do not
+misfire, and rotation by clock was not built.
+
+| Measured on 4 shared cores, one run each | Before, with AVX-512 | After, without |
+|---|---|---|
+| `slow-service-fifth-small` | 5.94. Attackers led 7 of 25 terms and failed none. | 2.06. They led 4 of 28 and failed 3; no honest term failed. |
+| `kill-tenth-wide-small` | 1.38 | 1.35 |
+| `kill-all-wide-small` | Passes | Passes. Both leaders continued their terms with a new attempt. |
+
+The stages could not be measured one by one, because the takeover needs the backups' certificates. These were isolated:
+
+| Change | Simulated case | Without | With |
+|---|---|---|---|
+| The rule for staging, and subscriptions | 3 x 25 at 1,500/s, `delay-staging=600ms,delay-credits=800ms` | 2.36, and no term ends | 2.28, and 5 attackers' terms end |
+| The higher limit near capacity | 9 members of 0.15 cores at their capacity of 5,000/s | 2,700/s | 4,340/s |
+| The same | The same at four times that load | 3,000/s | 3,950/s |
+
+Before any takeover existed, those members carried 4,840 and 4,700/s in the same harness. That loss was not traced.
+
+## The restart rule
+
+Shard votes are not logged, so a restarted member must know which votes an earlier process can have cast. It used to trust any term
+that the root announced after it had caught up. A committee can now be in a term that the root has not seen.
+
+| Option | Verdict |
+|---|---|
+| Trust every term above the root's | Signs twice. The model finds it in 894 states. |
+| Skip 12 heights in every published term | Safe, but deadlocks when over 45% restart, until a root deadline of 8 s or more publishes new terms. |
+| Keep timeout certificates at the root for that case | Not built. It keeps most of the code that was to be deleted. |
+| **Put the root height at which a chain of proposals starts into the term number** | A block must have at least that `RootHeight`, so no earlier process has seen one of a later attempt. |
+
+The attempt also lets a successor build again after the root has recorded a block that it did not know, so no header field was added.
+A faulty leader can use it to propose conflicting blocks without a proof against it. That orphans only its own blocks, a member holds
+three attempts at most, and no deadline is reset.
+
+`internal/core/shardvote/model_test.go` searches both properties with the product's `RestartBarrier`, and removes each rule in turn.
+The signer has 27,228 states. The committee has five seats, one of them faulty.
+
+**The search found a deadlock in the first implementation.** A faulty member can show a certificate or a closing block to half of the
+committee. Members therefore vote on every earlier term that the root has not ended. The new leader did not, and its vote was needed.
+
+## Departures from the plan
+
+| Plan | Built | Why |
+|---|---|---|
+| One order for each epoch | The same order, but only 8 terms are published, and a handover withdraws those that are no longer candidates | A dead validator would otherwise cost a timeout in each turn for 30 minutes. |
+| Votes never expire | Collectors count them for 1.5 s | Single suspicions add up over a term. A faulty successor can still save them. |
+| Backups always submit and push | They submit after two root blocks without the header, and push on request | Five times the messages at 17 root leaders and 39 shard leaders, for a rare case |
+| Members that have voted forward everything through three others | Each late transfer goes to two candidates, and one to a quarter of the seats | In an overload every member is late, and copies feed back. |
+| A median inclusion time | Only the hard limit | Not needed for the results above |
+| Timely work from rounds with a block | Members vote on committed facts about staging, and a failed term lowers the score | Empty blocks would meet the first. Attackers that vote late slow only honest leaders' certificates. |
+
+## Mistakes
+
+- **Withdrawing a successor after any sample.** In a slow network one sample listed most members as absent, and the root withdrew the term that
+  the committee had just started. Only a handover withdraws now.
+- **Doubling alone for an overload.** Three to five takeovers came first, each of which cost a second of goodput. Requiring a rise of the load
+  failed too: at capacity, the dip of a regular handover leaves a backlog without any rise.
+- **Late staging by root heights alone.** With links of 1 ms, a source's block can be built after the destination's and still be recorded
+  as early. Both leaders were voted out. The source's block time must be over a round older too.
+- **A full pipeline as a gap.** After root leaders had omitted headers, members voted in the tick in which it drained.
+- One validator that led two consecutive terms panicked when it built the first again.
+
+## What remains
+
+- A leader that ignores transfers is replaced after two limits, 1.5 s. Only candidates have forwards, and their honest ones are fewer than a timeout quorum.
+- The limits add up across the payer's leader, the payee's and the root's. With `slow-service-fifth`'s behaviors on 3 x 100, single seconds
+  had a p99 of 3.8 s (simulated, one run).
+- That run, and one with `cheating-fifth`'s, started their load in the second epoch, in which slow machines still led. Up to five failed in a
+  row, and the p99 was 6.4 and 8.4 s. Nominees used to decline, if they had seen load before.
+- A committee of 25 that drew 10 attackers fell behind for 25 s under `slow-service-fifth`'s behaviors, and one transfer expired (simulated). Its quorum needed
+  `weak` machines. Limits now grow after three short terms; that run was not repeated.
+- Near two thirds of its committee's measured capacity, a leader can refuse transfers unpunished. In a first epoch that is any load above 1,000/s.
+- A leader that leaves certificates or pushes to its backups keeps its work share (K28).

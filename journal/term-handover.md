@@ -1,5 +1,7 @@
 # Term handover
 
+[Takeover inside the committee](leader-takeover.md) has since replaced the nominees, standbys, exclusions and escalations of this page.
+
 ## Problem
 
 A shard changes leader every 3 to 20 s, and changes committee every epoch. The old leader has up to 8 non-final blocks.

@@ -73,7 +73,7 @@ func (b *backupCollector) addVote(from protocol.ValidatorID, vote *Vote) {
 		return
 	}
 	t.quorumTime = cmp.Or(t.quorumTime, b.Loop.Now())
-	if t.block.Term.GetIndex() == b.overdueTerm && b.isConnected() {
+	if t.block.Term.GetIndex() == b.overdueTerm {
 		b.certifyEntry(b.findEntry(t.block.Hash))
 	}
 }
@@ -112,7 +112,7 @@ func (b *backupCollector) observeRoot() {
 		if t.passedCount >= 2*overdueRootBlocks || t.passedCount >= overdueRootBlocks && b.isConnected() {
 			b.overdueTerm = max(b.overdueTerm, t.block.Term.GetIndex())
 		}
-		if t.block.Term.GetIndex() == b.overdueTerm && (t.passedCount >= 2*overdueRootBlocks || b.isConnected()) {
+		if t.block.Term.GetIndex() == b.overdueTerm {
 			b.requestIfMissing(t)
 			b.certifyEntry(b.findEntry(t.block.Hash))
 		}
