@@ -22,7 +22,7 @@ type flow struct {
 	payer        protocol.Address
 	isOfOnePayer bool
 	hedgeDelay   time.Duration
-	// The queues by priority, each in order of submission. The oldest transfers of a long backlog would expire on their way,
+	// The queues by priority, each about in order of submission. The oldest transfers of a long backlog would expire on their way,
 	// so they yield to the rest.
 	recent, backlog, expiring queue
 	window                    window
@@ -66,10 +66,20 @@ func (f *flow) getNextQueue() *queue {
 	return &f.expiring
 }
 
+// queueTransfer keys recent by the time of demotion. A transfer that was sent in time gets longer, or one refusal could put
+// it behind the whole backlog.
+func (f *flow) queueTransfer(transfer *Transfer) {
+	delay := maxRetryDelay
+	if transfer.lastNode != nil && !transfer.isBacklog {
+		delay *= 2
+	}
+	f.recent.pushTransfer(int64(transfer.startTime+delay), transfer)
+}
+
 // demoteTransfers moves transfers to the later queues. head may be nil.
 func (f *flow) demoteTransfers(head *protocol.ShardHeader, now time.Duration) {
 	// In one FIFO queue, every transfer of an overload would wait for its whole validity, and new ones for long after its end.
-	for len(f.recent) > 0 && now-f.recent[0].transfer.startTime > maxRetryDelay {
+	for len(f.recent) > 0 && int64(now) > f.recent[0].key {
 		transfer := f.recent.popTransfer()
 		f.backlog.pushTransfer(transfer.sequence, transfer)
 		transfer.isBacklog = true

@@ -17,10 +17,14 @@ func (q *queue) pushTransfer(key int64, transfer *Transfer) {
 
 func (q *queue) popTransfer() *Transfer { return heap.Pop(q).(*Transfer) }
 
-func (q *queue) Len() int           { return len(*q) }
-func (q *queue) Less(i, j int) bool { return (*q)[i].key < (*q)[j].key }
-func (q *queue) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *queue) Push(item any)      { *q = append(*q, item.(queueItem)) }
+func (q *queue) Len() int      { return len(*q) }
+func (q *queue) Swap(i, j int) { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
+func (q *queue) Push(item any) { *q = append(*q, item.(queueItem)) }
+
+func (q *queue) Less(i, j int) bool {
+	first, second := &(*q)[i], &(*q)[j]
+	return first.key < second.key || first.key == second.key && first.transfer.sequence < second.transfer.sequence
+}
 
 func (q *queue) Pop() any {
 	last := &(*q)[len(*q)-1]

@@ -64,8 +64,8 @@ func (r *route) isAvoided(member *node, now time.Duration) bool {
 func (r *route) getTrialTimeout() time.Duration { return 2 * r.hedgeDelay }
 
 // updateActive returns the members that need a copy of a transfer, for a load of transferCount.
-func (r *route) updateActive(transferCount int, now time.Duration) (newTrials []*node) {
-	r.suspectLagging(now)
+func (r *route) updateActive(transferCount int, queueingDelay, now time.Duration) (newTrials []*node) {
+	r.suspectLagging(queueingDelay, now)
 	r.trials = slices.DeleteFunc(r.trials, func(member *node) bool {
 		switch {
 		case member.hasAccepted:
@@ -82,8 +82,8 @@ func (r *route) updateActive(transferCount int, now time.Duration) (newTrials []
 			missingCount--
 			return false
 		}
-		surplusCount-- // One that still answers stays until it is replaced.
-		return surplusCount >= 0 || now-member.reportTime > r.hedgeDelay
+		surplusCount-- // One that still answers, or has done so since its suspicion, stays until it is replaced.
+		return surplusCount >= 0 || now-member.reportTime > r.hedgeDelay && !member.hasAccepted
 	})
 	if missingCount <= 0 || len(r.candidates) == 0 {
 		return nil
@@ -101,8 +101,9 @@ func (r *route) updateActive(transferCount int, now time.Duration) (newTrials []
 	return newTrials
 }
 
-// suspectLagging compares the members that have proved a transfer recently.
-func (r *route) suspectLagging(now time.Duration) {
+// suspectLagging compares the members that have proved a transfer recently. Under load all of them lag at times, and
+// the remaining ones would lag more.
+func (r *route) suspectLagging(queueingDelay, now time.Duration) {
 	minLag := -never
 	for _, member := range r.active {
 		if now-member.proofTime < r.hedgeDelay {
@@ -110,7 +111,7 @@ func (r *route) suspectLagging(now time.Duration) {
 		}
 	}
 	for _, member := range r.active {
-		if now-member.proofTime < r.hedgeDelay && member.lag > minLag+r.hedgeDelay/4 {
+		if now-member.proofTime < r.hedgeDelay && member.lag > minLag+r.hedgeDelay/4+queueingDelay/2 {
 			member.markSuspect(now)
 		}
 	}

@@ -81,7 +81,7 @@ func (s *shard) getCompetition(f *flow, load int) competition {
 
 func (s *shard) queueTransfer(transfer *Transfer) {
 	if transfer.needsOutcome() && !s.expired.addIfExpired(transfer) {
-		s.getFlow(transfer).recent.pushTransfer(transfer.sequence, transfer)
+		s.getFlow(transfer).queueTransfer(transfer)
 	}
 }
 
@@ -197,7 +197,7 @@ func (s *shard) sendQueued(f *flow, source *queue, load int, now time.Duration) 
 		var trials []*node
 		if !s.isRouteCurrent {
 			s.isRouteCurrent = true
-			trials = s.route.updateActive(load, now)
+			trials = s.route.updateActive(load, s.flows[0].window.getQueueingDelay(), now)
 		}
 		for _, member := range trials {
 			s.config.SendTransfers(member.id, []*Transfer{first})

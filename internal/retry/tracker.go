@@ -69,7 +69,7 @@ type Transfer struct {
 	flow                       *flow     // Of the latest attempt.
 	lastNode                   *node
 	refusalCount, timeoutCount int
-	isBacklog                  bool // It was queued later than maxRetryDelay after its start.
+	isBacklog                  bool // It has waited for so long that it yields to newer transfers.
 	wasBlocked                 bool // A node has refused it because of its payee's shard.
 	needsOwnProof              bool // It has expired, and no lookup decides it.
 }
