@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 )
 
 var (
-	changeSeedCount = flag.Uint64("change-seeds", 2, "number of seeds for upgrades and for changes of the committee count")
+	changeSeedCount = flag.Uint64("change-seeds", 2, "number of seeds for upgrades, new keys and changes of the committee count")
 	tracedSeed      = flag.Uint64("trace-change", 0, "the only such seed to run, with a trace on stderr")
 )
 
@@ -76,6 +77,17 @@ func TestS27ShardStartsRetiresAndStartsAgainUnderFaults(t *testing.T) {
 		requireEventually(t, s, func() bool {
 			state := s.chain.GetLatest()
 			return len(state.Validators) == len(s.genesis.Keys) && state.CountActiveShards() == 3 && !state.ShardPlan.IsBalancing
+		})
+	})
+}
+
+func TestS28KeysChangeUnderFaults(t *testing.T) {
+	const keyChangeCount = 4
+	runChangeSeeds(t, func(c *configuration) {
+		c.shape, c.faultDuration, c.fee, c.keyChangeCount = shape{10, 2, 7}, 50*time.Second, 3, keyChangeCount
+	}, func(t *testing.T, s *simulation) {
+		requireEventually(t, s, func() bool {
+			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.isHonest() && m.nextKeys != nil && s.genesis.Keys[m.id] != m.nextKeys })
 		})
 	})
 }

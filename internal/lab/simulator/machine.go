@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/internal/service/validator/validatortest"
@@ -37,7 +38,10 @@ type machine struct {
 	memory     *storagetest.MemoryFS // Survives a process, but no power loss.
 	signer     *invariant.Signer     // nil for an attacker.
 	process    *process
-	release    protocol.Release // Of the next process.
+	release    protocol.Release      // Of the next process.
+	registry   []rootchain.Validator // The newest one that a process has seen; nil before that.
+	rootHeight protocol.RootHeight   // Of registry.
+	nextKeys   *keys.Validator       // nil unless it replaces its keys.
 
 	clockSkew, clockJump time.Duration
 	// Faults overlap, so the machine counts those that keep it stopped or paused.
@@ -109,8 +113,12 @@ func (m *machine) newValidatorConfig() validator.Config {
 	config.Machine.Markers, config.Machine.Memory, config.Machine.IsPeerConnected = m.keyDisk, m.memory, m.process.IsConnected
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	config.BLS, config.Release = observedBLS{config.BLS, m}, m.release
-	config.OnUpdate = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }
-	config.OnCommit = config.OnUpdate // A suspended validator may crash before it announces a block.
+	// A suspended validator may crash before it announces a block.
+	config.OnCommit = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }
+	config.OnUpdate = func(update *rootchain.Update) {
+		config.OnCommit(update)
+		adoptNextKeys(m, update.State)
+	}
 	config.OnFinal = func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) }
 	return config
 }

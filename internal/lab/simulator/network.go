@@ -85,8 +85,13 @@ func (h *routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 func (h *routedHost) Register(kind host.Kind, handler host.Handler) {
 	h.Host.Register(kind, func(from endpoint, payload []byte) error {
 		sender := h.machine.simulation.machines[from]
+		if !h.machine.acceptsIdentity(sender) || !sender.acceptsIdentity(h.machine) {
+			return nil
+		}
 		err := handler(sender.id, payload)
-		if err != nil && sender.isHonest() && h.machine.isHonest() {
+		// A head poll's signature is checked against a root state that may precede a signer's new keys.
+		isExcused := h.machine.simulation.keyChangeCount > 0 && (kind == restart.KindHeadVote || kind == restart.KindHeadResult)
+		if err != nil && sender.isHonest() && h.machine.isHonest() && !isExcused {
 			h.machine.recordViolation(fmt.Errorf("refused message kind %#x from honest validator %d: %w", kind, sender.id, err))
 		}
 		return err

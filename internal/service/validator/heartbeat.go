@@ -116,7 +116,7 @@ func (s *heartbeatService) replaceOldestSponsor(root *rootchain.State) {
 func (s *heartbeatService) handleHeartbeat(from protocol.ValidatorID, message *heartbeatMessage) error {
 	root := s.root.Load()
 	if root == nil || root.Height < s.nextSponsorHeight || message.Validator != from || !rootchain.IsHeartbeatDue(root, from, message.Signal) ||
-		!slices.Contains(listSponsors(root, from), s.self) {
+		!slices.Contains(listSponsors(root, from), s.self) || message.Identity != root.Validators[from].Identity {
 		return nil
 	}
 	if err := message.Verify(root.Network, root.Validators[from].Identity); err != nil {
