@@ -45,3 +45,14 @@ In the first three epochs of these runs, some weak machines had no measured capa
 | Answer head queries on the heartbeat loop | The weak machines were short of CPU time, not of turns. |
 | More collectors, each for a part of the validators | A requester would wait for the slowest of 68. |
 | Batches that include all earlier nonces | It saves signatures, which were 5% of a weak machine's work. |
+
+## Small networks
+
+Seconds from the last start until every shard commits, for 21 simulated validators and 60 seeds. The last column is from [before](head-poll.md#cost) these changes and the takeovers inside a committee.
+
+| Round trip | Kill: median, maximum | Power loss: median, maximum | Earlier, both: median |
+|---|---|---|---|
+| 20-40 ms | 1.5, 3.5 | 3.25, 3.5 | 2.75 |
+| 100-200 ms | 2.5, 3.5 | 4.5, 5.75 | 4.25 |
+
+I did not separate which change costs the power loss its 0.25-0.5 s.

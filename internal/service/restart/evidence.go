@@ -64,7 +64,7 @@ type evidence struct {
 	marker         epochMarker
 	markerName     string
 	isSavingMarker bool
-	// steps is in Machine.Memory. It holds the time of the Engine's last step in phaseConfirmed, and the mark of its vote log.
+	// steps is in Machine.Memory. It holds the time of the Engine's last step with simplex.SignAll, and the mark of its vote log.
 	steps                                    recordLog
 	isFirstStartPermitted, hasFirstStartFile bool
 	permit                                   *ResumePermit // May be nil.

@@ -173,9 +173,10 @@ func (g *Guard) ReportClockGap() {
 
 // ReportStep implements rootengine.Application.
 func (g *Guard) ReportStep(stepTime protocol.Timestamp) {
-	if g.phase == phaseConfirmed {
-		g.evidence.recordStep(stepTime)
+	if g.GetPermission() != simplex.SignAll {
+		stepTime = 0
 	}
+	g.evidence.recordStep(stepTime)
 }
 
 // DescribeWait returns "" unless another process, a later block or the head poll keeps this validator from signing.

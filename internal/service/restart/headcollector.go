@@ -122,7 +122,8 @@ func (c *headCollector) runTick() {
 }
 
 func (c *headCollector) openBatch(requests []*collectedRequest) {
-	batch := &headBatch{wait: newPeerWait(c.dialTime, c.loop.Elapsed(), c.getRound(), c.isFirstStart()), received: map[protocol.ValidatorID]*HeadVote{}}
+	dialTime := max(c.dialTime, c.loop.Elapsed()+c.getRound()-DialTimeout) // The first queries may cause dials too.
+	batch := &headBatch{wait: newPeerWait(dialTime, c.loop.Elapsed(), c.getRound(), c.isFirstStart()), received: map[protocol.ValidatorID]*HeadVote{}}
 	var nonces []protocol.Hash
 	for index, request := range requests {
 		request.batch, request.leafIndex, nonces = batch, index, append(nonces, request.nonce)

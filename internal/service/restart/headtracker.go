@@ -31,8 +31,10 @@ type headTracker struct {
 
 func newHeadTracker(config *Config, evidence *evidence) *headTracker {
 	t := &headTracker{loop: config.Loop, signer: config.Signer, chain: config.Chain, engine: config.Engine, config: config, marker: &evidence.marker}
-	host.Handle(t.loop, func(protocol.ValidatorID, *HeadAlert) error {
-		t.alertEnd = t.loop.Elapsed() + DialTimeout
+	host.Handle(t.loop, func(from protocol.ValidatorID, _ *HeadAlert) error {
+		if t.getRegisteredAddress(t.signer.ID()) == "" && slices.Contains(t.chain.ListRelays(), from) {
+			t.alertEnd = t.loop.Elapsed() + DialTimeout
+		}
 		return nil
 	})
 	return t

@@ -174,6 +174,8 @@ func (n *scriptNode) runCommand(name string, arguments []string) {
 		n.sendResult(numbers, arguments)
 	case "proof": // Of a later block of that epoch.
 		n.provedPosition = simplex.Position{Epoch: protocol.Epoch(numbers[0]), View: 1}
+	case "forget-proof":
+		n.provedPosition = simplex.Position{}
 	case "start-behind":
 		n.startProcess(-time.Minute)
 	case "pause":
