@@ -5,11 +5,10 @@
 // A member votes to nullify the rest of a run when one of these holds (L3). Times are for rounds of 250 ms.
 //
 //   - The proposal is 500 ms late. It is due one round after the previous view began, so any two views take at most 1 s.
-//   - The notarization has not arrived 500 ms after the proposal, or 750 ms after that was due.
+//   - The notarization has not arrived 750 ms after the proposal was due. A block gets no vote while four of its run are not final.
 //   - The leader has owed a heartbeat for 250 ms. The next two leaders owe one when a run starts or nears its
 //     end, and when a view times out, so an absent leader costs one round trip and no timeout.
 //   - Enough of the next 15 leaders report an omitted header (omission.go).
-//   - Four notarized blocks of the run are not final.
 //   - The leader has resigned, is penalized, or has proposed an invalid block.
 //   - Over a third of the members have voted to nullify.
 //

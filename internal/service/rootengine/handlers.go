@@ -61,7 +61,7 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *simplex.Vote) err
 		// The remaining members are too few to finalize any later view of this run.
 		i.updateView()
 		i.pacemaker.resignRun()
-		i.pacemaker.expireView()
+		i.pacemaker.expireView("a third has timed out")
 	}
 	i.advance()
 	return nil

@@ -117,7 +117,7 @@ func (i *instance) advance() {
 	i.voteToNotarize()
 	i.postDueVotes()
 	if i.omissions.checkReports() {
-		i.pacemaker.expireView()
+		i.pacemaker.expireView("omitted headers")
 	}
 	if i.pacemaker.checkTimeout() {
 		i.votes.voteToNullify()
@@ -165,7 +165,7 @@ func (i *instance) updateView() {
 func (i *instance) voteToNotarize() {
 	proposal := i.chain.GetProposal()
 	isOrdinary := proposal != nil && proposal.Header.Kind == protocol.RootOrdinary
-	if i.application.IsPenalized(i.getLeader()) || isOrdinary && i.pacemaker.delayVote() {
+	if i.application.IsPenalized(i.getLeader()) || i.pacemaker.isFinalityStalled() || isOrdinary && i.pacemaker.delayVote() {
 		return
 	}
 	startTime := i.loop.Elapsed()

@@ -3,6 +3,7 @@ package rootengine
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
@@ -33,10 +34,11 @@ type pacemaker struct {
 
 // viewTiming is the state of a pacemaker in one view.
 type viewTiming struct {
-	view                             protocol.View
-	entryTime, dueTime, proposalTime time.Duration
-	hasProposal                      bool
-	isTimedOut                       bool
+	view protocol.View
+	// startTime is the later of entryTime and the start of the view's round.
+	entryTime, startTime, dueTime time.Duration
+	hasProposal                   bool
+	isTimedOut                    bool
 	// isSkipped means that the view timed out without a wait for its proposal or notarization.
 	isSkipped          bool
 	hasSentResignation bool
@@ -55,10 +57,11 @@ func (p *pacemaker) enterView() {
 	if previous.view == 0 || p.notarizedView != p.chain.NotarizedView {
 		p.notarizedView, p.notarizationTime = p.chain.NotarizedView, now
 	}
-	if previous.view%protocol.RootRunLength == 1 {
-		p.timeout.recordRun(max(now-previous.dueTime, 0), previous.isSkipped)
+	if previous.view > 0 {
+		p.timeout.recordView(simplex.Position{Epoch: p.chain.Epoch, View: simplex.GetRunEnd(previous.view)}, max(now-previous.startTime, 0), previous.isSkipped)
 	}
-	p.viewTiming = viewTiming{view: p.chain.GetView(), entryTime: now, dueTime: max(now, p.nextRoundTime)}
+	startTime := max(now, p.nextRoundTime)
+	p.viewTiming = viewTiming{view: p.chain.GetView(), entryTime: now, startTime: startTime, dueTime: startTime}
 	if run == previous.view.GetRun() {
 		// Half of the least timeout is a round. The leader could have proposed from the start of the previous
 		// view. Earlier delays do not count against it, because they may be those of a busy quorum.
@@ -112,6 +115,7 @@ func (p *pacemaker) delayRun() bool {
 		return false
 	}
 	p.dueTime = min(startTime, p.loop.Elapsed()+p.parameters.RootInterval) // A finalization can end the delay early.
+	p.startTime = p.dueTime
 	return true
 }
 
@@ -121,7 +125,7 @@ func (p *pacemaker) delayVote() bool { return !p.voteTimer.hasPassed(p.rateLimit
 // checkTimeout reports whether the view has timed out, and sets its timer otherwise.
 func (p *pacemaker) checkTimeout() bool {
 	if block := p.chain.GetProposal(); block != nil && !p.hasProposal {
-		p.hasProposal, p.proposalTime = true, p.loop.Elapsed()
+		p.hasProposal = true
 		// A filler has about the closing block's timestamp, so the first ones follow each other without a wait.
 		if block.Header.Kind == protocol.RootFiller && block.Header.Height > p.overload.finalHeight+protocol.RootRunLength {
 			p.scheduleRoundAfter(p.loop.Now())
@@ -134,23 +138,25 @@ func (p *pacemaker) checkTimeout() bool {
 	case p.isTimedOut:
 	case p.isRunUnfinalizable():
 		p.isTimedOut, p.isSkipped = true, true
-	case p.isFinalityStalled():
-		p.expireView()
+	case p.chain.IsProposalInvalid():
+		p.expireView("invalid proposal")
 	case p.hasProposal:
-		if p.chain.IsProposalInvalid() || p.timer.hasPassed(min(p.proposalTime, p.dueTime+p.timeout.current/2)+p.timeout.current) {
-			p.expireView()
+		if p.timer.hasPassed(p.dueTime + p.timeout.current*3/2) {
+			p.expireView("no notarization")
 		}
 	case isHeartbeatOwed && p.view%protocol.RootRunLength == 1:
-		p.isTimedOut = p.timer.hasPassed(heartbeatDeadline)
-		p.isSkipped = p.isTimedOut
+		if p.timer.hasPassed(heartbeatDeadline) {
+			p.isTimedOut, p.isSkipped = true, true
+			p.logTimeout("no heartbeat")
+		}
 	case p.timer.hasPassed(p.dueTime + p.timeout.current):
-		p.expireView()
+		p.expireView("no proposal")
 	}
 	return p.isTimedOut
 }
 
-// isFinalityStalled reports whether the run goes on without finalizations. Faulty members can cause that together
-// with those that have timed out once, and the latter may finalize again only in the next run.
+// isFinalityStalled reports whether the run is too far ahead of its finalizations. Its next block then waits for one, or times
+// out: faulty members can prevent them together with those that have timed out once, which may finalize only in the next run.
 func (p *pacemaker) isFinalityStalled() bool {
 	return p.view > max(p.chain.FinalizedView, simplex.GetRunEnd(p.view)-protocol.RootRunLength)+simplex.MaxPendingFinalizeVotes
 }
@@ -162,11 +168,21 @@ func (p *pacemaker) isRunUnfinalizable() bool {
 }
 
 // expireView times out the view. Whatever stopped the leader may have stopped its successors too.
-func (p *pacemaker) expireView() {
+func (p *pacemaker) expireView(cause string) {
 	if !p.isTimedOut {
 		p.isTimedOut = true
+		p.logTimeout(cause)
 		p.heartbeats.exchangeHeartbeats()
 	}
+}
+
+// logTimeout logs only at the upcoming leaders, or one failure would appear in the logs of all members.
+func (p *pacemaker) logTimeout(cause string) {
+	if !slices.Contains(p.listLeaders(p.getRun(), 1+lookaheadRuns), p.self) {
+		return
+	}
+	p.loop.Logger().Info("voting to end a root leader's run", "cause", cause, "epoch", p.chain.Epoch, "view", p.view, "leader", p.getLeader(),
+		"timeout", p.timeout.current, "view_age", p.loop.Elapsed()-p.entryTime, "final_view", p.chain.FinalizedView)
 }
 
 // getStallDuration returns the time after which a view that has not ended shows that no quorum can vote.
