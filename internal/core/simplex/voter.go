@@ -62,6 +62,8 @@ func (v *Voter) Propose() *Proposal {
 	chain := v.chain
 	view := chain.GetView()
 	parent := chain.findParent(chain.NotarizedView)
+	justification, _ := chain.GetJustification(view, chain.NotarizedView)
+	// A pipelined block repeats its parent's justification. A member that still lacked that would find the block too early, and drop it.
 	if own := chain.findAcceptedProposal(); own != nil {
 		view, parent = view+1, own
 	}
@@ -73,7 +75,6 @@ func (v *Voter) Propose() *Proposal {
 		return nil
 	}
 	chain.addProposal(node)
-	justification, _ := chain.GetJustification(view, parent.Header.View)
 	return &Proposal{Block: node.RootBlock, Signature: v.signer.SignRootProposal(chain.Epoch, view, node.hash), Certificates: justification}
 }
 

@@ -76,12 +76,33 @@ func TestBackupCollectorsFinalizeForLeader(t *testing.T) {
 	c.requireProgress(20, 6*time.Second)
 }
 
+// requireBackoff allows 2 minutes for 10 blocks and a timeout of over 4 s.
+func (c *cluster) requireBackoff() {
+	deadline := c.Elapsed() + 2*time.Minute
+	c.requireProgress(10, 2*time.Minute)
+	require.True(c.t, c.RunUntil(func() bool { return c.validators[0].engine.timeout.current > 4*testTimeout }, deadline-c.Elapsed()))
+}
+
+// A first view takes over 900 ms, as on saturated hosts.
+func TestL5RootSlowsDownWithinSecondsOfAnOverload(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 10})
+		c.runRandomTime(runDuration)
+		c.setLink(hosttest.Link{Delay: 300 * time.Millisecond, Jitter: 20 * time.Millisecond})
+		c.RunFor(8 * time.Second)
+		height := c.getHeight()
+		c.requireProgress(40, 30*time.Second)
+		for _, proof := range c.chain[height+4:] {
+			require.Equal(t, proof.Header.ParentView+1, proof.Header.View)
+		}
+	})
+}
+
 func TestTimeoutBacksOffAndRecovers(t *testing.T) {
 	runSeeds(t, 5, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
 		c.setLink(hosttest.Link{Delay: 2 * time.Second, Jitter: time.Second})
-		c.requireProgress(10, 2*time.Minute)
-		require.Greater(t, c.validators[0].engine.timeout.current, 4*testTimeout)
+		c.requireBackoff()
 		c.healNetwork()
 		deadline := c.Elapsed() + 15*time.Second
 		c.requireProgress(30, 15*time.Second)
@@ -96,9 +117,8 @@ func TestTimeoutRecoversWithTheSecondTimelyRun(t *testing.T) {
 	runSeeds(t, 40, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
 		c.setLink(hosttest.Link{Delay: 2 * time.Second, Jitter: time.Second})
-		c.requireProgress(10, 2*time.Minute)
+		c.requireBackoff()
 		engine := c.validators[0].engine
-		require.Greater(t, engine.timeout.current, 4*testTimeout)
 		c.healNetwork()
 		for range 2 { // A member that lacks a block can skip a first view.
 			runEnd := simplex.GetRunEnd(engine.instance.pacemaker.view)

@@ -5,7 +5,8 @@
 // A member votes to nullify the rest of a run when one of these holds (L3). Times are for rounds of 250 ms.
 //
 //   - The proposal is 500 ms late. It is due one round after the previous view began, so any two views take at most 1 s.
-//   - The notarization has not arrived 750 ms after the proposal was due. A block gets no vote while four of its run are not final.
+//   - The notarization has not arrived 750 ms after the proposal was due.
+//   - Four notarized blocks of the run are not final, and none has become final for 750 ms. Late finalizations only slow the run.
 //   - The leader has owed a heartbeat for 250 ms. The next two leaders owe one when a run starts or nears its
 //     end, and when a view times out, so an absent leader costs one round trip and no timeout.
 //   - Enough of the next 15 leaders report an omitted header (omission.go).
@@ -15,7 +16,7 @@
 // collector.go decides who turns votes into certificates.
 //
 // No leader is excluded from later runs, so none can have another excluded (L4). The times grow only while
-// nearly all leaders are slow (L5). journal/root-failure-handling.md has the reasons.
+// nearly all leaders are slow, or three in a row fail (L5). journal/root-failure-handling.md has the reasons.
 package rootengine
 
 import (

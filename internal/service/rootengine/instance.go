@@ -41,7 +41,7 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 
 	i := &instance{epochState: state, heartbeats: newHeartbeatMonitor(state), votes: &voteSender{epochState: state}}
 	timer := deadlineTimer{state: state, onExpiry: i.advance}
-	i.pacemaker = &pacemaker{epochState: state, heartbeats: i.heartbeats, timer: timer, voteTimer: timer, resignedRuns: map[uint64]bool{}}
+	i.pacemaker = &pacemaker{epochState: state, heartbeats: i.heartbeats, timer: timer, voteTimer: timer, finalityTimer: timer, resignedRuns: map[uint64]bool{}}
 	i.proposer = &proposer{epochState: state, pacemaker: i.pacemaker, timer: timer}
 	i.omissions = &omissionDetector{
 		epochState: state, reports: map[protocol.ValidatorID]*simplex.Omission{}, arrivalTimes: map[protocol.View]time.Duration{},
@@ -165,7 +165,7 @@ func (i *instance) updateView() {
 func (i *instance) voteToNotarize() {
 	proposal := i.chain.GetProposal()
 	isOrdinary := proposal != nil && proposal.Header.Kind == protocol.RootOrdinary
-	if i.application.IsPenalized(i.getLeader()) || i.pacemaker.isFinalityStalled() || isOrdinary && i.pacemaker.delayVote() {
+	if i.application.IsPenalized(i.getLeader()) || i.pacemaker.isAwaitingFinality() || isOrdinary && i.pacemaker.delayVote() {
 		return
 	}
 	startTime := i.loop.Elapsed()

@@ -69,7 +69,7 @@ func TestOverloadedMemberVotesOnlyWhenTheQuorumNeedsIt(t *testing.T) {
 	v := c.validators[3]
 	v.engine.instance.config.IsAmongSlowest = true
 	require.True(t, c.RunUntil(v.engine.IsCaughtUp, time.Second))
-	for range sampledVoteCount {
+	for range sampleCount {
 		v.engine.overload.recordVote(testInterval, v.Elapsed())
 	}
 	host.Repeat(v, testInterval/2, func() { v.ReportLag(0) })

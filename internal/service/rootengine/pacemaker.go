@@ -26,9 +26,10 @@ type pacemaker struct {
 	// resignedRuns holds the current and upcoming runs whose leaders have resigned.
 	resignedRuns map[uint64]bool
 	// notarizedView was the chain's at the latest entry into a view. It last changed at notarizationTime.
-	notarizedView    protocol.View
-	notarizationTime time.Duration
-	voteTimer        deadlineTimer
+	notarizedView            protocol.View
+	notarizationTime         time.Duration
+	runEntryTime             time.Duration
+	voteTimer, finalityTimer deadlineTimer
 	viewTiming
 }
 
@@ -57,9 +58,13 @@ func (p *pacemaker) enterView() {
 	if previous.view == 0 || p.notarizedView != p.chain.NotarizedView {
 		p.notarizedView, p.notarizationTime = p.chain.NotarizedView, now
 	}
-	if previous.view > 0 {
-		p.timeout.recordView(simplex.Position{Epoch: p.chain.Epoch, View: simplex.GetRunEnd(previous.view)}, max(now-previous.startTime, 0), previous.isSkipped)
+	getRunEnd := func(view protocol.View) simplex.Position {
+		return simplex.Position{Epoch: p.chain.Epoch, View: simplex.GetRunEnd(view)}
 	}
+	if previous.view > 0 {
+		p.timeout.recordView(getRunEnd(previous.view), max(now-previous.startTime, 0), previous.isSkipped)
+	}
+	p.timeout.updateTimeout(getRunEnd(p.chain.GetView()))
 	startTime := max(now, p.nextRoundTime)
 	p.viewTiming = viewTiming{view: p.chain.GetView(), entryTime: now, startTime: startTime, dueTime: startTime}
 	if run == previous.view.GetRun() {
@@ -70,6 +75,7 @@ func (p *pacemaker) enterView() {
 			p.heartbeats.exchangeHeartbeats()
 		}
 	} else {
+		p.runEntryTime = now
 		maps.DeleteFunc(p.resignedRuns, func(old uint64, _ bool) bool { return old < run })
 		p.loop.KeepConnected(leaderConnectionGroup, p.listConnectedLeaders())
 		p.heartbeats.exchangeHeartbeats()
@@ -140,6 +146,8 @@ func (p *pacemaker) checkTimeout() bool {
 		p.isTimedOut, p.isSkipped = true, true
 	case p.chain.IsProposalInvalid():
 		p.expireView("invalid proposal")
+	case p.isFinalityStalled():
+		p.expireView("no finalization")
 	case p.hasProposal:
 		if p.timer.hasPassed(p.dueTime + p.timeout.current*3/2) {
 			p.expireView("no notarization")
@@ -155,10 +163,21 @@ func (p *pacemaker) checkTimeout() bool {
 	return p.isTimedOut
 }
 
-// isFinalityStalled reports whether the run is too far ahead of its finalizations. Its next block then waits for one, or times
-// out: faulty members can prevent them together with those that have timed out once, which may finalize only in the next run.
+// countUnfinalizedBlocks counts those of the current run.
+func (p *pacemaker) countUnfinalizedBlocks() protocol.View {
+	return p.view - min(max(p.chain.FinalizedView, simplex.GetRunEnd(p.view)-protocol.RootRunLength)+1, p.view)
+}
+
+// isAwaitingFinality reports whether the next vote must wait, which slows a run down to the pace of its finalizations.
+func (p *pacemaker) isAwaitingFinality() bool {
+	return p.countUnfinalizedBlocks() > simplex.MaxPendingFinalizeVotes && !p.isFinalityStalled()
+}
+
+// isFinalityStalled reports whether the run goes on without finalizations, as opposed to late ones. Faulty members can cause that
+// together with those that have timed out once, and the latter may finalize again only in the next run.
 func (p *pacemaker) isFinalityStalled() bool {
-	return p.view > max(p.chain.FinalizedView, simplex.GetRunEnd(p.view)-protocol.RootRunLength)+simplex.MaxPendingFinalizeVotes
+	return p.countUnfinalizedBlocks() >= simplex.MaxPendingFinalizeVotes &&
+		p.finalityTimer.hasPassed(max(p.runEntryTime, p.overload.finalTime)+p.timeout.current*3/2)
 }
 
 // isRunUnfinalizable reports whether this member will send no finalize vote in the current run, however long it waits.

@@ -60,7 +60,7 @@ func (p *proposer) scheduleRetry(proposal *simplex.Proposal) {
 			if votes := p.tally.FindNotarizeVotes(); votes != nil {
 				recipients = slices.DeleteFunc(slices.Clone(recipients), votes.Has)
 			}
-			if justification, _ := p.chain.GetJustification(header.View, header.ParentView); len(justification) > len(proposal.Certificates) {
+			if justification, _ := p.chain.GetJustification(header.View, header.ParentView); !slices.Equal(justification, proposal.Certificates) {
 				p.loop.Send(&simplex.Certificates{Epoch: header.Epoch, Certificates: justification}, recipients...)
 			}
 			p.loop.Send(proposal, recipients...)

@@ -5,57 +5,81 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
 	maxTimeoutFactor = 64
-	// sampledRunCount and sampledVoteCount are the lengths of two durationWindows.
-	sampledRunCount, sampledVoteCount = 5, 8
+	// maxViewFactor bounds the timeout by the latest views, so that it falls within one run after an outage. No leader can make
+	// views that much faster than others do.
+	maxViewFactor = 16
+	// sampleCount is the length of a durationWindow.
+	sampleCount = 8
+	// failedRunCount is the number of consecutive runs that must fail to raise the timeout at once.
+	failedRunCount = 3
 	// passiveDuration is the time after which an overloaded member tries to vote again.
 	passiveDuration = 30 * time.Second
 )
 
-// durationWindow holds the latest samples of a duration.
-type durationWindow []time.Duration
+// durationWindow holds the latest samples of a duration, newest first.
+type durationWindow [sampleCount]time.Duration
 
-// addSample returns the duration that all but one of the latest length samples reach. Missing ones count as 0.
-func (w *durationWindow) addSample(duration time.Duration, length int) time.Duration {
-	*w = bounded.Append(*w, duration, length)
-	sorted := append(slices.Clone(*w), make([]time.Duration, length-len(*w))...)
-	slices.Sort(sorted)
-	return sorted[1]
+func (w *durationWindow) addSample(duration time.Duration) {
+	copy(w[1:], w[:])
+	w[0] = duration
 }
 
-// timeoutEstimator adapts the timeout to twice the duration that the slowest views of nearly all recent runs took. So it grows
-// on a busy or lossy network before a run fails. A view that times out lasts longer than the timeout, so the timeout keeps
-// doubling on a slow network. Two timely leaders among sampledRunCount prevent that, and a partition yields only one sample (L5).
+// getTypical returns the duration that all samples but one reach.
+func (w durationWindow) getTypical() time.Duration {
+	slices.Sort(w[:])
+	return w[1]
+}
+
+// timeoutEstimator sets the timeout to twice the duration that the slowest views of nearly all recent runs took, so it grows
+// on a busy or lossy network before a run fails. Two timely leaders among sampleCount prevent that, and a partition yields only
+// one sample (L5). A sudden overload must not cost that many runs, so the last failedRunCount count alone if all exceed the result.
 type timeoutEstimator struct {
-	minimum, current time.Duration
-	durations        durationWindow
-	// sampledRun is that of the last of durations.
+	minimum, current         time.Duration
+	durations, viewDurations durationWindow
+	// sampledRun is that of the newest of durations.
 	sampledRun simplex.Position
 	// skippedDuration is the time spent on absent leaders since the last sample.
 	skippedDuration time.Duration
 }
 
-// recordView accounts for a view of the run that ends at runEnd. Skipped runs say nothing about the time that
-// a block needs, so they count only once they have used up a timeout together.
-func (e *timeoutEstimator) recordView(runEnd simplex.Position, duration time.Duration, isSkipped bool) {
-	switch last := len(e.durations) - 1; {
-	case runEnd == e.sampledRun && isSkipped:
+// recordView accounts for a view of run. Skipped runs say nothing about the time that a block needs, so they count only
+// once they have used up a timeout together.
+func (e *timeoutEstimator) recordView(run simplex.Position, duration time.Duration, isSkipped bool) {
+	if !isSkipped {
+		e.viewDurations.addSample(duration)
+	}
+	if run == e.sampledRun {
+		if !isSkipped {
+			e.durations[0] = max(e.durations[0], duration)
+		}
 		return
-	case runEnd == e.sampledRun:
-		duration, e.durations = max(duration, e.durations[last]), e.durations[:last]
-	case isSkipped:
+	}
+	if isSkipped {
 		if duration += e.skippedDuration; duration < e.current {
 			e.skippedDuration = duration
 			return
 		}
 	}
-	e.sampledRun, e.skippedDuration = runEnd, 0
-	e.current = min(max(2*e.durations.addSample(duration, sampledRunCount), e.minimum), maxTimeoutFactor*e.minimum)
+	e.sampledRun, e.skippedDuration = run, 0
+	e.durations.addSample(duration)
+}
+
+// updateTimeout sets current for a view of run.
+func (e *timeoutEstimator) updateTimeout(run simplex.Position) {
+	ended := e.durations[:]
+	if run == e.sampledRun {
+		ended = ended[1:]
+	}
+	timeout := max(2*e.durations.getTypical(), e.minimum)
+	if shortest := slices.Min(ended[:failedRunCount]); shortest > timeout {
+		timeout = 2 * shortest
+	}
+	e.current = min(timeout, maxTimeoutFactor*e.minimum, max(maxViewFactor*slices.Max(e.viewDurations[:]), e.minimum))
 }
 
 // overloadDetector lets a member whose votes take most of its time only follow the final chain, at a quarter
@@ -69,8 +93,8 @@ type overloadDetector struct {
 }
 
 func (d *overloadDetector) recordVote(duration, now time.Duration) {
-	if d.voteDurations.addSample(duration, sampledVoteCount) > d.maxVoteDuration {
-		d.voteDurations, d.passiveEndTime = nil, now+passiveDuration
+	if d.voteDurations.addSample(duration); d.voteDurations.getTypical() > d.maxVoteDuration {
+		d.voteDurations, d.passiveEndTime = durationWindow{}, now+passiveDuration
 	}
 }
 

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -14,17 +15,21 @@ import (
 )
 
 // FaultSyntax describes the elements of Options.Faults.
-const FaultSyntax = "(kill|silence|pause|reboot):TARGET[+TARGET]@START[+DURATION], where TARGET is all, N%, root-leader, next-root-leader, leader-N or committee-N"
+const FaultSyntax = "(kill|silence|pause|stall|reboot):TARGET[+TARGET]@START[+DURATION], where TARGET is all, N%, root-leader, next-root-leader, leader-N or committee-N"
 
-const maxStartDelay = time.Second
+const (
+	maxStartDelay = time.Second
+	// A stalling machine loses a third of its time, like a virtual machine on a busy host.
+	minStallDuration, maxStallDuration, maxStallInterval = 50 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond
+)
 
 var (
-	faultPattern  = regexp.MustCompile(`^(kill|silence|pause|reboot):([^@]+)@([^+-]+)(?:\+([^-]+))?$`)
+	faultPattern  = regexp.MustCompile(`^(kill|silence|pause|stall|reboot):([^@]+)@([^+-]+)(?:\+([^-]+))?$`)
 	targetPattern = regexp.MustCompile(`^(?:(\d{1,2})%|all|(?:next-)?root-leader|(?:leader|committee)-(\d{1,4}))$`)
 )
 
 // fault stops validators. A kill resets the connections of clients and is permanent. Silence drops
-// all packets from and to a validator. A pause defers its events. A reboot drops the unsynced writes, and
+// all packets from and to a validator. A pause defers its events, and a stall is many short pauses. A reboot drops the unsynced writes, and
 // starts a new process within maxStartDelay of its end. Recovery from the disk takes no time.
 type fault struct {
 	action          string
@@ -105,6 +110,9 @@ func (f *fault) applyFault(n *network) {
 		case "reboot":
 			m.rebootMachine(f.duration + time.Duration(m.world.Random().Int64N(int64(maxStartDelay))))
 			continue
+		case "stall":
+			m.stallRepeatedly(m.world.Elapsed() + cmp.Or(f.duration, math.MaxInt64/2))
+			continue
 		case "silence":
 			m.isSilent, m.reconnectionTime = true, math.MaxInt64
 			if f.duration > 0 {
@@ -120,4 +128,18 @@ func (f *fault) applyFault(n *network) {
 			})
 		}
 	}
+}
+
+func (m *machine) stallRepeatedly(endTime time.Duration) {
+	drawDuration := func(limit time.Duration) time.Duration { return time.Duration(m.world.Random().Int64N(int64(limit))) }
+	m.world.After(drawDuration(maxStallInterval), func() {
+		if m.world.Elapsed() >= endTime || !m.node.IsRunning() {
+			return
+		}
+		m.node.Pause()
+		m.world.After(minStallDuration+drawDuration(maxStallDuration-minStallDuration), func() {
+			m.node.Resume()
+			m.stallRepeatedly(endTime)
+		})
+	})
 }
