@@ -133,7 +133,7 @@ func NewInstance(config *Config, epoch *EpochConfig) (*Chain, *Voter) {
 
 // ImportCertificates verifies and adds a peer's certificates, and reports whether any was new.
 func (c *Chain) ImportCertificates(certificates []*Certificate) (hasNew bool, err error) {
-	certificates = slices.DeleteFunc(slices.Clone(certificates), func(known *Certificate) bool { return !c.isNew(known.Statement) })
+	certificates = slices.DeleteFunc(slices.Clone(certificates), func(known *Certificate) bool { return !c.isUseful(known) })
 	for _, certificate := range certificates {
 		if err := c.verifyQuorum(certificate.GetMessage(c.config.Network, c.Epoch), &certificate.Votes); err != nil {
 			return false, fmt.Errorf("root certificate of kind %d for view %d: %w", certificate.Kind, certificate.View, err)

@@ -146,6 +146,22 @@ func TestS5CertificateThatDoesNotConnectIsNoProgress(t *testing.T) {
 	require.EqualValues(t, 1, f.chain.FinalizedView)
 }
 
+func TestMemberThatIsBehindVerifiesNoCertificateThatItWouldDrop(t *testing.T) {
+	f := newChainFixture(t)
+	const viewCount = 4 * maxHeldCertificates
+	for view := range protocol.View(viewCount) {
+		f.importCertificate(Statement{protocol.RootFinalize, view + 1, protocol.Hash{1}})
+	}
+	importUnsigned := func(view protocol.View) error {
+		_, err := f.chain.ImportCertificates([]*Certificate{{Statement: Statement{protocol.RootFinalize, view, protocol.Hash{1}}}})
+		return err
+	}
+	for view := range protocol.View(viewCount) {
+		require.NoError(t, importUnsigned(view+1))
+	}
+	require.ErrorIs(t, importUnsigned(viewCount+1), protocol.ErrInvalidCertificate)
+}
+
 func TestS3EveryQuorumHasAsManyCheckersAsAForkNeeds(t *testing.T) {
 	for _, seatCount := range []int{1, 3, 4, 5, 6, 7, 400, 600} {
 		f := newChainFixture(t)

@@ -21,34 +21,44 @@ func (c *Chain) admitCertificate(certificate *Certificate) {
 	if proposal := c.proposals[certificate.View]; proposal != nil && proposal.hash == certificate.Hash {
 		c.blocks.add(proposal)
 	}
-	isConnected := certificate.View <= c.GetView()
-	if certificate.Kind != protocol.RootNullify {
-		node := c.blocks.nodes[certificate.Hash]
-		isConnected = node != nil && node.isVerified
-	}
-	if isConnected || !c.IsMember {
+	if c.isConnected(certificate) {
 		c.addCertificate(certificate)
 	} else if c.isNew(certificate.Statement) {
-		c.holdCertificate(certificate)
+		c.held = c.selectHeld(append(c.held, certificate))
 	}
 }
 
-// holdCertificate keeps the certificates that are nearest to the current view, so those of a lost chain displace no current one.
+func (c *Chain) isConnected(certificate *Certificate) bool {
+	if certificate.Kind == protocol.RootNullify {
+		return !c.IsMember || certificate.View <= c.GetView()
+	}
+	node := c.blocks.nodes[certificate.Hash]
+	return !c.IsMember || node != nil && node.isVerified
+}
+
+// isUseful reports whether admitCertificate would keep certificate. A member that is behind receives each one from many
+// peers, and would never catch up if it verified those that it then drops.
+func (c *Chain) isUseful(certificate *Certificate) bool {
+	return c.isNew(certificate.Statement) &&
+		(c.isConnected(certificate) || slices.Contains(c.selectHeld(append(slices.Clone(c.held), certificate)), certificate))
+}
+
+// selectHeld keeps the candidates that are nearest to the current view, so those of a lost chain displace no current one.
 // It also keeps the highest of each kind, from which a member that is behind catches up.
-func (s *CertificateStore) holdCertificate(certificate *Certificate) {
+func (s *CertificateStore) selectHeld(candidates []*Certificate) []*Certificate {
 	getDistance := func(held *Certificate) protocol.View {
 		return max(held.View, s.GetView()) - min(held.View, s.GetView())
 	}
-	s.held = append(s.held, certificate)
-	slices.SortStableFunc(s.held, func(a, b *Certificate) int { return cmp.Compare(getDistance(a), getDistance(b)) })
-	for index := len(s.held) - 1; len(s.held) > maxHeldCertificates; index-- {
-		farthest := s.held[index]
-		if slices.ContainsFunc(s.held, func(held *Certificate) bool {
+	slices.SortStableFunc(candidates, func(a, b *Certificate) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	for index := len(candidates) - 1; len(candidates) > maxHeldCertificates; index-- {
+		farthest := candidates[index]
+		if slices.ContainsFunc(candidates, func(held *Certificate) bool {
 			return held != farthest && held.Kind == farthest.Kind && held.View >= farthest.View
 		}) {
-			s.held = slices.Delete(s.held, index, index+1)
+			candidates = slices.Delete(candidates, index, index+1)
 		}
 	}
+	return candidates
 }
 
 // ReleaseCertificates adds the held certificates that have become connected, and drops those of a lost chain. It resets ListMissing.

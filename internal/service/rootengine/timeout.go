@@ -37,7 +37,7 @@ func (w durationWindow) getTypical() time.Duration {
 
 // timeoutEstimator sets the timeout to twice the duration that the slowest views of nearly all recent runs took, so it grows
 // on a busy or lossy network before a run fails. Two timely leaders among sampleCount prevent that, and a partition yields only
-// one sample (L5). A sudden overload must not cost that many runs, so the last failedRunCount count alone if all exceed the result.
+// one sample (L5). A sudden overload must not cost that many runs, so the median of the last failedRunCount counts if all exceed the result.
 type timeoutEstimator struct {
 	minimum, current         time.Duration
 	durations, viewDurations durationWindow
@@ -76,8 +76,8 @@ func (e *timeoutEstimator) updateTimeout(run simplex.Position) {
 		ended = ended[1:]
 	}
 	timeout := max(2*e.durations.getTypical(), e.minimum)
-	if shortest := slices.Min(ended[:failedRunCount]); shortest > timeout {
-		timeout = 2 * shortest
+	if latest := slices.Sorted(slices.Values(ended[:failedRunCount])); latest[0] > timeout {
+		timeout = 2 * latest[failedRunCount/2]
 	}
 	e.current = min(timeout, maxTimeoutFactor*e.minimum, max(maxViewFactor*slices.Max(e.viewDurations[:]), e.minimum))
 }
