@@ -285,6 +285,7 @@ The [new leader queue](leader-queue.md) has no background verifier, so its tests
 | `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | Stricter: every seed must meet the limit. |
 | The leader that serves only escalated transfers | It now takes one forward in each block interval. Its refusing variant is no longer an expected failure. |
 | `TestS3CommitteeThatCertifiesTwoChainsDoesNotFork` | **Weaker:** two certified chains are required only without `equivocate-root`, whose penalty now precedes the colluders' first term. The combination still runs with all invariants. |
+| `TestOmittedHeaderNeedsAValidCertificate` | Members verify later, so it requires their timeout vote instead of a handler error. |
 | The adversary tests | Their network silences the first leader, which used to resign. |
 
 `TestManyAddressesCannotTakeAllSlots` and its neighbors use the prefixes of one IPv6 site, because [addresses of other networks now get shares](limiters.md).

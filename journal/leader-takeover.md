@@ -81,6 +81,11 @@ committee. Members therefore vote on every earlier term that the root has not en
 - **Late staging by root heights alone.** With links of 1 ms, a source's block can be built after the destination's and still be recorded
   as early. Both leaders were voted out. The source's block time must be over a round older too.
 - **A full pipeline as a gap.** After root leaders had omitted headers, members voted in the tick in which it drained.
+- **A slow root as late service.** On 1,000 processes whose root stalled, 20-40 terms ended in every 10 s, because the first blocks after a stall
+  passed over its backlog. Members also spent 5% of all CPU time on the certificates of omitted headers, and backups nearly tripled the submissions
+  (measured; the last simulated). Now a wait counts from the end of the stall, a member verifies one certificate only in place of a vote, and backups
+  submit only while most other shards have newer heads.
+- The history checker took a staged batch of a dropped block for a credit before its debit. The source had sent the same batch again, and a later claim confirmed it.
 - One validator that led two consecutive terms panicked when it built the first again.
 
 ## What remains

@@ -52,7 +52,12 @@ func (in *inbox) applyBlock(block *Block, source int, cursor uint64) (applied []
 	if len(delivered) > 0 {
 		end = delivered[0].start
 	}
-	applied = append(in.resolveBatches(end, block.DroppedCounts[source]), delivered...)
+	applied = slices.Clone(in.resolveBatches(end, block.DroppedCounts[source]))
+	// A later claim also proves the batch of a dropped block, if the source has sent the same credits again (S19).
+	for index := len(applied) - 2; index >= 0; index-- {
+		applied[index].sourceHeight = max(applied[index].sourceHeight, applied[index+1].sourceHeight)
+	}
+	applied = append(applied, delivered...)
 	for _, batch := range delivered {
 		in.matchDelivery(batch)
 	}

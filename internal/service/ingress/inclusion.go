@@ -31,6 +31,8 @@ type ProposedBlock struct {
 	Block       *protocol.ShardBlock
 	View        *rootchain.State
 	ArrivalTime time.Duration // Before the execution, so that a slow member does not blame the leader.
+	// BlockedTime is when the leader may last have waited for the root. No wait before that is its fault.
+	BlockedTime time.Duration
 }
 
 // inclusionMonitor decides whether blocks serve a member's forwards late (L3). It believes only blocks, so a refusal
@@ -45,9 +47,10 @@ type inclusionMonitor struct {
 	termStart time.Duration
 	// Both rates are in payments per second. The first is that before the term.
 	earlierRate, capacity int
-	// saturationEnd is in the future while blocks are near capacity, and for the start of the next term.
-	saturationEnd time.Duration
-	lateCount     int // Of consecutive terms.
+	// saturationEnd is in the future while blocks are near capacity or drain the backlog of a root stall, and for the start of the next term.
+	saturationEnd           time.Duration
+	lateCount               int           // Of consecutive terms.
+	stallStart, blockedTime time.Duration // Of the latest wait for the root; see ProposedBlock.
 	// peakDelay is the longest wait since periodStart, and lastPeakDelay that in the period before.
 	peakDelay, lastPeakDelay, periodStart time.Duration
 }
@@ -86,7 +89,15 @@ func (m *inclusionMonitor) startTerm(committee *protocol.Committee, isTakeover b
 
 func (m *inclusionMonitor) addBlock(block ProposedBlock) {
 	m.recent = bounded.Append(m.recent, &checkedBlock{ProposedBlock: block, paymentCount: proposer.CountPayments(block.Block.Body.Transfers), size: proposer.MeasureSize(block.Block)}, maxRecentBlocks)
-	if m.isNearCapacity() {
+	if block.BlockedTime > m.blockedTime {
+		// The backlog of a root stall takes up to three times as long to drain.
+		if block.BlockedTime-m.blockedTime > m.Parameters.LeaderTimeout || m.blockedTime == 0 {
+			m.stallStart = m.recent[max(len(m.recent)-2, 0)].ArrivalTime
+		}
+		m.blockedTime = block.BlockedTime
+	}
+	isDraining := m.blockedTime > 0 && m.Loop.Elapsed() < m.blockedTime+max(3*(m.blockedTime-m.stallStart), m.Parameters.LeaderTimeout)
+	if m.isNearCapacity() || isDraining && m.recent[len(m.recent)-1].paymentCount >= proposer.FullBlockPayments {
 		m.saturationEnd = max(m.saturationEnd, m.Loop.Elapsed()+m.Parameters.LeaderTimeout/2)
 	}
 	if m.Loop.Elapsed()-m.periodStart < m.Parameters.LeaderTimeout {
@@ -100,8 +111,14 @@ func (m *inclusionMonitor) addBlock(block ProposedBlock) {
 	m.periodStart, m.peakDelay, m.lastPeakDelay = m.Loop.Elapsed(), 0, m.peakDelay
 }
 
-// isLate takes a delay of at least the base limit, after which the latest block has passed over a transfer.
+// isLate takes the delay after which the latest block has passed over a transfer.
 func (m *inclusionMonitor) isLate(delay time.Duration) bool {
+	if m.blockedTime > 0 {
+		delay = min(delay, m.recent[len(m.recent)-1].ArrivalTime-m.blockedTime)
+	}
+	if delay < m.getBaseLimit() {
+		return false
+	}
 	m.peakDelay = max(m.peakDelay, delay)
 	factor := 1 << max(m.lateCount-1, 0)
 	if m.recent[len(m.recent)-1].paymentCount < proposer.FullBlockPayments {

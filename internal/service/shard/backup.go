@@ -104,9 +104,9 @@ func (b *backupCollector) observeRoot() {
 		}
 		return isObsolete
 	})
+	isPassedOver := b.isPassedOver()
 	for _, t := range b.listQuorums() {
-		// A full block has deferred the header, and copies of it would only slow the root further.
-		if b.root.Timestamp.Sub(t.quorumTime) >= b.getTickInterval() && len(b.root.Recorded) < schedule.GetRootHeaderLimit(b.root) {
+		if isPassedOver && b.root.Timestamp.Sub(t.quorumTime) >= b.getTickInterval() {
 			t.passedCount++
 		}
 		if t.passedCount >= 2*overdueRootBlocks || t.passedCount >= overdueRootBlocks && b.isConnected() {
@@ -117,6 +117,18 @@ func (b *backupCollector) observeRoot() {
 			b.certifyEntry(b.findEntry(t.block.Hash))
 		}
 	}
+}
+
+// isPassedOver reports whether the root has room for the shard's headers, and has much newer ones of most other shards.
+// Otherwise the root is the cause, and copies would only slow it further.
+func (b *backupCollector) isPassedOver() bool {
+	shards, newerCount := b.root.ListOpenShards(), 0
+	for _, other := range shards {
+		if other.Head.Timestamp.Sub(b.getRecord().Head.Timestamp) >= 2*b.parameters.RootInterval {
+			newerCount++
+		}
+	}
+	return 2*newerCount >= len(shards)-1 && len(b.root.Recorded) < schedule.GetRootHeaderLimit(b.root)
 }
 
 // requestIfMissing asks a voter for a block that its leader has withheld from this validator.
@@ -182,19 +194,29 @@ func (b *backupCollector) showOverdueHeaders(term *rootchain.Term) {
 }
 
 // handleOmittedHeader lets the backups submit a certificate whose faulty signers have sent their votes only to the leader.
+// Other members verify it only if it is to prevent their vote, because a slow root makes every shard send them.
 func (r *replica) handleOmittedHeader(from protocol.ValidatorID, message *OmittedHeader) error {
-	term, header := r.pipeline.getCurrentTerm(), &message.Certified.Header
-	if _, isOpen := r.getRecord().FindTerm(header.Term); !isOpen || !slices.Contains(r.listLeaders(r.shard), from) || !r.watchdog.progress.isPending(header.Height) {
+	certified, record := &message.Certified, r.getRecord()
+	if _, isOpen := record.FindTerm(certified.Header.Term); !isOpen || !slices.Contains(r.listLeaders(r.shard), from) {
 		return nil
 	}
-	if err := r.root.VerifySignatures(r.Signer.BLS(), &protocol.RootBody{Headers: []*protocol.CertifiedHeader{&message.Certified}}); err != nil {
-		return fmt.Errorf("omitted header at height %d: %w", header.Height, err)
+	r.watchdog.progress.observeCertificate(certified)
+	e := r.pipeline.findEntry(certified.Header.Hash())
+	if e == nil || e.certified != nil || !slices.Contains(listBackups(record, e.term.GetIndex()), r.self) {
+		return nil
 	}
-	r.watchdog.progress.observeCertificate(header.Height)
-	if e := r.pipeline.findEntry(header.Hash()); e != nil && e.certified == nil && r.isRootAdvancing() && slices.Contains(listBackups(r.getRecord(), term.GetIndex()), r.self) {
-		r.pipeline.submitCertificate(e, &message.Certified.Certificate)
+	if t := r.backup.tallies[e.reference]; t != nil && t.hasQuorum() || !r.backup.isPassedOver() {
+		return nil
 	}
+	if err := r.verifyHeader(certified); err != nil {
+		return fmt.Errorf("omitted header at height %d: %w", certified.Header.Height, err)
+	}
+	r.pipeline.submitCertificate(e, &certified.Certificate)
 	return nil
+}
+
+func (e *environment) verifyHeader(certified *protocol.CertifiedHeader) error {
+	return e.root.VerifySignatures(e.Signer.BLS(), &protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
 }
 
 func (r *replica) handleProposalRequest(from protocol.ValidatorID, request *ProposalRequest) error {

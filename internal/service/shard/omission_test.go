@@ -1,15 +1,19 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/ingress"
+	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
@@ -66,13 +70,55 @@ func TestMembersSubmitNoHeadersWhileTheRootStalls(t *testing.T) {
 
 func TestOmittedHeaderNeedsAValidCertificate(t *testing.T) {
 	n := startNetwork(t, longEpoch)
-	filterMessages(n, func(hosttest.Packet, *shard.Vote) bool { return true })
-	n.world.RunFor(n.root.Parameters.LeaderTimeout / 2)
-	term := n.getTerm()
-	header := protocol.ShardHeader{Term: term.Number, Height: n.root.GetHead(0).Height + 1, Parent: n.root.Shards[0].HeadHash}
-	n.world.SendMessage(term.Leader, n.getFollower(), &shard.OmittedHeader{Certified: protocol.CertifiedHeader{Header: header}})
-	n.runUntil(func() bool { return len(n.world.GetHandlerErrors()) > 0 }, time.Second)
-	require.ErrorContains(t, n.world.GetHandlerErrors()[0], "omitted header")
+	term, hasTimeoutVote := n.getTerm(), false
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var proposal shard.Proposal
+		if packet.From == term.Leader && packet.Kind == shard.KindProposal && codec.Decode(packet.Payload, &proposal) == nil {
+			omitted := &shard.OmittedHeader{Certified: protocol.CertifiedHeader{Header: proposal.Block.Header}}
+			n.world.After(100*time.Millisecond, func() { n.world.SendMessage(term.Leader, packet.To, omitted) })
+		}
+		hasTimeoutVote = hasTimeoutVote || packet.Kind == shard.KindTimeoutVote
+		if packet.Kind == shard.KindVote && term.Committee.HasMember(packet.From) {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+	n.runUntil(func() bool { return hasTimeoutVote }, n.root.Parameters.IdleBlockInterval+n.root.Parameters.LeaderTimeout)
+}
+
+// Every member has a backlog of distinct transfers when the root resumes.
+func TestL3RootStallUnderLoadCausesNoTimeoutVote(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, stallStart := n.getTerm(), n.world.Elapsed()+5*time.Second
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		require.NotEqual(t, shard.KindTimeoutVote, packet.Kind)
+		if elapsed := n.world.Elapsed() - stallStart; packet.Kind < host.KindBaseRoot && elapsed > 0 && elapsed < 8*time.Second {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.Link{Delay: 30 * time.Millisecond}
+	})
+	payee := n.findAccount(1).Public()
+	var payers []*protocol.SigningKey
+	var funding []protocol.Payment
+	for index := uint64(accountCount); len(payers) < 1500; index++ {
+		if key := protocol.DeriveDevelopmentKey(index); n.root.Slots.GetOwner(key.Public()) == 0 {
+			payers, funding = append(payers, key), append(funding, protocol.Payment{Payee: key.Public(), Amount: 100})
+		}
+	}
+	signTransfer := func(payer *protocol.SigningKey, payments ...protocol.Payment) *protocol.Transfer {
+		return ledgertest.SignTransfer(n.root.Network, payer, n.world.Random().Uint64(), n.world.Now().Add(ledgertest.MaxValidity/2), payments...)
+	}
+	for payments := range slices.Chunk(funding, protocol.MaxPayees) {
+		n.forwardTransfer(signTransfer(n.findAccount(0), payments...))
+	}
+	n.world.RunFor(3 * time.Second)
+	for index := range 1500 {
+		transfer := signTransfer(payers[index%len(payers)], slices.Repeat([]protocol.Payment{{Payee: payee, Amount: 1}}, 32)...)
+		options := ingress.StreamOptions{Timeout: query.MaxTimeout, OnReport: func(*ingress.Report) {}}
+		n.cores[term.Committee.Members[index%term.Committee.Size()]].Ingress.OpenStream(options).Add([]*protocol.Transfer{transfer}, nil)
+		n.world.RunFor(10 * time.Millisecond)
+	}
+	require.Less(t, n.world.Now().Sub(n.root.GetHead(0).Timestamp), 2*time.Second, "the root has resumed")
 }
 
 func FuzzOmittedHeader(f *testing.F) {

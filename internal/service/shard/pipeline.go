@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/service/compute"
+	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
@@ -133,6 +134,14 @@ func (p *pipeline) isObsolete(block protocol.BlockReference) bool {
 func (p *pipeline) hasRecentState() bool {
 	final := p.chain.GetFinalState()
 	return final != nil && final.Header().Height+protocol.MaxPipelineDepth >= p.root.GetHead(p.shard).Height
+}
+
+// isBlockedByRoot reports whether the leader may be unable to propose. A burst of blocks does not suffice for that.
+func (p *pipeline) isBlockedByRoot() bool {
+	const fullDepth = protocol.MaxPipelineDepth * 3 / 4 // The leader may know an older head.
+	headHeight, lastTime := p.getRecord().Head.Height, p.Loop.Elapsed()-fullDepth*proposer.GetShortInterval(p.parameters)
+	return slices.ContainsFunc(p.entries, func(e *entry) bool { return e.reference.Height >= headHeight+fullDepth }) &&
+		slices.ContainsFunc(p.entries, func(e *entry) bool { return e.reference.Height > headHeight && e.arrivalTime <= lastTime })
 }
 
 // pruneEntries reports whether the end of a term or attempt has dropped a block.

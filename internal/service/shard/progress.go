@@ -13,7 +13,7 @@ import (
 const loadedBlockTransfers = 8
 
 // finalityFactor, times a progressMonitor's limit, is the time without a final block after which certificates are no excuse.
-const finalityFactor = 3
+const finalityFactor = 4
 
 // progressMonitor checks, for one term, that the leader proposes, has its blocks certified, follows the root
 // and applies credits (L3). Its clock stops while the root is stalled, because no leader can progress then.
@@ -30,17 +30,20 @@ type progressMonitor struct {
 	isLoaded    bool // newest arrived as a proposal while the shard was loaded, and the pipeline has not been full since.
 	headHeight  protocol.Height
 	// lateStagingTicks grows while the head has missed the credits of most sources, and otherwise falls.
-	lateStagingTicks int
-	fullBlockTime    int // Of the latest block with many credits.
-	headTime         int
-	pending          []pendingBlock
-	streams          []creditWait // By source.
+	lateStagingTicks    int
+	fullBlockTime       int // Of the latest block with many credits.
+	verifyCertificate   func(*protocol.CertifiedHeader) error
+	hasFalseCertificate bool
+	headTime            int
+	pending             []pendingBlock
+	streams             []creditWait // By source.
 }
 
 // pendingBlock is a proposal that is neither final nor known to be certified.
 type pendingBlock struct {
 	height   protocol.Height
 	deadline int
+	shown    *protocol.CertifiedHeader // Unverified; see OmittedHeader.
 }
 
 // creditWait holds the position up to which a stream's credits were final at rootHeight, which the member knew at start.
@@ -52,7 +55,8 @@ type creditWait struct {
 
 func newProgressMonitor(env *environment, shard protocol.ShardID, term protocol.TermIndex, limit int) *progressMonitor {
 	head := env.root.GetHead(shard)
-	return &progressMonitor{environment: env, shard: shard, term: term, limit: limit, newest: head, headHeight: head.Height, fullBlockTime: -limit, streams: make([]creditWait, len(env.root.Shards))}
+	return &progressMonitor{environment: env, shard: shard, term: term, limit: limit, newest: head, verifyCertificate: env.verifyHeader,
+		headHeight: head.Height, fullBlockTime: -limit, streams: make([]creditWait, len(env.root.Shards))}
 }
 
 // expectBlock leaves the leader an input limit for a block that is already due, and so needs no idle interval.
@@ -97,12 +101,21 @@ func (m *progressMonitor) isPipelineFull() bool {
 	return m.newest.Height >= m.root.GetHead(m.shard).Height+protocol.MaxPipelineDepth
 }
 
-func (m *progressMonitor) isPending(height protocol.Height) bool {
-	return slices.ContainsFunc(m.pending, func(block pendingBlock) bool { return block.height == height })
+func (m *progressMonitor) observeCertificate(certified *protocol.CertifiedHeader) {
+	if index := slices.IndexFunc(m.pending, func(block pendingBlock) bool { return block.height == certified.Header.Height }); index >= 0 {
+		m.pending[index].shown = certified
+	}
 }
 
-func (m *progressMonitor) observeCertificate(height protocol.Height) {
-	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height == height })
+// checkCertificates runs when the oldest pending block is overdue. One random certificate stands for all that were shown.
+func (m *progressMonitor) checkCertificates() {
+	isShown := func(block pendingBlock) bool { return block.shown != nil }
+	shown := slices.DeleteFunc(slices.Clone(m.pending), func(block pendingBlock) bool { return !isShown(block) })
+	if m.verifyCertificate(shown[m.Loop.Random().IntN(len(shown))].shown) == nil {
+		m.pending = slices.DeleteFunc(m.pending, isShown)
+	} else {
+		m.hasFalseCertificate = true
+	}
 }
 
 // isStagingLate exempts a shard with a backlog of credits, whose blocks have no room to stage any.
@@ -120,6 +133,9 @@ func (m *progressMonitor) observeTick() (cause string) {
 	if m.isPipelineFull() {
 		m.expectBlock()
 	}
+	if len(m.pending) > 0 && m.now >= m.pending[0].deadline && m.pending[0].shown != nil && !m.hasFalseCertificate {
+		m.checkCertificates()
+	}
 	if m.isStagingLate() {
 		m.lateStagingTicks++
 	} else {
@@ -130,7 +146,7 @@ func (m *progressMonitor) observeTick() (cause string) {
 		return "credits take a second root pass"
 	case m.now-m.headTime >= finalityFactor*m.limit:
 		return "no block becomes final"
-	case len(m.pending) > 0:
+	case slices.ContainsFunc(m.pending, func(block pendingBlock) bool { return block.shown == nil || m.hasFalseCertificate }):
 		if m.now >= m.pending[0].deadline {
 			return "a block has no certificate"
 		}
@@ -154,7 +170,7 @@ func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) (cause str
 		m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height > header.Height })
 	}
 	for height := max(previous.Height, m.headHeight) + 1; height <= header.Height; height++ {
-		m.pending = append(m.pending, pendingBlock{height, m.now + m.limit + extraTicks})
+		m.pending = append(m.pending, pendingBlock{height: height, deadline: m.now + m.limit + extraTicks})
 	}
 	return m.observeHeader(header, 0)
 }
@@ -167,7 +183,8 @@ func countExtraTicks(paymentCount int) int {
 // observeHeader takes a header above newest, which may have been proposed delayTicks ago.
 func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks int) (cause string) {
 	previous, limit := m.newest, m.getInputLimit()+delayTicks
-	m.newest, m.newestTime, m.isLoaded = header, m.now, delayTicks == 0 && m.root.IsLoaded(m.shard, 2*loadedBlockTransfers)
+	m.newest, m.newestTime, m.isLoaded = header, m.now, delayTicks == 0 && m.root.IsLoaded(m.shard, 2*loadedBlockTransfers) &&
+		header.Height < m.headHeight+protocol.MaxPipelineDepth*3/4 // The leader may know an older head.
 	if index := len(m.rootHeights) - 1 - limit; index >= 0 && header.RootHeight < m.rootHeights[index] {
 		return "a block has a stale root height"
 	}

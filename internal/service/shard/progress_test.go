@@ -16,7 +16,9 @@ func newTestMonitor() (*progressMonitor, *rootchaintest.Chain, *hosttest.World) 
 	c := rootchaintest.NewChain(rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 4, time.Minute)))
 	world := hosttest.NewWorld(1)
 	env := &environment{Config: Config{Loop: world.StartNode(0).NewLoop()}, parameters: &c.State.Parameters, root: c.State}
-	return newProgressMonitor(env, 0, 1, progressTicks), c, world
+	m := newProgressMonitor(env, 0, 1, progressTicks)
+	m.verifyCertificate = func(*protocol.CertifiedHeader) error { return nil }
+	return m, c, world
 }
 
 func TestL3CertificatesExcuseOnlyALimitedWaitForFinality(t *testing.T) {
@@ -36,7 +38,7 @@ func TestL3CertificatesExcuseOnlyALimitedWaitForFinality(t *testing.T) {
 			if height := protocol.Height(tick/responseTicks + 1); tick == 0 || test.isProposing {
 				require.Zero(t, m.observeProposal(&protocol.ShardBlock{Header: protocol.ShardHeader{Height: height}}))
 				if test.isCertified {
-					m.observeCertificate(height)
+					m.observeCertificate(&protocol.CertifiedHeader{Header: protocol.ShardHeader{Height: height}})
 				}
 			}
 			actual = m.observeTick()
@@ -97,7 +99,7 @@ func TestL3ProgressTimeoutReasons(t *testing.T) {
 			}
 			test.editHeader(&header)
 			actual = cmp.Or(m.observeTick(), m.observeProposal(&protocol.ShardBlock{Header: header}))
-			m.observeCertificate(height)
+			m.observeCertificate(&protocol.CertifiedHeader{Header: protocol.ShardHeader{Height: height}})
 		}
 		require.Equal(t, test.expectedReason, actual, name)
 	}

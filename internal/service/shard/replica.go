@@ -27,6 +27,7 @@ type replica struct {
 	exporter                                      slotExporter
 	history                                       proposer.History
 	proposed                                      *ledger.State        // The latest argument of OnProposed.
+	blockedTime                                   time.Duration        // When the pipeline last waited for the root.
 	finalBlock                                    *protocol.ShardBlock // Of the final state; nil after a snapshot.
 	leaders                                       []*leader            // For the current term and its successor, where this validator leads them.
 
@@ -158,6 +159,9 @@ func (r *replica) updateLeaders() {
 
 func (r *replica) observeTick() {
 	r.watchdog.observeTick()
+	if r.pipeline.isBlockedByRoot() {
+		r.blockedTime = r.Loop.Elapsed()
+	}
 	for _, l := range r.leaders {
 		l.observeTick()
 	}
