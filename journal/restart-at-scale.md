@@ -46,6 +46,12 @@ In the first three epochs of these runs, some weak machines had no measured capa
 | More collectors, each for a part of the validators | A requester would wait for the slowest of 68. |
 | Batches that include all earlier nonces | It saves signatures, which were 5% of a weak machine's work. |
 
+## Recovery from the disk
+
+A validator accepts connections while it recovers, so the poll waits for the slowest recovery. With 750,000 accounts and 173 root blocks, one process answered after 0.15 s, and loaded its shard on the other loop in 0.6 s of CPU time (measured, AVX2, one run).
+But in an epoch of 30 minutes it replayed up to 32 MiB of root blocks first. At 12 kB and 0.8 ms for a block of 40 headers, that is 2.2 s of CPU time: 15 s on a `home` machine, and over the 30 s on a `weak` one (computed).
+It now saves a snapshot after 4 MiB, which costs a write of the root state every few minutes, and leaves an eighth of that replay. No large network with long epochs was restarted.
+
 ## Small networks
 
 Seconds from the last start until every shard commits, for 21 simulated validators and 60 seeds. The last column is from [before](head-poll.md#cost) these changes and the takeovers inside a committee.

@@ -12,8 +12,8 @@ import (
 )
 
 // maxReplaySize is the size of the blocks after which a snapshot is saved. It bounds the replay at a restart,
-// and twice that size bounds the block log, however long an epoch is.
-const maxReplaySize = 32 << 20
+// for which a halted root's head poll waits, and twice that size bounds the block log, however long an epoch is.
+const maxReplaySize = 4 << 20
 
 // checkpointer saves states off the root loop, and then prunes the blocks that recovery no longer needs.
 type checkpointer struct {
