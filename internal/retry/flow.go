@@ -56,6 +56,16 @@ func newFlow(hedgeDelay time.Duration) *flow {
 
 func (f *flow) countQueued() int { return len(f.recent) + len(f.backlog) + len(f.expiring) }
 
+// getWaitDuration returns the age of about the oldest queued transfer, which is positive, or 0 if there is none.
+func (f *flow) getWaitDuration(now time.Duration) (duration time.Duration) {
+	for _, waiting := range []queue{f.recent, f.backlog, f.expiring} {
+		if len(waiting) > 0 {
+			duration = max(duration, now-waiting[0].transfer.startTime, 1)
+		}
+	}
+	return duration
+}
+
 func (f *flow) getNextQueue() *queue {
 	switch {
 	case len(f.recent) > 0:
@@ -138,9 +148,6 @@ func (f *flow) takeOverdue(now time.Duration) (overdue []*Transfer) {
 		if a.openCount > 0 && a.checkOverdue(now) {
 			for _, transfer := range a.transfers {
 				if transfer.attempt == a {
-					if a.sendTime < a.node.silenceTime && now-f.proofTime < f.hedgeDelay { // The committee works, so the node may only be saturated.
-						f.window.recordCongestion()
-					}
 					transfer.leaveAttempt()
 					transfer.timeoutCount++
 					overdue = append(overdue, transfer)

@@ -319,3 +319,21 @@ func TestQueueingDelayLengthensTheWaitBeforeAHedge(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	require.Less(t, f.sentCount-sentCount, 10*1000*102/100)
 }
+
+// The nodes acknowledge late, so transfers wait in the client at times although no node refuses any.
+func TestLatencyAndStallsOfTheRootCloseNoWindow(t *testing.T) {
+	f := newFixture(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	f.repeatCallback(time.Second, func() { f.finalityDelay = time.Second + time.Duration(random.Int64N(int64(4*time.Second))) })
+	f.intercept = func(node NodeID, batch []*Transfer) bool {
+		f.After(time.Duration(random.Int64N(int64(3*round))), func() { f.admitBatch(node, batch) })
+		return true
+	}
+	f.addLoad("payer", 2500, 0, 30*time.Second)
+	for range 30 {
+		f.RunFor(time.Second)
+		require.EqualValues(t, maxWindow, f.shards[0].flows[0].window.size)
+	}
+	f.runUntilDone()
+	require.Less(t, f.maxLatencies["payer"], 5*time.Second+4*minHedgeDelay)
+}

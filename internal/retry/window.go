@@ -6,20 +6,23 @@ import (
 )
 
 const (
-	// A window is fully open until the first sign of congestion, so that neither a step of the load nor the backlog of a
+	// A window is fully open until the first refusal, so that neither a step of the load nor the backlog of a
 	// stall waits for it to grow (L6). maxWindow exceeds what a leader queues.
 	minWindow, maxWindow = 1 << 10, 1 << 17
 	// minBacklogWindow is the least size, to which only late proofs lead. New transfers always get minWindow.
 	minBacklogWindow = 1 << 8
 	// restartRate, in transfers per second, sizes the window after a pause.
 	restartRate = 8000
-	// windowGrowth is added for each proof while no transfer waits, and 1 is subtracted for each transfer that is refused or meets silence.
+	// windowGrowth is added for each proof, and 1 is subtracted for each refusal.
 	windowGrowth = 0.5
-	// While transfers wait, the window settles at a latency of targetFactor times the base latency, which counts as at
+	// An overload is lasting once minOverloadRefusals have been refused since the flow's queue was empty, and a transfer
+	// has waited for minOverloadDuration. Latency alone shows none, because the root's delay is part of it.
+	minOverloadRefusals, minOverloadDuration = minWindow, 8 * time.Second
+	// In a lasting overload the window settles at a latency of targetFactor times the base latency, which counts as at
 	// least minBaseLatency.
 	minBaseLatency, targetFactor = time.Second, 1.25
-	// New transfers may always have probeGain times the proven rate in flight, up to a latency of probeFactor times the
-	// base. So the leader's queue stays filled in an overload, and refuses only that probe.
+	// New transfers may always have probeGain times the proven rate in flight, in a lasting overload up to a latency of
+	// probeFactor times the base. So the leader's queue stays filled, and refuses only that probe.
 	probeGain, probeFactor = 1.05, 2
 	// refusalDuration is the time constant of window.refusedCount.
 	refusalDuration = 250 * time.Millisecond
@@ -32,7 +35,9 @@ const (
 type window struct {
 	size                                float64
 	inFlightCount, backlogInFlightCount int
-	limitedCount                        int // In flight after the latest flush, or 0 if that left no transfer waiting.
+	flushedCount                        int // In flight after the latest flush.
+	waitingRefusalCount                 int // Since the flow's queue was last empty.
+	isOverloaded                        bool
 
 	// refusedCount keeps refused transfers in the window for a while. Their successors would be refused at once.
 	refusedCount float64
@@ -43,12 +48,15 @@ type window struct {
 	latency, baseLatency time.Duration
 }
 
-// countFree returns how many more transfers may be in flight. It may be negative. A backlog gets only the capacity at
-// which the latency stays at its target.
+// countFree returns how many more transfers may be in flight. It may be negative. The backlog of an overload gets only
+// the capacity at which the latency stays at its target.
 func (w *window) countFree(isBacklog bool) int {
-	probeLatency := min(w.latency, probeFactor*max(w.baseLatency, minBaseLatency))
+	probeLatency := w.latency
+	if w.isOverloaded {
+		probeLatency = min(probeLatency, probeFactor*max(w.baseLatency, minBaseLatency))
+	}
 	freeCount := int(max(w.size, minWindow, probeGain*w.proofRate*probeLatency.Seconds())-w.refusedCount) - w.inFlightCount
-	if isBacklog {
+	if isBacklog && w.isOverloaded {
 		return min(freeCount, int(w.size)-w.backlogInFlightCount)
 	}
 	return freeCount
@@ -65,6 +73,9 @@ func (w *window) addInFlight(transfer *Transfer, delta int) {
 
 // recordProof takes a proof from whichever node. After a timeout, it may answer any attempt and so measures no latency.
 func (w *window) recordProof(transfer *Transfer, now time.Duration) {
+	if !w.isOverloaded {
+		w.size = min(w.size+windowGrowth, maxWindow)
+	}
 	if w.proofRate += 1 / rateDuration.Seconds(); transfer.timeoutCount > 0 {
 		return
 	}
@@ -74,23 +85,17 @@ func (w *window) recordProof(transfer *Transfer, now time.Duration) {
 	if w.baseLatency == 0 || w.latency < w.baseLatency {
 		w.baseLatency = w.latency
 	}
-	if w.limitedCount > 0 { // In one round trip, the size then changes in proportion to the distance from the target.
+	if w.isOverloaded { // In one round trip, the size then changes in proportion to the distance from the target.
 		change := 1 - float64(latency)/(targetFactor*float64(max(w.baseLatency, minBaseLatency)))
-		w.size, w.isUnproven = min(w.size, float64(2*w.limitedCount))+change, w.isUnproven && change >= 0
-	} else {
-		w.size += windowGrowth
+		w.size = min(max(min(w.size, float64(2*w.flushedCount))+change, minBacklogWindow), maxWindow)
+		w.isUnproven = w.isUnproven && change >= 0
 	}
-	w.size = min(max(w.size, minBacklogWindow), maxWindow)
 }
 
-// recordCongestion keeps room for twice the present load, so that one false sign delays no transfer.
-func (w *window) recordCongestion() {
-	w.size = max(min(w.size, float64(2*w.inFlightCount))-1, min(w.size, minWindow))
-}
-
+// recordRefusal keeps room for twice the present load, so that one false refusal delays no transfer.
 func (w *window) recordRefusal() {
-	w.recordCongestion()
-	w.refusedCount, w.isUnproven = w.refusedCount+1, true
+	w.size = max(min(w.size, float64(2*w.inFlightCount))-1, min(w.size, minWindow))
+	w.refusedCount, w.waitingRefusalCount, w.isUnproven = w.refusedCount+1, w.waitingRefusalCount+1, true
 }
 
 // recordNewTerm outdates the refusals of the earlier leader, which may have been false (L6). Late proofs still count,
@@ -102,19 +107,21 @@ func (w *window) recordNewTerm() {
 	}
 }
 
-// recordPause outdates the signs of congestion, after a pause in which a backlog has formed (L6).
+// recordPause outdates the refusals, after a pause in which a backlog has formed (L6).
 func (w *window) recordPause(duration time.Duration) {
-	w.size, w.limitedCount, w.refusedCount = min(max(w.size, restartRate*duration.Seconds()), maxWindow), 0, 0
+	w.size, w.refusedCount = min(max(w.size, restartRate*duration.Seconds()), maxWindow), 0
 }
 
-func (w *window) finishFlush(hasWaiting bool, now time.Duration) {
+// finishFlush takes the age of the oldest transfer that still waits, or 0 if none does.
+func (w *window) finishFlush(waitDuration, now time.Duration) {
 	elapsed := float64(now - w.rateTime)
 	w.proofRate *= max(1-elapsed/float64(rateDuration), 0)
 	w.refusedCount *= max(1-elapsed/float64(refusalDuration), 0)
 	w.rateTime = now
-	if w.limitedCount = 0; hasWaiting {
-		w.limitedCount = w.inFlightCount
+	if w.flushedCount = w.inFlightCount; waitDuration == 0 && w.refusedCount < 1 {
+		w.waitingRefusalCount = 0
 	}
+	w.isOverloaded = w.waitingRefusalCount >= minOverloadRefusals && waitDuration >= minOverloadDuration
 	if w.inFlightCount <= minWindow && w.proofRate*w.latency.Seconds() <= minWindow {
 		w.baseLatency = w.latency
 	}
