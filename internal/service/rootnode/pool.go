@@ -256,9 +256,7 @@ func (p *pool) buildBlock(
 ) (*protocol.RootBlock, *rootchain.State) {
 	candidates.Headers = limitHeaders(parent, candidates.Headers)
 	block, state := build(candidates)
-	// An omitted candidate may be a forgery that has displaced others.
-	omitted := slices.DeleteFunc(slices.Clone(candidates.Headers), func(h *protocol.CertifiedHeader) bool { return slices.Contains(state.Recorded, &h.Header) })
-	batch := p.headers.removeVerified(append(state.SelectSignedItems(block.Body).Headers, omitted...))
+	batch := p.headers.removeVerified(state.SelectSignedItems(block.Body).Headers)
 	if p.headers.verifyAndStore(parent, &protocol.RootBody{Headers: batch}) == nil {
 		return block, state
 	}

@@ -120,7 +120,7 @@ func TestBacklogCostsOneCheckForEachShard(t *testing.T) {
 	require.Equal(t, 1, f.counter.VerifyCount)
 }
 
-func TestForgeriesOfAShardLeaderAreNotProposedAndDisplaceNothing(t *testing.T) {
+func TestForgeriesOfAShardLeaderAreNotProposed(t *testing.T) {
 	for name, forge := range map[string]func(*protocol.CertifiedHeader){
 		"certificate":         func(forged *protocol.CertifiedHeader) { forged.Certificate.Signature[0]++ },
 		"state":               func(forged *protocol.CertifiedHeader) { forged.Header.StateRoot[0]++ },
