@@ -32,6 +32,8 @@ and the time is at most 10 s old. It is then as good as the old process after a 
 | A crash, an upgrade, a disk error | The mark |
 | A reboot, or a new container | No record |
 | A rollback of the disk in the same boot | A log without the mark |
+| A run on a copy of the disk, on the same machine | A mark of that run, which its own log lacks |
+| A run on another machine, and the return, all within 10 s | **The mark**, as after a pause of under 10 s |
 | A snapshot of the memory, with the clock set | An old time |
 | A snapshot of the memory within 10 s of the stop, resumed with its clock | **The mark.** A running process in such a snapshot was never covered either. |
 
@@ -45,6 +47,9 @@ If the quorum needs rebooted members, a silent validator still costs 30 s, and e
 A test that only kills processes no longer shows these waits, unless it keeps them down for over 10 s.
 
 ## What failed
+
+The record's name first included the data directory's lock. A quorum that ran on copies for a few seconds and returned to the originals found their records untouched, and forked beside a paused holder.
+An independent tester (a model) showed that on real processes, in 3 of 3 runs. The name now holds only the network and the validator.
 
 Members now sign their first root poll only when the head poll ends. A collector had opened that poll at the first query, 2 s earlier, so it lacked most followers' nonces. Those caught up a second late, and often in the next epoch:
 12 of 40 simulated clusters missed a limit of 5 s in one of 9 power losses. A collector now opens no poll until it is confirmed itself (3 of 40), and may run two in a row after a pause (0 of 40).

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -49,13 +48,7 @@ func getMarkerName(network protocol.NetworkID, id protocol.ValidatorID) string {
 
 // ClearMemory removes what validator id has written to a Machine.Memory, as a reboot does.
 func ClearMemory(memory storage.FS, network protocol.NetworkID, id protocol.ValidatorID) error {
-	names, err := memory.List(".")
-	for _, name := range names {
-		if strings.HasPrefix(name, getMarkerName(network, id)) {
-			err = errors.Join(err, memory.Remove(name))
-		}
-	}
-	return err
+	return memory.Remove(getMarkerName(network, id))
 }
 
 // evidence reads and maintains every file that says something about earlier processes.
@@ -74,7 +67,7 @@ type evidence struct {
 func loadEvidence(config *Config) (e *evidence, lossCause string, err error) {
 	state, identity := config.Chain.GetHead(), config.Signer.GetIdentity()
 	e = &evidence{Config: config, markerName: getMarkerName(state.Network, config.Signer.ID())}
-	e.steps = recordLog{fs: config.Memory, name: fmt.Sprintf("%s.%x", e.markerName, config.LockID)}
+	e.steps = recordLog{fs: config.Memory, name: e.markerName} // Processes on all copies of the data share it.
 	e.isFirstStartPermitted = IsFirstStartPermitted(e.Data)
 	e.hasFirstStartFile = e.isFirstStartPermitted
 	var unusedIdentity protocol.Address

@@ -110,7 +110,7 @@ func (n *scriptNode) startProcess(clockOffset time.Duration) {
 	}
 	n.log, err = simplex.OpenVoteLog(n.disks["data"], n.loop.Fail)
 	require.NoError(n.t, err)
-	machine := Machine{Data: n.disks["data"], Markers: n.disks["markers"], Memory: n.memory, IsPeerConnected: func(protocol.ValidatorID) bool { return true }}
+	machine := Machine{Data: n.disks["data"], Markers: n.disks["markers"], Memory: n.memory, LockID: n.disks["data"].ids["head"], IsPeerConnected: func(protocol.ValidatorID) bool { return true }}
 	n.guard, err = New(Config{Machine: machine, Loop: n.loop, Signer: n.network.NewSigner(0), Chain: n, Engine: n, OnUpdate: func(*rootchain.Update) {}})
 	require.NoError(n.t, err)
 	n.log.OnSync = func() { n.guard.ReportStep(n.loop.Now()) }
