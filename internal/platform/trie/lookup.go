@@ -55,9 +55,16 @@ func (t *Trie) GetAll(keys [][]byte, records []string) {
 	l, searches := &t.layout, make([]search, 0, MaxLookupKeys) // Each in the newest run that may hold its key.
 	for index, runs := range runLists[:len(keys)] {
 		if runIndex := findNewestRun(runs, probes[index]); runIndex < len(runs) {
-			keyIndices[len(searches)] = index
-			searches = append(searches, l.startSearch(&runs[runIndex], padBits(keys[index])))
+			s := search{run: &runs[runIndex], keyBits: padBits(keys[index])}
+			if directory := s.run.getDirectory(); len(directory) > 0 {
+				p.addAddress(unsafe.Pointer(&directory[getDirectoryIndex(s.keyBits, directory)]))
+			}
+			keyIndices[len(searches)], searches = index, append(searches, s)
 		}
+	}
+	p.loadAddresses()
+	for index, s := range searches {
+		searches[index] = l.startSearch(s.run, s.keyBits)
 	}
 	for range interpolationSteps {
 		for index := range searches {
