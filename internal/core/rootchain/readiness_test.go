@@ -43,18 +43,21 @@ func TestEpochDoesNotWaitForWeakMoversUnderLoad(t *testing.T) {
 		weak, median reputation.Capacity
 		rate         Rate
 		extraCount   int // Of unready fast movers.
+		sizeKiB      uint64
 		expected     bool
 	}{
-		"weak":                 {50, 1000, MinLoadRate, 0, true},
-		"another fast mover":   {50, 1000, MinLoadRate, 1, false},
-		"no load":              {50, 1000, MinLoadRate - 1, 0, false},
-		"home machines":        {300, 3500, MinLoadRate, 0, false},
-		"all capacities low":   {50, 140, MinLoadRate, 0, false},
-		"no answer to a probe": {reputation.ComputeRate(reputation.MaxDelay), 1000, MinLoadRate, 0, false},
+		"large idle shard":     {50, 1000, 0, 0, 2000, true},
+		"weak":                 {50, 1000, MinLoadRate, 0, 1000, true},
+		"another fast mover":   {50, 1000, MinLoadRate, 1, 1000, false},
+		"no load":              {50, 1000, MinLoadRate - 1, 0, 1000, false},
+		"home machines":        {300, 3500, MinLoadRate, 0, 1000, false},
+		"all capacities low":   {50, 140, MinLoadRate, 0, 1000, false},
+		"no answer to a probe": {reputation.ComputeRate(reputation.MaxDelay), 1000, MinLoadRate, 0, 1000, false},
 	} {
-		next, record := new(protocol.Committee), &ShardRecord{Ready: protocol.NewBitmap(seatCount)}
+		next, record := new(protocol.Committee), &ShardRecord{Head: new(protocol.ShardHeader), Ready: protocol.NewBitmap(seatCount)}
 		s := &State{Shards: []*ShardRecord{record}, Assignment: &Assignment{Shards: []*protocol.Committee{next}}}
 		s.NextAssignment, s.Parameters.LeaderTimeout, record.traffic.rate = s.Assignment, time.Second, test.rate
+		s.Parameters.EpochDuration, record.Head.Slots.SizeKiB = 30*time.Second, test.sizeKiB
 		for seat := range seatCount {
 			score := reputation.Score{Capacity: test.median}
 			if seat < unreadyWeakCount {

@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
@@ -21,12 +22,16 @@ func (s *State) HasWeakCapacity(id protocol.ValidatorID) bool {
 	return s.Validators[id].Capacity > 0 && s.Validators[id].Capacity < maxWeakCapacity
 }
 
-// IsTooWeak reports whether the capacity of validator id shows that it cannot catch up with shard under its load. It keeps its seat,
-// and no quorum or risk bound changes. Unanswered probes show nothing, because a fast machine may have been offline.
+// IsTooWeak reports whether the capacity of validator id shows that it cannot catch up with shard: the shard is under load, or its
+// state takes over an epoch at that capacity. The validator keeps its seat, and no quorum or risk bound changes. Unanswered probes
+// show nothing, because a fast machine may have been offline.
 func (s *State) IsTooWeak(id protocol.ValidatorID, shard protocol.ShardID) bool {
 	capacity := s.Validators[id].Capacity
-	return reputation.ComputeRate(reputation.MaxDelay) < capacity && s.HasWeakCapacity(id) && s.GetShardRate(shard) >= MinLoadRate &&
-		!s.IsStalled(shard) && capacity < GetCapacityQuantile(s, s.Assignment.Shards[shard], 2)/weakCapacityDivisor
+	if capacity <= reputation.ComputeRate(reputation.MaxDelay) || !s.HasWeakCapacity(id) || s.IsStalled(shard) || s.Assignment.Shards[shard].Size() == 0 {
+		return false
+	}
+	isLarge := s.GetHead(shard).Slots.SizeKiB/uint64(capacity) > uint64(getFullEpochDuration(s)/time.Second)
+	return (isLarge || s.GetShardRate(shard) >= MinLoadRate) && capacity < GetCapacityQuantile(s, s.Assignment.Shards[shard], 2)/weakCapacityDivisor
 }
 
 // listUnawaitedSeats returns the seats of the next committee of shard for which the epoch need not wait: the ready ones and, if

@@ -48,7 +48,7 @@ func (s *service) serveReady(writer http.ResponseWriter, request *http.Request) 
 	default:
 		fmt.Fprintf(writer, "ready\nworst: %v\n", &health.Ranking[0])
 		if health.IsLight {
-			fmt.Fprintf(writer, "light: this machine is too slow for the load of shard %d, and casts no votes there\n", health.Shard)
+			fmt.Fprintf(writer, "light: this machine is too slow for shard %d, and casts no votes there\n", health.Shard)
 		}
 	}
 }

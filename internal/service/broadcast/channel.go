@@ -102,6 +102,11 @@ func (c *Channel[M]) ObserveQuorum(committee *protocol.Committee, signers protoc
 // Pause asks origin to omit this validator for a while, like Participants.IsLagging but before any fragment is sent.
 func (c *Channel[M]) Pause(origin protocol.ValidatorID) { c.receiver.pauser.sendPause(origin) }
 
+// Omit acts as if recipient had sent a Pause.
+func (c *Channel[M]) Omit(recipient protocol.ValidatorID) {
+	_ = c.sender.handlePause(recipient, new(Pause[M]))
+}
+
 // Resume ends the pause of a recipient that must get this origin's next message.
 func (c *Channel[M]) Resume(recipient protocol.ValidatorID) { delete(c.sender.pausedUntil, recipient) }
 

@@ -72,7 +72,7 @@ func (m *Manager) observeQuorums(update *rootchain.Update) {
 // pauseUnusableProposals leaves the link of a validator that is too slow or too far behind to vote to the root chain and to catching up.
 func (m *Manager) pauseUnusableProposals() {
 	for _, r := range m.replicas {
-		if r == nil {
+		if r == nil || r.root.IsTooWeak(r.self, r.shard) { // Leaders omit it unasked.
 			continue
 		}
 		for _, leader := range r.listLeaders(r.shard) {
@@ -100,10 +100,15 @@ func newDistributor(env *environment, term *rootchain.Term) *distributor {
 }
 
 func (d *distributor) sendProposal(proposal *Proposal, votes *tally) *transmission {
+	recipients := slices.Concat(d.term.Committee.Members, listIncomingMembers(d.root, votes.block.Shard, d.term))
+	for _, id := range recipients {
+		if d.root.IsTooWeak(id, votes.block.Shard) { // It may be too far behind to know this leader.
+			d.proposals.Omit(id)
+		}
+	}
 	for _, next := range d.root.Shards[votes.block.Shard].ListPossibleLeaders() {
 		d.proposals.Resume(next) // The next term cannot start without the closing block.
 	}
-	recipients := slices.Concat(d.term.Committee.Members, listIncomingMembers(d.root, votes.block.Shard, d.term))
 	d.proposals.Send(proposal, slices.DeleteFunc(recipients, func(id protocol.ValidatorID) bool { return id == d.self })...)
 	return &transmission{proposal: proposal, tally: votes}
 }

@@ -43,6 +43,9 @@ func findClosingState(p *pipeline, term protocol.TermIndex) *ledger.State {
 // listShardPeers returns the connections that self opens ahead of use, because a handshake would add three
 // round trips to a term's first block: any member can be its relay, and leaders exchange credits.
 func listShardPeers(root *rootchain.State, shard protocol.ShardID, self protocol.ValidatorID) []protocol.ValidatorID {
+	if root.IsTooWeak(self, shard) {
+		return nil
+	}
 	record := root.Shards[shard]
 	peers := slices.Concat(record.Term.Committee.Members, root.Assignment.Shards[shard].Members)
 	if next := root.NextAssignment; next != nil && next.Shards[shard].HasMember(self) {
@@ -58,7 +61,7 @@ func listShardPeers(root *rootchain.State, shard protocol.ShardID, self protocol
 	if slices.Contains(record.ListPossibleLeaders(), self) {
 		peers = append(peers, listOtherLeaders(root, shard)...)
 	}
-	return peers
+	return slices.DeleteFunc(peers, func(id protocol.ValidatorID) bool { return root.IsTooWeak(id, shard) })
 }
 
 // listOtherLeaders returns the possible leaders of every shard except one.

@@ -121,9 +121,14 @@
 //   - At its best rate of the last 9 s, a download would take longer than a rotation (4 epochs): The sync is
 //     suspended.
 //   - Two downloads in a row did not lead to the head, or one after a suspension or before the end of a seat: The sync is suspended.
-//   - rootchain.State.IsTooWeak holds for the validator, and it is not near the head: It starts no sync.
 //
-// In the last three cases the validator is light until it reaches the head: it frees its download, requests and executes
+// These apply without load too, unless the shard is stalled or an overdue epoch waits for its holders:
+//
+//   - rootchain.State.IsTooWeak holds for the validator, and it is not near the head: It starts no sync.
+//   - Its capacity is weak, perhaps by unanswered probes, and a download takes over an epoch: The sync is suspended until
+//     that capacity rises.
+//
+// A validator that does not sync is light until it reaches the head: it frees its download, requests and executes
 // nothing, and follows only the root chain. A suspension lasts one short epoch, and doubles each time up to 64. It carries
 // over to the next seat, and ends if the shard's rate falls by a quarter.
 //

@@ -49,6 +49,7 @@ type download struct {
 	isStalled        bool
 	// recentChunkCounts holds the windowChunkCount of the latest windows.
 	recentChunkCounts []int
+	activeWindowCount int // Of all windows with a chunk.
 }
 
 func (d *download) startImport(importer *ledger.Importer, pace chunkPace) {
@@ -76,6 +77,11 @@ func (d *download) estimateRemainingTime() time.Duration {
 	}
 	addedCount, chunkCount := d.importer.CountChunks()
 	return downloadWindow * time.Duration((chunkCount-addedCount)/slices.Max(d.recentChunkCounts))
+}
+
+// estimateDuration adds the time for which chunks have arrived to estimateRemainingTime.
+func (d *download) estimateDuration() time.Duration {
+	return downloadWindow*time.Duration(d.activeWindowCount) + d.estimateRemainingTime()
 }
 
 // listMissingChunks yields the missing indices below end. Sources with damaged snapshots each lack other chunks, and
@@ -164,6 +170,7 @@ func (d *download) detectUnavailability(now time.Duration) bool {
 	}
 	d.isStalled = d.windowChunkCount < minWindowChunks
 	d.recentChunkCounts = bounded.Append(d.recentChunkCounts, d.windowChunkCount, estimateWindows)
+	d.activeWindowCount += min(d.windowChunkCount, 1)
 	isUnavailable := d.isStalled && d.windowHasRefusal
 	d.windowEnd, d.windowChunkCount, d.windowHasRefusal = now+downloadWindow, 0, false
 	return isUnavailable

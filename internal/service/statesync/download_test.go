@@ -150,3 +150,33 @@ func TestDownloadThatOutlastsItsSeatSuspendsTheNextOne(t *testing.T) {
 	n.requireSynced(time.Second, joiner)
 	require.False(t, joiner.isLight)
 }
+
+// The capacity is that of unanswered probes, so only the download shows whether the machine is slow.
+func TestSlowDownloadAtAWeakCapacityEndsSyncsWithoutLoad(t *testing.T) {
+	for _, isSlow := range []bool{false, true} {
+		n := newTestNetwork(t, 1, 2, 1, 100_000)
+		source, joiner := n.validators[0], n.validators[1]
+		n.runEpochs(1, 1, source)
+		n.enableLoadPolicy(15 * time.Second)
+		n.root.Validators[joiner.id].Capacity = reputation.ComputeRate(reputation.MaxDelay)
+		n.publishRoot(func(_ *rootchain.State, record *rootchain.ShardRecord) {
+			record.Head = new(*record.Head)
+			record.Head.TransferCount = 0
+		})
+		if isSlow {
+			sourceBehavior{delay: 700 * time.Millisecond}.applyTo(source)
+		}
+		joiner.openChain()
+		require.Equal(t, isSlow, n.world.RunUntil(func() bool { return joiner.isLight }, 4*downloadWindow))
+		if isSlow {
+			joiner.chain.Close()
+			requestCount := joiner.countSent()
+			joiner.openChain()
+			n.world.RunFor(10 * time.Minute)
+			require.Equal(t, requestCount, joiner.countSent())
+			sourceBehavior{}.applyTo(source)
+			n.root.Validators[joiner.id].Capacity = 1000
+		}
+		n.requireSynced(2*downloadWindow, joiner)
+	}
+}

@@ -19,6 +19,8 @@ type suspension struct {
 	count   int // Since a chain was last at its head.
 	endTime time.Duration
 	rate    rootchain.Rate // Of the shard, at the latest failure.
+	// isMachineSlow extends the suspension for as long as the validator has a weak capacity.
+	isMachineSlow bool
 }
 
 // isActive is false at three quarters of the rate that has failed.
@@ -32,8 +34,13 @@ func isUnderLoad(root *rootchain.State, shard protocol.ShardID) bool {
 	return !root.IsStalled(shard) && (root.GetHead(shard).TransferCount > 0 || root.GetShardRate(shard) >= rootchain.MinLoadRate)
 }
 
-// canSuspend is false while the next committee of shard needs more holders of its state, because the epoch waits for them.
-func canSuspend(root *rootchain.State, shard protocol.ShardID) bool {
+// canSuspend is false while the next committee needs more holders of the state, because the epoch waits for them. A weak
+// machine needs no load to hold back, and helps only once the epoch is overdue: other movers are faster.
+func (c *Chain) canSuspend() bool {
+	root, shard := c.service.root, c.store.shard
+	if c.suspension.isMachineSlow || root.IsTooWeak(c.service.self, shard) {
+		return !root.IsStalled(shard) && !root.IsAwaitingMovers(shard)
+	}
 	return isUnderLoad(root, shard) && !root.LacksNextQuorum(shard)
 }
 
@@ -55,12 +62,13 @@ func (c *Chain) updateSuspension() bool {
 	if c.state == nil && c.service.suspension.count > c.suspension.count {
 		c.suspension = c.service.suspension
 	}
-	isFutile := c.suspension.isActive(c.loop.Elapsed(), root.GetShardRate(shard)) || root.IsTooWeak(c.service.self, shard)
-	if !isFutile || c.state != nil && c.isNearHead(c.state.Header()) || !canSuspend(root, shard) {
+	c.suspension.isMachineSlow = c.suspension.isMachineSlow && root.HasWeakCapacity(c.service.self)
+	isFutile := c.suspension.isMachineSlow || c.suspension.isActive(c.loop.Elapsed(), root.GetShardRate(shard)) || root.IsTooWeak(c.service.self, shard)
+	if !isFutile || c.state != nil && c.isNearHead(c.state.Header()) || !c.canSuspend() {
 		return false
 	}
 	if !c.isLight {
-		c.loop.Logger().Warn("serving as a light validator, because this machine is too slow for the load of its shard",
+		c.loop.Logger().Warn("serving as a light validator, because this machine is too slow for its shard",
 			"shard", shard, "transfers_per_second", root.GetShardRate(shard)/rootchain.RateScale)
 	}
 	if c.setLight(true); c.download != nil {
@@ -73,30 +81,35 @@ func (c *Chain) updateSuspension() bool {
 // suspendIfTooSlow suspends a sync that only uses up its sources' bandwidth: the current download would outlast a seat, or there is
 // none and the previous ones were ineffective.
 func (c *Chain) suspendIfTooSlow() bool {
-	root, shard := c.service.root, c.store.shard
+	root := c.service.root
+	// A validator that is too busy to answer probes has the capacity of one that was offline. Its download tells them apart.
+	if c.download != nil && !c.suspension.isMachineSlow && root.HasWeakCapacity(c.service.self) && c.download.estimateDuration() > root.Parameters.EpochDuration {
+		c.recordFailure(true)
+		return c.updateSuspension()
+	}
 	isTooSlow := c.policy.downloadCount >= maxIneffectiveDownloads || c.policy.downloadCount > 0 && c.suspension.count > 0
 	if c.download != nil {
 		isTooSlow = c.download.estimateRemainingTime() > root.Parameters.EpochDuration*time.Duration(root.Parameters.CohortCount)
 	}
-	if !isTooSlow || !canSuspend(root, shard) {
+	if !isTooSlow || !c.canSuspend() {
 		return false
 	}
-	c.recordFailure()
+	c.recordFailure(false)
 	return c.updateSuspension()
 }
 
 // recordLostSeat follows the end of a seat. A download that has not led to the head by then has failed.
 func (c *Chain) recordLostSeat() {
 	if c.hasStartedDownload && c.isRunning() && !c.isLight && isUnderLoad(c.service.root, c.store.shard) {
-		c.recordFailure()
+		c.recordFailure(false)
 	}
 }
 
 // recordFailure starts a suspension. Chains without a state adopt it, unless another one is near its head first.
-func (c *Chain) recordFailure() {
+func (c *Chain) recordFailure(isMachineSlow bool) {
 	root, shard := c.service.root, c.store.shard
 	duration := root.Parameters.ShortEpochDuration << min(c.suspension.count, maxSuspensionDoublings)
-	c.suspension = suspension{count: c.suspension.count + 1, endTime: c.loop.Elapsed() + duration, rate: root.GetShardRate(shard)}
+	c.suspension = suspension{c.suspension.count + 1, c.loop.Elapsed() + duration, root.GetShardRate(shard), isMachineSlow || c.suspension.isMachineSlow}
 	c.service.suspension, c.policy.downloadCount = c.suspension, 0
 }
 
