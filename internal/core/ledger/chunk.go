@@ -111,6 +111,9 @@ func (s *State) buildChunk(index int) *encodedChunk {
 	location := locateChunk(&s.summary, index)
 	if location.table < protocol.TableCount {
 		encoded.Records = new(s.tables[location.table].ProveRange(location.offset, location.offset+chunkRecords))
+		if location.table == protocol.TableAccounts {
+			_ = transformWindows(encoded.Records, packAccounts)
+		}
 		return &encoded
 	}
 	source := &s.streams[location.offset]
@@ -175,6 +178,11 @@ func (c *Chunk) decodeContents(header *protocol.ShardHeader, data []byte) (err e
 	case c.Index >= c.Count:
 		return fmt.Errorf("index %d is out of range for %d chunks", c.Index, c.Count)
 	case table < protocol.TableCount && encoded.Records != nil:
+		if table == protocol.TableAccounts {
+			if err := transformWindows(encoded.Records, unpackAccounts); err != nil {
+				return err
+			}
+		}
 		c.records, err = encoded.Records.VerifyRange(table.GetLayout(), summary.Tables[table], offset, offset+chunkRecords)
 		return err
 	case table == protocol.TableCount && encoded.Stream != nil && encoded.Stream.Path.Index == offset:

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -101,6 +102,17 @@ func TestForgedChunksAreRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAccountChunkHasOneEncoding(t *testing.T) {
+	n := ledgertest.NewNetwork(1, 1, 0)
+	const packedSize = len(protocol.AccountKey{}) + 3 + 1 // With protocol.DevelopmentBalance and no debit.
+	key, data := n.Accounts[0][0].Address.AccountKey(), n.States[0].EncodeChunk(decodeChunk(t, n.States[0].Header(), n.States[0].EncodeChunk(0)).SlotChunkCount)
+	start := bytes.Index(data, key[:])
+	require.EqualValues(t, packedSize, data[start-1])
+	padded := slices.Concat(data[:start-1], []byte{byte(packedSize + 1)}, data[start:start+packedSize-1], []byte{0x80, 0}, data[start+packedSize:])
+	_, err := ledger.DecodeChunk(n.States[0].Header(), padded)
+	require.ErrorContains(t, err, "not minimally encoded")
 }
 
 func FuzzDecodeChunk(f *testing.F) {

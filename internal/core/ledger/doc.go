@@ -106,5 +106,5 @@
 //
 // A snapshot is each table in ranges of about 2,048 stored records, then one chunk per stream. A chunk verifies
 // alone against the state root, which also authenticates its index and the chunk count. Chunks can be imported in
-// any order.
+// any order. They code the balance and the debit count of an account as LEB128 integers.
 package ledger

@@ -163,7 +163,7 @@ func (c *Chain) observeHead() {
 		c.store.writer.saveSnapshot(c.state, 0)
 	}
 	if root := c.service.root; root.Epoch != c.epoch {
-		if c.state == nil && c.epoch > 0 && root.Assignment.Shards[c.store.shard].HasMember(c.service.self) {
+		if c.state == nil && !c.isLight && c.epoch > 0 && root.Assignment.Shards[c.store.shard].HasMember(c.service.self) {
 			c.loop.Logger().Warn(LogLateMover, "shard", c.store.shard, "epoch", root.Epoch)
 		}
 		c.epoch = root.Epoch
