@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,6 +36,8 @@ type endpoint struct {
 	httpClient     *http.Client
 	getService     func() salvorav1connect.LedgerServiceClient
 	livenessProbes singleflight.Group
+	// votingKeys holds those of the node's latest valid transitions. A reader takes it out while it uses it.
+	votingKeys atomic.Pointer[protocol.KeyCache]
 
 	// Guarded by directory.mutex.
 	penalty        condition

@@ -164,7 +164,7 @@ func (r relay) GetEpochTransitions(
 ) (response *salvorav1.GetEpochTransitionsResponse, err error) {
 	isClosed := protocol.Epoch(request.GetFromEpoch()) < r.client.verifier.light.GetEpoch()
 	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
-		if response, err = node.getService().GetEpochTransitions(ctx, request); err == nil && isClosed && len(response.GetTransitions()) == 0 {
+		if response, err = node.getService().GetEpochTransitions(ctx, request); err == nil && isClosed && len(response.GetTransitions())+len(response.GetCompactTransitions()) == 0 {
 			err = fmt.Errorf("%w: the node has no transition from epoch %d", receipt.ErrBehind, request.GetFromEpoch())
 		}
 		return err

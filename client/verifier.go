@@ -162,17 +162,25 @@ func fetchTransitions(ctx context.Context, node *endpoint, light transitionAppli
 	stall := time.AfterFunc(transitionTimeout, cancel)
 	defer stall.Stop()
 	ctx = withProgressCallback(ctx, func() { stall.Reset(transitionTimeout) })
-	response, err := node.getService().GetEpochTransitions(ctx, &salvorav1.GetEpochTransitionsRequest{FromEpoch: uint64(from)})
+	keys := protocol.KeyCache{}
+	if cached := node.votingKeys.Swap(nil); cached != nil { // After a failure, the next page has every key.
+		keys = *cached
+	}
+	response, err := node.getService().GetEpochTransitions(ctx, &salvorav1.GetEpochTransitionsRequest{FromEpoch: uint64(from), IsCompact: true, KeyTags: keys.GetTags()})
 	if err != nil {
 		return err
 	}
-	page := response.GetTransitions()
+	page := response.GetCompactTransitions()
 	if len(page) == 0 {
 		return fmt.Errorf("%w: the node has no transition from epoch %d", receipt.ErrBehind, from)
 	}
 	for index := range min(protocol.Epoch(len(page)), lastEpoch-from) {
-		transition := new(protocol.EpochTransition)
-		if err := codec.Decode(page[index], transition); err != nil {
+		var compact protocol.CompactTransition
+		if err := codec.Decode(page[index], &compact); err != nil {
+			return err
+		}
+		transition, err := keys.Expand(&compact)
+		if err != nil {
 			return err
 		}
 		if closing := &transition.Proof.Header; closing.Epoch != from+index {
@@ -182,5 +190,6 @@ func fetchTransitions(ctx context.Context, node *endpoint, light transitionAppli
 			return err
 		}
 	}
+	node.votingKeys.Store(&keys)
 	return nil
 }

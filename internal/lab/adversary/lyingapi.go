@@ -158,7 +158,7 @@ func (s *lyingService) GetEpochTransitions(
 	ctx context.Context, request *salvorav1.GetEpochTransitionsRequest,
 ) (*salvorav1.GetEpochTransitionsResponse, error) {
 	response, err := s.honest.GetEpochTransitions(ctx, request)
-	for _, transition := range response.GetTransitions() {
+	for _, transition := range append(response.GetTransitions(), response.GetCompactTransitions()...) {
 		corruptBytes(transition)
 	}
 	return response, err

@@ -16,9 +16,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxTransitions keeps a page of the largest root committees below protocol.MaxMessageSize.
-const maxTransitions = 16
-
 // headsTimeout bounds the wait for min_root_height.
 const headsTimeout = time.Second
 
@@ -66,14 +63,6 @@ func newGenesisResponse(genesis *protocol.Genesis) func() (*salvorav1.GetGenesis
 			NetworkId: genesis.NetworkID().String(), GenesisJson: string(data), RootCommittee: encodeOptional(rootchain.DrawGenesisRoot(genesis)),
 		}, err
 	})
-}
-
-func (s *service) GetEpochTransitions(_ context.Context, request *salvorav1.GetEpochTransitionsRequest) (*salvorav1.GetEpochTransitionsResponse, error) {
-	response := new(salvorav1.GetEpochTransitionsResponse)
-	for _, transition := range s.GetTransitions(protocol.Epoch(request.GetFromEpoch()), maxTransitions) {
-		response.Transitions = append(response.Transitions, encodeOptional(transition))
-	}
-	return response, nil
 }
 
 func (s *service) GetEpochState(ctx context.Context, request *salvorav1.GetEpochStateRequest) (*salvorav1.GetEpochStateResponse, error) {

@@ -2757,8 +2757,12 @@ func (x *GetGenesisResponse) GetRootCommittee() []byte {
 }
 
 type GetEpochTransitionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromEpoch     uint64                 `protobuf:"varint,1,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FromEpoch uint64                 `protobuf:"varint,1,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	// Asks for compact_transitions.
+	IsCompact bool `protobuf:"varint,2,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
+	// With is_compact, by validator id: the last 4 bytes of each voting key that the caller has, or 4 zeros.
+	KeyTags       []byte `protobuf:"bytes,3,opt,name=key_tags,json=keyTags,proto3" json:"key_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2800,12 +2804,28 @@ func (x *GetEpochTransitionsRequest) GetFromEpoch() uint64 {
 	return 0
 }
 
+func (x *GetEpochTransitionsRequest) GetIsCompact() bool {
+	if x != nil {
+		return x.IsCompact
+	}
+	return false
+}
+
+func (x *GetEpochTransitionsRequest) GetKeyTags() []byte {
+	if x != nil {
+		return x.KeyTags
+	}
+	return nil
+}
+
 type GetEpochTransitionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The EpochTransition that closes from_epoch, then its successors: at most 16.
-	Transitions   [][]byte `protobuf:"bytes,1,rep,name=transitions,proto3" json:"transitions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transitions [][]byte `protobuf:"bytes,1,rep,name=transitions,proto3" json:"transitions,omitempty"`
+	// With is_compact, at most 64 CompactTransitions instead. Each omits the keys that the caller or an earlier one has.
+	CompactTransitions [][]byte `protobuf:"bytes,2,rep,name=compact_transitions,json=compactTransitions,proto3" json:"compact_transitions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetEpochTransitionsResponse) Reset() {
@@ -2841,6 +2861,13 @@ func (*GetEpochTransitionsResponse) Descriptor() ([]byte, []int) {
 func (x *GetEpochTransitionsResponse) GetTransitions() [][]byte {
 	if x != nil {
 		return x.Transitions
+	}
+	return nil
+}
+
+func (x *GetEpochTransitionsResponse) GetCompactTransitions() [][]byte {
+	if x != nil {
+		return x.CompactTransitions
 	}
 	return nil
 }
@@ -3700,12 +3727,16 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12!\n" +
 	"\fgenesis_json\x18\x02 \x01(\tR\vgenesisJson\x12%\n" +
-	"\x0eroot_committee\x18\x03 \x01(\fR\rrootCommittee\";\n" +
+	"\x0eroot_committee\x18\x03 \x01(\fR\rrootCommittee\"u\n" +
 	"\x1aGetEpochTransitionsRequest\x12\x1d\n" +
 	"\n" +
-	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\"?\n" +
+	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12\x1d\n" +
+	"\n" +
+	"is_compact\x18\x02 \x01(\bR\tisCompact\x12\x19\n" +
+	"\bkey_tags\x18\x03 \x01(\fR\akeyTags\"p\n" +
 	"\x1bGetEpochTransitionsResponse\x12 \n" +
-	"\vtransitions\x18\x01 \x03(\fR\vtransitions\",\n" +
+	"\vtransitions\x18\x01 \x03(\fR\vtransitions\x12/\n" +
+	"\x13compact_transitions\x18\x02 \x03(\fR\x12compactTransitions\",\n" +
 	"\x14GetEpochStateRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"A\n" +
 	"\x15GetEpochStateResponse\x12\x14\n" +

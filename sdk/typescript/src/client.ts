@@ -5,7 +5,7 @@ import { StaleAnswers, UNLIMITED_AGE_MS, type AgeOptions } from "./age.js";
 import { getRootReference, isAncestryError, parseRootReference } from "./ancestry.js";
 import { verifySegment, type Segment, type SegmentQuery } from "./archive.js";
 import { ArchiveSearch, MissingSegmentError, type SegmentReader } from "./archivesearch.js";
-import { checkBigint, checkKeys } from "./arguments.js";
+import { checkBigint, checkKeys, copyBytes } from "./arguments.js";
 import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
 import { ChargeError, computeCharge, derivePrices, FIRST_PROTOCOL_VERSION, listSmallPayees, type Prices } from "./charge.js";
@@ -15,6 +15,7 @@ import { Status } from "./generated/salvora/v1/ledger_pb.js";
 import { readHeaderProof, type HeaderProof, type ShardHeader } from "./headers.js";
 import { computeHoldHash, formatHold, type Hold, type HoldRecord } from "./hold.js";
 import { buildCaptureBody, buildOpenBody, buildVoidBody, type CaptureOptions, type HoldOptions, type TransferHead } from "./holdbody.js";
+import { KeyCache } from "./keycache.js";
 import { normalizeAddress, SIGNATURE_SIZE, type Signer } from "./keys.js";
 import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.js";
 import { buildPaymentProof, verifyInclusion, verifyPayment, type PaymentProof, type Receipt } from "./paymentproof.js";
@@ -87,11 +88,19 @@ export class Client {
   /** @internal */
   readonly verifier: Verifier;
 
-  constructor({ urls, checkpoint, ...ageOptions }: { urls: string[]; checkpoint: Checkpoint } & AgeOptions) {
+  /** keyCache is a result of exportKeyCache. It may be old, or of another network. */
+  constructor({ urls, checkpoint, keyCache, ...ageOptions }: { urls: string[]; checkpoint: Checkpoint; keyCache?: Uint8Array } & AgeOptions) {
     if (urls.length === 0) throw new RangeError("urls is empty, expected at least one node");
     this.connections = [...new Set(urls)].map((url) => new Connection(url));
     this.initialCheckpoint = checkpoint;
-    this.verifier = new Verifier(checkpoint, ageOptions);
+    const keys = new KeyCache();
+    if (keyCache !== undefined) keys.importKeys(copyBytes("keyCache", keyCache));
+    this.verifier = new Verifier(checkpoint, ageOptions, keys);
+  }
+
+  /** Returns the validators' keys that this client has seen, about 200 bytes each. Store them with getCheckpoint: a later client then downloads only new ones. */
+  exportKeyCache(): Uint8Array {
+    return this.verifier.light.keys.exportKeys();
   }
 
   /** Returns a recent verified checkpoint, from which a later client can start. */
@@ -330,7 +339,7 @@ export class Client {
   /** Returns proof with the epoch transitions that an offline check from this client's first checkpoint needs. */
   async addTransitions(proof: PaymentProof, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<PaymentProof> {
     const { final } = verifyInclusion(proof);
-    const light = new LightClient(this.initialCheckpoint);
+    const light = new LightClient(this.initialCheckpoint, this.verifier.light.keys);
     const transitions: string[] = [];
     await this.tryEachNode((connection) => connection.verifyPastHeader(light, final, signal, (data) => transitions.push(base64.encode(data))), signal);
     return { ...proof, transitions };

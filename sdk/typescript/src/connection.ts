@@ -4,6 +4,7 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { base64, utf8 } from "@scure/base";
 
 import { assertCurrent, BehindError } from "./behind.js";
+import { InvalidProofError } from "./encoding.js";
 import { ArchiveService } from "./generated/salvora/v1/archive_pb.js";
 import { GatewayService } from "./generated/salvora/v1/gateway_pb.js";
 import { LedgerService } from "./generated/salvora/v1/ledger_pb.js";
@@ -13,6 +14,8 @@ import { fetchWithLimits } from "./limitedfetch.js";
 
 const MIN_TRANSITION_TIMEOUT_MS = 15_000;
 const MAX_TRANSITION_TIMEOUT_MS = 480_000;
+/** Bounds the time for which their check blocks a page, to about 250 ms with a root of 600. */
+const TRANSITION_BATCH_SIZE = 16;
 const MIN_RETRY_DELAY_MS = 50;
 const MAX_RETRY_DELAY_MS = 2_000;
 
@@ -44,26 +47,47 @@ export class Connection {
   async verifyPastHeader(light: LightClient, proof: HeaderProof, signal?: AbortSignal, onTransition?: (data: Uint8Array) => void): Promise<void> {
     const targetEpoch = proof.root.header.epoch;
     for (let epoch = light.getEpoch(); epoch < targetEpoch; epoch = light.getEpoch()) {
-      const transitions = await this.fetchTransitions(epoch, signal);
-      for (const transition of transitions.slice(0, targetEpoch - epoch)) {
-        try {
-          light.applyTransition(transition);
-        } catch (cause) {
-          // That says nothing about proof, which may come from another source.
-          throw new BehindError(`the node has no valid transition from epoch ${light.getEpoch()}`, { cause });
-        }
-        onTransition?.(transition);
-      }
+      if (onTransition || !(await this.applyCompactPage(light, targetEpoch, signal))) await this.applyFullPage(light, targetEpoch, signal, onTransition);
       assertCurrent(light.getEpoch() > epoch, `the node has no transition from epoch ${epoch}`);
     }
     light.verifyHeader(proof);
   }
 
+  /** Returns false for an empty or invalid page. A wrong key in the cache can cause the latter, and a full page replaces that key. */
+  private async applyCompactPage(light: LightClient, targetEpoch: number, signal?: AbortSignal): Promise<boolean> {
+    const [epoch, { keyTags, expandTransition }] = [light.getEpoch(), light.keys.startExpansion()];
+    const { compactTransitions } = await this.fetchTransitions({ fromEpoch: BigInt(epoch), isCompact: true, keyTags }, signal);
+    try {
+      const transitions = compactTransitions.slice(0, targetEpoch - epoch).map(expandTransition);
+      while (transitions.length > 0) {
+        light.applyTransitions(transitions.splice(0, TRANSITION_BATCH_SIZE));
+        if (transitions.length > 0) await new Promise((resolve) => setTimeout(resolve));
+      }
+    } catch (error) {
+      if (!(error instanceof InvalidProofError)) throw error;
+    }
+    return light.getEpoch() > epoch;
+  }
+
+  private async applyFullPage(light: LightClient, targetEpoch: number, signal?: AbortSignal, onTransition?: (data: Uint8Array) => void): Promise<void> {
+    const epoch = light.getEpoch();
+    const { transitions } = await this.fetchTransitions({ fromEpoch: BigInt(epoch) }, signal);
+    for (const transition of transitions.slice(0, targetEpoch - epoch)) {
+      try {
+        light.applyTransition(transition);
+      } catch (cause) {
+        // That says nothing about the proof that needs it, which may come from another source.
+        throw new BehindError(`the node has no valid transition from epoch ${light.getEpoch()}`, { cause });
+      }
+      onTransition?.(transition);
+    }
+  }
+
   /** Doubles its timeout after each one, so that a slow link gets the time that a page needs. */
-  private async fetchTransitions(epoch: number, signal?: AbortSignal): Promise<Uint8Array[]> {
+  private async fetchTransitions(request: { fromEpoch: bigint; isCompact?: boolean; keyTags?: Uint8Array }, signal?: AbortSignal) {
     const timeoutMs = this.transitionTimeoutMs;
     try {
-      return (await this.ledger.getEpochTransitions({ fromEpoch: BigInt(epoch) }, { signal, timeoutMs })).transitions;
+      return await this.ledger.getEpochTransitions(request, { signal, timeoutMs });
     } catch (error) {
       if (ConnectError.from(error).code === Code.DeadlineExceeded) this.transitionTimeoutMs = Math.min(2 * timeoutMs, MAX_TRANSITION_TIMEOUT_MS);
       throw error;

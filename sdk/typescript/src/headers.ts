@@ -4,7 +4,7 @@ import { hex } from "@scure/base";
 import type { Decoder, Reader } from "./encoding.js";
 import { computeHash, Domain, readPath } from "./hashing.js";
 
-const BLS_KEY_SIZE = 96;
+export const BLS_KEY_SIZE = 96;
 const BLS_SIGNATURE_SIZE = 48;
 const IMPORT_SEALED = 2;
 
@@ -12,6 +12,7 @@ export const RootKind = { closing: 1, filler: 2 };
 
 export type ShardHeader = ReturnType<typeof readShardHeader>;
 export type RootProof = ReturnType<typeof readRootProof>;
+export type Transition = ReturnType<typeof readTransition>;
 export type HeaderProof = ReturnType<typeof readHeaderProof>;
 
 export function readHashed<T>(reader: Reader, domain: Domain, decoder: Decoder<T>): T & { hash: Uint8Array } {
@@ -89,7 +90,7 @@ function readRootHeader(reader: Reader) {
   }));
 }
 
-function readRootProof(reader: Reader) {
+export function readRootProof(reader: Reader) {
   return {
     header: readRootHeader(reader),
     descendants: reader.readList(readRootHeader),

@@ -4,7 +4,8 @@ import { hex } from "@scure/base";
 
 import { assertEqualBytes, assertValid, decodeValue, encodeUint, InvalidProofError } from "./encoding.js";
 import { verifyPath } from "./hashing.js";
-import { readTransition, RootKind, type HeaderProof, type RootProof } from "./headers.js";
+import { readTransition, RootKind, type HeaderProof, type RootProof, type Transition } from "./headers.js";
+import { KeyCache, sumPoints, type KeyPoint } from "./keycache.js";
 
 /** The security assumption covers a committee for 5 epochs; after that it proves only past blocks. */
 const RECENT_EPOCHS = 4;
@@ -52,8 +53,6 @@ export class RetiredProofError extends InvalidProofError {
   override name = "RetiredProofError";
 }
 
-type VotingKey = typeof bls12_381.G2.Point.BASE;
-
 /** Verifies finality by following the root committees from a checkpoint (S10). */
 export class LightClient {
   /** The verified shard header with the highest block time. */
@@ -61,13 +60,15 @@ export class LightClient {
   private newest: Checkpoint;
   /** The earlier committees, oldest first, with the headers that closed their epochs. */
   private retired: { checkpoint: Checkpoint; closing: RootProof["header"]; ageMs: bigint }[] = [];
-  /** Holds only keys of verified committees, so the validator registry bounds it. */
-  private readonly parsedKeys = new Map<string, VotingKey>();
   /** The hashes of verified root headers, by height modulo ROOT_CACHE_SIZE. The blocks of all shards share one certificate. */
   private readonly verifiedRoots = new Map<bigint, string>();
 
-  constructor(checkpoint: Checkpoint) {
+  constructor(
+    checkpoint: Checkpoint,
+    readonly keys = new KeyCache(),
+  ) {
     this.newest = checkpoint;
+    keys.addCommittee(checkpoint.root_committee);
   }
 
   getEpoch(): number {
@@ -90,26 +91,50 @@ export class LightClient {
 
   /** Ignores a transition of an earlier epoch, which a concurrent caller may have applied. */
   applyTransition(data: Uint8Array): void {
-    const { proof, next } = decodeValue(data, readTransition);
-    if (proof.header.epoch < this.newest.epoch) return;
+    this.applyTransitions([decodeValue(data, readTransition)]);
+  }
+
+  /** Is applyTransition for each of transitions, except that it applies all or none. It checks their signatures together, in a third of the time. */
+  applyTransitions(transitions: Transition[]): void {
+    const { retired, newest } = this;
+    try {
+      const certificates = transitions.filter(({ proof }) => proof.header.epoch >= newest.epoch).map((transition) => this.advanceEpoch(transition));
+      verifyCertificates(certificates);
+    } catch (error) {
+      [this.retired, this.newest] = [retired, newest];
+      throw error;
+    }
+  }
+
+  /** Returns the certificate that the caller must verify. */
+  private advanceEpoch({ proof, next }: Transition): Certificate {
+    assertValid(proof.header.epoch === this.newest.epoch, `the transition closes epoch ${proof.header.epoch}, expected ${this.newest.epoch}`);
     assertValid(proof.header.kind === RootKind.closing, `root height ${proof.header.height} does not close an epoch`);
     assertEqualBytes(next.hash, proof.header.nextCommittee, "the next committee");
-    this.verifyRoot(proof);
+    const { message, committee } = this.checkRoot(proof);
+    const certificate = { message, signature: proof.signature, key: this.sumSignerKeys(committee, proof.signers) };
     const epochMs = measureEpoch(this.retired.at(-1)?.closing ?? proof.header, proof.header);
     this.retired = this.retired.map((entry) => ({ ...entry, ageMs: entry.ageMs + epochMs })).filter(({ ageMs }) => ageMs <= HISTORY_RETENTION_MS);
     this.retired.push({ checkpoint: this.newest, closing: proof.header, ageMs: 0n });
     this.newest = { ...this.newest, epoch: proof.header.epoch + 1, root_committee: { members: next.members, keys: next.keys } };
+    this.keys.addCommittee(next);
+    return certificate;
   }
 
   /** Checks that proof.header is final. */
   verifyHeader(proof: HeaderProof): void {
     assertValid(proof.header.timestampMs <= proof.root.header.timestampMs, `block time ${proof.header.timestampMs} is after the time of its root block`);
     verifyPath(proof.path, proof.leaf, proof.root.header.headersRoot);
-    this.verifyRoot(proof.root);
+    const { signature, signers } = proof.root;
+    const { message, committee, height } = this.checkRoot(proof.root);
+    const [index, certificate] = [height % ROOT_CACHE_SIZE, hex.encode(concatBytes(message, signature, signers))];
+    if (this.verifiedRoots.get(index) !== certificate) verifyCertificates([{ message, signature, key: this.sumSignerKeys(committee, signers) }]);
+    this.verifiedRoots.set(index, certificate);
     if (proof.header.timestampMs > (this.newestHeader?.timestampMs ?? -1n)) this.newestHeader = proof.header;
   }
 
-  private verifyRoot(proof: RootProof): void {
+  /** Checks all of proof but its certificate, and returns what that must sign. */
+  private checkRoot(proof: RootProof) {
     let last = proof.header;
     assertEqualBytes(last.networkId, hex.decode(this.newest.network_id), "the network id");
     assertValid(last.kind !== RootKind.filler, `root height ${last.height} is a filler`);
@@ -123,33 +148,37 @@ export class LightClient {
       last = child;
     }
     const message = concatBytes(proof.header.networkId, FINALIZE_VOTE, encodeUint(last.epoch), encodeUint(last.view), last.hash);
-    const [index, certificate] = [last.height % ROOT_CACHE_SIZE, hex.encode(concatBytes(message, proof.signature, proof.signers))];
-    if (this.verifiedRoots.get(index) === certificate) return;
-    verifySignature(proof.signature, message, this.sumSignerKeys(checkpoint.root_committee.keys, proof.signers));
-    this.verifiedRoots.set(index, certificate);
+    return { message, committee: checkpoint.root_committee, height: last.height };
   }
 
-  private sumSignerKeys(keys: string[], signers: Uint8Array): VotingKey {
+  private sumSignerKeys({ members, keys }: Checkpoint["root_committee"], signers: Uint8Array): KeyPoint {
     assertValid(signers.length === Math.ceil(keys.length / 8), `the bitmap has ${signers.length} bytes for ${keys.length} seats`);
     const bitmap = bytesToNumberLE(signers);
     assertValid(bitmap >> BigInt(keys.length) === 0n, `the bitmap has a signer beyond ${keys.length} seats`);
-    const signerKeys = keys.filter((_, seat) => (bitmap >> BigInt(seat)) & 1n);
+    const seats = [...keys.keys()].filter((seat) => (bitmap >> BigInt(seat)) & 1n);
     const quorum = Math.floor((2 * keys.length) / 3) + 1;
-    assertValid(signerKeys.length >= quorum, `${signerKeys.length} signers, expected at least ${quorum}`);
-    return signerKeys.reduce((sum, key) => sum.add(this.parseKey(key)), bls12_381.G2.Point.ZERO);
-  }
-
-  private parseKey(text: string): VotingKey {
-    const key = this.parsedKeys.get(text) ?? bls12_381.G2.Point.fromHex(text);
-    this.parsedKeys.set(text, key);
-    return key;
+    assertValid(seats.length >= quorum, `${seats.length} signers, expected at least ${quorum}`);
+    return sumPoints(seats.map((seat) => this.keys.getPoint(members[seat] ?? -1, keys[seat] ?? "")));
   }
 }
 
-function verifySignature(signature: Uint8Array, message: Uint8Array, key: VotingKey): void {
+interface Certificate {
+  message: Uint8Array;
+  signature: Uint8Array;
+  /** The sum of the signers' keys. */
+  key: KeyPoint;
+}
+
+/**
+ * Checks that each key has signed its message. The messages must differ: the sum of the signatures then proves each of them,
+ * whoever has chosen the other keys.
+ */
+function verifyCertificates(certificates: Certificate[]): void {
+  if (certificates.length === 0) return;
   const scheme = bls12_381.shortSignatures;
   try {
-    if (scheme.verify(signature, scheme.hash(message, SIGNATURE_TAG), key)) return;
+    const items = certificates.map(({ message, key }) => ({ message: scheme.hash(message, SIGNATURE_TAG), publicKey: key }));
+    if (scheme.verifyBatch(scheme.aggregateSignatures(certificates.map(({ signature }) => signature)), items)) return;
   } catch (cause) {
     throw new InvalidProofError("the certificate's signature is malformed", { cause });
   }

@@ -10,6 +10,7 @@ import type { Connection } from "./connection.js";
 import { assertValid, decodeValue, InvalidProofError } from "./encoding.js";
 import { verifyPath } from "./hashing.js";
 import { readCommittee, readHeaderProof, type HeaderProof } from "./headers.js";
+import { KeyCache } from "./keycache.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
 
 const CALL_TIMEOUT_MS = 8_000;
@@ -39,8 +40,9 @@ export class Verifier {
   constructor(
     private readonly initial: Checkpoint,
     options: AgeOptions = {},
+    keys = new KeyCache(),
   ) {
-    this.light = new LightClient(initial);
+    this.light = new LightClient(initial, keys);
     this.maxAgeMs = getMaxAgeMs(options);
     if (initial.root_block !== undefined) this.newest = parseRootReference(initial.root_block);
   }
@@ -216,7 +218,7 @@ export class Verifier {
     const isNewest = header.timestampMs > (this.newest?.timestampMs ?? 0n) && isWithinAge(header.timestampMs, Math.min(this.maxAgeMs, DEFAULT_MAX_AGE_MS));
     if (!isNewest || this.isTipRecent(RECENT_TIP_MS)) return false;
     const followBranch = async (origin: Checkpoint) => {
-      const branch = new LightClient(origin);
+      const branch = new LightClient(origin, this.light.keys);
       await connection.verifyPastHeader(branch, proof, signal);
       await this.checkDescent(connection, header, signal);
       return branch;
