@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -91,6 +92,7 @@ func compareEvents(a, b accountEvent) int { return a.Compare(b.Effect) }
 type pageVerifier struct {
 	gateway      *Gateway
 	address      protocol.Address
+	reference    []byte // Of a read of FindPayments.
 	isDescending bool
 	start        protocol.FeedCursor // Of the request.
 
@@ -185,7 +187,7 @@ func (v *pageVerifier) checkNextCursor(next protocol.FeedCursor) error {
 
 // checkStart refuses the response to another read, which would skip events although each of its proofs is valid.
 func (v *pageVerifier) checkStart(start *salvorav1.PageStart) error {
-	if start.GetAddress() != v.address.String() || start.GetCursor() != v.start.String() {
+	if start.GetAddress() != v.address.String() || start.GetCursor() != v.start.String() || !bytes.Equal(start.GetReference(), v.reference) {
 		return fmt.Errorf("%w: the response is not for this address and cursor; a proxy may be replaying responses", receipt.ErrBehind)
 	}
 	return nil

@@ -49,7 +49,7 @@ type history struct {
 
 // readEmptyPage returns the history before the genesis, which needs none of the later events.
 func (h *history) readEmptyPage(ctx context.Context, genesis protocol.FeedCursor) (*PaymentPage, error) {
-	_, _, proof, err := h.gateway.fetchHistoryPage(ctx, h.address, genesis, 1)
+	_, _, proof, err := h.gateway.fetchHistoryPage(ctx, h.address, nil, genesis, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func (h *history) setStart(ctx context.Context, cursor protocol.FeedCursor) (err
 // readPage reads on while events after the start of the history take the place of those that the page must show.
 func (h *history) readPage(ctx context.Context) (*PaymentPage, error) {
 	for limit := uint32(h.limit); ; limit = maxPageEvents {
-		events, next, openingProof, err := h.gateway.fetchHistoryPage(ctx, h.address, h.position, limit)
+		events, next, openingProof, err := h.gateway.fetchHistoryPage(ctx, h.address, nil, h.position, limit)
 		if err != nil {
 			return h.handleError(err)
 		}
@@ -161,12 +161,14 @@ func (h *history) checkOpening(proof []byte) error {
 
 // fetchHistoryPage returns verified events before position, and the next position, which is nil at the genesis.
 func (g *Gateway) fetchHistoryPage(
-	ctx context.Context, address protocol.Address, position protocol.FeedCursor, limit uint32,
+	ctx context.Context, address protocol.Address, reference []byte, position protocol.FeedCursor, limit uint32,
 ) (events []accountEvent, next protocol.FeedCursor, openingProof []byte, err error) {
 	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: address.String()}, Cursor: position.String(), Limit: limit}
+	request.Reference = reference
 	var verifier *pageVerifier
 	err = g.retryCall(ctx, func(ctx context.Context, _ *silenceTimer) error {
 		verifier = newPageVerifier(g, address, slices.Clone(position), true)
+		verifier.reference = reference
 		response, err := g.service.GetHistory(ctx, request)
 		if err != nil {
 			return verifier.verifyError(err)
@@ -176,7 +178,7 @@ func (g *Gateway) fetchHistoryPage(
 		return err
 	})
 	if count := uint32(verifier.verifiedCount); errors.Is(err, receipt.ErrRetiredEpoch) && count > 0 && count < limit {
-		return g.fetchHistoryPage(ctx, address, position, count) // This page ends at the checkpoint, and only the next fails.
+		return g.fetchHistoryPage(ctx, address, reference, position, count) // This page ends at the checkpoint, and only the next fails.
 	}
 	return events, next, openingProof, err
 }

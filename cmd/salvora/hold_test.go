@@ -55,7 +55,7 @@ func TestHoldCommandsSplitAnOrderAcrossAMoveToANewGenesis(t *testing.T) {
 	single := strings.TrimSpace(string(clitest.RunCommand(t, open...)))
 	clitest.RequireFailure(t, "insufficient funds", append(open, "--amount", "980000")...)
 
-	clitest.RunCommand(t, newHoldCommand(merchant, "capture", single, "--amount", "400", "--max-captured", "400")...)
+	clitest.RunCommand(t, newHoldCommand(merchant, "capture", single, "--amount", "400", "--max-captured", "400", "--reference", "order 7")...)
 	clitest.RequireFailure(t, "expected at most 0 after captures of 400", newHoldCommand(merchant, "capture", single, "--amount", "400", "--max-captured", "400")...)
 	clitest.RequireFailure(t, "expected at most 9600", newHoldCommand(merchant, "capture", single, "--amount", "9601")...)
 	clitest.RequireFailure(t, "not one of its payees", newHoldCommand(merchant, "capture", single, "--to", addresses[2], "--amount", "1")...)
@@ -83,6 +83,8 @@ func TestHoldCommandsSplitAnOrderAcrossAMoveToANewGenesis(t *testing.T) {
 	require.Regexp(t, fmt.Sprintf(`(?s),hold_open,.*,hold_open,.*,rejected,.*,sent,%s,0,400,1,.*,hold_void,.*,closing,,,,,,%d,`, addresses[merchant], balance), statement)
 	history := string(clitest.RunCommand(t, "history", "--dir", f.directory, "--gateway", "http://"+f.address, addresses[payer]))
 	require.Regexp(t, `(?s)committed void of a hold of 10000.*sent 400 from a hold.*rejected open of a hold of 980000.*Opening balance`, history)
+	history = string(clitest.RunCommand(t, "history", "--dir", f.directory, "--gateway", "http://"+f.address, addresses[merchant], "--reference", "order 7"))
+	require.Regexp(t, `^\S+  received 400 from .* reference "order 7"\n$`, history)
 
 	require.NoError(t, f.process.Process.Kill())
 	_ = f.process.Wait() // It reports the kill.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +26,8 @@ import (
 const (
 	defaultGatewayAddress = "127.0.0.1:7480"
 	defaultRetention      = 24 * time.Hour
+	// accountRetention is the default with --account, and stands for no limit.
+	accountRetention = 50 * 365 * 24 * time.Hour
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -39,6 +43,9 @@ func newGatewayCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := checkPositiveFlags(command, "retention"); err != nil {
 				return err
+			}
+			if len(config.Accounts) > 0 && !command.Flags().Changed("retention") {
+				config.Retention = accountRetention
 			}
 			prepareDaemon(command)
 			if source.directory != "" {
@@ -84,6 +91,28 @@ func newGatewayCommand() *cobra.Command {
 		trustedProxies = append(trustedProxies, prefix)
 		return err
 	})
-	flags.DurationVar(&config.Retention, "retention", defaultRetention, "time for which transfers are kept")
+	flags.DurationVar(&config.Retention, "retention", defaultRetention, "time for which transfers are kept; with --account, the default is no limit")
+	addAddressFlag(command, "account", "keep only the transfers of this `address`; repeatable", func(address protocol.Address) { config.Accounts = append(config.Accounts, address) })
+	flags.Func("accounts-file", "`file` with one --account on each line", func(path string) error {
+		addresses, err := parseFile(path, parseAddresses)
+		config.Accounts = append(config.Accounts, addresses...)
+		return err
+	})
 	return command
+}
+
+// parseAddresses refuses an empty list, which would stand for all accounts.
+func parseAddresses(reader io.Reader) (addresses []protocol.Address, _ error) {
+	text, err := io.ReadAll(reader)
+	for field := range strings.FieldsSeq(strings.TrimPrefix(string(text), "\ufeff")) {
+		address, err := protocol.ParseAddress(field)
+		if err != nil {
+			return nil, fmt.Errorf("address %d: %w", len(addresses)+1, err)
+		}
+		addresses = append(addresses, address)
+	}
+	if len(addresses) == 0 {
+		return nil, cmp.Or(err, errors.New("the file has no address"))
+	}
+	return addresses, err
 }

@@ -73,8 +73,12 @@ func (r *accountReader) parseArguments(ctx context.Context, command *cobra.Comma
 func newHistoryCommand() *cobra.Command {
 	var r accountReader
 	var limit uint32
+	var reference string
 	command := r.newReadCommand("history --dir D ADDRESS", "Print a page of an account's verified transfers from a gateway, newest first", defaultReadTimeout,
 		func(ctx context.Context, command *cobra.Command) error {
+			if command.Flags().Changed("reference") {
+				return r.printMatches(ctx, command, reference, limit)
+			}
 			page, err := r.gateway.GetHistory(ctx, r.address, r.cursor, limit)
 			if page == nil {
 				return err
@@ -96,8 +100,25 @@ func newHistoryCommand() *cobra.Command {
 			return result.BeforeMigration.checkComplete()
 		})
 	command.Flags().Uint32Var(&limit, "limit", 100, "most transfers in the page, up to 1,000")
+	command.Flags().StringVar(&reference, "reference", "", "print only the transfers with this `text` as their reference; an omitted one is then not noticed")
 	r.addAfterFlag(command)
 	return command
+}
+
+// printMatches reads pages until it has limit transfers with reference, or has reached the oldest stored block.
+func (r *accountReader) printMatches(ctx context.Context, command *cobra.Command, reference string, limit uint32) error {
+	matches := &client.PaymentPage{Cursor: r.cursor}
+	for limit = max(limit, 1); matches.Cursor != nil && len(matches.Events) < int(limit); {
+		page, err := r.gateway.FindPayments(ctx, r.address, []byte(reference), matches.Cursor, limit-uint32(len(matches.Events)))
+		if _, isGap := errors.AsType[*client.GapError](err); isGap && len(matches.Events) > 0 {
+			printWarning(command, err)
+			break
+		} else if err != nil {
+			return err
+		}
+		matches.Events, matches.Cursor = append(matches.Events, page.Events...), page.Cursor
+	}
+	return PrintResult(command, newPageResult(r.address, matches), r.asJSON)
 }
 
 // readEarlierPage returns the events from before the migrations. Without their stores, it says so and returns nil.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -23,6 +24,9 @@ func parseHistoryRequest(request *salvorav1.GetHistoryRequest, shardCount int) (
 		return nil, fmt.Errorf("limit is %d, expected at most %d", request.GetLimit(), maxPageEvents)
 	}
 	query = &paymentstore.Query{IsDescending: true, Limit: cmp.Or(int(request.GetLimit()), defaultPageEvents), OmitProofs: request.GetOmitProofs()}
+	if query.Reference = request.GetReference(); len(query.Reference) > protocol.MaxReferenceSize || len(query.Reference) > 0 && request.GetTransferId() != "" {
+		return nil, fmt.Errorf("reference has %d bytes, expected at most %d, and none with transfer_id", len(query.Reference), protocol.MaxReferenceSize)
+	}
 	if id := request.GetTransferId(); id != "" {
 		query.TransferID = new(protocol.TransferID)
 		err = query.TransferID.UnmarshalText([]byte(id))
@@ -47,6 +51,14 @@ func parseWatchRequest(request *salvorav1.WatchPaymentsRequest, shardCount int) 
 		query.Excluded, err = account.Coverage, account.CheckAddress(query.Address)
 	}
 	return query, err
+}
+
+// convertStoreError gives a read of an account that the store does not keep a code that no client retries.
+func convertStoreError(err error) error {
+	if errors.Is(err, paymentstore.ErrAccountNotKept) {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return err
 }
 
 // newPrunedError names the first gap of page, which must have a ResumeCursor.

@@ -43,6 +43,7 @@ type fixture struct {
 	merchant     protocol.Address
 	directory    string
 	retention    time.Duration
+	accounts     []protocol.Address
 	peerURLs     []string
 	upstreamURLs []string
 
@@ -76,7 +77,7 @@ func (f *fixture) startGateway() {
 	listener, url := f.openListener()
 	config := gateway.Config{
 		Genesis: f.network.Genesis, DataDirectory: f.directory, Retention: cmp.Or(f.retention, time.Hour), Logger: slog.New(slog.DiscardHandler),
-		URLs: f.upstreamURLs, PeerURLs: f.peerURLs, LoadGenesisState: func(shard protocol.ShardID) (state *ledger.State, _ error) {
+		Accounts: f.accounts, URLs: f.upstreamURLs, PeerURLs: f.peerURLs, LoadGenesisState: func(shard protocol.ShardID) (state *ledger.State, _ error) {
 			f.network.Do(func(simulation *querytest.Network) { state = simulation.Shards[shard].Executions[0].State })
 			return state, nil
 		},

@@ -44,8 +44,10 @@ type Config struct {
 	LoadGenesisState func(protocol.ShardID) (*ledger.State, error)
 	// Retention is the block time for which transfers are kept.
 	Retention time.Duration
-	Access    node.Access
-	Logger    *slog.Logger
+	// Accounts, unless it is empty, lists the only accounts whose transfers are kept.
+	Accounts []protocol.Address
+	Access   node.Access
+	Logger   *slog.Logger
 }
 
 // Run serves on listener. It returns nil after ctx is canceled, or the cause of a local failure.
@@ -116,6 +118,7 @@ func (g *gateway) openStore(cause error) (*paymentstore.Store, <-chan error, err
 	damage := make(chan error, 1)
 	store, err := paymentstore.Open(paymentstore.Config{
 		Directory: g.DataDirectory, Network: g.Genesis.NetworkID(), ShardCount: len(g.Genesis.Shards), Logger: g.Logger, Retention: g.Retention,
+		Accounts: g.Accounts,
 		OnDamage: func(err error) {
 			select {
 			case damage <- err:

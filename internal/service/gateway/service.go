@@ -58,12 +58,12 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	}
 	page, err := s.store.ReadPage(query)
 	if err != nil {
-		return nil, err
+		return nil, convertStoreError(err)
 	}
 	if page.IsWaiting && (len(page.Events) == 0 || len(page.Events) < query.Limit && slices.ContainsFunc(page.Gaps, s.isDownloading)) {
 		return nil, newDownloadingError()
 	}
-	response := &salvorav1.GetHistoryResponse{Start: &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor()}}
+	response := &salvorav1.GetHistoryResponse{Start: &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor(), Reference: query.Reference}}
 	if page.ResumeCursor != nil && len(page.Events) == 0 {
 		return nil, newPrunedError(page, response.GetStart())
 	}
@@ -139,7 +139,7 @@ func (s *service) WatchPayments(
 		isFilling := s.newFillingCheck()
 		page, err := s.store.ReadPage(query)
 		if err != nil {
-			return err
+			return convertStoreError(err)
 		}
 		query.Cursor = page.Cursor
 		if len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
@@ -174,7 +174,7 @@ func (s *service) GetDebits(_ context.Context, request *salvorav1.GetDebitsReque
 	for _, group := range groups {
 		response.Groups = append(response.Groups, &salvorav1.DebitGroup{BlockProof: group.BlockProof, TransferProof: group.TransferProof})
 	}
-	return response, err
+	return response, convertStoreError(err)
 }
 
 // newFillingCheck returns a test of whether a gap of the next read may yet be filled. A caller must not be
@@ -189,6 +189,9 @@ func (s *service) newFillingCheck() func(paymentstore.Gap) bool {
 func (s *service) FindStoredBlock(_ context.Context, request *salvorav1.FindStoredBlockRequest) (*salvorav1.FindStoredBlockResponse, error) {
 	if shard := request.GetShard(); shard >= uint32(s.store.ShardCount) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("shard is %d, expected less than %d", shard, s.store.ShardCount))
+	}
+	if len(s.Accounts) > 0 { // It has no whole block for a peer.
+		return new(salvorav1.FindStoredBlockResponse), nil
 	}
 	isSalvaged := s.isSalvaged.Load()
 	height, err := s.store.FindStoredHeight(protocol.ShardID(request.GetShard()), protocol.Height(request.GetMaxHeight()))

@@ -20,7 +20,7 @@ const (
 
 // BenchmarkAppendBlocks stores b.N blocks of each shard, with random accounts. An index segment takes 8192x.
 func BenchmarkAppendBlocks(b *testing.B) {
-	store, err := Open(Config{b.TempDir(), protocol.NetworkID{}, benchmarkShardCount, slog.New(slog.DiscardHandler), func(error) {}, 0})
+	store, err := Open(Config{b.TempDir(), protocol.NetworkID{}, benchmarkShardCount, slog.New(slog.DiscardHandler), func(error) {}, 0, nil})
 	require.NoError(b, err)
 	defer store.Close()
 	var writers errgroup.Group

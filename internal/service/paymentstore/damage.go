@@ -92,6 +92,9 @@ func (s *Store) copyDatabase(ctx context.Context, path string) (blockCount int, 
 			return 0, err
 		}
 	}
+	if err := s.copyFilter(source); err != nil {
+		return 0, err
+	}
 	for shard := range protocol.ShardID(s.ShardCount) {
 		count, err := s.copyShard(ctx, source, shard)
 		if err != nil {
@@ -102,10 +105,31 @@ func (s *Store) copyDatabase(ctx context.Context, path string) (blockCount int, 
 	return blockCount, nil
 }
 
+// copyFilter keeps the gaps of the accounts that source has not always kept. If its filter is unreadable, it counts as the present one.
+func (s *Store) copyFilter(source *damagedReader) error {
+	sourceFilter, _ := readFilter(source)
+	if sourceFilter == nil || s.getFilter() == nil {
+		return nil
+	}
+	lastHeights := make([]protocol.Height, s.ShardCount)
+	for shard := range lastHeights {
+		lastHeights[shard] = source.findHeightBounds(protocol.ShardID(shard)).last
+	}
+	return s.writeFilter(s.getFilter(), sourceFilter, lastHeights)
+}
+
 func (s *Store) copyShard(ctx context.Context, source *damagedReader, shard protocol.ShardID) (blockCount int, _ error) {
-	bounds := source.findHeightBounds(shard)
-	isIncluded := func(height protocol.Height) bool { return height >= bounds.first }
+	bounds, skippedCount := source.findHeightBounds(shard), protocol.Height(0)
+	isIncluded := func(height protocol.Height) bool { return height >= bounds.first && height <= bounds.last }
 	for height := bounds.last; isIncluded(height) && ctx.Err() == nil; height-- {
+		if contents := s.readSalvagedExcerpt(source, shard, height); contents != nil {
+			if err := s.addContents(contents, skippedCount); err != nil {
+				return 0, err
+			}
+			height, skippedCount, blockCount = height-contents.skippedCount, contents.skippedCount, blockCount+1
+			continue
+		}
+		skippedCount = 0
 		segment, err := assembleSegment(source, shard, height, isIncluded)
 		// Damage can keep Open from seeing that the database is of another network.
 		if err != nil || segment.VerifyBlocks() != nil || segment.Proof.Final.Header.Network != s.Network {

@@ -60,6 +60,9 @@ func (s *Store) ReadDebits(payer protocol.Address, first, last protocol.DebitInd
 	defer func() { err = s.reportDamage(err) }()
 	r := &debitReader{snapshot: s.db.NewSnapshot(), payer: payer, first: first, next: last}
 	defer r.snapshot.Close()
+	if err := s.getFilter().checkAccount(payer); err != nil {
+		return nil, err
+	}
 	if r.keys, err = r.snapshot.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(tableDebits)}, UpperBound: []byte{byte(tableDebits + 1)}}); err != nil {
 		return nil, err
 	}

@@ -4,18 +4,23 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/salvora/salvora/protocol"
 )
 
 // ExcludeHalts moves cutoff back, so that each later interval between two consecutive stored blocks of shard counts for
-// at most protocol.MaxAgeStep.
+// at most protocol.MaxAgeStep. It leaves a cutoff that precedes every block, which a long retention would make costly.
 func (s *Store) ExcludeHalts(shard protocol.ShardID, cutoff protocol.Timestamp) (_ protocol.Timestamp, err error) {
 	defer func() { err = s.reportDamage(err) }()
 	snapshot := s.db.NewSnapshot()
 	defer snapshot.Close()
 	stored, err := readCoverage(snapshot, shard)
-	if err != nil {
-		return 0, err
+	if err != nil || len(stored.ranges) == 0 {
+		return cutoff, err
+	}
+	if oldest, err := readBlock(snapshot, shard, stored.ranges[0].first); err != nil || oldest.header.Timestamp >= cutoff {
+		return cutoff, err
 	}
 	for _, heights := range slices.Backward(stored.ranges) {
 		if cutoff, err = excludeHalts(snapshot, shard, heights, cutoff); err != nil {
@@ -26,9 +31,9 @@ func (s *Store) ExcludeHalts(shard protocol.ShardID, cutoff protocol.Timestamp) 
 }
 
 // excludeHalts bisects heights, newest first, and so reads a few blocks for each protocol.MaxAgeStep.
-func excludeHalts(reader valueReader, shard protocol.ShardID, heights heightRange, cutoff protocol.Timestamp) (protocol.Timestamp, error) {
-	first, firstErr := readBlock(reader, shard, heights.first)
-	last, err := readBlock(reader, shard, heights.last)
+func excludeHalts(reader pebble.Reader, shard protocol.ShardID, heights heightRange, cutoff protocol.Timestamp) (protocol.Timestamp, error) {
+	first, firstErr := readNextBlock(reader, shard, heights.first)
+	last, err := readNextBlock(reader, shard, heights.last)
 	if err = cmp.Or(firstErr, err); err != nil {
 		return 0, err
 	}

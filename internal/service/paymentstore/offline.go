@@ -23,7 +23,8 @@ func OpenStoppedDatabase(path string) (*pebble.DB, error) {
 }
 
 // ReadHistory returns all stored events of addresses, without proofs, and the ranges of stored blocks, from the
-// directory of a stopped gateway of network. It changes no data. Unless checkRootBlock is nil, it omits the blocks
+// directory of a stopped gateway of network. It changes no data, and finds no block in one that
+// lacks one of the accounts. Unless checkRootBlock is nil, it omits the blocks
 // whose root block that function refuses with protocol.ErrForked.
 func ReadHistory(directory string, network protocol.NetworkID, shardCount int, checkRootBlock func(protocol.RootReference) error,
 	addresses ...protocol.Address) (events []export.Event, ranges []export.BlockRange, _ error) {
@@ -39,6 +40,11 @@ func ReadHistory(directory string, network protocol.NetworkID, shardCount int, c
 	if err := s.checkCoverage(); err != nil {
 		return nil, nil, err
 	}
+	filter, err := readFilter(s.db)
+	if err != nil || slices.ContainsFunc(addresses, func(address protocol.Address) bool { return !filter.keepsAccount(address) }) {
+		return nil, nil, err
+	}
+	s.filter.Store(&filter)
 	lastHeights := make([]protocol.Height, shardCount)
 	for shard := range protocol.ShardID(shardCount) {
 		stored, err := readCoverage(s.db, shard)
@@ -49,7 +55,12 @@ func ReadHistory(directory string, network protocol.NetworkID, shardCount int, c
 			return nil, nil, err
 		}
 		for _, heights := range stored.ranges {
-			if heights.first <= lastHeights[shard] {
+			for _, address := range addresses {
+				if chosenHeights := filter[address]; len(chosenHeights) > 0 {
+					heights.first = max(heights.first, chosenHeights[shard]+1)
+				}
+			}
+			if heights.first <= min(heights.last, lastHeights[shard]) {
 				ranges = append(ranges, export.BlockRange{Shard: shard, FirstHeight: heights.first, LastHeight: min(heights.last, lastHeights[shard])})
 			}
 		}
@@ -66,7 +77,11 @@ func ReadHistory(directory string, network protocol.NetworkID, shardCount int, c
 // chain, so the lower blocks are its ancestors.
 func (s *Store) findLastHeight(shard protocol.ShardID, stored *coverage, checkRootBlock func(protocol.RootReference) error) (protocol.Height, error) {
 	checkBlock := func(height protocol.Height) error {
-		proof, err := readBlockProof(s.db, shard, height)
+		block, err := readNextBlock(s.db, shard, height)
+		if err != nil {
+			return err
+		}
+		proof, err := readBlockProof(s.db, shard, block.header.Height)
 		if err != nil {
 			return err
 		}

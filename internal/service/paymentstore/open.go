@@ -55,6 +55,9 @@ type Config struct {
 	OnDamage func(error)
 	// Retention is the age from which the caller prunes blocks. If it has grown, pruned blocks become a Gap.
 	Retention time.Duration
+	// Accounts, unless it is empty, lists the only accounts whose events the store keeps. One that is added later has a gap
+	// before that time.
+	Accounts []protocol.Address
 }
 
 // Open opens or creates the store. It refuses one of another network or format, and leaves it as it is. After
@@ -77,7 +80,10 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s, which no other gateway may be using: %w", path, err)
 	}
-	if err := s.prepareCoverage(); err != nil {
+	if err = s.prepareCoverage(); err == nil {
+		err = s.prepareFilter()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, s.reportDamage(err)), s.Close())
 	}
 	return s, nil
@@ -206,7 +212,11 @@ func (s *Store) checkCoverage() error {
 	for _, heights := range stored.ranges {
 		for height := heights.first; height <= heights.last; height++ {
 			if key := newKey(tableBlocks, 0, uint64(height)); !keys.SeekGE(key) || !slices.Equal(keys.Key(), key) {
-				return s.reportDamage(fmt.Errorf("height %d of shard 0: %w", height, cmp.Or(keys.Error(), pebble.ErrNotFound)))
+				next, err := readNextBlock(s.db, 0, height)
+				if err != nil {
+					return s.reportDamage(fmt.Errorf("height %d of shard 0: %w", height, cmp.Or(keys.Error(), err)))
+				}
+				height = next.header.Height
 			}
 		}
 	}

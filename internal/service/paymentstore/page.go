@@ -1,6 +1,7 @@
 package paymentstore
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +19,7 @@ const maxPageBytes = 128 << 10
 type Query struct {
 	Address      protocol.Address
 	TransferID   *protocol.TransferID // If set, it replaces Address.
+	Reference    []byte               // Unless it is empty, it selects among the transfers of Address.
 	Cursor       protocol.FeedCursor
 	IsDescending bool
 	Limit        int
@@ -36,17 +38,17 @@ func (q *Query) getTerm() []byte {
 	if q.TransferID != nil {
 		return q.TransferID[:]
 	}
-	return q.Address[:]
+	return getReferenceTerm(q.Address, q.Reference)
 }
 
 func (q *Query) matchesEvent(event *Event) bool {
 	if event.Transfer == nil {
-		return q.TransferID == nil && event.Payout.Payee == q.Address
+		return q.TransferID == nil && len(q.Reference) == 0 && event.Payout.Payee == q.Address
 	}
 	if q.TransferID != nil {
 		return event.Transfer.ID == *q.TransferID
 	}
-	return event.Transfer.IsEventOf(q.Address, event.Result)
+	return event.Transfer.IsEventOf(q.Address, event.Result) && (len(q.Reference) == 0 || bytes.Equal(event.Transfer.Reference, q.Reference))
 }
 
 // Event is a transfer or a payout from the treasury in a final block.
@@ -80,6 +82,7 @@ type Page struct {
 type pageReader struct {
 	snapshot  *pebble.Snapshot
 	query     *Query
+	filter    accountFilter
 	scans     []*shardScan // By shard.
 	page      Page
 	byteCount int
@@ -89,8 +92,11 @@ type pageReader struct {
 // ReadPage returns the events that follow query.Cursor, or with IsDescending those that precede it.
 func (s *Store) ReadPage(query *Query) (_ *Page, err error) {
 	defer func() { err = s.reportDamage(err) }()
-	r := &pageReader{snapshot: s.db.NewSnapshot(), query: query}
+	r := &pageReader{snapshot: s.db.NewSnapshot(), query: query, filter: s.getFilter()}
 	defer r.snapshot.Close()
+	if err := r.filter.checkAccount(query.Address); err != nil && query.TransferID == nil {
+		return nil, err
+	}
 	index, err := r.snapshot.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(tableIndex)}, UpperBound: []byte{byte(tableIndex + 1)}})
 	if err != nil {
 		return nil, err
@@ -129,7 +135,7 @@ func (s *Store) ReadPage(query *Query) (_ *Page, err error) {
 func (r *pageReader) openScans(index *pebble.Iterator) error {
 	for shard, cursor := range r.query.Cursor {
 		scan := &shardScan{index: index, shard: protocol.ShardID(shard), term: r.query.getTerm(), isDescending: r.query.IsDescending, cursor: cursor.TransferOffset}
-		stored, err := readCoverage(r.snapshot, scan.shard)
+		stored, err := r.filter.readCoverage(r.snapshot, scan.shard, r.query.Address)
 		if err != nil {
 			return err
 		}
@@ -168,7 +174,7 @@ func (r *pageReader) checkFillingGap(scan *shardScan) error {
 		scan.isWaiting, scan.entryTime = true, r.query.MaxTimes[scan.shard]
 	case r.query.IsFilling != nil && r.query.IsFilling(gap):
 		next := slices.IndexFunc(scan.ranges, func(heights heightRange) bool { return heights.first > gap.LastHeight })
-		child, err := readBlock(r.snapshot, scan.shard, scan.ranges[next].first)
+		child, err := readNextBlock(r.snapshot, scan.shard, scan.ranges[next].first)
 		if err != nil {
 			return err
 		}

@@ -20,6 +20,8 @@ const (
 	tableCoverage   table = 'c' // The number is 0.
 	tableRetention  table = 't' // The shard and the number are 0: Config.Retention of the latest start.
 	tableRootHeight table = 'h' // The shard and the number are 0: the highest argument of RaiseRootBlock.
+	tableFilter     table = 'f' // The shard and the number are 0: the accountFilter, if there is one.
+	tableExcerpts   table = 'e' // By height: the excerpt of a block that was stored with a filter.
 	tableBlocks     table = 'b' // By height: a blockRecord.
 	tableLeaves     table = 'l' // By height: payloadLeaves.
 	tableBodies     table = 'r' // By height: the ShardBody without its transfers.
@@ -52,7 +54,12 @@ func newGroupKey(shard protocol.ShardID, height protocol.Height, groupIndex int)
 
 func getSegment(offset protocol.TransferOffset) uint64 { return uint64(offset >> segmentBits) }
 
-// newIndexKey shortens term, an address or a transfer id, to a hash. Reads discard its collisions.
+// getReferenceTerm includes address, so that others cannot fill the result for a reference.
+func getReferenceTerm(address protocol.Address, reference []byte) []byte {
+	return append(address[:], reference...)
+}
+
+// newIndexKey shortens term, an address, a transfer id or a result of getReferenceTerm, to a hash. Reads discard its collisions.
 func newIndexKey(shard protocol.ShardID, term []byte, offset protocol.TransferOffset) []byte {
 	key := binary.BigEndian.AppendUint64(newKey(tableIndex, shard, getSegment(offset)), xxhash.Sum64(term))
 	return binary.BigEndian.AppendUint32(key, uint32(offset%(1<<segmentBits)))

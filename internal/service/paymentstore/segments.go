@@ -48,14 +48,14 @@ func (s *Store) FindStoredHeight(shard protocol.ShardID, maxHeight protocol.Heig
 	return 0, nil
 }
 
-// ReadSegment returns the longest segment that ends at height, or nil if that block is not stored.
+// ReadSegment returns the longest segment that ends at height, or nil if that block is not stored, or may not be whole.
 func (s *Store) ReadSegment(shard protocol.ShardID, height protocol.Height) (_ *protocol.Segment, err error) {
 	defer func() { err = s.reportDamage(err) }()
 	snapshot := s.db.NewSnapshot()
 	defer snapshot.Close()
 	stored, err := readCoverage(snapshot, shard)
 	isStored := func(height protocol.Height) bool { return height > stored.prunedHeight && !stored.isMissing(height) }
-	if err != nil || !isStored(height) {
+	if err != nil || !isStored(height) || s.getFilter() != nil {
 		return nil, err
 	}
 	return assembleSegment(snapshot, shard, height, isStored)
@@ -67,7 +67,7 @@ func (s *Store) ReadSegmentAfter(shard protocol.ShardID, timestamp protocol.Time
 	snapshot := s.db.NewSnapshot()
 	defer snapshot.Close()
 	stored, err := readCoverage(snapshot, shard)
-	if err != nil {
+	if err != nil || s.getFilter() != nil {
 		return nil, err
 	}
 	for _, heights := range stored.ranges {

@@ -1,10 +1,9 @@
 // Package paymentstore owns a gateway's database: the transfers of final blocks, their proofs, and an index
-// by account and by transfer id. It records which blocks it holds, so a read reports each gap.
+// by account, by reference and by transfer id. It may keep only chosen accounts. It records which blocks it holds, so a read reports each gap.
 package paymentstore
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sort"
@@ -22,6 +21,7 @@ type Store struct {
 	Config
 	db           *pebble.DB
 	writeMutexes []sync.Mutex // By shard.
+	filter       atomic.Pointer[accountFilter]
 
 	rootHeightMutex sync.Mutex
 	inactiveCount   atomic.Int64 // By the newest block of shard 0 that this process has stored.
@@ -69,15 +69,19 @@ func (s *Store) AddSegment(segment *protocol.Segment) (err error) {
 	if err != nil {
 		return err
 	}
+	if filter := s.getFilter(); filter != nil {
+		return s.addExcerpts(segment, stored, filter)
+	}
 	for index, block := range segment.Blocks {
-		record, height := blockRecord{header: block.Header}, block.Header.Height
+		height := block.Header.Height
 		if !stored.isMissing(height) {
 			continue
 		}
+		contents := selectContents(block, nil)
 		if index == len(segment.Blocks)-1 || !stored.isMissing(height+1) {
-			record.proof = new(segment.ProveBlock(index))
+			contents.record.proof = new(segment.ProveBlock(index))
 		}
-		if err := s.writeBlock(block, &record); err != nil {
+		if err := s.writeBlock(contents); err != nil {
 			return fmt.Errorf("write height %d of shard %d: %w", height, shard, err)
 		}
 		if stored.addHeight(height); shard == 0 && block.Header.Timestamp >= stored.headTime {
@@ -89,39 +93,10 @@ func (s *Store) AddSegment(segment *protocol.Segment) (err error) {
 	return s.db.Set(newKey(tableCoverage, shard, 0), codec.Encode(stored), pebble.Sync)
 }
 
-func (s *Store) writeBlock(block *protocol.ShardBlock, record *blockRecord) (err error) {
-	shard, height := block.Header.Shard, block.Header.Height
+func (s *Store) writeBlock(contents *blockContents) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	setValue := func(key, value []byte) { err = cmp.Or(err, batch.Set(key, value, nil)) }
-
-	setValue(newKey(tableBlocks, shard, uint64(height)), codec.Encode(record))
-	remainder := block.Body
-	remainder.Transfers = nil
-	setValue(newKey(tableBodies, shard, uint64(height)), codec.Encode(&remainder))
-	setValue(newKey(tableLeaves, shard, uint64(height)), codec.Encode(new(payloadLeaves(block.Body.ComputePayloadLeaves()))))
-	var encoding []byte
-	for index, transfer := range block.Body.Transfers {
-		if groupIndex := index / protocol.TransferGroupSize; index%protocol.TransferGroupSize == 0 {
-			encoding = codec.Append(encoding[:0], new(block.Body.GetTransferGroup(groupIndex)))
-			setValue(newGroupKey(shard, height, groupIndex), encoding)
-		}
-		offset := protocol.NewTransferOffset(height, index)
-		if isFirstDebitInGroup(block.Body.Transfers, index) {
-			setValue(newDebitKey(shard, getSegment(offset), transfer.Payer, block.Body.Debits[index].Index), binary.AppendUvarint(nil, uint64(offset)))
-		}
-		setValue(newIndexKey(shard, transfer.ID[:], offset), nil)
-		setValue(newIndexKey(shard, transfer.Payer[:], offset), nil)
-		if block.Body.Debits[index].Result == protocol.ResultCommitted {
-			for _, payment := range transfer.Payments {
-				setValue(newIndexKey(shard, payment.Payee[:], offset), nil)
-			}
-		}
-	}
-	for index, payout := range block.Body.Payouts {
-		setValue(newIndexKey(shard, payout.Payee[:], protocol.NewTransferOffset(height, protocol.FirstPayoutIndex+index)), nil)
-	}
-	if err != nil {
+	if err := contents.writeBlock(batch, nil); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
@@ -144,6 +119,13 @@ func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (
 		if oldest.first, err = findHeight(s.db, shard, *oldest, isRetained); err != nil || oldest.first == previousFloor {
 			return err
 		}
+		if oldest.first <= oldest.last { // A range starts with a header.
+			block, err := readNextBlock(s.db, shard, oldest.first)
+			if err != nil {
+				return err
+			}
+			oldest.first = block.header.Height
+		}
 		if oldest.first > first {
 			stored.prunedHeight = oldest.first - 1
 		}
@@ -154,10 +136,11 @@ func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (
 	}
 }
 
-// findHeight returns the first height of heights from which all headers pass test, or else the one after them.
-func findHeight(reader valueReader, shard protocol.ShardID, heights heightRange, test func(*protocol.ShardHeader) bool) (_ protocol.Height, err error) {
+// findHeight returns the first height of heights from which all headers pass test, or else the one after them. A
+// skipped block counts as the next header.
+func findHeight(reader pebble.Reader, shard protocol.ShardID, heights heightRange, test func(*protocol.ShardHeader) bool) (_ protocol.Height, err error) {
 	count := sort.Search(int(heights.last-heights.first+1), func(index int) bool {
-		block, readErr := readBlock(reader, shard, heights.first+protocol.Height(index))
+		block, readErr := readNextBlock(reader, shard, heights.first+protocol.Height(index))
 		err = cmp.Or(err, readErr)
 		return readErr != nil || test(&block.header)
 	})
@@ -176,6 +159,7 @@ func (s *Store) deleteUncovered(shard protocol.ShardID, retained *coverage) erro
 	}
 	if err := errors.Join(
 		deleteBelow(tableBlocks, uint64(oldest.first)),
+		deleteBelow(tableExcerpts, uint64(oldest.first)),
 		deleteBelow(tableLeaves, uint64(oldest.first)),
 		deleteBelow(tableBodies, uint64(oldest.first)),
 		deleteBelow(tableGroups, uint64(oldest.first)),

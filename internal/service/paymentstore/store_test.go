@@ -40,7 +40,7 @@ type fixture struct {
 }
 
 func openStore(directory string, network protocol.NetworkID) (*Store, error) {
-	return Open(Config{directory, network, shardCount, slog.New(slog.DiscardHandler), func(error) {}, time.Hour})
+	return Open(Config{directory, network, shardCount, slog.New(slog.DiscardHandler), func(error) {}, time.Hour, nil})
 }
 
 func newSegment(blocks ...*protocol.ShardBlock) *protocol.Segment {

@@ -267,7 +267,9 @@ type PageStart struct {
 	// As in the request. Empty for a transfer_id.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// As in the request, or in the stream's previous message.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// As in the request.
+	Reference     []byte `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *PageStart) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *PageStart) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
 }
 
 // Gap is the detail of a `pruned` error.
@@ -380,8 +389,10 @@ type GetHistoryRequest struct {
 	// The page holds events before it. The default is after the newest final blocks.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The most events in the page. The default is 100 and the limit 1,000.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	OmitProofs    bool   `protobuf:"varint,5,opt,name=omit_proofs,json=omitProofs,proto3" json:"omit_proofs,omitempty"`
+	Limit      uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	OmitProofs bool   `protobuf:"varint,5,opt,name=omit_proofs,json=omitProofs,proto3" json:"omit_proofs,omitempty"`
+	// Unless it is empty, it selects the transfers of address that have this reference.
+	Reference     []byte `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +471,13 @@ func (x *GetHistoryRequest) GetOmitProofs() bool {
 		return x.OmitProofs
 	}
 	return false
+}
+
+func (x *GetHistoryRequest) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
 }
 
 type isGetHistoryRequest_Subject interface {
@@ -1187,13 +1205,14 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\vblock_proof\x18\x06 \x01(\fR\n" +
 	"blockProof\x12\x1d\n" +
 	"\n" +
-	"body_proof\x18\a \x01(\fR\tbodyProof\"=\n" +
+	"body_proof\x18\a \x01(\fR\tbodyProof\"[\n" +
 	"\tPageStart\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"W\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
+	"\treference\x18\x03 \x01(\fR\treference\"W\n" +
 	"\x03Gap\x12#\n" +
 	"\rresume_cursor\x18\x01 \x01(\tR\fresumeCursor\x12+\n" +
-	"\x05start\x18\x02 \x01(\v2\x15.salvora.v1.PageStartR\x05start\"\xac\x01\n" +
+	"\x05start\x18\x02 \x01(\v2\x15.salvora.v1.PageStartR\x05start\"\xca\x01\n" +
 	"\x11GetHistoryRequest\x12\x1a\n" +
 	"\aaddress\x18\x01 \x01(\tH\x00R\aaddress\x12!\n" +
 	"\vtransfer_id\x18\x02 \x01(\tH\x00R\n" +
@@ -1201,7 +1220,8 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vomit_proofs\x18\x05 \x01(\bR\n" +
-	"omitProofsB\t\n" +
+	"omitProofs\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\fR\treferenceB\t\n" +
 	"\asubject\"\x95\x02\n" +
 	"\x12GetHistoryResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.salvora.v1.PaymentEventR\x06events\x12\x1f\n" +
