@@ -304,3 +304,10 @@ The fake connection of `TestLargePageOfTransitionsCrossesASlowLink` treats an un
 | `TestFastBlocks...SuspendNoMember` | No longer expected failures. The faulty leader's monotonic clock runs fast too, or its honest code would limit its rate. **Weaker:** 3 seeds instead of 6, and a fast run must yield 2 s of blocks instead of 8 blocks. `TestNoSequenceOfBlocksOutrunsTheClock` and `TestWithheldFinalizationsWithRoundsOfOneSecondSuspendNoMember` are new. |
 | `TestTimeoutBacksOffAndRecovers`, `TestTimeoutRecoversWithTheSecondTimelyRun` | The timeout must exceed 4 s within the same 2 minutes, and no longer at the tenth block, which now comes sooner. |
 | `TestBlocksThatOnlySuspendedValidatorsStoredAreChecked` | Its seed draws other faults after any change of timing, and no longer reaches height 367. It now requires that the checker sees every height. **Weaker:** nothing shows that the seed still has the original fault. |
+
+## Holds
+
+| Test | Change |
+|---|---|
+| "the pay-per-request example accepts each payment once" | Its example is gone. `holds.test.js` replays vouchers concurrently and after a kill. |
+| `TestS17AlteredRecordsGiveAnotherDigest` | The fifth table is empty in its fixture, so it adds a record there instead of removing one. |

@@ -99,6 +99,6 @@ These are decided, and enter the encoding with their features. A field that noth
 
 | Feature | Fields | Plain transfers pay |
 |---|---|---|
-| Holds | Kinds 1 `open`, 2 `capture` and 3 `void`. Each keeps the common head, so the replay table, the debit index and `max_charge` apply. A capture is a debit of the hold's payer, signed by the capture key; `Debit` then also states the change of held funds, so that histories still sum. A fifth table, keyed by the payer's slot, moves with it. The account proof gains the held sum. | Nothing more than the kind |
+| Holds | Kinds 1 `open`, 2 `capture` and 3 `void`, and a fifth table. As built, held funds stay in the balance, so `Debit` needed no further field ([holds.md](holds.md)). | Nothing more than the kind |
 
 [Live upgrades](live-upgrades.md), [the committee count](committee-count.md) and [owners](owner-keys.md) have their own pages, with the fields as built.

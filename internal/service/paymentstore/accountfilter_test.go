@@ -130,7 +130,7 @@ func TestFilteredStoreKeepsOnlyTheBlocksOfItsAccounts(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, f.store.PruneBlocks(0, cutoff))
 	f.reopenStore(keptAddress)
-	f.requireHistory(999, 2100, 1400)
+	f.requireHistory(998, 2100, 1400) // The next header is that of height 999.
 }
 
 func TestAccountThatIsChosenLaterHasAGap(t *testing.T) {

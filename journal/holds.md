@@ -1,0 +1,56 @@
+# Holds
+
+## Problem
+
+A marketplace could not reserve funds, an agent's key had no spending limit, and each paid request was a transfer: 3,000 agents at 20 a second would have filled the network.
+A hold must not slow plain transfers, and histories must stay provably complete from balances and debit counts.
+
+## Where the held funds are
+
+| Option | Result |
+|---|---|
+| They leave the balance, as [format-4.md](format-4.md) planned | An expiry is then a credit without a transfer. It needs an event, a proof and an index, and `Debit` needs a signed change of held funds. |
+| They stay in it, and the account gets a held sum | 8 bytes more in each of 30 million accounts |
+| **They stay in it. The sum is a record of the holds table, and one spare bit of the account says whether to read it.** | Chosen. An open, a void and an expiry move nothing, so the audit and the completeness proof are unchanged. |
+
+Users still see `balance` without the held funds, because earlier programs take it for what they can spend.
+
+## The record
+
+It has the terms' hash, so every capture carries the terms, and so does the id (146-186 characters for one payee). Storing the terms would allow a short id, but tables have fixed-size
+records and a hold has up to 16 payees. The key has the whole hash: with 160 bits, a payer could make two terms collide in 2^80 steps, and capture with the other ones.
+
+A closed hold is a zero record until the next sweep, because a deletion rewrites its partition. That also solved slot moves, whose imports can only write: the destination writes zeros for what
+the source has deleted, and the digest skips them.
+
+The terms first named the network. A move to a new genesis would then have voided every earned voucher. Without it, an export carries the records, and an open of an open hold is refused.
+
+## Who pays for a capture
+
+| Option | Result |
+|---|---|
+| The payer's free balance | The payer could block the capture by spending it |
+| The captured amount | Safe, but a hold of 1,000 could pay only 999 |
+| A reserve alone | A server that has used it up could never collect |
+| **A reserve, and then the captured amount** | Chosen |
+
+A failed capture is not recorded: anyone can sign one for a hold that does not exist, and a recorded one would let the capture key burn funds without a voucher. The price is that the loser of a race waits 30 s for its proof.
+
+The first plan keyed a capture by payer and id, like a payment. A payer that learned the id could then block the capture, and a merchant could use up the name of the payer's order. The key now includes the signer.
+
+## Expiry
+
+The replay table's watermark was the obvious rule, but after a stall it leaves only 128 blocks, which a leader can make in seconds. A hold now takes 4 steps, each 5 s and 16 blocks after the last.
+Rereading the admission rules showed a second stall: a capture to a stalled *payee* is `busy` while the payer's shard runs on. Exempting captures would have opened the backpressure to anyone, so a block
+now says whether it could have held every capture. One stalled committee therefore delays all expiries, which only delays refunds.
+
+Each block reads a sixteenth of the table, and nothing while it is empty. SWEEP
+
+## What plain transfers pay
+
+`Transfer` has a pointer in place of its padded kind byte, and stays at 208 bytes. BENCH
+
+## Tests
+
+`TestS30RacingCapturesNeverExceedTheirHolds` races splits, voids and expiries through reshuffles and a slot move on real processes. One run had 1,070 hold transfers and 298 audits, and the history checker
+replays every block. It finds each of 12 planted errors. The seeded simulator and `bench` send no holds yet, so adversaries have not met them.

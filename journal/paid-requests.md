@@ -1,0 +1,34 @@
+# Paid requests
+
+## Problem
+
+The example waited for finality and checked a proof on each side: 446 ms at the median, and a transfer for each request.
+
+## Decisions
+
+| Question | Options | Chosen |
+|---|---|---|
+| Concurrent requests reorder their vouchers | One request at a time limits an agent to one per round trip. A window of unseen vouchers lets a reordered one buy. A rising amount alone makes each retry raise the client's exposure. | A voucher has a sequence that the ledger ignores. The server refuses a lower one, and the client signs the same total again. |
+| What the server captures | The voucher's amount would charge for refused and failed requests | The sum of the served prices. The voucher only bounds it. |
+| A capture's outcome is lost | A stored transfer for each hold | `max_captured` names the total that it reaches, so of two attempts at most one executes |
+| A kill between the charge and the response | Charging after the response loses served requests. Charging before it bills a repetition twice. | The charge is synced first, and a later unsynced record marks it served. After a restart, an unmarked voucher buys one repetition. |
+| An agent restarts | A state file | Sequences start at the clock. The server returns the last voucher, and the client believes only its own signature. |
+
+A closed hold keeps its record until its expiry. Otherwise a lagging node could prove it open to a restarted server.
+
+The first Go store let each request take the log's mutex and sync. A served request's last record then waited for another's fsync, and delayed the response. One goroutine now writes batches.
+In TypeScript, WebCrypto signs and verifies the vouchers. OpenSSL's rule is stricter than ZIP-215, so the ledger accepts whatever it does.
+
+## Defects that an independent tester (a model) found
+
+| Defect | Fix |
+|---|---|
+| A capture included a request in flight, so the seller kept the price of a later 502 | A capture omits them. The review also showed that a client could keep a request open to delay the last capture until the expiry; it now waits for half the margin. |
+| `net/http` repeats a GET after a broken connection. The client took the refusal of the repetition as "not charged", and each later voucher was too low. | The client adds what a refused voucher lacked, as far as its own signature shows it |
+| After a restart, one of several concurrent vouchers covered the earlier process's charges by chance, with the same result | The same |
+
+Without a limit, a server could charge and refuse each of a request's 64 attempts. Corrections from the process's own vouchers are therefore limited to the sum of its requests' prices.
+
+## Results
+
+RESULTS

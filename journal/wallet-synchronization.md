@@ -1,0 +1,30 @@
+# Wallet synchronization
+
+## Problem
+
+Each epoch's transition held 600 keys of 96 bytes, so a week cost 20 MB and 336 pairing checks.
+
+## Bytes
+
+A committee is now a bitmap of validator ids, and the header's hash checks the rebuilt keys. Validators can change their keys, so the server must know which ones the client has.
+
+| Option | Result |
+|---|---|
+| A bitmap of known ids | Each changed key fails a hash, and costs a full page |
+| The epoch of the cache | The server would have to replay which keys the client has seen |
+| **4 bytes of each cached key in the request** | Stateless, in one round trip, for 16 kB of upload a page. A ground collision costs one full page. |
+
+A week of 600 in 4,000 takes 301 kB, and 630 kB without a cache (measured on a synthetic chain). No coding gets the latter below 500 kB: the keys alone take 326 kB, and an epoch at least 600 bytes.
+
+## Time
+
+Measured in Node.js 20 with `@noble/curves`, in ms of CPU on a busy machine:
+
+| Step | Before | Now |
+|---|---|---|
+| Parse a key | 3.1 | 0.9 without the subgroup check, which the pairing makes on the sum; nothing with a cached y |
+| Sum 400 keys | 11.7 | Affine additions that share inversions; not timed alone |
+| Check a certificate | 31 | About 13 in a batch. The messages differ, so the sum of the signatures needs no random factors. |
+
+Chromium needs 2.9 s with the cache, and 4.3 s without (one run each). **The aim of a second is missed.** The rest is linear in the epochs.
+Skipping epochs by overlap does not work: two random roots share 90 members, and a safe skip needs 201. A committee that signs only once a day would cut the work 48 times, but is a new duty for validators. WebAssembly was not tried.
