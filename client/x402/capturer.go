@@ -66,8 +66,9 @@ func (c *capturer) startDueCaptures(ctx context.Context) {
 		}
 		isIdle := len(session.inFlight) == 0
 		session.isClosing = session.isClosing || s.isExpiring(session.terms) || isIdle && session.Charged == session.terms.Amount
-		isFinal := session.isClosing && (isIdle || time.Now().After(session.terms.Expiry.Time()))
-		if session.isCapturing || !isFinal && (session.Charged <= session.captured || time.Since(session.captureTime) < s.options.CaptureInterval) {
+		// A client that keeps a request open must not delay the last capture beyond the expiry.
+		isFinal := session.isClosing && (isIdle || time.Until(session.terms.Expiry.Time()) < s.options.CaptureMargin/2)
+		if session.isCapturing || !isFinal && (session.getCapturableTotal(false) <= session.captured || time.Since(session.captureTime) < s.options.CaptureInterval) {
 			continue
 		}
 		session.isCapturing, session.captureTime = true, time.Now()
@@ -114,7 +115,7 @@ func (c *capturer) captureSession(ctx context.Context, session *session, isFinal
 	ctx, cancel := context.WithTimeout(ctx, captureTimeout)
 	defer cancel()
 	s.mutex.Lock()
-	charged, voucher, isClosed, write := session.Charged, session.Voucher, session.IsClosed, s.store.queueRecord(&session.sessionRecord, true)
+	charged, voucher, isClosed, write := session.getCapturableTotal(isFinal), session.Voucher, session.IsClosed, s.store.queueRecord(&session.sessionRecord, true)
 	s.mutex.Unlock()
 	if isClosed {
 		return nil

@@ -18,8 +18,10 @@ type channel struct {
 
 	mutex    sync.Mutex
 	sequence uint64
-	// owed is the sum of the prices that the server may have charged, and inherited the part that an earlier process owes.
-	owed, inherited protocol.Amount
+	// owed is the sum of the prices that the server may have charged, and corrected the part that correctTotal has added.
+	owed, corrected protocol.Amount
+	// correctionBudget grows by the price of each request, so a lying server gets at most twice the prices.
+	correctionBudget protocol.Amount
 	// unconfirmed holds the payments that got no answer. The server may have charged one without serving its request.
 	unconfirmed []payment
 	isRefused   bool
@@ -29,6 +31,8 @@ type channel struct {
 type payment struct {
 	voucher *protocol.Voucher
 	price   protocol.Amount
+	// corrected is the value of channel.corrected that the voucher includes.
+	corrected protocol.Amount
 	// isUnconfirmed is set once a request with it has had no answer.
 	isUnconfirmed bool
 }
@@ -58,7 +62,7 @@ func (c *channel) signPayment(offer *requirements) (payment, bool) {
 		return payment{}, false
 	}
 	c.sequence, c.owed = c.sequence+1, c.owed+offer.Amount
-	return payment{voucher: protocol.SignVoucher(c.key, c.terms, c.sequence, c.owed), price: offer.Amount}, true
+	return payment{voucher: protocol.SignVoucher(c.key, c.terms, c.sequence, c.owed), price: offer.Amount, corrected: c.corrected}, true
 }
 
 func (c *channel) addUnconfirmed(p payment) {
@@ -77,21 +81,29 @@ func (c *channel) cancelPayment(p payment, reason string) {
 	}
 }
 
-// inheritCharges takes the server's state, and reports whether it was new. It believes only what a voucher of an earlier
-// process allows, which the server could capture anyway.
-func (c *channel) inheritCharges(state extra) bool {
+func (c *channel) addCorrectionBudget(price protocol.Amount) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.correctionBudget += min(price, c.terms.Amount-c.correctionBudget)
+}
+
+// correctTotal adds what the refused payment lacked: the charges of an earlier process, or of a request that a proxy or net/http
+// has sent twice. It believes only what a signed voucher allows. It reports whether a new voucher includes more corrections.
+func (c *channel) correctTotal(refused payment, state extra) bool {
 	last := state.LastVoucher
 	if last == nil || last.VerifySignature(c.terms) != nil {
 		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if last.Sequence > c.firstSequence && last.Sequence <= c.sequence {
-		return c.inherited > 0 // A concurrent request has inherited them.
+	charged := min(state.Charged, last.Amount, c.terms.Amount)
+	// A concurrent request may have corrected the total since the signature.
+	covered := refused.voucher.Amount - refused.price + c.corrected - refused.corrected
+	deficit := charged - min(charged, covered)
+	if last.Sequence > c.firstSequence {
+		deficit = min(deficit, c.correctionBudget)
+		c.correctionBudget -= deficit
 	}
-	c.sequence = max(c.sequence, last.Sequence)
-	if charged := min(state.Charged, last.Amount, c.terms.Amount); charged > c.inherited {
-		c.owed, c.inherited = c.owed+charged-c.inherited, charged
-	}
-	return true
+	c.owed, c.corrected = c.owed+deficit, c.corrected+deficit
+	return c.corrected > refused.corrected
 }

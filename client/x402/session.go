@@ -67,6 +67,17 @@ func (s *session) chargeRequest(voucher *protocol.Voucher, price protocol.Amount
 	return ""
 }
 
+// getCapturableTotal omits the requests in flight, which may still fail. A final capture cannot wait for them.
+func (s *session) getCapturableTotal(isFinal bool) protocol.Amount {
+	total := s.Charged
+	if !isFinal {
+		for sequence := range s.inFlight {
+			total -= s.Unfinished[sequence]
+		}
+	}
+	return total
+}
+
 // finishRequest ends a request that chargeRequest has accepted. One that was not served costs nothing.
 func (s *session) finishRequest(sequence uint64, isServed bool) {
 	if !isServed {

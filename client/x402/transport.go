@@ -111,8 +111,8 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	t.mutex.Lock()
 	offer := t.offers[getOfferKey(request)]
 	t.mutex.Unlock()
-	for attempt := 1; ; attempt++ {
-		response, next, err := t.sendAttempt(request, offer)
+	for attempt, hasPaid := 1, false; ; attempt++ {
+		response, next, err := t.sendAttempt(request, offer, hasPaid)
 		if next == nil || attempt == maxAttempts {
 			return response, err
 		}
@@ -121,7 +121,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		if next.Amount > t.options.MaxPrice {
 			return nil, fmt.Errorf("%w: it is %d, expected at most %d", ErrPriceTooHigh, next.Amount, t.options.MaxPrice)
 		}
-		offer = next
+		offer, hasPaid = next, offer != nil
 		t.mutex.Lock()
 		if len(t.offers) == maxOffers {
 			clear(t.offers)
@@ -147,7 +147,7 @@ func makeRepeatable(request *http.Request) (*http.Request, error) {
 }
 
 // sendAttempt sends request with a payment for offer, if that is set. It returns the offer for a further attempt, or nil.
-func (t *Transport) sendAttempt(original *http.Request, offer *requirements) (response *http.Response, next *requirements, err error) {
+func (t *Transport) sendAttempt(original *http.Request, offer *requirements, hasPaid bool) (response *http.Response, next *requirements, err error) {
 	request := original.Clone(original.Context())
 	if request.GetBody != nil {
 		if request.Body, err = request.GetBody(); err != nil {
@@ -164,6 +164,9 @@ func (t *Transport) sendAttempt(original *http.Request, offer *requirements) (re
 	if err != nil {
 		return nil, nil, err
 	}
+	if !hasPaid {
+		channel.addCorrectionBudget(payment.price)
+	}
 	request.Header.Set(HeaderSignature, encodeHeader(paymentPayload{protocolVersion, *offer, commitment{channel.id, payment.voucher}}))
 	var settlement settlementResponse
 	if response, err = t.options.Base.RoundTrip(request); err != nil || decodeHeader(response.Header.Get(HeaderResponse), &settlement) != nil {
@@ -179,7 +182,7 @@ func (t *Transport) sendAttempt(original *http.Request, offer *requirements) (re
 	case next == nil:
 	case reason == reasonSequence, reason == reasonHold, reason == reasonRequirements && *next != *offer:
 		return response, next, nil
-	case reason == reasonAmount && (channel.inheritCharges(state) || payment.isUnconfirmed):
+	case reason == reasonAmount && (channel.correctTotal(payment, state) || payment.isUnconfirmed):
 		return response, next, nil
 	}
 	return response, nil, nil

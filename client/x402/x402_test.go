@@ -235,6 +235,78 @@ func TestRestartedAgentContinuesItsHold(t *testing.T) {
 	f.requireRevenue(6)
 }
 
+func TestRestartedAgentContinuesItsHoldWithConcurrentRequests(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	const restartCount, requestCount = 8, 16
+	options := x402.TransportOptions{Holds: []*protocol.Hold{f.openHold(client.HoldOptions{Amount: 1000 * price})}}
+	require.NoError(t, f.buyEcho(f.newAgent(options)))
+	for range restartCount {
+		agent := f.newAgent(options)
+		var requests sync.WaitGroup
+		for range requestCount {
+			requests.Go(func() { assert.NoError(t, f.buyEcho(agent)) })
+		}
+		requests.Wait()
+		require.NoError(t, f.buyEcho(agent))
+	}
+	f.requireRevenue(1 + restartCount*(requestCount+1))
+}
+
+// repeatingProxy sends the next repeatCount paid requests twice, and loses each first response.
+type repeatingProxy struct{ repeatCount int }
+
+func (p *repeatingProxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Header.Get(x402.HeaderSignature) != "" && p.repeatCount > 0 {
+		p.repeatCount--
+		lost := request.Clone(request.Context())
+		lost.Body, _ = request.GetBody()
+		response, err := http.DefaultTransport.RoundTrip(lost)
+		if err != nil {
+			return nil, err
+		}
+		_ = response.Body.Close()
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestAgentContinuesAfterAProxyRepeatsARequest(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	proxy := &repeatingProxy{repeatCount: 1}
+	agent := f.newAgent(x402.TransportOptions{Base: proxy, Holds: []*protocol.Hold{f.openHold(client.HoldOptions{Amount: 1000 * price})}})
+	require.NoError(t, errors.Join(f.buyEcho(agent), f.buyEcho(agent)))
+
+	// A server that charges each voucher and then refuses it gets at most twice the prices of the 3 requests.
+	proxy.repeatCount = 1000
+	require.ErrorContains(t, f.buyEcho(agent), "insufficient_voucher")
+	proxy.repeatCount = 0
+	require.EqualValues(t, 6, f.servedCount.Load())
+	require.NoError(t, f.buyEcho(agent))
+	f.requireRevenue(7)
+}
+
+func TestCaptureOmitsARequestThatFailsLater(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{f.openHold(client.HoldOptions{Amount: 2 * price})}})
+	require.NoError(t, f.buyEcho(agent))
+	f.onRequest.Store(new(func() { assert.NoError(t, f.server.Load().CaptureAll(t.Context())) }))
+	response, err := agent.Get(f.url + "/missing")
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	f.requireRevenue(1)
+}
+
+func TestRequestInFlightDoesNotDelayTheLastCaptureUntilTheExpiry(t *testing.T) {
+	const holdDuration = 24 * time.Second
+	f := newFixture(t, x402.ServerOptions{CaptureMargin: holdDuration - 8*time.Second})
+	hold := f.openHold(client.HoldOptions{Amount: 100, Duration: holdDuration})
+	f.onRequest.Store(new(func() {
+		assert.Eventually(t, func() bool {
+			merchant, err := f.ledger.GetBalance(t.Context(), f.merchant.Public())
+			return err == nil && merchant.Amount == protocol.DevelopmentBalance+price
+		}, time.Until(hold.Expiry.Time()), 200*time.Millisecond)
+	}))
+	require.NoError(t, f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})))
+}
+
 func TestRequestThatACrashInterruptsIsPaidOnce(t *testing.T) {
 	f := newFixture(t, x402.ServerOptions{})
 	agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{f.openHold(client.HoldOptions{Amount: 100})}})

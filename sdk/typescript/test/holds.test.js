@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
@@ -191,6 +192,48 @@ test("S30: a replayed, reordered or foreign voucher buys nothing, also after a k
   for (let count = 0; count < 4; count++) assert.equal(await buyNumber(), 200);
   await assert.rejects(buyNumber(), PaymentRefusedError);
   await waitForBalance(merchant.address, INITIAL_BALANCE + hold.amount);
+});
+
+test("a repeated request, a restarted agent and a late failure leave the total exact", async (context) => {
+  const [payer, merchant, voucherKey] = [takeAccount(), takeAccount(), SigningKey.generate()];
+  const hold = await openHold(payer.key, { amount: 1000n * PRICE, payees: [merchant.address], voucherKey: voucherKey.address });
+  const payments = await PaymentServer.open({ client, captureKey: merchant.key, directory: join(directory, "vouchers-exact") });
+  let [servedCount, repeatCount] = [0n, 0];
+  const server = createServer((request, response) =>
+    payments.requirePayment(PRICE)(request, response, () => {
+      if (request.url === "/fail") void payments.captureAll().finally(() => response.writeHead(502).end());
+      else response.end(String(++servedCount));
+    }),
+  );
+  context.after(() => (server.close().closeAllConnections(), payments.close()));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const url = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+  /** @type {typeof fetch} */
+  const fetchThroughProxy = async (input, init) => {
+    if (init?.redirect === "manual" && repeatCount-- > 0) await (await fetch(input, init)).text();
+    return fetch(input, init);
+  };
+  const createAgent = async () => {
+    const fetchPaid = await createPayingFetch({ networkId, voucherKey, maxPrice: PRICE, holds: [hold], fetch: fetchThroughProxy });
+    return async (path = "/") => (await fetchPaid(url + path)).status;
+  };
+
+  const fetchStatus = await createAgent();
+  repeatCount = 1;
+  assert.deepEqual([await fetchStatus(), await fetchStatus()], [200, 200]);
+  // A server that charges each voucher and then refuses it gets at most twice the prices of the 3 requests.
+  repeatCount = 1000;
+  assert.deepEqual([await fetchStatus(), servedCount], [402, 6n]);
+  repeatCount = 0;
+  assert.deepEqual([await fetchStatus(), await fetchStatus("/fail")], [200, 502]);
+  await waitForBalance(merchant.address, INITIAL_BALANCE + 7n * PRICE);
+
+  for (let count = 0; count < 4; count++) {
+    const fetchRestarted = await createAgent();
+    assert.deepEqual(new Set([...(await Promise.all(Array.from({ length: 16 }, () => fetchRestarted()))), await fetchRestarted()]), new Set([200]));
+  }
+  await payments.captureAll();
+  await waitForBalance(merchant.address, INITIAL_BALANCE + (7n + 4n * 17n) * PRICE);
 });
 
 test("S30: every served request is paid exactly once through server kills and a stalled committee", { timeout: 300_000 }, async (context) => {

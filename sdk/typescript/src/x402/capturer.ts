@@ -54,8 +54,9 @@ export class Capturer {
       const [isIdle, isExpired] = [session.inFlight.size === 0, isExpiring(session.terms, 0)];
       if (session.isClosed && isExpired && this.sessions.delete(session.id)) this.store.deleteRecord(session.id);
       session.isClosing ||= isExpiring(session.terms, captureMarginMs) || (isIdle && session.charged === session.terms.amount);
-      const isFinal = session.isClosing && (isIdle || isExpired);
-      const isDue = isFinal || (session.charged > session.captured && Date.now() - session.captureTimeMs >= captureIntervalMs);
+      // A client that keeps a request open must not delay the last capture beyond the expiry.
+      const isFinal = session.isClosing && (isIdle || isExpiring(session.terms, captureMarginMs / 2));
+      const isDue = isFinal || (session.getCapturableTotal(false) > session.captured && Date.now() - session.captureTimeMs >= captureIntervalMs);
       if (!isDue || session.isClosed || session.isCapturing || this.running.size >= MAX_CONCURRENT_CAPTURES) continue;
       [session.isCapturing, session.captureTimeMs] = [true, Date.now()];
       // The reserve keeps one fee for the last capture.
@@ -84,7 +85,7 @@ export class Capturer {
 
   /** Makes one attempt to raise the hold's captured total to the session's charges. Unless isFinal, it skips a hold whose charge reserve is below minReserve. */
   private async captureSession(session: VoucherSession, isFinal: boolean, minReserve: bigint): Promise<void> {
-    const { terms, charged, voucher } = session;
+    const [{ terms, voucher }, charged] = [session, session.getCapturableTotal(isFinal)];
     if (session.isClosed) return;
     const attempt = new AbortController();
     const abortAttempt = () => attempt.abort();

@@ -6,6 +6,10 @@ import { Reason, type Requirements } from "./messages.js";
 export interface VoucherPayment {
   voucher: Promise<string>;
   price: bigint;
+  /** What the voucher covers without price and without the corrections of correctTotal. */
+  uncorrected: bigint;
+  /** The corrections that it includes. */
+  corrected: bigint;
   /** Is set once a request with it has had no answer. */
   isUnconfirmed?: boolean;
 }
@@ -17,9 +21,11 @@ export class Channel {
   /** The creation time in microseconds, so the vouchers of an earlier process have lower sequences. */
   private readonly firstSequence = BigInt(Date.now()) * 1000n;
   private sequence = this.firstSequence;
-  /** The sum of the prices that the server may have charged, and the part that an earlier process owes. */
+  /** The sum of the prices that the server may have charged, and the part that correctTotal has added. */
   private owed = 0n;
-  private inherited = 0n;
+  private corrected = 0n;
+  /** Grows by the price of each request, so a lying server gets at most twice the prices. */
+  correctionBudget = 0n;
   /** The payments that got no answer. The server may have charged one without serving its request. */
   private readonly unconfirmed: VoucherPayment[] = [];
   private isRefused = false;
@@ -40,7 +46,8 @@ export class Channel {
     const index = this.unconfirmed.findIndex((payment) => payment.price === price);
     if (index >= 0) return this.unconfirmed.splice(index, 1)[0];
     if (this.owed + price > terms.amount) return undefined;
-    return { voucher: this.signVoucher({ sequence: ++this.sequence, amount: (this.owed += price) }), price };
+    const [uncorrected, corrected] = [this.owed - this.corrected, this.corrected];
+    return { voucher: this.signVoucher({ sequence: ++this.sequence, amount: (this.owed += price) }), price, uncorrected, corrected };
   }
 
   private async signVoucher(body: { sequence: bigint; amount: bigint }): Promise<string> {
@@ -57,8 +64,11 @@ export class Channel {
     if (!isUnconfirmed) this.owed -= price;
   }
 
-  /** Takes the server's state, and reports whether it was new. It believes only what a voucher of an earlier process allows, which the server could capture anyway. */
-  inheritCharges(chargedText: unknown, voucherText: unknown): boolean {
+  /**
+   * Adds what the refused payment lacked: the charges of an earlier process, or of a request that a proxy or a browser has sent
+   * twice. It believes only what a signed voucher allows. It reports whether a new voucher includes more corrections.
+   */
+  correctTotal(refused: VoucherPayment, chargedText: unknown, voucherText: unknown): boolean {
     let last, charged;
     try {
       [last, charged] = [parseVoucher(voucherText as string), BigInt((chargedText ?? 0) as string)];
@@ -66,10 +76,14 @@ export class Channel {
       return false;
     }
     if (!isValidVoucher(this.terms, last)) return false;
-    if (last.sequence > this.firstSequence && last.sequence <= this.sequence) return this.inherited > 0n; // A concurrent request has inherited them.
-    if (last.sequence > this.sequence) this.sequence = last.sequence;
-    if (charged > last.amount) charged = last.amount;
-    if (charged > this.inherited) [this.owed, this.inherited] = [this.owed + charged - this.inherited, charged];
-    return true;
+    // A concurrent request may have corrected the total since the signature.
+    let deficit = (charged < last.amount ? charged : last.amount) - refused.uncorrected - this.corrected;
+    if (deficit < 0n) deficit = 0n;
+    if (last.sequence > this.firstSequence) {
+      if (deficit > this.correctionBudget) deficit = this.correctionBudget;
+      this.correctionBudget -= deficit;
+    }
+    [this.owed, this.corrected] = [this.owed + deficit, this.corrected + deficit];
+    return this.corrected > refused.corrected;
   }
 }

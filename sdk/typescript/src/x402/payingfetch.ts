@@ -88,12 +88,13 @@ class RequestPayer {
       const overrides: RequestInit = { headers, ...(payment !== undefined && { redirect: "manual" }) };
       return request ? baseFetch(request.clone(), overrides) : baseFetch(input, { ...init, ...overrides });
     };
-    for (let attempt = 1, offer = this.offers.get(offerKey); ; attempt++) {
-      const { response, next } = offer ? await this.sendPayment(sendRequest, offer) : await this.sendUnpaid(sendRequest);
+    for (let attempt = 1, hasPaid = false, offer = this.offers.get(offerKey); ; attempt++) {
+      const { response, next } = offer ? await this.sendPayment(sendRequest, offer, hasPaid) : await this.sendUnpaid(sendRequest);
       if (!next || attempt === MAX_ATTEMPTS) return response;
       await response.body?.cancel();
       if (BigInt(next.amount) > this.options.maxPrice) throw new PaymentRefusedError(`the price is ${next.amount}, expected at most the maxPrice of ${this.options.maxPrice}`);
       if (this.offers.size >= MAX_OFFERS) this.offers.clear();
+      hasPaid = offer !== undefined;
       this.offers.set(offerKey, (offer = next));
     }
   }
@@ -104,8 +105,9 @@ class RequestPayer {
   }
 
   /** Also returns the offer for a further attempt. */
-  private async sendPayment(sendRequest: (payment: string) => Promise<Response>, offer: Requirements): Promise<{ response: Response; next?: Requirements }> {
+  private async sendPayment(sendRequest: (payment: string) => Promise<Response>, offer: Requirements, hasPaid: boolean): Promise<{ response: Response; next?: Requirements }> {
     const [channel, payment] = await this.signPayment(offer);
+    if (!hasPaid) channel.correctionBudget += payment.price;
     const voucher = await payment.voucher.catch((error: unknown) => {
       channel.cancelPayment(payment);
       throw error;
@@ -125,7 +127,7 @@ class RequestPayer {
       reason === Reason.Sequence ||
       reason === Reason.Hold ||
       (reason === Reason.Requirements && !isSameOffer(offer, refusal.offer)) ||
-      (reason === Reason.Amount && (channel.inheritCharges(refusal.charged, refusal.lastVoucher) || payment.isUnconfirmed === true));
+      (reason === Reason.Amount && (channel.correctTotal(payment, refusal.charged, refusal.lastVoucher) || payment.isUnconfirmed === true));
     return { response, ...(canSucceed && { next: refusal.offer }) };
   }
 

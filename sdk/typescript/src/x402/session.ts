@@ -70,6 +70,11 @@ export class VoucherSession {
     return undefined;
   }
 
+  /** Omits the requests in flight, which may still fail. A final capture cannot wait for them. */
+  getCapturableTotal(isFinal: boolean): bigint {
+    return isFinal ? this.charged : [...this.inFlight].reduce((total, sequence) => total - (this.unfinished.get(sequence) ?? 0n), this.charged);
+  }
+
   /** Ends a request that chargeRequest has accepted. One that was not served costs nothing. */
   finishRequest(sequence: bigint, isServed: boolean): void {
     if (!isServed) this.charged -= this.unfinished.get(sequence) ?? 0n;
