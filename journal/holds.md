@@ -17,7 +17,7 @@ Users still see `balance` without the held funds, because earlier programs take 
 
 ## The record
 
-It has the terms' hash, so every capture carries the terms, and so does the id (146-186 characters for one payee). Storing the terms would allow a short id, but tables have fixed-size
+It has the terms' hash, so every capture carries the terms, and so does the id (about 220 characters for one payee). Storing the terms would allow a short id, but tables have fixed-size
 records and a hold has up to 16 payees. The key has the whole hash: with 160 bits, a payer could make two terms collide in 2^80 steps, and capture with the other ones.
 
 A closed hold is a zero record until the next sweep, because a deletion rewrites its partition. That also solved slot moves, whose imports can only write: the destination writes zeros for what
@@ -44,11 +44,11 @@ The replay table's watermark was the obvious rule, but after a stall it leaves o
 Rereading the admission rules showed a second stall: a capture to a stalled *payee* is `busy` while the payer's shard runs on. Exempting captures would have opened the backpressure to anyone, so a block
 now says whether it could have held every capture. One stalled committee therefore delays all expiries, which only delays refunds.
 
-Each block reads a sixteenth of the table, and nothing while it is empty. SWEEP
+Each block reads a sixteenth of the table, and nothing while it is empty.
 
 ## What plain transfers pay
 
-`Transfer` has a pointer in place of its padded kind byte, and stays at 208 bytes. BENCH
+`Transfer` has a pointer in place of its padded kind byte, and stays at 208 bytes.
 
 ## Tests
 

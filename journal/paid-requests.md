@@ -28,7 +28,3 @@ In TypeScript, WebCrypto signs and verifies the vouchers. OpenSSL's rule is stri
 | After a restart, one of several concurrent vouchers covered the earlier process's charges by chance, with the same result | The same |
 
 Without a limit, a server could charge and refuse each of a request's 64 attempts. Corrections from the process's own vouchers are therefore limited to the sum of its requests' prices.
-
-## Results
-
-RESULTS

@@ -87,7 +87,9 @@ test("a wallet with a stored key that is not extractable pays a request URI, thr
   const { network_id: networkId } = /** @type {import("salvora").Checkpoint} */ (parseJSON(checkpointText));
   const request = { networkId, payee: SigningKey.generate().address, amount: 25n, reference: "order 7" };
   const address = await page.evaluate(async (modulePath) => {
-    const { WebCryptoKey } = /** @type {typeof import("salvora")} */ (/** @type {unknown} */ (await import(modulePath)));
+    /** @type {unknown} */
+    const module = await import(modulePath);
+    const { WebCryptoKey } = /** @type {typeof import("salvora")} */ (module);
     const key = await WebCryptoKey.generate();
     const opening = indexedDB.open("wallet");
     opening.onupgradeneeded = () => opening.result.createObjectStore("keys").put(key.keyPair, "account");
@@ -120,7 +122,7 @@ test("a wallet with a stored key that is not extractable pays a request URI, thr
 test("a returning wallet downloads each committee as a bitmap over its cached keys", { timeout: 300_000 }, async (context) => {
   const shape = (process.env.WALLET_SHAPE ?? "400 120 70").split(" ");
   const [validatorCount = 0, rootSize = 0, epochCount = 0] = shape.map(Number);
-  execFileSync("go", ["build", "-o", directory, "github.com/salvora/salvora/sdk/typescript/test/goepochs"]);
+  execFileSync("go", ["build", "-o", directory, "github.com/salvora/salvora/internal/service/api/apitest/goepochs"]);
   const node = spawn(join(directory, "goepochs"), shape, { stdio: ["pipe", "pipe", "inherit"] });
   context.after(() => node.kill());
   const nodeText = String(await once(createInterface(node.stdout), "line"));
