@@ -91,7 +91,7 @@ func (n *scriptNode) ObservePermission()                                   {}
 func (n *scriptNode) GetPermission() simplex.Permission                    { return n.guard.GetPermission() }
 
 func (n *scriptNode) newDisk() scriptDisk {
-	return scriptDisk{storagetest.NewMemoryFS(), map[string]uint64{}, new(n.world.Random().Uint64())}
+	return scriptDisk{storagetest.NewMemoryFS(), map[string]uint64{".": n.world.Random().Uint64()}, new(n.world.Random().Uint64())}
 }
 
 // setHead stores the head in the data directory, so a snapshot holds it.
@@ -110,7 +110,7 @@ func (n *scriptNode) startProcess(clockOffset time.Duration) {
 	}
 	n.log, err = simplex.OpenVoteLog(n.disks["data"], n.loop.Fail)
 	require.NoError(n.t, err)
-	machine := Machine{Data: n.disks["data"], Markers: n.disks["markers"], Memory: n.memory, LockID: n.disks["data"].ids["head"], IsPeerConnected: func(protocol.ValidatorID) bool { return true }}
+	machine := Machine{Data: n.disks["data"], Markers: n.disks["markers"], Memory: n.memory, LockID: n.disks["data"].ids["."], IsPeerConnected: func(protocol.ValidatorID) bool { return true }}
 	n.guard, err = New(Config{Machine: machine, Loop: n.loop, Signer: n.network.NewSigner(0), Chain: n, Engine: n, OnUpdate: func(*rootchain.Update) {}})
 	require.NoError(n.t, err)
 	n.log.OnSync = func() { n.guard.ReportStep(n.loop.Now()) }
