@@ -77,7 +77,8 @@ func (s *State) IsSlow(shard protocol.ShardID) bool {
 }
 
 // hasLowCapacity takes the rate of shard as a lower bound, because probes measure only the capacity that its load leaves.
-// A short epoch would cost a busy committee the voters that cannot move that quickly.
+// A short epoch would cost a busy committee the voters that cannot move that quickly. It needs the reports of two leaders: a
+// network's first one may be slow itself, and would end the first epoch before any capacity is known.
 func hasLowCapacity(s *State, shard protocol.ShardID) bool {
 	capacity := s.Shards[shard].capacity.getValue()
 	usedCapacity := reputation.Capacity(s.GetShardRate(shard) / RateScale / transfersPerKilobyte)
@@ -90,7 +91,7 @@ func hasLowCapacity(s *State, shard protocol.ShardID) bool {
 			fasterCount++
 		}
 	}
-	return capacity > 0 && 2*fasterCount > measuredCount
+	return s.Shards[shard].capacity.previous > 0 && 2*fasterCount > measuredCount
 }
 
 // quorumCapacity is the capacity of the slowest member that a quorum needs, by the probes of a shard's two
