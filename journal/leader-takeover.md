@@ -86,6 +86,8 @@ committee. Members therefore vote on every earlier term that the root has not en
   (measured; the last simulated). Now a wait counts from the end of the stall, a member verifies one certificate only in place of a vote, and backups
   submit only while most other shards have newer heads.
 - The history checker took a staged batch of a dropped block for a credit before its debit. The source had sent the same batch again, and a later claim confirmed it.
+- **Blaming the successor of a closing block.** A leader could propose one that got no certificate, and so fail the next term too. Until the root has
+  that block, only silence counts against the successor.
 - One validator that led two consecutive terms panicked when it built the first again.
 
 ## What remains
@@ -94,7 +96,8 @@ committee. Members therefore vote on every earlier term that the root has not en
 - The limits add up across the payer's leader, the payee's and the root's. With `slow-service-fifth`'s behaviors on 3 x 100, single seconds
   had a p99 of 3.8 s (simulated, one run).
 - That run, and one with `cheating-fifth`'s, started their load in the second epoch, in which slow machines still led. Up to five failed in a
-  row, and the p99 was 6.4 and 8.4 s. Nominees used to decline, if they had seen load before.
+  row, and the p99 was 6.4 and 8.4 s. The reports of one slow first leader can end the first epoch before any capacity is known, so a committee
+  is now slow only on the reports of two. At 4 x 25, a load from 42 s then had 1.99, 2.58 and 3.30 s instead of 3.05, 5.78 and 3.30. The 3 x 100 runs were not repeated.
 - A committee of 25 that drew 10 attackers fell behind for 25 s under `slow-service-fifth`'s behaviors, and one transfer expired (simulated). Its quorum needed
   `weak` machines. Limits now grow after three short terms; that run was not repeated.
 - Near two thirds of its committee's measured capacity, a leader can refuse transfers unpunished. In a first epoch that is any load above 1,000/s.

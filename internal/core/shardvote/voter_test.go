@@ -181,7 +181,10 @@ func TestS6LeaderSignsNoConflictingProposal(t *testing.T) {
 			f.voter.SignProposal(f.getTerm(), protocol.BlockReference{Term: f.getTerm().Number, Height: height})
 		}
 	}
-	for _, other := range []rootchain.Term{{Number: f.getTerm().Number, Leader: f.getTerm().Leader + 1}, {Leader: f.getTerm().Leader}} {
+	otherLeader, otherNumber := *f.getTerm(), *f.getTerm()
+	otherLeader.Leader++
+	otherNumber.Number++
+	for _, other := range []rootchain.Term{otherLeader, otherNumber} {
 		require.Panics(t, func() { f.voter.SignProposal(&other, protocol.BlockReference{Term: f.getTerm().Number, Height: 1}) })
 	}
 	require.NotPanics(t, signAt(1))

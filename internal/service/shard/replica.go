@@ -87,6 +87,7 @@ func (r *replica) followTerm() {
 func (r *replica) observeTakeover(timeout protocol.Timeout) {
 	if timeout.Shard == r.shard {
 		r.OnTakeover(timeout)
+		r.watchdog.observeTakeover()
 		r.followTerm()
 	}
 	for _, l := range r.leaders {

@@ -121,3 +121,22 @@ func TestL4MembersInTwoTermsReachTheSameOne(t *testing.T) {
 	n.nodes[term.Leader].Crash()
 	n.runUntil(func() bool { return n.root.GetHead(0).Term.GetIndex() > successor.GetIndex() }, 2*n.root.Parameters.LeaderTimeout)
 }
+
+func TestL4UncertifiedClosingBlockCostsOnlyItsLeadersTerm(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	n.runUntil(func() bool { return n.getTerm().Number.GetIndex() > 1 }, longEpoch)
+	term, closingHashes := n.getTerm(), map[protocol.Hash]bool{}
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var proposal shard.Proposal
+		var vote shard.Vote
+		if packet.From == term.Leader && packet.Kind == shard.KindProposal && codec.Decode(packet.Payload, &proposal) == nil && proposal.Block.Header.Closing {
+			closingHashes[proposal.Block.Header.Hash()] = true
+		}
+		if packet.Kind == shard.KindVote && codec.Decode(packet.Payload, &vote) == nil && closingHashes[vote.Block.Hash] {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+	n.runUntil(func() bool { return n.root.GetHead(0).Term.GetIndex() > term.GetIndex() }, longEpoch)
+	require.Equal(t, []protocol.ValidatorID{term.Leader}, n.listFailedLeaders())
+}

@@ -78,6 +78,14 @@ func countEmptyTerms(record *rootchain.ShardRecord, term *rootchain.Term) int {
 	return count
 }
 
+// observeTakeover gives the current leader its time again, if it has so far had to wait for a predecessor's closing block.
+func (w *watchdog) observeTakeover() {
+	if w.term.GetIndex() == w.getCurrentTerm().GetIndex() {
+		w.progress, w.nextVoteTime = newProgressMonitor(w.environment, w.shard, w.term.GetIndex(), w.progress.limit), 0
+		w.progress.expectBlock()
+	}
+}
+
 // followTerm reports whether a new term has become the current one.
 func (w *watchdog) followTerm() bool {
 	term, record := w.getCurrentTerm(), w.getRecord()
@@ -107,7 +115,7 @@ func (w *watchdog) observeTick() {
 		return
 	}
 	if w.silence.tickCount++; w.silence.tickCount > max(w.silence.limit, w.rootMeter.intervalTicks) {
-		w.voteIfLate("the leader is silent")
+		w.castVotes("the leader is silent", w.term.GetIndex())
 	}
 	// A successor must first execute the blocks of its predecessor, as this member does.
 	if w.progress.newest.Term.GetIndex() != w.term.GetIndex() && w.findExecutable() != nil {
@@ -135,9 +143,13 @@ func (w *watchdog) observeProposal(e *entry) {
 	}
 }
 
-// voteIfLate does nothing without a cause. It also votes on each earlier term that the root has not ended, for the
-// members that are still in one of those. So does the leader, whose vote they may need.
-func (w *watchdog) voteIfLate(cause string) {
+// voteIfLate does nothing without a cause. Until the root has the closing block of the previous term, it blames only that
+// term, whose leader may have proposed a block that no successor can extend.
+func (w *watchdog) voteIfLate(cause string) { w.castVotes(cause, w.getActiveTerm(w.shard).GetIndex()) }
+
+// castVotes votes on every term up to last that the root has not ended, for the members that are still in an earlier
+// one. So does the current leader, whose vote they may need.
+func (w *watchdog) castVotes(cause string, last protocol.TermIndex) {
 	now, record := w.Loop.Elapsed(), w.getRecord()
 	if cause == "" || now < w.nextVoteTime || !w.barrier.IsSynced() {
 		return
@@ -146,7 +158,7 @@ func (w *watchdog) voteIfLate(cause string) {
 		w.Loop.Logger().Info("voted to end a term", "shard", w.shard, "term", w.term.GetIndex(), "leader", w.term.Leader, "cause", cause)
 	}
 	w.nextVoteTime = now + w.convertTicks(responseTicks)
-	for term, later := &record.Term, record.Successors; len(later) > 0 && term.GetIndex() <= w.term.GetIndex(); term, later = &later[0], later[1:] {
+	for term, later := &record.Term, record.Successors; len(later) > 0 && term.GetIndex() <= last; term, later = &later[0], later[1:] {
 		if !term.Committee.HasMember(w.self) || term.Leader == w.self && term.GetIndex() == w.term.GetIndex() {
 			continue
 		}
