@@ -1,0 +1,124 @@
+# The root's cost and pace on ordinary CPUs
+
+## Problem
+
+On 1,000 processes without AVX-512, eb550a5 settled in 2.45 s with its default rounds of 500 ms, and collapsed with 333 ms. The goal is 1.2 s.
+A payment waits for two shard blocks and a root block, so long rounds cost 750 ms, and short ones cost CPU time that `home` machines lack.
+
+Measured figures are from one shared AMD EPYC machine with AVX-512 off. Simulated ones are from `simulate-scale` with `mixed` hardware. A trial build
+preset the capacities, which saves a minute of warm-up, and scaled the CPU costs. Every figure is from one run.
+
+## Where a round goes
+
+48 real processes, 40 shards, a root of 24, 500 ms rounds and 2,000 transfers/s. Figures are the median CPU time of the root loop, in ms per round (measured).
+
+| Build | Member that checks | Slowest third | Follower | Leader |
+|---|---|---|---|---|
+| b671b9f | 22.6 | The same | 1.6 | 28 |
+| eb550a5 | 23.3 | The same | 1.6 | 25 |
+| Now, with two headers of each shard instead of one | 19.5 | **6.3** | 2.4 | 46 |
+
+**Format 3 did not regress here.** Shard certificates were 17.7 of a member's 22 ms. Decoding, hashing and applying the block took 0.7 ms.
+
+This benchmark has a root of 400, and no system calls. `GODEBUG=cpu.avx512f=off` turns AVX-512 off.
+
+    go test ./internal/service/rootnode -run '^$' -bench Round -benchtime 1x
+
+| ms per round (measured) | Slowest third | Member that checks | Collector | Leader | Follower |
+|---|---|---|---|---|---|
+| AVX-512 off | 5.3 | 16.6 | 25 | 43 | 2.9 |
+| On | 3.6 | 6.1 | 9.0 | 15 | 2.8 |
+
+**Roofline.** A member that checks nothing still signs twice (0.45 ms), checks two root certificates (2.0 ms) and applies the block (0.7 ms): 3.2 ms.
+Each certificate needs a Miller loop and a hash to the curve, 0.26 ms. Finality takes six one-way delays, about 300 ms under `wan`.
+
+## Who checks the certificates
+
+| Option | Checkers of 400 | `home` checks | Verdict |
+|---|---|---|---|
+| All, after their vote (before) | 400 | 40 | |
+| **The slowest third is exempt** | 267 | 0 | Kept |
+| Check votes from as many seats as a fork needs | About 180 | 0, or 40 under attack | Not built: a third vote and certificate, and a fallback that cheaters can force |
+| Four random groups, each with a quarter of the shards | 100 | 10 | Not built: adds a risk of forgery, and needs a fallback for a group without its quorum |
+| Two such groups, and the slowest exempt | 133 | 0 | Not built: a silent fifth with false capacities forces the fallback in half of the epochs (computed) |
+| Each member checks a secret sample | | | Unsound without synchrony: the leader collects the votes of those who missed the forgery |
+
+A quorum may lack 133 of 400 seats. If that many never check, each notarization still has 134 signers that did, which is what a fork needs. So the
+bound is that of check votes, without a message. Before, a forged header needed two thirds of the root, and now it needs the third that could already fork.
+
+The check had to move before the vote. Otherwise an exempt member would vote to finalize a forged block, could then not nullify its view, and the
+root would deadlock. That delays a `desktop` vote by about 20 ms. A pipelined block is checked while its parent's notarization travels.
+
+The groups would save about 9 of 192 cores (computed), and are the next lever if CPU time remains the limit.
+
+## Each change
+
+| Change | Effect |
+|---|---|
+| Certificates are checked as one sum, without coefficients | 40 take 10.4 ms instead of 12.9, and 2.8 instead of 3.2 with AVX-512 (measured) |
+| Headers as differences | A loaded header takes about 375 bytes at any age of the network. Its positions grew to 320 bytes; now a changed one takes about one, and others none. |
+| A third collector, the fastest of the monitors | With two such collectors, finality took 389 ms instead of 471 (simulated; the runs also differed in load, and in a reshuffle). One gives the same 386 ms. |
+| Followers get shares at the notarization, then the first proof | Final at a follower after 405 ms instead of 455 (simulated) |
+| Root fragments of half the size | 17 ms sooner at 8,000 transfers/s. At 40 x 100 and 60,000/s, finality took 459 ms instead of 520, together with the distant collectors (simulated). |
+
+## The default round
+
+1,000 validators, 12,000 transfers/s, after the first two levers (simulated):
+
+| Round / shard block, ms | p50, s | Worst p99, s | Mean CPU of `desktop` / `home`, cores |
+|---|---|---|---|
+| 250 / 250, without the differences | 1.27 | 1.68 | 0.077 / 0.035 |
+| **250 / 125** | 1.11 | 1.49 | 0.090 / 0.048 |
+| 167 / 167 | 1.06 | 1.44 | 0.103 / 0.051 |
+
+Both of the last two wait 250 ms on average. A second header implies its parent's certificate, so it costs no check. 250 / 125 was already the default
+of small networks, and is now that of all. Rounds of 167 ms gain 54 ms for 12% more CPU time, and leave a pipelined view no slack. Timeouts therefore still
+scale with `--round`, and runs keep 16 views. Longer runs would also give a leader that stays inside the limits more time.
+
+At 60,000 transfers/s, for about 10 s with one reshuffle (simulated):
+
+| Shape | p50, s | Worst p99, s | Reshuffle |
+|---|---|---|---|
+| 40 x 25, root 400, before the smaller fragments | 1.14 | 1.54 | Invisible |
+| 40 x 100, root 600, before the smaller fragments | 1.24 | 1.84 | Invisible |
+| 40 x 100, root 600 | **1.15** | **1.57** | Invisible |
+
+## A root that cannot keep its pace
+
+The first run of this default on 1,000 processes collapsed at 60,000/s, with 1.4 root blocks a second. A third of its hosts had 20-55% steal time.
+The simulator reproduced that with three or four times its CPU costs: ten runs in a row were lost.
+
+| Cause | Change |
+|---|---|
+| After a lost run, the next leader and all 15 monitors verified the whole backlog of headers, and so were late too | A leader builds first, and verifies only the certificates that remain. A monitor verifies one per shard. |
+| Collectors were the next leaders. They fell 2 s behind, and missed their own runs and the nullify votes of earlier ones. | The most distant monitors collect. |
+| Backups resubmitted every header that a slow root had deferred: 2.7 times the messages | A full block does not count against a shard's leader. |
+| A member without the previous notarization dropped a pipelined proposal, and got it with the retry 1 s later | The proposal repeats that notarization. |
+| The timeout followed only first views, and grew after 7 failed runs | It follows each run's slowest view, and also grows after 3 failed runs. |
+| Finality that lagged by a second ended a run | It now slows the run, which ends only after 750 ms without any final block. |
+| Monitors excused a backlog only in a full block. A leader drops abandoned branches after its limit, so no block was full, and real runs ended at their first block. | Each shard has a quota of headers in a block. |
+| A member that was behind verified old certificates once per sender, for minutes | It verifies none that it would drop. |
+
+| 400 validators, 40 shards (simulated) | Root blocks/s | Worst p99 |
+|---|---|---|
+| CPU costs x 3, before | 2.5, then none | Unsettled |
+| The same, after the first three changes | 3.1 | 4.2 s |
+| CPU costs x 4, after the first three changes | 2.0 | Unsettled |
+| The same, after all | 3.2, with 7 lost runs in 24 s | Unsettled; the cause was not isolated |
+| CPU costs x 3 and a third stalling, after all | 3.7, with 3 lost runs | 6.4 s |
+| CPU costs x 2 and `--fault stall:33%@0s`, after the first six | 4.0, no lost run | 2.9 s |
+
+Tried first, and dropped:
+
+- **A window of 5 runs** let three faulty leaders in a row raise the timeout without losing a view.
+- **Withholding votes whenever four blocks are not final** stopped the root if nullify votes were lost too.
+- **Moving the collectors alone** changed little. The backlog was the larger cause.
+
+Three consecutive faulty leaders can now double the timeout of a fourth: about 1% of the runs if 31% of the leaders cheat (computed).
+
+## Not done
+
+- Load reports still travel in every header, about 50 of its 375 bytes. `claims_hash` (32 bytes) could be derived too.
+- The block and vote logs still compress each block against the earlier ones, for 0.25 ms. Differences have taken most of that gain.
+- Two consecutive leaders that never propose still cost two timeouts (K29). The second could propose before the nullification arrives, but a restarted member's horizon assumes that it does not.
+- The monitors' doubling rule is unchanged. Without it, 8 cheaters among 15 monitors could keep a colluder's run.
