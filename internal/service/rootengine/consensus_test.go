@@ -200,3 +200,20 @@ func TestGetUpcomingLeaders(t *testing.T) {
 		return slices.Equal([]protocol.ValidatorID{2, 4, 5}, c.validators[0].engine.GetUpcomingLeaders(3))
 	}, 10*time.Second))
 }
+
+func TestL5NewMemberStartsWithTheTimeoutThatTheChainNeeds(t *testing.T) {
+	for name, test := range map[string]struct {
+		link     hosttest.Link
+		isRaised bool
+	}{
+		"timely": {hosttest.DefaultLink(), false},
+		"slow":   {hosttest.Link{Delay: 300 * time.Millisecond}, true},
+	} {
+		c := startCluster(t, clusterOptions{memberCount: 7, spareCount: 1, epochBlocks: sampleCount * protocol.RootRunLength})
+		c.setLink(test.link)
+		joiner := c.validators[7].engine
+		require.False(t, joiner.instance.chain.IsMember)
+		require.True(t, c.RunUntil(func() bool { return joiner.instance.chain.IsMember && joiner.instance.pacemaker.view > 0 }, 3*time.Minute))
+		require.Equal(t, test.isRaised, joiner.timeout.current > testTimeout, name)
+	}
+}

@@ -166,6 +166,9 @@ func (e *Engine) StartEpoch(config EpochConfig) {
 // blocks of other epochs are ignored.
 func (e *Engine) ObserveFinal(proof *protocol.RootProof) {
 	if proof.Header.Height > e.overload.finalHeight {
+		if e.instance != nil && !e.instance.isVoting() {
+			e.timeout.recordFinalBlock(&proof.Header, e.loop.Elapsed()-e.overload.finalTime, e.parameters.RootInterval)
+		}
 		e.overload.finalHeight, e.overload.finalTime = proof.Header.Height, e.loop.Elapsed()
 	}
 	if i := e.instance; i != nil && proof.Header.Epoch == i.chain.Epoch && proof.Header.View > i.chain.GetAppliedView() {

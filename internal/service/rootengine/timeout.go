@@ -69,6 +69,15 @@ func (e *timeoutEstimator) recordView(run simplex.Position, duration time.Durati
 	e.durations.addSample(duration)
 }
 
+// recordFinalBlock takes the place of recordView on a validator that does not vote. Most members of the next root are such
+// validators, and would otherwise start each epoch with the least timeout. gap is the time since the previous final block.
+func (e *timeoutEstimator) recordFinalBlock(header *protocol.RootHeader, gap, round time.Duration) {
+	if gap < round*3/2 {
+		gap = 0 // The pace hides how much shorter the view was.
+	}
+	e.recordView(simplex.Position{Epoch: header.Epoch, View: simplex.GetRunEnd(header.ParentView + 1)}, gap, false)
+}
+
 // updateTimeout sets current for a view of run.
 func (e *timeoutEstimator) updateTimeout(run simplex.Position) {
 	ended := e.durations[:]
