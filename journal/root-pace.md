@@ -59,6 +59,7 @@ The groups would save about 9 of 192 cores (computed), and are the next lever if
 | Headers as differences | A loaded header takes about 375 bytes at any age of the network. Its positions grew to 320 bytes; now a changed one takes about one, and others none. |
 | A third collector, the fastest of the monitors | With two such collectors, finality took 389 ms instead of 471 (simulated; the runs also differed in load, and in a reshuffle). One gives the same 386 ms. |
 | Followers get shares at the notarization, then the first proof | Final at a follower after 405 ms instead of 455 (simulated) |
+| A leader verifies headers only when it builds | 40 checks a round instead of 80, and none at the next leader, for 9 ms of latency (simulated). The leader figures above precede this. |
 | Root fragments of half the size | 17 ms sooner at 8,000 transfers/s. At 40 x 100 and 60,000/s, finality took 459 ms instead of 520, together with the distant collectors (simulated). |
 
 ## The default round
@@ -97,6 +98,7 @@ The simulator reproduced that with three or four times its CPU costs: ten runs i
 | The timeout followed only first views, and grew after 7 failed runs | It follows each run's slowest view, and also grows after 3 failed runs. |
 | Finality that lagged by a second ended a run | It now slows the run, which ends only after 750 ms without any final block. |
 | Monitors excused a backlog only in a full block. A leader drops abandoned branches after its limit, so no block was full, and real runs ended at their first block. | Each shard has a quota of headers in a block. |
+| Most members of a new root had been followers, and began each epoch with the least timeout | Followers sample the intervals between final blocks. |
 | A member that was behind verified old certificates once per sender, for minutes | It verifies none that it would drop. |
 
 | 400 validators, 40 shards (simulated) | Root blocks/s | Worst p99 |

@@ -168,25 +168,17 @@ func (p *pool) listOwnHeaders(selectHeaders func(*inbox) []*protocol.CertifiedHe
 	return headers
 }
 
-func (p *pool) verifyOwnHeaders(selectHeaders func(*inbox) []*protocol.CertifiedHeader) (isValid bool) {
-	return p.headers.verifyAndStore(p.final, &protocol.RootBody{Headers: p.listOwnHeaders(selectHeaders)}) == nil
+// verifyOwnHeaders caches the headers if all are valid. Otherwise verifyInbox finds the sender.
+func (p *pool) verifyOwnHeaders(selectHeaders func(*inbox) []*protocol.CertifiedHeader) {
+	_ = p.headers.verifyAndStore(p.final, &protocol.RootBody{Headers: p.listOwnHeaders(selectHeaders)})
 }
 
-// prepareProposal verifies the items that the next block is likely to need.
-func (p *pool) prepareProposal() {
-	getNewest := func(held *inbox) []*protocol.CertifiedHeader {
-		return held.items.Headers[max(len(held.items.Headers)-1, 0):]
-	}
-	if p.verifyOwnHeaders(getNewest) {
-		p.selectItems(p.final, p.listOwnHeaders(getAllHeaders))
-	} else {
-		p.selectItems(p.final, nil)
-	}
-}
+// prepareProposal verifies the items that collectCandidates would. Most headers need no check once their children have arrived.
+func (p *pool) prepareProposal() { p.selectItems(p.final, p.listOwnHeaders(getAllHeaders)) }
 
 // verifyInboxes returns the valid headers and reports that parent does not include.
 func (p *pool) verifyInboxes(parent *rootchain.State) *protocol.RootBody {
-	p.verifyOwnHeaders(getAllHeaders) // After a failure, verifyInbox finds the sender.
+	p.verifyOwnHeaders(getAllHeaders)
 	return p.selectItems(parent, nil)
 }
 
