@@ -56,7 +56,25 @@ type segmentReader struct {
 	ctx    context.Context
 	client *Client
 
-	wasUnavailable bool // A read has failed that may succeed later.
+	wasUnavailable bool   // A read has failed that may succeed later.
+	heads          *Heads // They are not older than the proofs that precede the call.
+}
+
+func (r *segmentReader) getHead(shard protocol.ShardID) (_ *protocol.ShardHeader, err error) {
+	if r.heads == nil {
+		if r.heads, err = r.client.readHeads(r.ctx, nil); err != nil {
+			return nil, err
+		}
+	}
+	return r.heads.Headers[shard], nil
+}
+
+func (r *segmentReader) FindInactiveHead(shard protocol.ShardID) (*protocol.ShardHeader, error) {
+	head, err := r.getHead(shard)
+	if err != nil || !head.IsInactive() {
+		return nil, err
+	}
+	return head, nil
 }
 
 func (r *segmentReader) getSegment(request segmentRequest) (*receipt.IndexedSegment, error) {

@@ -103,20 +103,15 @@ func (d *debitDownload) newError(cause error) *UncheckedOrderError {
 }
 
 // debitSegmentReader implements orders.SegmentReader for one scan.
-type debitSegmentReader struct {
-	segmentReader
-	heads *Heads // They are not older than the account proof.
-}
+type debitSegmentReader struct{ segmentReader }
 
-func (r *debitSegmentReader) ReadThrough(shard protocol.ShardID, timestamp protocol.Timestamp) (_ *receipt.IndexedSegment, err error) {
-	if r.heads == nil {
-		if r.heads, err = r.client.readHeads(r.ctx, nil); err != nil {
-			return nil, err
-		}
+func (r *debitSegmentReader) ReadThrough(shard protocol.ShardID, timestamp protocol.Timestamp) (*receipt.IndexedSegment, error) {
+	head, err := r.getHead(shard)
+	if err != nil {
+		return nil, err
 	}
-	head := r.heads.Headers[shard]
-	if head.Height == 0 && head.IsInactive() {
-		return nil, orders.ErrNoBlocks
+	if head.IsInactive() && (head.Height == 0 || head.Timestamp < timestamp) {
+		return nil, &orders.InactiveError{Head: head}
 	}
 	if head.Timestamp.Sub(timestamp) > receipt.SegmentTimeResolution {
 		return r.ReadAfter(shard, timestamp)

@@ -47,6 +47,11 @@ One run each at 200/s, on 4 cores that other scenarios shared. No transfer expir
 It starts a shard, retires it and starts it again under its random faults. In 3 of about 20 seeds the retirement never ended: no slot move started while some committee counted as slow.
 Only a lagging or stalled committee now delays such a move.
 
+## Searches of the archive
+
+Every search that could not show the payer's shard read all shards, and waited for ever for one without blocks. Late outcomes and orders now take an
+inactive head as the proof that no later block matters. The search of an exported archive also took `slot mod capacity` for the first owner, and could call a paid transfer expired.
+
 ## What remains
 
 | Gap | Design |

@@ -3,6 +3,7 @@ package orders
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,8 +18,13 @@ const maxKnownPeriod = time.Minute
 // ErrBeforeGenesis reports missing debits that executed before a move to a new genesis.
 var ErrBeforeGenesis = errors.New("the debits precede the genesis")
 
-// ErrNoBlocks is the result of SegmentReader.ReadThrough for a shard that has never been active.
-var ErrNoBlocks = errors.New("the shard has no block")
+// InactiveError is the result of SegmentReader.ReadThrough for an inactive shard without a block at or after the timestamp.
+// The scan reads Head only if it reaches that time, because the block may have expired.
+type InactiveError struct{ Head *protocol.ShardHeader }
+
+func (e *InactiveError) Error() string {
+	return fmt.Sprintf("shard %d is inactive after height %d", e.Head.Shard, e.Head.Height)
+}
 
 // SegmentReader supplies verified segments.
 type SegmentReader interface {
@@ -89,8 +95,11 @@ func (s *Scan) readSegment(cursor *scanCursor, start protocol.Timestamp) (debits
 		segment, cursor.err = s.reader.ReadParent(cursor.first)
 		isOwner = cursor.isOwner
 	}
-	if errors.Is(cursor.err, ErrNoBlocks) {
-		cursor.first, cursor.timestamp, cursor.err = new(protocol.ShardHeader), s.genesisTime-1, nil
+	if inactive, isInactive := errors.AsType[*InactiveError](cursor.err); isInactive {
+		cursor.first, cursor.timestamp, cursor.isOwner, cursor.err = receipt.NewChildHeader(inactive.Head), inactive.Head.Timestamp, false, nil
+		if inactive.Head.Height == 0 {
+			cursor.timestamp = s.genesisTime - 1
+		}
 		return nil, false
 	}
 	if cursor.err != nil {

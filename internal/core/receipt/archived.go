@@ -55,6 +55,13 @@ type SegmentReader interface {
 	ReadParent(child *protocol.ShardHeader) (*IndexedSegment, error)
 	// ReadChild returns a segment with the child of parent.
 	ReadChild(parent *protocol.ShardHeader) (*IndexedSegment, error)
+	// FindInactiveHead returns the head of shard if that is inactive, and otherwise nil. It is not older than any earlier proof.
+	FindInactiveHead(shard protocol.ShardID) (*protocol.ShardHeader, error)
+}
+
+// NewChildHeader returns an argument for which SegmentReader.ReadParent reads the block of parent.
+func NewChildHeader(parent *protocol.ShardHeader) *protocol.ShardHeader {
+	return &protocol.ShardHeader{Shard: parent.Shard, Height: parent.Height + 1, Parent: parent.Hash()}
 }
 
 // ArchivedStatus is what the blocks of a transfer's validity period show.
@@ -139,7 +146,10 @@ type archiveSearch struct {
 // found the subject, or else that shard owned the payer throughout.
 func (s *archiveSearch) searchShard(shard protocol.ShardID) (isDecided bool, err error) {
 	isOwner := map[protocol.SlotVersion]bool{} // At each version of the blocks so far.
-	segment, err := s.reader.ReadAfter(shard, s.period.end)
+	segment, err := s.readLastSegment(shard)
+	if segment == nil && err == nil {
+		return false, nil
+	}
 	for err == nil {
 		if s.searchSegment(segment) {
 			return true, nil
@@ -156,6 +166,24 @@ func (s *archiveSearch) searchShard(shard protocol.ShardID) (isDecided bool, err
 		segment, err = s.reader.ReadParent(first)
 	}
 	return s.searchForwards(shard), err
+}
+
+// readLastSegment returns a segment that ends after the period, or with the last block of an inactive shard. It returns nil if
+// such a shard has no block in the period: it owns no slot before its next block is final.
+func (s *archiveSearch) readLastSegment(shard protocol.ShardID) (_ *IndexedSegment, err error) {
+	var head *protocol.ShardHeader
+	if int(shard) >= s.owner.CountActiveShards() {
+		if head, err = s.reader.FindInactiveHead(shard); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case head != nil && (head.Height == 0 || head.Timestamp < s.period.start):
+		return nil, nil
+	case head != nil && head.Timestamp.Sub(s.period.end) <= SegmentTimeResolution:
+		return s.reader.ReadParent(NewChildHeader(head))
+	}
+	return s.reader.ReadAfter(shard, s.period.end)
 }
 
 // searchForwards reports whether the subject is between the start of the period and the first missing block.

@@ -20,6 +20,8 @@ export interface SegmentReader {
   /** Returns undefined for a query without a child whose segment is from before the checkpoint. */
   fetchSegment: (query: SegmentQuery) => Promise<Segment | undefined>;
   fetchHead: (shard: number) => Promise<ShardHeader>;
+  /** Returns the head of each shard. They are not older than any earlier proof. */
+  fetchHeads: () => Promise<ShardHeader[]>;
 }
 
 /** An inclusive range of block times. */
@@ -42,6 +44,7 @@ export class ArchiveSearch {
   private readonly bodyHash: Uint8Array;
   private found?: Outcome;
   private gap?: MissingSegmentError;
+  private heads?: ShardHeader[];
 
   constructor(
     private readonly transfer: Transfer,
@@ -86,13 +89,23 @@ export class ArchiveSearch {
   private async searchBackwards(shard: number, { startMs, endMs }: BlockPeriod): Promise<boolean> {
     const slot = computeSlot(this.transfer.payer);
     const isOwnerByVersion = new Map(shard === this.owner.shard ? [[this.owner.slotVersion, true]] : []);
-    for (let segment = await readAfter(this.reader, shard, endMs); ; segment = await readParent(this.reader, segment.first)) {
+    const head = await this.findInactiveHead(shard);
+    // An inactive shard owns no slot before its next block is final.
+    if (head && (head.height === 0n || head.timestampMs < startMs)) return false;
+    const last = head && head.timestampMs <= endMs ? readParent(this.reader, buildChild(head)) : readAfter(this.reader, shard, endMs);
+    for (let segment = await last; ; segment = await readParent(this.reader, segment.first)) {
       if (this.searchSegment(segment)) return true;
       for (const { header, transfers } of listProvenBlocks(segment)) {
         if (!isOwnerByVersion.get(header.slotVersion)) isOwnerByVersion.set(header.slotVersion, transfers.some(({ payer }) => computeSlot(payer) === slot));
       }
       if (segment.first.height === 1n || segment.first.timestampMs < startMs) return [...isOwnerByVersion.values()].every(Boolean);
     }
+  }
+
+  private async findInactiveHead(shard: number): Promise<ShardHeader | undefined> {
+    if (shard < this.owner.activeShardCount) return undefined;
+    const head = (this.heads ??= await this.reader.fetchHeads())[shard];
+    return head && isInactive(head) ? head : undefined;
   }
 
   /** Reports whether the transfer is between the start of the period and the first missing block. */
@@ -130,6 +143,15 @@ export async function readAfter(reader: SegmentReader, shard: number, timestampM
     queryTimeMs += step;
     if (queryTimeMs >= head.timestampMs) return readParent(reader, head);
   }
+}
+
+export function isInactive(header: ShardHeader): boolean {
+  return header.shard >= header.activeShardCount;
+}
+
+/** Returns an argument for which readParent reads the block of parent. */
+export function buildChild({ shard, height, hash }: ShardHeader): NonNullable<SegmentQuery["child"]> {
+  return { shard, height: height + 1n, parent: hash };
 }
 
 export async function readParent(reader: SegmentReader, child: NonNullable<SegmentQuery["child"]>): Promise<Segment> {

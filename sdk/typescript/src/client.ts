@@ -279,6 +279,7 @@ export class Client {
     return {
       fetchSegment: (query) => this.fetchSegment(query, createSignal(), onUnavailable),
       fetchHead: (shard, headSignal = createSignal()) => this.retryCall((connection) => this.fetchHead(connection, shard, headSignal), headSignal),
+      fetchHeads: async () => (await this.readHeads(createSignal())).map(({ header }) => header),
     };
   }
 

@@ -1,6 +1,6 @@
 // A payer's debits from the archive.
-import type { Segment } from "./archive.js";
-import { listProvenBlocks, MissingSegmentError, readAfter, readParent, type SegmentReader } from "./archivesearch.js";
+import type { Segment, SegmentQuery } from "./archive.js";
+import { buildChild, isInactive, listProvenBlocks, MissingSegmentError, readAfter, readParent, type SegmentReader } from "./archivesearch.js";
 import type { Balance } from "./balance.js";
 import { selectMax, selectMin, type OrderDebit } from "./debitlog.js";
 import type { ShardHeader } from "./headers.js";
@@ -13,7 +13,7 @@ const MAX_KNOWN_PERIOD_MS = 60_000n;
 interface ScanCursor {
   head: ShardHeader;
   /** Of the latest segment. */
-  first?: ShardHeader;
+  first?: SegmentQuery["child"];
   /** It is not before any unread block. */
   timestampMs: bigint;
   seekTimeMs: bigint;
@@ -37,7 +37,12 @@ export class DebitScan {
   private readonly cursors: ScanCursor[];
 
   constructor(private readonly options: ScanOptions) {
-    const cursors = options.heads.map((head) => ({ head, timestampMs: 0n, seekTimeMs: 0n, isOwner: false }));
+    const cursors = options.heads.map((head): ScanCursor => {
+      if (!isInactive(head)) return { head, timestampMs: 0n, seekTimeMs: 0n, isOwner: false };
+      // Its last block may have expired, so it is read only if the scan reaches its time.
+      const timestampMs = head.height === 0n ? options.genesisTimeMs - 1n : head.timestampMs;
+      return { head, first: buildChild(head), timestampMs, seekTimeMs: timestampMs, isOwner: false };
+    });
     this.cursors = [...cursors.splice(options.account.shard, 1), ...cursors];
   }
 
@@ -96,6 +101,6 @@ export class DebitScan {
 
   private readThrough(head: ShardHeader, timestampMs: bigint): Promise<Segment> {
     const { reader } = this.options;
-    return head.timestampMs > timestampMs ? readAfter(reader, head.shard, timestampMs) : readParent(reader, { shard: head.shard, height: head.height + 1n, parent: head.hash });
+    return head.timestampMs > timestampMs ? readAfter(reader, head.shard, timestampMs) : readParent(reader, buildChild(head));
   }
 }

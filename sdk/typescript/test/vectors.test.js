@@ -172,7 +172,7 @@ test("S7: an archive search reports another body with the same id", async () => 
   const searchBlock = async (/** @type {object[]} */ transfers, /** @type {number[]} */ results) => {
     const blocks = [{ header: owner, transfers, debits: results.map((result) => ({ result })), message: {} }];
     const segment = /** @type {import("../dist/archive.js").Segment} */ (/** @type {unknown} */ ({ blocks, first: owner, last: owner }));
-    const search = new ArchiveSearch(transfer, owner, { fetchSegment: () => Promise.resolve(segment), fetchHead: () => Promise.resolve(owner) });
+    const search = new ArchiveSearch(transfer, owner, { fetchSegment: () => Promise.resolve(segment), fetchHead: () => Promise.resolve(owner), fetchHeads: () => Promise.resolve([]) });
     return (await search.findOutcome(transfer.validUntilMs)).receipt.status;
   };
   assert.equal(await searchBlock([other], [0]), "conflict");
@@ -273,10 +273,32 @@ test("an archive search reads the other side of a gap, and a moved slot's former
     new ArchiveSearch(transfer, owner, {
       fetchSegment: (query) => (isStored(query) ? Promise.resolve(segment) : Promise.reject(new MissingSegmentError("pruned"))),
       fetchHead: () => Promise.resolve(owner),
+      fetchHeads: () => Promise.resolve([]),
     }).findOutcome(transfer.validUntilMs);
   assert.equal((await searchArchive(({ timestampMs }) => timestampMs < transfer.validUntilMs)).receipt.status, "rejected");
   assert.equal((await searchArchive(({ shard }) => shard !== owner.shard)).receipt.status, "rejected");
   await assert.rejects(searchArchive(() => false), MissingSegmentError);
+});
+
+test("an archive search passes over inactive shards, and starts at the last block of one that has just retired", async () => {
+  const transfer = signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] });
+  const base = { ...decodeValue(getVector("header_proof"), readHeaderProof).header, shardCount: 4, activeShardCount: 1, height: 1n };
+  const owner = { ...base, shard: 0, slotVersion: 2n };
+  const heads = [owner, { ...base, shard: 1, timestampMs: transfer.validUntilMs }, { ...base, shard: 2, timestampMs: 1n }, { ...base, shard: 3, height: 0n }];
+  /** @param {import("../dist/index.js").Transfer[]} retiredTransfers */
+  const searchArchive = (retiredTransfers) =>
+    new ArchiveSearch(transfer, owner, {
+      fetchSegment: ({ shard, child }) => {
+        assert.ok(shard === 0 || (shard === 1 && child?.height === 2n));
+        const header = { ...base, shard, slotVersion: 1n };
+        const blocks = [{ header, transfers: shard === 1 ? retiredTransfers : [], debits: [{ result: REJECTED_RESULT }], message: {} }];
+        return Promise.resolve(/** @type {import("../dist/archive.js").Segment} */ (/** @type {unknown} */ ({ blocks, first: header, last: header })));
+      },
+      fetchHead: () => Promise.resolve(owner),
+      fetchHeads: () => Promise.resolve(heads),
+    }).findOutcome(transfer.validUntilMs);
+  assert.equal((await searchArchive([])).receipt.status, "expired");
+  assert.equal((await searchArchive([transfer])).receipt.status, "rejected");
 });
 
 /**
