@@ -39,6 +39,7 @@ func newNetwork(t *testing.T, horizon protocol.RootHeight, running ...protocol.V
 	t.Parallel()
 	n := &network{t: t, world: hosttest.NewWorld(1), horizon: horizon}
 	n.root.Assignment = &rootchain.Assignment{Shards: []*protocol.Committee{{Members: []protocol.ValidatorID{0, 1, 2, 3}}}}
+	n.root.Shards = make([]*rootchain.ShardRecord, 1)
 	for id := range n.disks {
 		n.disks[id] = storagetest.NewMemoryFS()
 	}
