@@ -24,6 +24,9 @@ It met the limit on growth, and P1-P5. Memory rose until about 570 s, for the ca
 no replacement for `overload`. **It missed its other limits:** 5,841 payments/s against 6,300, and a p99 of 84 s after the overload.
 Its generator was over a minute behind its schedule, and builds and simulations ran on the same cores.
 
+With the [new flow control](flow-control.md), a copy of `overload` with 20 validators on shared cores settled about 15,000/s, in one run. Its growth was **1.69** for memory and **1.41** for
+disk, and both were level from about 250 s. The full scenario was not rerun.
+
 | Option | Why not |
 |---|---|
 | A shorter grace | It must exceed the longest validity of 120 s, or a reused id pays twice (K5). |

@@ -13,7 +13,7 @@ and 20,000/s for 25 s. At 7f7894a it then settled about 1,400/s, and had not rec
 | Each payer that was refused once got a flow, with its own window of 1,024 and its own hedges. | 600 flows. The shared flow had nothing in flight. | Only a payer with 64 new or refused transfers in one flush gets one. |
 | The shard's window lost 1 for each late transfer, from 131,072. | It closed after 10 s, and then too far: the leader's queue was empty. | One window for each flow (below) |
 | Each term reopened every window to 32,768. | 20,000 transfers and 10,000 hedges after each handover | 8,000 for each second of a pause, and at a new term only if refusals had closed it |
-| A saturated member looked silent, and all of its transfers were sent again. | 17,000 hedges in one second | Such a hedge shrinks the window, like a refusal. |
+| A saturated member looked silent, and all of its transfers were sent again. | 17,000 hedges in one second | After 1,024 refusals, such a hedge shrinks the window too. |
 | Near capacity, members differ in latency by over a hedge delay. | Copies of overtaken transfers added 30-50%, and the committee collapsed at a load that it could carry. | Timeouts grow by the latency above the base. At 1,800/s on 7 simulated machines of 0.08 cores, seeds 1-3 then settled 1,818, 1,782 and 1,624/s instead of 1,401, 1,604 and 1,405. |
 | A refusal freed its place in the window at once. | 15,000 refusals in a second, at the rate of the flushes | It keeps the place for about 250 ms. |
 | The oldest transfer of a long backlog is always about to expire. | The committee was idle beside a backlog, and proofs of expiry delayed new payments to 5 s. | Transfers with under 4 s left go last. |
@@ -25,7 +25,13 @@ and 20,000/s for 25 s. At 7f7894a it then settled about 1,400/s, and had not rec
 | Shrink by 1 for each refusal or late proof, with a floor of 1.5 s of the proven rate | Good goodput, but a committee that accepts less than that floor refused each transfer four times. An [earlier patch](committee-peak-window-floor.patch) failed in the same way. |
 | Retries before new transfers | The backlog's retries then delayed new transfers by 8 s. |
 | A fixed latency threshold | A network with a latency above it would throttle itself to the least window for good. |
-| **A floor of 1.05 times the proven rate times the measured latency, and a size that settles at 1.25 times the base latency** | Chosen. By Little's law the floor is what the committee has accepted, plus a probe. A backlog gets no floor, so it cannot keep the committee saturated after the overload. |
+| A size that always settles at 1.25 times the base latency | The root's delay is part of the latency. With 1,000 processes and root stalls of 2-5 s, clients throttled committees at a fifth of their capacity, and 4-14% of the transfers expired (measured). |
+| That target only after 1,024 refusals and a backlog of 8 s | Too late for a slow committee: 1,200-1,793/s instead of 1,316-1,867/s in the simulated test, over 8 seeds. |
+| Ending the overload 8 s after the last refusal | A well-sized window causes no refusals, so the backlog filled the leader's queue again and delayed new transfers by 8 s. |
+| Pacing the window over a round trip | No gain |
+| **A floor of 1.05 times the proven rate times the measured latency. The target applies after 1,024 refusals since the last stall, and a backlog of 4 s.** | Chosen. By Little's law the floor is what the committee has accepted, plus a probe. A backlog gets no floor, so it cannot keep the committee saturated after the overload. |
+
+A floor of 2,048 under the send buffer was rejected too. It spared most refusals after a simulated stall, but left their latency as it was, and cost a slow committee 20% of its goodput.
 
 Explicit credits from the leader were not built. They need a message to each throttled member at each tick and a second limit for each payer, and would not reach a client.
 
@@ -42,8 +48,9 @@ Simulated with the same committee, whose capacity there is about 4,850/s, at 20,
 
 With the committee's takeovers and all changes above, for 21 s and seeds 1-4: 4,424, 4,507, 4,527 and 4,281/s, and then a p99 of 2.1, 2.1, **5.3** and 2.2 s. That committee sustains 4,600/s
 across its handovers, so this is 93-98%. In the slow seed a reshuffle and two takeovers followed the overload.
+Since only refusals close the window, it is 4,214, 4,406, 4,581 and 4,253/s (92-99%), and 3.0, 3.0, 2.2 and **3.6** s.
 
-Measured on real processes, once each, with the generator on the same 4 cores. Other changes of the ledger landed between the rows.
+Measured on real processes, once each, with the generator on the same 4 cores. Other changes of the ledger landed between the rows. All rows precede the rule that only refusals close the window.
 
 | Build | Settled per second, by 5 s of the overload | p99 from 5 s after it |
 |---|---|---|

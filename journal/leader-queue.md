@@ -67,3 +67,14 @@ Measured as above, one run each, in us of CPU time for each transfer:
 | With the queue, batched admission and the cache | 21.8 | 19.7 |
 
 The queue no longer shows in the profile. The rest is what a member does too.
+
+With the faster ledger and signatures too, in alternating runs on a busy machine. Its load raised eb550a5's first row from 28.5 to 44.9, so the ratios are uncertain.
+
+| Leader, us | eb550a5 | Now |
+|---|---|---|
+| `retail`, AVX-512 | 44.9 | 15.6 |
+| `uniform`, AVX-512 | 47.4 | 17.8 |
+| `retail`, AVX2, two runs | 38.5, 50.1 | 17.9, 18.3 |
+| `uniform`, AVX2, two runs | 38.1, 51.5 | 22.1, 22.9 |
+
+A leader then cost 0.9-1.05 times a member. The first `uniform` pair on AVX2 misses the aim of one half.

@@ -13,6 +13,8 @@ const (
 	MaxTimeoutDoublings = 3
 	// commitTimeout is the wait for a proof, in hedge delays, when no later transfer has one either.
 	commitTimeout = 3
+	// stallTimeout is the gap between proofs, in hedge delays, after which earlier refusals show no overload (L6).
+	stallTimeout = 2
 	// minRemainingValidity covers the age of a loaded shard's head, and the way from the client into a block.
 	minRemainingValidity = 4 * time.Second
 )
@@ -148,6 +150,9 @@ func (f *flow) takeOverdue(now time.Duration) (overdue []*Transfer) {
 		if a.openCount > 0 && a.checkOverdue(now) {
 			for _, transfer := range a.transfers {
 				if transfer.attempt == a {
+					if a.sendTime < a.node.silenceTime && now-f.proofTime < f.hedgeDelay {
+						f.window.recordSilence()
+					}
 					transfer.leaveAttempt()
 					transfer.timeoutCount++
 					overdue = append(overdue, transfer)
@@ -208,6 +213,9 @@ func (a *attempt) recordProof(now time.Duration) {
 	f := a.flow
 	if now-f.proofTime >= f.hedgeDelay {
 		f.proofStartTime = now
+	}
+	if now-f.proofTime >= stallTimeout*f.hedgeDelay {
+		f.window.waitingRefusalCount = 0
 	}
 	f.proofTime = now
 	// A transfer that had already committed gets its proof at once, which says nothing about recent attempts.

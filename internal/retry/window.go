@@ -17,7 +17,7 @@ const (
 	windowGrowth = 0.5
 	// An overload is lasting once minOverloadRefusals have been refused since the flow's queue was empty, and a transfer
 	// has waited for minOverloadDuration. Latency alone shows none, because the root's delay is part of it.
-	minOverloadRefusals, minOverloadDuration = minWindow, 8 * time.Second
+	minOverloadRefusals, minOverloadDuration = minWindow, 4 * time.Second
 	// In a lasting overload the window settles at a latency of targetFactor times the base latency, which counts as at
 	// least minBaseLatency.
 	minBaseLatency, targetFactor = time.Second, 1.25
@@ -36,7 +36,7 @@ type window struct {
 	size                                float64
 	inFlightCount, backlogInFlightCount int
 	flushedCount                        int // In flight after the latest flush.
-	waitingRefusalCount                 int // Since the flow's queue was last empty.
+	waitingRefusalCount                 int // Since the flow's queue was last empty, or its proofs last stalled.
 	isOverloaded                        bool
 
 	// refusedCount keeps refused transfers in the window for a while. Their successors would be refused at once.
@@ -92,10 +92,21 @@ func (w *window) recordProof(transfer *Transfer, now time.Duration) {
 	}
 }
 
-// recordRefusal keeps room for twice the present load, so that one false refusal delays no transfer.
-func (w *window) recordRefusal() {
+// decrementSize keeps room for twice the present load, so that one false refusal delays no transfer.
+func (w *window) decrementSize() {
 	w.size = max(min(w.size, float64(2*w.inFlightCount))-1, min(w.size, minWindow))
+}
+
+func (w *window) recordRefusal() {
+	w.decrementSize()
 	w.refusedCount, w.waitingRefusalCount, w.isUnproven = w.refusedCount+1, w.waitingRefusalCount+1, true
+}
+
+// recordSilence takes a timeout at one node of a working committee. Only beside many refusals does that show saturation.
+func (w *window) recordSilence() {
+	if w.waitingRefusalCount >= minOverloadRefusals {
+		w.decrementSize()
+	}
 }
 
 // recordNewTerm outdates the refusals of the earlier leader, which may have been false (L6). Late proofs still count,

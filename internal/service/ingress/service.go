@@ -3,9 +3,9 @@
 //
 // Every node keeps one table of open transfers in its Service. A node that does not serve the payer's shard verifies
 // their signatures, routes them to a member, and verifies its proofs. A member verifies them again, checks them against its
-// final state, attaches the proofs that their payees need (witness.go) and forwards them to the leader.
-// Both hops use the same route: every message is acknowledged, no peer
-// gets more unacknowledged bytes than it has shown to carry (L9), and a silent or refusing peer is replaced (L7).
+// final state, attaches the proofs that their payees need (witness.go) and forwards them to the leader. Both hops use the
+// same route: every message is acknowledged, no peer gets more unacknowledged bytes than it has shown to carry (L9), and
+// a silent or refusing peer is replaced (L7).
 //
 // Shares are counted in payments. Their payer is a transfer's signer, so that a capture takes the turn of its merchant
 // and not that of the hold's payer. Routes are fair among the payers of each requester.
