@@ -97,7 +97,12 @@ committee. Members therefore vote on every earlier term that the root has not en
   had a p99 of 3.8 s (simulated, one run).
 - That run, and one with `cheating-fifth`'s, started their load in the second epoch, in which slow machines still led. Up to five failed in a
   row, and the p99 was 6.4 and 8.4 s. The reports of one slow first leader can end the first epoch before any capacity is known, so a committee
-  is now slow only on the reports of two. At 4 x 25, a load from 42 s then had 1.99, 2.58 and 3.30 s instead of 3.05, 5.78 and 3.30. The 3 x 100 runs were not repeated.
+  is now slow only on the reports of two. At 4 x 25, a load from 42 s then had 1.99, 2.58 and 3.30 s instead of 3.05, 5.78 and 3.30.
+- **3 x 100 at 4,500/s misses the goal of 3.5 s** (simulated, seed 1, 40 s epochs; the old rules were not run in this shape). At c86b4b07, with load from 65 s,
+  the p99 is 5.9 s under `slow-service-fifth`'s behaviors and 6.0 s under `cheating-fifth`'s, and nothing is lost. In the first, four honest leaders were
+  voted out, three of them in a row as the load began. With load from 45 s, inside the first epoch, an earlier build had 39.6 s with 2,648 transfers unsettled, and 12.0 s.
+- In that 12.0 s run, four attackers led in a row, and their honest successor was voted out while it drained their backlog. Its limit is doubled for
+  only 2 s, whatever the length of the outage. Scaling that time as for a root stall was not tried.
 - A committee of 25 that drew 10 attackers fell behind for 25 s under `slow-service-fifth`'s behaviors, and one transfer expired (simulated). Its quorum needed
   `weak` machines. Limits now grow after three short terms; that run was not repeated.
 - Near two thirds of its committee's measured capacity, a leader can refuse transfers unpunished. In a first epoch that is any load above 1,000/s.
