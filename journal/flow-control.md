@@ -50,7 +50,7 @@ With the committee's takeovers and all changes above, for 21 s and seeds 1-4: 4,
 across its handovers, so this is 93-98%. In the slow seed a reshuffle and two takeovers followed the overload.
 Since only refusals close the window, it is 4,214, 4,406, 4,581 and 4,253/s (92-99%), and 3.0, 3.0, 2.2 and **3.6** s.
 
-Measured on real processes, once each, with the generator on the same 4 cores. Other changes of the ledger landed between the rows. All rows precede the rule that only refusals close the window.
+Measured on real processes, once each, with the generator on the same 4 cores. Other changes of the ledger landed between the rows.
 
 | Build | Settled per second, by 5 s of the overload | p99 from 5 s after it |
 |---|---|---|
@@ -59,6 +59,7 @@ Measured on real processes, once each, with the generator on the same 4 cores. O
 | The send buffer | 2,598, 3,064, 5,290, 4,842, 4,315 | 1.6 s |
 | The client's window | 3,983, 6,449, 7,042, 6,927, 9,423 | **5.1 s** |
 | Expiring transfers last | 2,623, 6,638, 6,363, 5,122, 6,328 | 2.6 s |
+| Only refusals close the window | 4,849, 5,914, 7,694, 6,903, 7,486 | 2.3 s |
 
 The first seconds of a step are lost: the window is open until the first refusal, so that a legitimate step waits for no slow start.
 
