@@ -42,10 +42,23 @@ One run each at 200/s, on 4 cores that other scenarios shared. No transfer expir
 | `shrink-committees`, 4 to 2 | 13 | 1.0 s | 0.62 s |
 | `shrink-committees-faults`: two cheaters, and 2 leaders killed | 21 | 1.2 s | 1.5 s |
 
+Throttled validators, 4 in each committee: `bench --workload uniform` for 12 s at each rate, once, within one epoch. These clusters started with their count.
+
+| Limit of each validator | 1 committee | 4 committees | Ratio |
+|---|---|---|---|
+| 4 Mbit/s up: highest rate with a p99 within 3 s | 950/s; 1,050 fails | 2,250/s; 2,500 fails | 2.4, below the target of 2.5 |
+| 0.1 cores: highest settled rate | 3,970/s, with a p99 of 3.5-4.2 s at every rate | 11,280/s, with a p99 of 2.4 s | 2.8; neither was driven to collapse |
+
+With 0.15 cores, one committee settled 5,500/s, but collapsed in the preceding step of 4,500/s, for an unknown reason. A cluster that had grown to 4 committees,
+with those cores and 8 s epochs, sustained only 5,000/s, against 11,000/s without reshuffles.
+
+One cluster went from 1 committee to 4 by `cluster add`, through an upgrade that doubled the fee, and then lost 8 of its 16 validators by exits. A gateway, `salvora watch` and
+a TypeScript client with a feed ran throughout, from one checkpoint: 302 payments settled, both feeds had them all, and no call failed.
+
 ## Found by the simulator
 
 It starts a shard, retires it and starts it again under its random faults. In 3 of about 20 seeds the retirement never ended: no slot move started while some committee counted as slow.
-Only a lagging or stalled committee now delays such a move.
+Only a lagging or stalled committee now delays such a move, and 80 of 80 seeds pass.
 
 ## Searches of the archive
 

@@ -23,7 +23,7 @@ An owner cannot be replaced, so a lost owner key locks the bond.
 
 ## Checks
 
-`TestS28OfflineOwnerGetsTheFundsAndApprovesNewKeysAndTheExit` runs the commands on real processes under load. `TestS28KeysChangeUnderFaults` replaces 4 of 10 validators' keys in the simulator.
+`TestS28OfflineOwnerGetsTheFundsAndApprovesNewKeysAndTheExit` runs the commands on real processes under load. `TestS28KeysChangeUnderFaults` replaces 4 of 10 validators' keys in the simulator; 40 of 40 seeds pass.
 With a model of the handshake alone, most of its seeds halted: peers refuse the old identity of a validator that has missed the closing block. A real node recovers
 by its registry lookup after 3 s, which the simulator now models too. So a change of keys needs a reachable API.
 A validator whose root state precedes a peer's new keys refuses that peer's head poll, and throttles it.

@@ -75,7 +75,7 @@ type reader struct {
 	Request
 	// startsAtCursor keeps an event that was not final or settled at a feed's cursor, although its block time is before From.
 	startsAtCursor bool
-	heads          *client.Heads // Each is of time To or later, so the period ends before them.
+	heads          *client.Heads // Each active one is of time To or later, so the period ends before them.
 
 	entries  []Entry
 	cut      protocol.FeedCursor    // After the events before To. buildStatement sets its totals.
@@ -121,7 +121,9 @@ func (r *reader) waitForEnd(ctx context.Context) error {
 			r.heads = heads
 		}
 		r.To = cmp.Or(r.To, max(r.heads.Timestamp, r.From+1))
-		oldest := slices.MinFunc(r.heads.Headers, func(a, b *protocol.ShardHeader) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+		// An inactive shard gets its first slot after all these heads.
+		active := slices.DeleteFunc(slices.Clone(r.heads.Headers), (*protocol.ShardHeader).IsInactive)
+		oldest := slices.MinFunc(active, func(a, b *protocol.ShardHeader) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		switch {
 		case r.To <= r.From:
 			return fmt.Errorf("the period ends at %s, expected after its start at %s", formatTime(r.To), formatTime(r.From))

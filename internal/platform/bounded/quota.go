@@ -53,6 +53,9 @@ func NewQuota(capacity int) *Quota { return &Quota{capacity: capacity} }
 // NewEvictingQuota returns an unused Quota that evicts.
 func NewEvictingQuota(capacity int) *Quota { return &Quota{capacity: capacity, isEvicting: true} }
 
+// SetCapacity releases no reservation, so they may exceed capacity for a while.
+func (q *Quota) SetCapacity(capacity int) { q.capacity = capacity }
+
 // GetReserved returns the units of all owners.
 func (q *Quota) GetReserved() int { return q.root.reserved }
 

@@ -20,21 +20,32 @@ const (
 // other clients leave free of that part. It is safe for concurrent use.
 type relayQuota struct {
 	mutex  sync.Mutex
-	shards []*bounded.Quota
+	limit  int
+	shards []*bounded.Quota // Up to the highest shard that has been active.
 }
 
 func newRelayQuota(limit, shardCount int) *relayQuota {
-	q := new(relayQuota)
-	for range shardCount {
-		q.shards = append(q.shards, bounded.NewQuota(limit/shardCount))
-	}
+	q := &relayQuota{limit: limit}
+	q.growTo(shardCount)
 	return q
+}
+
+func (q *relayQuota) growTo(shardCount int) {
+	for len(q.shards) < shardCount {
+		q.shards = append(q.shards, bounded.NewQuota(0))
+	}
+	for _, part := range q.shards {
+		part.SetCapacity(q.limit / shardCount)
+	}
 }
 
 // reserveBytes returns nil if byteCount exceeds the share of client. Otherwise the caller must call release.
 func (q *relayQuota) reserveBytes(client string, shard protocol.ShardID, byteCount int) (release func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if int(shard) >= len(q.shards) {
+		q.growTo(int(shard) + 1)
+	}
 	reservation, err := q.shards[shard].Reserve(byteCount, nil, uint64(getClientID(client)))
 	if err != nil {
 		return nil

@@ -17,3 +17,10 @@ func TestRelayQuotaLeavesCapacityForOtherClientsAndShards(t *testing.T) {
 	}
 	require.Zero(t, quota.shards[0].GetReserved()+quota.shards[1].GetReserved())
 }
+
+func TestRelayQuotaIsDividedAgainForANewShard(t *testing.T) {
+	quota := newRelayQuota(200, 1)
+	quota.reserveBytes("a", 0, 100)()
+	require.NotNil(t, quota.reserveBytes("a", 1, 50))
+	require.Nil(t, quota.reserveBytes("a", 0, 51))
+}

@@ -30,9 +30,9 @@ type StatusRelay interface {
 // NewStatusProxy adds GetGenesis, Submit, AwaitStatus, SubmitBatch and SubmitStream to reads. It validates requests as a
 // validator does, so that relay need not trust a node's invalid_argument.
 func NewStatusProxy(reads salvorav1connect.LedgerServiceHandler, relay StatusRelay, genesis *protocol.Genesis) salvorav1connect.LedgerServiceHandler {
-	shardCount := len(genesis.Shards)
 	return &statusProxy{
-		LedgerServiceHandler: reads, relay: relay, shardCount: shardCount, quota: newRelayQuota(maxRelayedBytes, shardCount), getGenesis: newGenesisResponse(genesis),
+		LedgerServiceHandler: reads, relay: relay, shardCount: len(genesis.Shards), getGenesis: newGenesisResponse(genesis),
+		quota: newRelayQuota(maxRelayedBytes, genesis.Parameters.GetInitialShardCount()),
 	}
 }
 
