@@ -214,6 +214,8 @@ func TestL5NewMemberStartsWithTheTimeoutThatTheChainNeeds(t *testing.T) {
 		joiner := c.validators[7].engine
 		require.False(t, joiner.instance.chain.IsMember)
 		require.True(t, c.RunUntil(func() bool { return joiner.instance.chain.IsMember && joiner.instance.pacemaker.view > 0 }, 3*time.Minute))
-		require.Equal(t, test.isRaised, joiner.timeout.current > testTimeout, name)
+		require.Equal(t, test.isRaised, joiner.timeout.current > 3*testTimeout/2, name)
+		c.requireProgress(protocol.RootRunLength, time.Minute)
+		require.Equal(t, test.isRaised, joiner.timeout.current > testTimeout/2, name)
 	}
 }

@@ -167,7 +167,7 @@ func (e *Engine) StartEpoch(config EpochConfig) {
 func (e *Engine) ObserveFinal(proof *protocol.RootProof) {
 	if proof.Header.Height > e.overload.finalHeight {
 		if e.instance != nil && !e.instance.isVoting() {
-			e.timeout.recordFinalBlock(&proof.Header, e.loop.Elapsed()-e.overload.finalTime, e.parameters.RootInterval)
+			e.timeout.recordFinalBlock(&proof.Header, e.loop.Elapsed()-e.overload.finalTime)
 		}
 		e.overload.finalHeight, e.overload.finalTime = proof.Header.Height, e.loop.Elapsed()
 	}

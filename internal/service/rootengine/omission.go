@@ -52,7 +52,8 @@ func (d *omissionDetector) reportOmission(view protocol.View, hash protocol.Hash
 	if block == nil || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || !slices.Contains(d.listMonitors(), d.self) {
 		return
 	}
-	if own := d.reports[d.self]; own != nil && own.View.GetRun() == view.GetRun() {
+	// What has ended the previous run may have delayed this leader too, and ending its run would only repeat that.
+	if own := d.reports[d.self]; own != nil && own.View.GetRun() == view.GetRun() || view != block.Header.ParentView+1 {
 		return
 	}
 	minAge := d.getMinAge(view)

@@ -35,9 +35,9 @@ func (w durationWindow) getTypical() time.Duration {
 	return w[1]
 }
 
-// timeoutEstimator sets the timeout to twice the duration that the slowest views of nearly all recent runs took, so it grows
+// timeoutEstimator sets the timeout to three times the duration that the slowest views of nearly all recent runs took, so it grows
 // on a busy or lossy network before a run fails. Two timely leaders among sampleCount prevent that, and a partition yields only
-// one sample (L5). A sudden overload must not cost that many runs, so the median of the last failedRunCount counts if all exceed the result.
+// one sample (L5). A sudden overload must not cost that many runs, so twice the median of the last failedRunCount counts if all exceed the result.
 type timeoutEstimator struct {
 	minimum, current         time.Duration
 	durations, viewDurations durationWindow
@@ -71,10 +71,8 @@ func (e *timeoutEstimator) recordView(run simplex.Position, duration time.Durati
 
 // recordFinalBlock takes the place of recordView on a validator that does not vote. Most members of the next root are such
 // validators, and would otherwise start each epoch with the least timeout. gap is the time since the previous final block.
-func (e *timeoutEstimator) recordFinalBlock(header *protocol.RootHeader, gap, round time.Duration) {
-	if gap < round*3/2 {
-		gap = 0 // The pace hides how much shorter the view was.
-	}
+// On a fast network it exceeds the view's duration, until maxViewFactor applies.
+func (e *timeoutEstimator) recordFinalBlock(header *protocol.RootHeader, gap time.Duration) {
 	e.recordView(simplex.Position{Epoch: header.Epoch, View: simplex.GetRunEnd(header.ParentView + 1)}, gap, false)
 }
 
@@ -84,7 +82,7 @@ func (e *timeoutEstimator) updateTimeout(run simplex.Position) {
 	if run == e.sampledRun {
 		ended = ended[1:]
 	}
-	timeout := max(2*e.durations.getTypical(), e.minimum)
+	timeout := max(3*e.durations.getTypical(), e.minimum)
 	if latest := slices.Sorted(slices.Values(ended[:failedRunCount])); latest[0] > timeout {
 		timeout = 2 * latest[failedRunCount/2]
 	}
