@@ -44,12 +44,12 @@ func (s *Service) GetHealth() (*Health, error) {
 	switch health.Shard, isMember = root.Assignment.FindShard(health.Self); {
 	case !s.roots.isSynced():
 		addProblem("validator %d is catching up with the root chain from root height %d", health.Self, root.Height)
-	case isMember && root.IsSeated(health.Self, health.Shard) && !s.server.isCurrent(health.Shard) && slices.Contains(s.lightShards, health.Shard):
-		health.IsLight = true
-	case isMember && !s.server.isCurrent(health.Shard):
-		addProblem("validator %d is catching up with height %d of shard %d", health.Self, root.GetHead(health.Shard).Height, health.Shard)
-	default:
+	case !isMember || !root.IsSeated(health.Self, health.Shard) || s.server.isCurrent(health.Shard): // A closed shard has no state.
 		health.IsCaughtUp = true
+	case slices.Contains(s.lightShards, health.Shard):
+		health.IsLight = true
+	default:
+		addProblem("validator %d is catching up with height %d of shard %d", health.Self, root.GetHead(health.Shard).Height, health.Shard)
 	}
 	// Rounds far above the default leave a committee at least the time to replace its leader.
 	maxAge := max(maxCurrentAge, root.Parameters.LeaderTimeout+2*root.Parameters.RootInterval)
