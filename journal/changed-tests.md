@@ -311,3 +311,12 @@ The fake connection of `TestLargePageOfTransitionsCrossesASlowLink` treats an un
 |---|---|
 | "the pay-per-request example accepts each payment once" | Its example is gone. `holds.test.js` replays vouchers concurrently and after a kill. |
 | `TestS17AlteredRecordsGiveAnotherDigest` | The fifth table is empty in its fixture, so it adds a record there instead of removing one. |
+
+## State layout and light validators
+
+| Test | Change |
+|---|---|
+| `TestSlowValidatorReachesTheHeadUnderLoad` | It expected a failure that no policy removes. `TestSlowValidatorIsLightUnderLoadAndCatchesUpWithoutIt` replaces it, with the same machine. |
+| `TestEveryVersionMatchesMapModel` | **Weaker:** for insert-only layouts it keeps their documented promise, that a deletion uncovers no older record. Only large partitions used to rely on it. |
+| `TestDownloadResumesAfterRestart` | Stricter: a newer checkpoint no longer discards the chunks. |
+| `TestS23PayeesTableIsBounded`, `TestOversizedSlotIsNotCopied` | They fill the new partition and the new limit. The second uses accounts instead of replay entries. |
