@@ -86,3 +86,9 @@ across shards is where the runner-up would win.
 `accountprice_test.go` in `internal/core/ledger` has the rules and forged proofs, `witness_test.go` in `internal/service/shard` has lagging and faulty validators,
 and `accountprice_test.go` in `cmd/salvora` runs on processes. Thirteen removed rules each failed a test. A quarter of the simulator's seeds have an account price: 400 of
 those passed, with 283 slot moves and 150 runs with adversaries. Of 200 more on the final code, one failed before its first root block, and so before any transfer.
+
+## A loop of requests
+
+A simulator seed never ended. A member whose state lagged took a transfer with a future anchor, fetched an absence that no block could use yet, and fetched it again at once.
+With both shards on that node, no time passed; a real process would spin until its state caught up. A transfer now requests proofs at most once for each root block.
+`TestUnusableProofIsRequestedOnceForEachRootBlock` counts 63 requests, against 425 before.

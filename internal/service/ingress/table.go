@@ -70,8 +70,9 @@ type entry struct {
 	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
 	offerTime      time.Duration        // Since when it waits for the current leader.
 	// unpaidProofCount is the number of proofs that were fetched for its payees. It becomes 0 if the transfer executes.
-	unpaidProofCount int
-	proofReservation *bounded.Reservation // In table.witnessQuota.
+	unpaidProofCount  int
+	nextWitnessHeight protocol.RootHeight  // The first at which proofs may be requested again.
+	proofReservation  *bounded.Reservation // In table.witnessQuota.
 }
 
 // listOpenEntries yields the entries that are open when their turn comes.

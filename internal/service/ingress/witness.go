@@ -36,6 +36,10 @@ func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBat
 	if isComplete {
 		return false
 	}
+	if len(payees) > 0 && root.Height < e.nextWitnessHeight { // Another request would get the same unusable proofs.
+		e.request.waitingEntries = append(e.request.waitingEntries, e)
+		return true
+	}
 	a.releaseWitness(e)
 	if len(payees) == 0 {
 		return false
@@ -47,6 +51,7 @@ func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBat
 		a.getForwarder(e.request.Shard).refuseEntry(e, BusyNodeFull)
 		return true
 	}
+	e.nextWitnessHeight = root.Height + 1
 	if batch.waiters == nil {
 		*batch = witnessBatch{make([][]protocol.Address, len(root.Shards)), make(map[protocol.Address][]*pendingWitness)}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/shard"
+	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -194,6 +195,33 @@ func TestL3LeaderThatOmitsTransfersWithAWitnessLosesItsTerm(t *testing.T) {
 	})
 	n.requireSettled(n.getFollower(), n.signPayments(n.findAccount(0), fee, protocol.Payment{Payee: n.findAccount(1).Public(), Amount: 5}))
 	require.NotEqual(t, term.Leader, n.getTerm().Leader)
+}
+
+// No absence is usable before the anchor, and a member whose state lags does not refuse the transfer for that anchor.
+func TestUnusableProofIsRequestedOnceForEachRootBlock(t *testing.T) {
+	const roundCount = 6
+	n := startPricedNetwork(t)
+	member, requestCount := n.getFollower(), 0
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.From == member && packet.Kind == new(query.Request).Kind() {
+			requestCount++
+		}
+		if packet.To == member && (packet.Kind == shard.KindProposal || packet.Kind == statesync.KindBlockResponse) {
+			return hosttest.Link{Delay: 4 * n.root.Parameters.RootInterval}
+		}
+		return hosttest.DefaultLink()
+	})
+	n.world.RunFor(2 * time.Second)
+	for range roundCount { // The member lags in only some rounds.
+		transfer := n.signPayments(n.findAccount(0), protocol.MaxAmount, protocol.Payment{Payee: n.findNewPayee(1, 0), Amount: 5})
+		transfer.AnchorTime = n.world.Now().Add(time.Minute)
+		transfer.Sign(n.findAccount(0))
+		n.submitTransfer(member, transfer)
+		n.world.RunFor(n.root.Parameters.RootInterval)
+	}
+	n.world.RunFor(2 * roundCount * n.root.Parameters.RootInterval)
+	require.Positive(t, requestCount)
+	require.LessOrEqual(t, requestCount, roundCount*3*roundCount)
 }
 
 // Each transfer has 64 new payees and allows only the fees, so it is refused for free.
