@@ -44,11 +44,17 @@ The replay table's watermark was the obvious rule, but after a stall it leaves o
 Rereading the admission rules showed a second stall: a capture to a stalled *payee* is `busy` while the payer's shard runs on. Exempting captures would have opened the backpressure to anyone, so a block
 now says whether it could have held every capture. One stalled committee therefore delays all expiries, which only delays refunds.
 
-Each block reads a sixteenth of the table, and nothing while it is empty.
+Each block reads a sixteenth of the table, and nothing while it is empty. A large table was not measured.
 
 ## What plain transfers pay
 
-`Transfer` has a pointer in place of its padded kind byte, and stays at 208 bytes.
+`Transfer` has a pointer in place of its padded kind byte, and stays at 208 bytes. `BenchmarkBuildBlock` shows no difference beyond its noise of about 20% on a busy machine,
+and 8 more allocations a block. Medians of 3 alternating runs, in µs a transfer:
+
+| | retail | small | hot-payer | uniform |
+|---|---|---|---|---|
+| Before | 4.02 | 4.21 | 3.38 | 4.51 |
+| With holds | 3.95 | 3.95 | 3.58 | 4.21 |
 
 ## Tests
 

@@ -28,3 +28,17 @@ In TypeScript, WebCrypto signs and verifies the vouchers. OpenSSL's rule is stri
 | After a restart, one of several concurrent vouchers covered the earlier process's charges by chance, with the same result | The same |
 
 Without a limit, a server could charge and refuse each of a request's 64 attempts. Corrections from the process's own vouchers are therefore limited to the sum of its requests' prices.
+
+## Results
+
+100 agents each send 20 requests a second, on 3 cores shared with 16 validators, on a busy machine. Each row is one run of `TestS30PaidRequestsSurviveAServerKillAndAStalledCommittee`
+(`-paid-agents 100 -paid-phase 5s`) or `holds.test.js` (`PAID_AGENTS=100 PAID_PHASE_MS=5000`).
+
+| Server and agents | Free p50 / p99, ms | Paid p50 / p99, ms | Paid requests | Transfers |
+|---|---|---|---|---|
+| Go | 0.3 / 5.3 | 2.5 / 44 | 38,544 | 300 |
+| Go, all files in tmpfs | 0.3 / 5.6 | 0.6 / 23 | 38,294 | 300 |
+| TypeScript | 2.9 / 40 | 49 / 106 | 39,291 | 200 |
+
+Each served request was paid exactly once, through kills of the server and a stalled committee. **The aim of 5 ms more at p99 is missed**, and no run had a quiet machine.
+TypeScript, with all agents in one process, was saturated at about 1,700 requests a second.
