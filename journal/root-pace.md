@@ -95,10 +95,11 @@ The simulator reproduced that with three or four times its CPU costs: ten runs i
 | Collectors were the next leaders. They fell 2 s behind, and missed their own runs and the nullify votes of earlier ones. | The most distant monitors collect. |
 | Backups resubmitted every header that a slow root had deferred: 2.7 times the messages | A full block does not count against a shard's leader. |
 | A member without the previous notarization dropped a pipelined proposal, and got it with the retry 1 s later | The proposal repeats that notarization. |
-| The timeout followed only first views, and grew after 7 failed runs | It follows each run's slowest view, and also grows after 3 failed runs. |
+| The timeout followed only first views, and grew after 7 failed runs | It is three times a run's slowest view, and also grows after 3 failed runs. Twice that view still lost runs on the real hosts. |
 | Finality that lagged by a second ended a run | It now slows the run, which ends only after 750 ms without any final block. |
 | Monitors excused a backlog only in a full block. A leader drops abandoned branches after its limit, so no block was full, and real runs ended at their first block. | Each shard has a quota of headers in a block. |
 | Most members of a new root had been followers, and began each epoch with the least timeout | Followers sample the intervals between final blocks. |
+| A leader that was late after a lost run was then reported for the headers that had aged meanwhile | Monitors do not judge the first block after a lost run. |
 | A member that was behind verified old certificates once per sender, for minutes | It verifies none that it would drop. |
 
 | 400 validators, 40 shards (simulated) | Root blocks/s | Worst p99 |
@@ -106,9 +107,12 @@ The simulator reproduced that with three or four times its CPU costs: ten runs i
 | CPU costs x 3, before | 2.5, then none | Unsettled |
 | The same, after the first three changes | 3.1 | 4.2 s |
 | CPU costs x 4, after the first three changes | 2.0 | Unsettled |
-| The same, after all | 3.2, with 7 lost runs in 24 s | Unsettled; the cause was not isolated |
-| CPU costs x 3 and a third stalling, after all | 3.7, with 3 lost runs | 6.4 s |
+| The same, with the quota | 3.2, with 7 lost runs in 24 s | Unsettled; the cause was not isolated |
+| CPU costs x 3 and a third stalling, with the quota | 3.7, with 3 lost runs | 6.4 s |
 | CPU costs x 2 and `--fault stall:33%@0s`, after the first six | 4.0, no lost run | 2.9 s |
+
+The simulator found the first five causes, and the logs of real runs the others. Real runs still collapsed at 60,000/s before the followers' samples and the factor of three:
+the last had 1.24 root blocks a second and a p50 of 6.7 s, on hosts that were 80-90% busy. That build was stable with rounds of 500 ms, at a p50 of about 2.4 s.
 
 Tried first, and dropped:
 
@@ -116,10 +120,21 @@ Tried first, and dropped:
 - **Withholding votes whenever four blocks are not final** stopped the root if nullify votes were lost too.
 - **Moving the collectors alone** changed little. The backlog was the larger cause.
 
-Three consecutive faulty leaders can now double the timeout of a fourth: about 1% of the runs if 31% of the leaders cheat (computed).
+## Faulty root leaders
+
+A longer timeout is also an attacker's allowance. Three consecutive faulty leaders can double it for a fourth: about 1% of the runs if 31% of the leaders cheat (computed).
+These are the worst p99, in seconds, of 300 validators with 6 shards, a root of 200 and a cheating fifth, for 60 s (simulated). Without an attack it is 1.10.
+
+| Attackers | Twice the slowest view | Three times |
+|---|---|---|
+| Delay headers (400 ms; 550 ms in the second column), blocks and certificates, then stop | 1.67 | 1.98 |
+| Never propose, and withhold certificates | 2.22 | 2.54 |
+| Propose late, censor headers and isolate their successors | 2.34 | 2.53 |
 
 ## Not done
 
+- The probes are noisy on busy hosts: 7 of 15 sampled `home` members ranked above the slowest third there, and so checked certificates.
+- A leader still receives every notarize vote as a backup. Members could send it theirs only when a notarization is late.
 - Load reports still travel in every header, about 50 of its 375 bytes. `claims_hash` (32 bytes) could be derived too.
 - The block and vote logs still compress each block against the earlier ones, for 0.25 ms. Differences have taken most of that gain.
 - Two consecutive leaders that never propose still cost two timeouts (K29). The second could propose before the nullification arrives, but a restarted member's horizon assumes that it does not.
