@@ -73,7 +73,7 @@ func (b *checkedBlock) hasPayer(payer protocol.Address) bool {
 
 // getBaseLimit returns the time from a forward to the arrival of the last block that may lack it.
 func (m *inclusionMonitor) getBaseLimit() time.Duration {
-	return m.Parameters.BlockInterval + m.Parameters.LeaderTimeout/4
+	return m.Parameters.BlockInterval + m.getRoot().GetExtraBlockInterval() + m.Parameters.LeaderTimeout/4
 }
 
 func (m *inclusionMonitor) startTerm(committee *protocol.Committee, isTakeover bool) {

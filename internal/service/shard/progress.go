@@ -70,10 +70,11 @@ func (m *progressMonitor) getInputLimit() int { return m.limit - responseTicks }
 
 // getBlockLimit returns the longest time between two blocks. A term's first block has getInputLimit.
 func (m *progressMonitor) getBlockLimit() int {
+	extraTicks := int(m.root.GetExtraBlockInterval() / m.getTickInterval())
 	if !m.isLoaded || !m.root.IsLoaded(m.shard, 2*loadedBlockTransfers) {
-		return m.limit
+		return m.limit + extraTicks
 	}
-	return m.limit/2 + int(m.parameters.BlockInterval/m.getTickInterval()/2)
+	return m.limit/2 + int(m.parameters.BlockInterval/m.getTickInterval()/2) + extraTicks
 }
 
 // observeRoot judges a final header whose proposal has not arrived. Otherwise a leader could send its blocks to
