@@ -26,11 +26,11 @@ end the halt by the upgrade that was due anyway, and nothing is lost.
 
 ## Measurements
 
-One run each, on 4 cores that other scenarios shared. No transfer expired, and each audit passed.
+One run each, on 4 cores that other scenarios shared. No transfer expired, and the audits and history checks passed.
 
 | Scenario | Validators, rate | Worst p99 of a 10 s window |
 |---|---|---|
-| `live-upgrade` | 12, 300/s | 0.88 s |
+| `live-upgrade` | 12, 300/s | 1.0 s |
 | `live-upgrade-faults`: a crash and a partition across the activation | 12, 300/s | 0.96 s |
 | `live-upgrade-defectors`: a fifth signals and stops | 15, 200/s | 3.2 s, while the two outdated validators were upgraded |
 

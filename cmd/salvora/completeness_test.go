@@ -193,7 +193,7 @@ func TestNoOmissionIsAcceptedAcrossSlotMoves(t *testing.T) {
 
 func TestStatementsOfConsecutivePeriodsHoldEachEventOnce(t *testing.T) {
 	t.Parallel()
-	f := newGatewayFixture(t, "--fee", "1")
+	f := newGatewayFixture(t, "--fee", "1", "--committee-size", "4") // An inactive shard must not delay a statement.
 	customer, shop := f.listKeys(1, 0, 1)[0], f.listKeys(0, 0, 1)[0]
 	customerAddress, shopAddress := protocol.Address(customer.Public()), protocol.Address(shop.Public())
 	pay := func(payer *protocol.SigningKey, reference string, payments ...protocol.Payment) {

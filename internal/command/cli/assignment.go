@@ -55,6 +55,9 @@ func (f *assignmentFlags) runAssignment(ctx context.Context, command *cobra.Comm
 	for _, committee := range assignment.Shards {
 		result.Committees = append(result.Committees, committee.Members)
 	}
+	for last := len(result.Committees) - 1; len(result.Committees[last]) == 0; last-- { // Those of inactive shards.
+		result.Committees = result.Committees[:last]
+	}
 	return PrintResult(command, result, f.asJSON)
 }
 
