@@ -72,6 +72,21 @@ committee. Members therefore vote on every earlier term that the root has not en
 | A median inclusion time | Only the hard limit | Not needed for the results above |
 | Timely work from rounds with a block | Members vote on committed facts about staging, and a failed term lowers the score | Empty blocks would meet the first. Attackers that vote late slow only honest leaders' certificates. |
 
+## The pace of a slow root
+
+On 1,000 processes on slow hosts, the root fell to 1.2 blocks/s while shards kept 125 ms blocks. Each root block then had 160 headers, which slowed it further (measured).
+The root state now holds a mean interval. Above 1.5 rounds, leaders add `GetExtraBlockInterval` to their block interval, full size and target latency, and members add it to their limits.
+
+| Simulated, 30 s, seed 1 | Without | With |
+|---|---|---|
+| `--round-trip 250ms` | 2.48 | 2.73 |
+| `--round-trip 350ms` | 7.71 | 5.67 |
+| `--round-trip 500ms` | 19.7, and 110 unsettled | 10.7, and none |
+| 30% attackers with `delay-root-blocks=500ms,delay-root-certificates=300ms` (210870b6) | 1.59 | 2.87 |
+
+The last row is the cost: root leaders that slow the root now slow the shards too. At 500 ms, the p99 was 30 s without the higher target latency, and 16.8 s until members
+treated full blocks under a slow root as saturation.
+
 ## Mistakes
 
 - **Withdrawing a successor after any sample.** In a slow network one sample listed most members as absent, and the root withdrew the term that

@@ -97,6 +97,7 @@ func (m *inclusionMonitor) addBlock(block ProposedBlock) {
 		m.blockedTime = block.BlockedTime
 	}
 	isDraining := m.blockedTime > 0 && m.Loop.Elapsed() < m.blockedTime+max(3*(m.blockedTime-m.stallStart), m.Parameters.LeaderTimeout)
+	isDraining = isDraining || m.getRoot().GetExtraBlockInterval() > 0 // What slows the root slows every leader too.
 	if m.isNearCapacity() || isDraining && m.recent[len(m.recent)-1].paymentCount >= proposer.FullBlockPayments {
 		m.saturationEnd = max(m.saturationEnd, m.Loop.Elapsed()+m.Parameters.LeaderTimeout/2)
 	}

@@ -209,7 +209,7 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	if c.latency = latency; block.startTime < c.stallEndTime {
 		return
 	}
-	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval, GetShortInterval(c.parameters)
+	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval+c.extraInterval, GetShortInterval(c.parameters)
 	size := min(int(time.Duration(block.flightSize)*interval/latency*target/latency), maxGrowth*block.size)
 	minSize := c.limit * 3 / 4 // One certificate may be noise.
 	if latency <= target && !block.isFull {

@@ -181,7 +181,7 @@ func TestExtraIntervalKeepsTheRateWithFewerBlocks(t *testing.T) {
 	extra := m.parameters.IdleBlockInterval - m.parameters.BlockInterval
 	m.controller.SetExtraInterval(extra)
 	require.False(t, m.controller.IsBlockDue(extra, true, 2000, 0))
-	m.measureRate(10*time.Second, 3000)
+	m.measureRate(30*time.Second, 3000)
 	startHeight := m.height
 	require.InEpsilon(t, 3000, m.measureRate(15*time.Second, 3000), 0.05)
 	require.InDelta(t, 20, int(m.height-startHeight), 1)

@@ -83,7 +83,10 @@ func (f *fixture) finalizeCredit() *ledger.Execution {
 
 // setPayment sets an account price of 10, and replaces the transfer of execution by one of 7 to payee that costs charged.
 func (f *fixture) setPayment(execution *ledger.Execution, payee protocol.Address, charged protocol.Amount) {
-	f.root.Genesis.Parameters.AccountPrice, f.transfer.MaxCharge = 10, 10
+	for _, state := range f.chain.states {
+		state.Parameters.AccountPrice = 10
+	}
+	f.transfer.MaxCharge = 10
 	f.transfer.Payments[0].Payee, execution.Block.Body.Debits[0].AccountPrice = payee, charged
 	f.model.ObserveTransfer(f.transfer)
 }
