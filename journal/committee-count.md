@@ -37,9 +37,9 @@ One run each at 200/s, on 4 cores that other scenarios shared. No transfer expir
 
 | Scenario | Moves | Longest extra wait of a moved account | Worst p99 of a 10 s window |
 |---|---|---|---|
-| `grow-committees`, 1 to 4 | 15 | 1.2 s | 0.69 s |
+| `grow-committees`, 1 to 4 | 29 | 0.8 s | 0.67 s |
 | `grow-committees-faults`: a cheater, and 7 leaders killed | 29 | 2.1 s | 1.9 s |
-| `shrink-committees`, 4 to 2 | 13 | 1.0 s | 0.62 s |
+| `shrink-committees`, 4 to 2 | 21 | 0.8 s | 0.63 s |
 | `shrink-committees-faults`: two cheaters, and 2 leaders killed | 21 | 1.2 s | 1.5 s |
 
 Throttled validators, 4 in each committee: `bench --workload uniform` for 12 s at each rate, once, within one epoch. These clusters started with their count.
