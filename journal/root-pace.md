@@ -6,7 +6,7 @@ On 1,000 processes without AVX-512, eb550a5 settled in 2.45 s with its default r
 A payment waits for two shard blocks and a root block, so long rounds cost 750 ms, and short ones cost CPU time that `home` machines lack.
 
 Measured figures are from one shared AMD EPYC machine with AVX-512 off. Simulated ones are from `simulate-scale` with `mixed` hardware. A trial build
-preset the capacities, which saves a minute of warm-up, and scaled the CPU costs. Every figure is from one run.
+preset the capacities, which saves a minute of warm-up, and scaled the CPU costs. Each figure is one run.
 
 ## Where a round goes
 
@@ -15,10 +15,13 @@ preset the capacities, which saves a minute of warm-up, and scaled the CPU costs
 | Build | Member that checks | Slowest third | Follower | Leader |
 |---|---|---|---|---|
 | b671b9f | 22.6 | The same | 1.6 | 28 |
-| eb550a5 | 23.3 | The same | 1.6 | 25 |
-| Now, with two headers of each shard instead of one | 19.5 | **6.3** | 2.4 | 46 |
+| eb550a5 | 23.3, 24.1 | The same | 1.6, 1.9 | 25, 30 |
+| Now, with two headers of each shard instead of one | 19.5, 21.6 | **6.3, 6.7** | 2.4, 2.9 | 27 |
+| eb550a5 with AVX-512 | 9.1 | The same | 1.9 | 11 |
+| Now, with AVX-512 | 9.6 | 6.3 | 2.6 | 13 |
 
-**Format 3 did not regress here.** Shard certificates were 17.7 of a member's 22 ms. Decoding, hashing and applying the block took 0.7 ms.
+The goal of a third at a `home` member is met without AVX-512 (28%), and missed with it (69%): the rest is signing, root certificates and applying the block.
+In so small a root most members also monitor and collect. **Format 3 did not regress here.** Shard certificates were 17.7 of a member's 22 ms. Decoding, hashing and applying the block took 0.7 ms.
 
 This benchmark has a root of 400, and no system calls. `GODEBUG=cpu.avx512f=off` turns AVX-512 off.
 
@@ -26,7 +29,7 @@ This benchmark has a root of 400, and no system calls. `GODEBUG=cpu.avx512f=off`
 
 | ms per round (measured) | Slowest third | Member that checks | Collector | Leader | Follower |
 |---|---|---|---|---|---|
-| AVX-512 off | 5.3 | 16.6 | 25 | 43 | 2.9 |
+| AVX-512 off | 5.3 | 16.6 | 25 | 43; now 31 | 2.9 |
 | On | 3.6 | 6.1 | 9.0 | 15 | 2.8 |
 
 **Roofline.** A member that checks nothing still signs twice (0.45 ms), checks two root certificates (2.0 ms) and applies the block (0.7 ms): 3.2 ms.
@@ -59,7 +62,7 @@ The groups would save about 9 of 192 cores (computed), and are the next lever if
 | Headers as differences | A loaded header takes about 375 bytes at any age of the network. Its positions grew to 320 bytes; now a changed one takes about one, and others none. |
 | A third collector, the fastest of the monitors | With two such collectors, finality took 389 ms instead of 471 (simulated; the runs also differed in load, and in a reshuffle). One gives the same 386 ms. |
 | Followers get shares at the notarization, then the first proof | Final at a follower after 405 ms instead of 455 (simulated) |
-| A leader verifies headers only when it builds | 40 checks a round instead of 80, and none at the next leader, for 9 ms of latency (simulated). The leader figures above precede this. |
+| A leader verifies headers only when it builds | 40 checks a round instead of 80, and none at the next leader, for 9 ms of latency (simulated).  |
 | Root fragments of half the size | 17 ms sooner at 8,000 transfers/s. At 40 x 100 and 60,000/s, finality took 459 ms instead of 520, together with the distant collectors (simulated). |
 
 ## The default round
@@ -82,7 +85,8 @@ At 60,000 transfers/s, for about 10 s with one reshuffle (simulated):
 |---|---|---|---|
 | 40 x 25, root 400, before the smaller fragments | 1.14 | 1.54 | Invisible |
 | 40 x 100, root 600, before the smaller fragments | 1.24 | 1.84 | Invisible |
-| 40 x 100, root 600 | **1.15** | **1.57** | Invisible |
+| 40 x 100, root 600 | 1.15 | 1.57 | Invisible |
+| The same with the final timeouts | **1.16** | **1.53** | Invisible |
 
 ## A root that cannot keep its pace
 
@@ -112,7 +116,9 @@ The simulator reproduced that with three or four times its CPU costs: ten runs i
 | CPU costs x 2 and `--fault stall:33%@0s`, after the first six | 4.0, no lost run | 2.9 s |
 
 The simulator found the first five causes, and the logs of real runs the others. Real runs still collapsed at 60,000/s before the followers' samples and the factor of three:
-the last had 1.24 root blocks a second and a p50 of 6.7 s, on hosts that were 80-90% busy. That build was stable with rounds of 500 ms, at a p50 of about 2.4 s.
+the last had 1.24 root blocks a second and a p50 of 6.7 s, on hosts that were 80-90% busy. With all changes there was no collapse, but 2.0 root blocks a second and a mean of about 4 s.
+Only omission reports still ended runs; their cause is not isolated. A view took about 480 ms on those hosts, which added 25 ms to each round trip.
+With rounds of 500 ms they gave a p50 of 2.29 s and a worst p99 of 7.4 s, against 2.88 and 11.2 s for eb550a5. **So real processes miss 1.2 s by far.**
 
 Tried first, and dropped:
 
