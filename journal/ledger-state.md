@@ -6,7 +6,7 @@ A member executes up to 8 non-final blocks and drops them after a forced term ch
 proofs of the final state and writes snapshots of an older one. The targets were 50 MB for 750,000
 accounts, and 6 µs per transfer. The first design, a deep copy-on-write trie, missed the time target by a
 factor of 3 to 4. Its replacement, a trie of slots that each hold sorted runs, takes 6 µs and 37 MB.
-[memory-and-disk.md](memory-and-disk.md) covers the later cut to 27 MB.
+[memory-and-disk.md](memory-and-disk.md) covers the later cut to 27 MB, and [member-cost.md](member-cost.md) the partitions that replaced one tree for each slot.
 
 ## Sorted runs
 
