@@ -76,7 +76,7 @@ The groups would save about 9 of 192 cores (computed), and are the next lever if
 | 167 / 167 | 1.06 | 1.44 | 0.103 / 0.051 |
 
 Both of the last two wait 250 ms on average. A second header implies its parent's certificate, so it costs no check. 250 / 125 was already the default
-of small networks, and is now that of all. Rounds of 167 ms gain 54 ms for 12% more CPU time, and leave a pipelined view no slack. Timeouts therefore still
+of small networks, and was tried for all. Rounds of 167 ms gain 54 ms for 12% more CPU time, and leave a pipelined view no slack. Timeouts therefore still
 scale with `--round`, and runs keep 16 views. Longer runs would also give a leader that stays inside the limits more time.
 
 At 60,000 transfers/s, for about 10 s with one reshuffle (simulated):
@@ -118,7 +118,8 @@ The simulator reproduced that with three or four times its CPU costs: ten runs i
 The simulator found the first five causes, and the logs of real runs the others. Real runs still collapsed at 60,000/s before the followers' samples and the factor of three:
 the last had 1.24 root blocks a second and a p50 of 6.7 s, on hosts that were 80-90% busy. With all changes there was no collapse, but 2.0 root blocks a second and a mean of about 4 s.
 Only omission reports still ended runs; their cause is not isolated. A view took about 480 ms on those hosts, which added 25 ms to each round trip.
-With rounds of 500 ms they gave a p50 of 2.29 s and a worst p99 of 7.4 s, against 2.88 and 11.2 s for eb550a5. **So real processes miss 1.2 s by far.**
+With rounds of 500 ms they gave a p50 of 2.29 s and a worst p99 of 7.4 s, against 2.88 and 11.2 s for eb550a5. **So real processes miss 1.2 s by far**, and above 400 validators
+the default is 500 ms again, now with two shard blocks per round. The simulated figures here need `--round 250ms`.
 
 Tried first, and dropped:
 
