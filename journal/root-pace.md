@@ -21,7 +21,7 @@ preset the capacities, which saves a minute of warm-up, and scaled the CPU costs
 | Now, with AVX-512 | 9.6 | 6.3 | 2.6 | 13 |
 
 The goal of a third at a `home` member is met without AVX-512 (28%), and missed with it (69%): the rest is signing, root certificates and applying the block.
-In so small a root most members also monitor and collect. **Format 3 did not regress here.** Shard certificates were 17.7 of a member's 22 ms. Decoding, hashing and applying the block took 0.7 ms.
+In so small a root most members also monitor and collect. The second figures, and those with AVX-512, shared their cores with 28 idle validators. **Format 3 did not regress here.** Shard certificates were 17.7 of a member's 22 ms. Decoding, hashing and applying the block took 0.7 ms.
 
 This benchmark has a root of 400, and no system calls. `GODEBUG=cpu.avx512f=off` turns AVX-512 off.
 
