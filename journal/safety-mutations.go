@@ -55,6 +55,7 @@ func listMutants(fields []string) (mutants []mutant) {
 	getText := func(node ast.Node) string {
 		return strings.Join(strings.Fields(string(source[node.Pos()-1:node.End()-1])), " ")
 	}
+	unmatched := slices.Clone(fields[4:])
 	for _, declaration := range requireValue(parser.ParseFile(token.NewFileSet(), "", source, 0)).Decls {
 		function, isFunction := declaration.(*ast.FuncDecl)
 		if !isFunction || !regexp.MustCompile("^("+fields[2]+")$").MatchString(function.Name.Name) {
@@ -82,7 +83,8 @@ func listMutants(fields []string) (mutants []mutant) {
 			switch n := node.(type) {
 			case ast.Expr:
 				for _, value := range []string{"false", "true", "nil"} {
-					if slices.Contains(fields[4:], fmt.Sprint(getText(n), " => ", value)) {
+					if replacement := fmt.Sprint(getText(n), " => ", value); slices.Contains(fields[4:], replacement) {
+						unmatched = slices.DeleteFunc(unmatched, func(text string) bool { return text == replacement })
 						addMutant(n, value)
 					}
 				}
@@ -107,8 +109,8 @@ func listMutants(fields []string) (mutants []mutant) {
 			return true
 		})
 	}
-	if len(mutants) < max(len(fields)-4, 1) {
-		log.Fatalf("line %q selects only %d checks", fields, len(mutants))
+	if len(mutants) == 0 || len(unmatched) > 0 {
+		log.Fatalf("line %q selects %d checks, and no expression matches %q", fields, len(mutants), unmatched)
 	}
 	return mutants
 }

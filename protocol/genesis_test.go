@@ -87,6 +87,16 @@ func TestS2GenesisKeysAreUniqueAndPossessed(t *testing.T) {
 	require.ErrorContains(t, genesis.Validate(), "validators 0 and 2 have the same voting key")
 }
 
+func TestS28OwnerIsTheAddressOfAnAccountKey(t *testing.T) {
+	smallOrderKey := protocol.Address{1}
+	for _, owner := range []protocol.Address{protocol.GetBondAddress(), smallOrderKey} {
+		genesis := newExampleGenesis()
+		genesis.Validators[1].Owner = owner
+		require.ErrorContains(t, genesis.Validate(), "expected the address of an account key")
+		require.ErrorContains(t, genesis.Validators[1].Verify(), "expected the address of an account key")
+	}
+}
+
 // The expected risks come from exact rational arithmetic.
 func TestComputeEpochRisk(t *testing.T) {
 	for _, test := range []struct {

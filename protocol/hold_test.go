@@ -92,6 +92,11 @@ func TestS30InvalidHoldTransfers(t *testing.T) {
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.Hold.Terms.Expiry = t.AnchorTime.Add(protocol.MaxHoldDuration) + 1 }, "expiry"},
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.Hold.Terms.Payees = nil }, "0 payees"},
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.Hold.Terms.Payees[0] = protocol.GetBondAddress() }, "bond address"},
+		{protocol.KindOpen, func(t *protocol.Transfer) { t.Hold.Terms.Payees[0] = protocol.Address{} }, "small-order key"},
+		{protocol.KindOpen, func(t *protocol.Transfer) {
+			t.Hold.Terms.Payees = slices.Repeat([]protocol.Address{stranger}, protocol.MaxHoldPayees+1)
+		}, "payees, expected 1 to"},
+		{protocol.KindVoid, func(t *protocol.Transfer) { t.Hold.Kind++ }, "unknown transfer kind"},
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.Hold.Terms.CaptureKey = protocol.Address{} }, "small order"},
 		{protocol.KindOpen, func(t *protocol.Transfer) { t.Hold.Terms.VoucherKey = &protocol.Address{} }, "small order"},
 		{protocol.KindVoid, func(t *protocol.Transfer) { t.Payments = []protocol.Payment{{Payee: stranger, Amount: 1}} }, "fields of a capture"},
@@ -138,4 +143,11 @@ func TestWeightBoundsTheSizeOfACapture(t *testing.T) {
 		transfer.Hold.Terms.Payees = make([]protocol.Address, count)
 		require.LessOrEqual(t, codec.MeasureSize(transfer)+64, 256*transfer.GetWeight(), "with 64 bytes for longer integers")
 	}
+}
+
+func TestS30HoldWithoutAVoucherKeyHasNoValidVoucher(t *testing.T) {
+	action := newHoldTransfer(protocol.KindCapture).Hold
+	require.NoError(t, action.Voucher.VerifySignature(&action.Terms))
+	action.Terms.VoucherKey = nil
+	require.ErrorContains(t, action.Voucher.VerifySignature(&action.Terms), "has no voucher key")
 }

@@ -32,6 +32,9 @@ func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
 		"transfer burst":              func(b *protocol.ShardBlock) { b.Header.TransferBurst++ },
 		"slot version":                func(b *protocol.ShardBlock) { b.Header.Slots.Version++ },
 		"export reports":              func(b *protocol.ShardBlock) { b.Header.Slots.Exports = []protocol.ExportReport{{}} },
+		"next rule set":               func(b *protocol.ShardBlock) { b.Header.NextRules.Version++ },
+		"size of the slots":           func(b *protocol.ShardBlock) { b.Header.Slots.SizeKiB++ },
+		"inactive shard count":        func(b *protocol.ShardBlock) { b.Header.Slots.InactiveCount = len(b.Header.Sent) },
 		"log size":                    func(b *protocol.ShardBlock) { b.Header.LogSize++ },
 		"sent[1]":                     func(b *protocol.ShardBlock) { b.Header.Sent[1]++ },
 		"length of cursors":           func(b *protocol.ShardBlock) { b.Header.Cursors = nil },
@@ -55,6 +58,10 @@ func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
 		_, err := parent.Execute(block)
 		require.ErrorContains(t, err, "precedes the parent's")
 	}
+	inactive := codec.Clone(valid)
+	inactive.Header.Slots.InactiveCount = len(inactive.Header.Sent)
+	_, err := parent.Execute(inactive)
+	require.ErrorContains(t, err, "shards are inactive")
 }
 
 func TestBodyAtEveryLimitFitsInPayload(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
@@ -128,6 +129,47 @@ func TestS30HeldFundsPayNothingElse(t *testing.T) {
 	body = f.CommitBlock(0, f.newCapture(protocol.HoldAction{Terms: terms}, terms.Amount-holdFee), f.NewTransfer(f.payer, f.payees[1], holdPrice-holdFee)).Block.Body
 	require.Equal(t, []protocol.Result{protocol.ResultCommitted, protocol.ResultCommitted}, listResults(body))
 	requireBalance(t, f.Network, f.payer.Address, holdPrice)
+}
+
+func TestS30InadmissibleHoldTransferChangesNothing(t *testing.T) {
+	f := newHoldFixture()
+	terms := f.openHold(protocol.Hold{Amount: 1000})
+	underpaid := f.newOpen(protocol.Hold{Amount: 1000})
+	underpaid.MaxCharge = holdFee - 1
+	requireInadmissible(t, f.Network, underpaid, ledger.ErrChargeTooHigh)
+
+	f.Root.Busy[1] = true
+	requireInadmissible(t, f.Network, f.newCapture(protocol.HoldAction{Terms: terms}, 100), ledger.ErrDestinationBusy)
+
+	key := ledgertest.FindAccount(f.Root.Slots.SlotTable, 0, 100)
+	f.payer = ledgertest.Account{Key: key, Address: key.Public()}
+	requireInadmissible(t, f.Network, f.newOpen(protocol.Hold{Amount: 1}), ledger.ErrUnknownPayer)
+}
+
+func TestS30BalanceProofHidesNoHold(t *testing.T) {
+	f := newHoldFixture()
+	terms := f.openHold(protocol.Hold{Amount: 1000})
+	state, payer := f.States[0], f.payer.Address
+	valid, err := receipt.NewBalanceProof(&protocol.HeaderProof{Header: *state.Header()}, state, payer)
+	require.NoError(t, err)
+	valid.Hold = receipt.NewHoldProof(state, payer, terms.Hash())
+	balance, err := valid.Verify(payer, nil)
+	require.NoError(t, err)
+	require.Equal(t, []protocol.Amount{initialBalance - holdFee - 1000 - holdPrice, 1000 + holdPrice}, []protocol.Amount{balance.Amount, balance.Held})
+	require.NoError(t, balance.CheckHold(terms.Hash()))
+	require.ErrorIs(t, balance.CheckHold(protocol.Hash{1}), protocol.ErrInvalidProof)
+
+	for name, alter := range map[string]func(*receipt.BalanceProof){
+		"no held sum":           func(p *receipt.BalanceProof) { p.HeldSum = nil },
+		"a hold as the sum":     func(p *receipt.BalanceProof) { p.HeldSum = p.Hold },
+		"empty proof of a sum":  func(p *receipt.BalanceProof) { p.HeldSum = new(receipt.HoldProof) },
+		"empty proof of a hold": func(p *receipt.BalanceProof) { p.Hold = &receipt.HoldProof{Hash: terms.Hash()} },
+	} {
+		altered := *valid
+		alter(&altered)
+		_, err := altered.Verify(payer, nil)
+		require.Error(t, err, name)
+	}
 }
 
 func TestS30OtherTermsNameAnotherHold(t *testing.T) {

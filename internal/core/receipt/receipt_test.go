@@ -211,3 +211,11 @@ func TestS11RootHeightOfOneShardBindsAReadOfAnother(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestS11RootHeightOfATokenBindsAReadOfAnotherShard(t *testing.T) {
+	final, tokens := new(protocol.HeaderProof), []protocol.Token{receipt.NewHeightToken(5, 1, 1)}
+	final.Root.Header.Height = 4
+	require.ErrorIs(t, receipt.CheckReadable(final, protocol.Address{}, tokens), receipt.ErrBehind)
+	final.Root.Header.Height = 5
+	require.NoError(t, receipt.CheckReadable(final, protocol.Address{}, tokens))
+}

@@ -93,3 +93,21 @@ func TestS28NewKeysDoNotVoidAProofAgainstTheOldOnes(t *testing.T) {
 	d.commitAction(proof)
 	require.True(t, d.State.Validators[ownedID].Penalty.IsActive())
 }
+
+func TestS28NewKeysNeedAnActiveValidatorWithoutOthersAndAnUnusedIdentity(t *testing.T) {
+	nextIdentity := newOperatorKeys(nextKeysIndex).identity.Public()
+	for expected, edit := range map[string]func([]rootchain.Validator){
+		"7 is banned":   func(v []rootchain.Validator) { v[ownedID].Penalty.IsBanned = true },
+		"or has exited": func(v []rootchain.Validator) { v[ownedID].Membership.Status = rootchain.Exited },
+		"already awaits": func(v []rootchain.Validator) {
+			v[ownedID].NextKeys = &rootchain.OnlineKeys{Identity: protocol.Address{1}}
+		},
+		"3 has or had identity": func(v []rootchain.Validator) { v[3].RetiredKeys = &rootchain.OnlineKeys{Identity: nextIdentity} },
+	} {
+		d := newOwnerDriver(t)
+		request := &d.newOwnerAction(ownerIndex, nextKeysIndex).OwnerRequest
+		require.NoError(t, d.State.CheckOwnerRequest(request))
+		edit(d.State.Validators)
+		require.ErrorContains(t, d.State.CheckOwnerRequest(request), expected)
+	}
+}

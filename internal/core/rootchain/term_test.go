@@ -196,3 +196,31 @@ func TestL2ReshuffleLeavesAReplacementItsMinimumTerm(t *testing.T) {
 	require.Equal(t, term.Epoch+1, d.State.Epoch)
 	require.GreaterOrEqual(t, d.State.Timestamp.Sub(start), d.State.Parameters.TermDuration/2)
 }
+
+func TestL4AbsentSuccessorsExtendNoTermBeyond30Seconds(t *testing.T) {
+	for viewOffset := range protocol.RootRunLength {
+		d := newDriver(t, rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, time.Hour)))
+		for range viewOffset {
+			d.CommitAt(d.State.Timestamp.Add(time.Millisecond), &protocol.RootBody{})
+		}
+		term := d.State.Shards[0].Term
+		for _, successor := range d.State.Shards[0].Successors {
+			d.IsDown[successor.Leader] = true
+		}
+		d.runUntil(func() bool { return d.State.Shards[0].Term.GetIndex() > term.GetIndex() })
+		require.LessOrEqual(t, d.State.Timestamp.Sub(term.OpenTime), 30*time.Second, "view offset %d", viewOffset)
+	}
+}
+
+func TestL4TakeoversReachOverAFifthOfTheSeatsBeforeAnyRepeats(t *testing.T) {
+	for seatCount, distinctCount := range map[int]int{3: 1, 20: 4} {
+		d := newDriver(t, rootchaintest.NewNetwork(1, seatCount, protocol.DefaultParameters(seatCount, 1, time.Hour)))
+		var leaders []protocol.ValidatorID
+		for range 60 {
+			d.takeOver()
+			leader := d.State.Shards[0].Term.Leader
+			require.NotContains(t, leaders[max(len(leaders)-distinctCount, 0):], leader, "%d seats, after %v", seatCount, leaders)
+			leaders = append(leaders, leader)
+		}
+	}
+}

@@ -136,3 +136,11 @@ func TestS26EachBondReturnsAtTheAmountPaid(t *testing.T) {
 	d.commitRequest(3, setExit)
 	require.Equal(t, []protocol.Amount{testBond, 2 * testBond}, d.collectRefunds(3, joiner))
 }
+
+func TestS26SignalOfAPenalizedValidatorDoesNotCount(t *testing.T) {
+	d := newUpgradeDriver(t)
+	d.commitSignals(d.next, 0, 1)
+	require.Equal(t, 2, rootchain.CountSignals(d.State).SignalCount)
+	d.State.Validators[0].Penalty.HasEquivocated = true
+	require.Equal(t, 1, rootchain.CountSignals(d.State).SignalCount)
+}

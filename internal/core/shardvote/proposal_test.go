@@ -71,6 +71,17 @@ func TestS1BlockFollowsOnlyAParentThatTheRootCanRecord(t *testing.T) {
 	requireVote(requireVote(f.states[0], f.getTerm()), &f.State.Shards[0].Successors[0])
 }
 
+func TestS1ChildOfASiblingOfTheHeadGetsNoVote(t *testing.T) {
+	f := newFixture(t)
+	sibling, err := f.proposeChild(f.states[0], *f.getTerm())
+	require.NoError(t, err)
+	head := *sibling.Header()
+	head.StateRoot[0]++
+	f.State.Shards[0].Head, f.State.Shards[0].HeadHash = &head, head.Hash()
+	_, err = f.proposeChild(sibling, *f.getTerm())
+	require.ErrorContains(t, err, "cannot follow")
+}
+
 func TestS1LateSampleVoteNeedsASeatValidSignaturesAndNoEarlierVote(t *testing.T) {
 	f := newFixture(t)
 	voteOnSample := func(block *protocol.ShardBlock, committee *protocol.Committee) {

@@ -125,6 +125,24 @@ func TestS5NotarizationOfAnInvalidBlockStopsTheValidator(t *testing.T) {
 	require.ErrorContains(t, f.failure, "parent view 1")
 }
 
+func TestS5NotarizedBlockThatPrecedesTheFinalTimeIsNoProgress(t *testing.T) {
+	f := newChainFixture(t)
+	lost := f.buildChild(nil, 1)
+	lost.Header.Timestamp--
+	f.certifyBlock(protocol.RootNotarize, lost)
+	require.NoError(t, f.failure)
+	require.Empty(t, f.chain.held)
+	require.Zero(t, f.chain.NotarizedView)
+}
+
+func TestS5SecondProposalOfAViewNeedsTheLeadersSignature(t *testing.T) {
+	f := newChainFixture(t)
+	require.NotNil(t, f.requestVote(f.buildChild(nil, 1)))
+	forged := f.signProposal(f.buildChild(nil, 1))
+	forged.Block.Header.Timestamp++
+	require.ErrorContains(t, f.chain.ImportProposal(forged), "leader signature")
+}
+
 func TestS5CertificateThatDoesNotConnectIsNoProgress(t *testing.T) {
 	f := newChainFixture(t)
 	lost := f.buildChild(nil, 2)

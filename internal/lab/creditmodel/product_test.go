@@ -254,6 +254,13 @@ func TestS22NoBalanceProofOmitsASettledCredit(t *testing.T) {
 	require.ErrorContains(t, err, "inbox bucket index")
 }
 
+func TestS23PayerOfAnUndecidedCreditIsNotUnknown(t *testing.T) {
+	f := newFixture(t)
+	f.stageCredits(f.proposePayment(5))
+	_, err := f.trySpending(f.recordBlocks(0, 1).State, 6)
+	require.ErrorIs(t, err, ledger.ErrCreditUndecided)
+}
+
 func TestS23UndecidedCreditDefersOnlyARejection(t *testing.T) {
 	f := newFixture(t)
 	f.stageCredits(f.proposePayment(5), f.proposePayment(7))

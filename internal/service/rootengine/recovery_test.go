@@ -16,6 +16,28 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// A nonce bounds the votes of another process only if it is drawn after that process has stopped.
+func TestS6SuspendedMemberDiscardsItsNonce(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	c.requireProgress(4, 6*time.Second)
+	v, nonces := c.validators[0], map[protocol.Hash]bool{}
+	v.dropMessages(func(message host.Message) bool {
+		query, isQuery := message.(*simplex.Query)
+		if isQuery {
+			nonces[query.Nonce] = true
+		}
+		return isQuery
+	})
+	v.start()
+	c.RunFor(2 * time.Second)
+	require.Len(t, nonces, 1)
+	v.isSuspended = true
+	c.RunFor(time.Second)
+	v.isSuspended = false
+	c.RunFor(2 * time.Second)
+	require.Len(t, nonces, 2)
+}
+
 func TestS6MembersThatProgressDoNotAttestToBeingBlocked(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 7})
 	c.requireProgress(12, 6*time.Second)

@@ -37,6 +37,7 @@ type testValidator struct {
 	omitsHeaders bool
 	// headPollDuration is the time from a start until the head poll confirms this validator.
 	headPollDuration time.Duration
+	isSuspended      bool
 	// conflictSigners holds the signers that ReportConflict received.
 	conflictSigners []protocol.ValidatorID
 	// interceptSend replaces Host.Send, and wrapHandler decorates Host.Register.
@@ -188,6 +189,9 @@ func (v *testValidator) CheckHeaders(_ *protocol.RootBlock, minAge time.Duration
 func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isIdle }
 
 func (v *testValidator) GetPermission() simplex.Permission {
+	if v.isSuspended {
+		return simplex.SignNothing
+	}
 	if v.Elapsed() >= v.headPollDuration || v.engine.IsCaughtUp() {
 		return simplex.SignAll
 	}

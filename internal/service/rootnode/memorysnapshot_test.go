@@ -59,8 +59,8 @@ func TestS6QuorumResumedFromMemoryContinuesTheChainOfOneHolder(t *testing.T) {
 	const gap = rootengine.MaxClockGap + time.Second
 	for seed := range uint64(3) {
 		for _, isMember := range []bool{false, true} {
-			for _, isMonotonicPaused := range []bool{false, true} {
-				t.Run(fmt.Sprintf("seed %d, member %t, paused monotonic clock %t", seed, isMember, isMonotonicPaused), func(t *testing.T) {
+			for _, clock := range []struct{ isMonotonicPaused, isStepHidden bool }{{false, false}, {true, false}, {true, true}} {
+				t.Run(fmt.Sprintf("seed %d, member %t, %+v", seed, isMember, clock), func(t *testing.T) {
 					t.Parallel()
 					c, lost := prepareMemorySnapshot(t, seed, gap-time.Second)
 					holder := c.findValidator(isMember)
@@ -73,13 +73,13 @@ func TestS6QuorumResumedFromMemoryContinuesTheChainOfOneHolder(t *testing.T) {
 					c.blockPackets(func(hosttest.Packet) bool { return true })
 					c.deliverLostBlocks(lost, lost.head.Height, resumed[0], holder)
 					c.waitUntil("the holder has the lost chain", testRound, func() bool { return holder.node.store.head.state.Height == lost.head.Height })
-					if !isMonotonicPaused {
+					if !clock.isMonotonicPaused {
 						c.world.RunFor(gap)
 					}
 					for _, v := range c.validators {
-						if isMonotonicPaused {
+						if clock.isMonotonicPaused {
 							v.process.SetClockOffset(gap)
-							if v != holder { // As realtime.Clock does.
+							if clock.isStepHidden && v != holder { // As realtime.Clock does.
 								v.hiddenClockStep = gap
 								c.world.After(20*time.Second, func() { v.hiddenClockStep = 0 })
 							}

@@ -164,13 +164,13 @@ func runFastLeaders(t *testing.T, seed uint64, round, clockLag time.Duration, ru
 		isSuspended = honest.node.guard.GetLease().IsReturning
 		return isSuspended || getView() >= runEnd+protocol.View(runCount*protocol.RootRunLength)
 	})
-	require.True(t, isSuspended || c.head.Height >= firstHeight+protocol.RootHeight(2*time.Second/round), "the members nullified the fast runs")
+	require.True(t, isSuspended || c.head.Height >= firstHeight+protocol.RootRunLength/2, "the members nullified the fast runs")
 	return isSuspended
 }
 
 // findSuspension tries several seeds, because the outcome depends on the phase of the rounds at the first start.
 func findSuspension(t *testing.T, round, clockLag time.Duration, runCount uint64) bool {
-	return slices.ContainsFunc([]uint64{3, 4, 5}, func(seed uint64) bool { return runFastLeaders(t, seed, round, clockLag, runCount) })
+	return slices.ContainsFunc([]uint64{3, 4, 5, 6, 7, 8}, func(seed uint64) bool { return runFastLeaders(t, seed, round, clockLag, runCount) })
 }
 
 func TestFastBlocksWithLongRoundsSuspendNoMember(t *testing.T) {

@@ -140,3 +140,18 @@ func TestL4UncertifiedClosingBlockCostsOnlyItsLeadersTerm(t *testing.T) {
 	n.runUntil(func() bool { return n.root.GetHead(0).Term.GetIndex() > term.GetIndex() }, longEpoch)
 	require.Equal(t, []protocol.ValidatorID{term.Leader}, n.listFailedLeaders())
 }
+
+func TestL4TwoColludersEndNoHonestTermAfterTheLoadHasFallen(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	for first := n.getTerm().Number; n.getTerm().Number == first; n.world.RunFor(100 * time.Millisecond) {
+		n.forwardTransfer(n.newTransfer(), n.newTransfer(), n.newTransfer(), n.newTransfer())
+	}
+	term := n.getTerm()
+	followers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })
+	for index := range 12 {
+		n.shareTransfer(followers[index%2], 0, n.newTransfer())
+		n.world.RunFor(250 * time.Millisecond)
+	}
+	require.Empty(t, n.listFailedLeaders())
+	require.Equal(t, term.Number, n.getTerm().Number)
+}
