@@ -41,6 +41,21 @@ simulator and adversary packages, which may have detected some of them.
 The most serious gaps were the signatures on timeouts, reports and epoch transitions, the proof of a root snapshot, the
 signer of a forgery proof, and the fsync before a root proposal. All those checks were present and correct.
 
+## Rerun after the redesign
+
+Measured, by an independent reviewer (a model). Four replacements no longer matched any code, and two of them had gone
+unnoticed, because the program only counted a line's mutants. It now stops at each one that matches nothing.
+
+Of the list's 366 mutants, 15 survived. Of 60 in repaired lines and in new ones for S1, S3, S26, S28 and S30, 14 survived.
+New tests detect 27 of those 29; the full list was not run again. All checks were present and correct. The most serious
+gaps were a balance proof that omits the held sum, the root height of another shard's token, the signature of a second
+root proposal, and the nonce of a suspended member. Two mutants remain:
+
+- The registry size in `checkValidators`, which an earlier check repeats.
+- The refusal in `openHold` of a hold that a genesis has carried over. It has no test.
+
+S27 has no entry.
+
 ## Limits
 
 The list of functions was chosen by hand. Rules that hold by construction, such as the order of freeze and seed in
