@@ -51,7 +51,10 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 		return
 	}
 	items = p.final.Filter(items)
-	items.Headers = slices.DeleteFunc(items.Headers, func(header *protocol.CertifiedHeader) bool { return !p.canHoldHeader(from, header) })
+	// buildBlock checks only the certificates that a block has, so it would propose a last header that lacks one.
+	items.Headers = slices.DeleteFunc(items.Headers, func(header *protocol.CertifiedHeader) bool {
+		return !header.HasCertificate() || !p.canHoldHeader(from, header)
+	})
 	for _, ready := range items.Ready {
 		p.votes.addVote(p.final, from, newReadySubject(ready.Shard, ready.Epoch), ready.Certificate.Signature)
 	}

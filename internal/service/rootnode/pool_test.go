@@ -100,6 +100,15 @@ func TestPoolCannotBePoisonedOrFilledByOneSender(t *testing.T) {
 	}
 }
 
+func TestPoolProposesNoHeaderThatItsLeaderSentWithoutACertificate(t *testing.T) {
+	f := newPoolFixture()
+	valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
+	f.pool.addItems(f.leader, newHeaderBody(&protocol.CertifiedHeader{Header: valid.Header}))
+	require.Empty(t, f.pool.collectCandidates(f.State).Headers)
+	f.pool.addItems(f.others[0], newHeaderBody(valid))
+	require.Equal(t, *newHeaderBody(valid), f.commitCandidates(t))
+}
+
 // certifyChain returns count headers of shard 0 that extend its head.
 func (f *poolFixture) certifyChain(count int) (headers []*protocol.CertifiedHeader) {
 	for parent := f.State.GetHead(0); len(headers) < count; parent = &headers[len(headers)-1].Header {
