@@ -34,3 +34,17 @@ and can keep the outbound-only validators connected to the collectors.
 | Two thirds of the seats with a peer address | It protects no outbound-only holders. |
 | The collector picks a bound ahead of the chain | A halt below the bound needs a second poll. |
 | Skip the waits if 53% of the root has run without interruption | That assumes at most a fifth of the *root* lies, which half of the samples exceed. A bound as safe as the collectors' needs 60%, and a quorum is 67%. |
+
+## A confirmation that led to no block
+
+The first version never revisited a confirmation, which brought back [the early head check](bug-root-5-early-head-check.md). An independent reviewer (a model) restored that test's original body:
+every member is confirmed while the holder is down, and dropped poll votes keep the root halted until the holder is back. It forked in 6 of 6 runs.
+
+| Rule | Why |
+|---|---|
+| The head poll stays open until the member has caught up | The collectors keep querying absent validators, and pass on their proofs. Alone, this still forked: the root resumed before the holder's first answer. |
+| The collector of a root poll drops its result if its own confirmation is over 2 s old, and repeats the wait with a new nonce, once | The check follows the quorum again. It keeps the earlier votes, so it costs nothing if every validator has voted, and otherwise at most 30 s. |
+| A final block after the confirmed position that is older than the poll revokes the confirmation | Its holder may have more, so a new poll must wait for it. A reverted clock hides this. |
+
+An expiry was rejected on paper: the root can resume in any period of validity, and cheaters could keep those of a quorum from overlapping. A recheck by the recipients would miss the followers, which count any result.
+A faulty collector can skip the recheck. A holder that connects after the first wait is then protected only once its proof has arrived.

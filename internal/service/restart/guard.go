@@ -171,6 +171,11 @@ func (g *Guard) ReportClockGap() {
 	g.applyEvent(eventClockGap)
 }
 
+// RecheckHead implements rootengine.Application.
+func (g *Guard) RecheckHead() (isCurrent bool) {
+	return g.GetPermission() == simplex.SignAll && g.poller.recheckHead()
+}
+
 // ReportStep implements rootengine.Application.
 func (g *Guard) ReportStep(stepTime protocol.Timestamp) {
 	if g.GetPermission() != simplex.SignAll {
@@ -190,7 +195,7 @@ func (g *Guard) DescribeWait() string {
 		return fmt.Sprintf("a peer that has view %d of epoch %d, because data_directory is empty or old; if none exists, move to a new genesis", known.View, known.Epoch)
 	case g.HasLostVotes() && g.evidence.lacksChain():
 		return `a peer of a running network, because data_directory is empty; if the network has never run, each founder must run "salvora validator first-start" as the validator's user`
-	case g.poller.poll == nil:
+	case g.poller.poll == nil, g.phase == phaseConfirmed:
 		return ""
 	case g.HasLostVotes() && g.evidence.needsPermit():
 		return fmt.Sprintf(`a peer with a later epoch, because root height %d is in epoch 0 and the epoch marker is lost; `+

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -34,8 +35,14 @@ type headPoller struct {
 	poll     *headPoll // nil while none is open.
 }
 
-// headPoll lasts until the validator is confirmed.
+// headPoll lasts until the validator is confirmed and has caught up. Only a proved block revokes its outcome.
 type headPoll struct {
+	// confirmedPosition is nil until the outcome, which was at confirmationTime.
+	confirmedPosition *simplex.Position
+	confirmationTime  time.Duration
+	openTimestamp     protocol.Timestamp
+	isRepeated        bool
+
 	nonce       protocol.Hash
 	epoch       protocol.Epoch // Of the keys of voters.
 	requestTime time.Duration
@@ -55,8 +62,8 @@ type headPoll struct {
 func (p *headPoller) advancePoll() event {
 	now, epoch := p.loop.Elapsed(), p.chain.GetHead().Epoch
 	if p.poll == nil {
-		p.poll = &headPoll{nonce: host.DrawNonce(p.loop), startTime: now, quorumTime: now, pending: slices.Clone(p.collectors), ahead: map[protocol.ValidatorID]bool{}}
-		p.poll.awaited = map[protocol.ValidatorID][]protocol.ValidatorID{}
+		p.poll = &headPoll{openTimestamp: p.loop.Now(), ahead: map[protocol.ValidatorID]bool{}}
+		p.startWait()
 	}
 	poll := p.poll
 	if poll.voters == nil || poll.epoch != epoch { // An ID may have passed to a joiner.
@@ -78,6 +85,33 @@ func (p *headPoller) advancePoll() event {
 		return eventAllConfirmed
 	}
 	return eventSeatsConfirmed
+}
+
+// startWait draws a nonce, so that each collector waits for the validators that are connected now.
+func (p *headPoller) startWait() {
+	poll, now := p.poll, p.loop.Elapsed()
+	poll.nonce, poll.startTime, poll.quorumTime, poll.requestTime = host.DrawNonce(p.loop), now, now, now
+	poll.pending, poll.awaited = slices.Clone(p.collectors), map[protocol.ValidatorID][]protocol.ValidatorID{}
+}
+
+// recheckHead repeats the wait if the outcome is older than DialTimeout, because a holder may have started since. It does so
+// once, and keeps the votes, so faulty validators can add at most one AnswerTimeout.
+func (p *headPoller) recheckHead() (isCurrent bool) {
+	poll := p.poll
+	if poll == nil || poll.confirmedPosition == nil || !p.IsStalled() {
+		return true
+	}
+	if !poll.isRepeated && p.loop.Elapsed()-poll.confirmationTime > DialTimeout {
+		poll.isRepeated = true
+		p.startWait()
+	}
+	return !poll.isRepeated || p.isWaitOver()
+}
+
+// hasMissedBlock reports whether the head follows the confirmed position, but is older than the poll. Its holder may have more.
+func (p *headPoller) hasMissedBlock() bool {
+	return p.poll != nil && p.poll.confirmedPosition != nil &&
+		p.poll.confirmedPosition.IsBefore(p.chain.GetHeadPosition()) && p.chain.GetHead().Timestamp < p.poll.openTimestamp
 }
 
 func (p *headPoller) importResult(from protocol.ValidatorID, result *HeadResult) error {

@@ -23,6 +23,7 @@ const (
 	eventMissingVote    event = "a certificate holds a vote that data_directory lacks"
 	eventClockGap       event = "the clock has a gap"
 	eventDuplicate      event = "another process may have the keys"
+	eventMissedBlock    event = "the head poll has missed a final block"
 )
 
 // transitions omits the events that leave a phase unchanged.
@@ -42,6 +43,7 @@ var transitions = map[phase]map[event]phase{
 		eventMissingVote: phaseLostVotes,
 		eventClockGap:    phaseUnconfirmed,
 		eventDuplicate:   phaseUnconfirmed,
+		eventMissedBlock: phaseUnconfirmed,
 	},
 }
 
@@ -50,6 +52,11 @@ func (g *Guard) applyEvent(cause event) {
 	next, isListed := transitions[g.phase][cause]
 	if !isListed || !g.evidence.recordTransition(g.phase, next) {
 		return
+	}
+	if g.phase == phaseConfirmed {
+		g.poller.poll = nil // The next confirmation needs a new nonce.
+	} else if next == phaseConfirmed && g.poller.poll != nil {
+		g.poller.poll.confirmedPosition, g.poller.poll.confirmationTime = new(g.engine.GetNotarizedPosition()), g.loop.Elapsed()
 	}
 	g.phase = next
 	g.loop.Logger().Info("restart phase changed", "phase", next, "cause", cause, "height", g.chain.GetHead().Height)
@@ -61,10 +68,13 @@ func (g *Guard) updatePhase() {
 	if !g.isStarted {
 		return
 	}
-	if g.engine.IsCaughtUp() {
+	switch {
+	case g.engine.IsCaughtUp():
 		g.applyEvent(eventCaughtUp)
-	} else if g.HasDuplicate() {
+	case g.HasDuplicate():
 		g.applyEvent(eventDuplicate)
+	case g.poller.hasMissedBlock():
+		g.applyEvent(eventMissedBlock)
 	}
 	if g.engine.HasPassedHorizon() {
 		g.applyEvent(eventPassedHorizon)
@@ -80,8 +90,11 @@ func (g *Guard) updatePhase() {
 // belong to no running instance.
 func (g *Guard) needsHeadPoll() bool {
 	state, self := g.chain.GetHead(), g.signer.ID()
+	if g.phase == phaseConfirmed { // Until a new block is final, the collectors still query the absent validators, which may be holders.
+		return g.poller.poll != nil && !g.engine.IsCaughtUp()
+	}
 	// A nonce bounds the votes of another process only if it is drawn after that process has stopped.
-	if g.phase == phaseConfirmed || !g.IsHalted() || g.HasDuplicate() {
+	if !g.IsHalted() || g.HasDuplicate() {
 		return false
 	}
 	return state.Assignment.Root.HasMember(self) || g.phase == phaseUnconfirmed && state.NextAssignment != nil && state.NextAssignment.Root.HasMember(self)

@@ -172,6 +172,12 @@ func (n *scriptNode) runCommand(name string, arguments []string) {
 		n.isCaughtUp, n.hasPassedHorizon = true, true
 	case "head-votes":
 		n.sendResult(numbers, arguments)
+	case "recheck":
+		fmt.Fprintf(&n.output, "the head is current: %t\n", n.guard.RecheckHead())
+	case "timestamp": // Of the head, as an offset from now.
+		offset, err := time.ParseDuration(arguments[0])
+		require.NoError(n.t, err)
+		n.state.Timestamp = n.loop.Now().Add(offset)
 	case "proof": // Of a later block of that epoch.
 		n.provedPosition = simplex.Position{Epoch: protocol.Epoch(numbers[0]), View: 1}
 	case "forget-proof":

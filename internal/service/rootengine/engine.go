@@ -49,6 +49,8 @@ type Application interface {
 	ReportMissingVote() (isNew bool)
 	// ReportClockGap reports a gap over MaxClockGap, after which no earlier answer of a peer counts.
 	ReportClockGap()
+	// RecheckHead precedes each result of a root poll. It returns false while the peers are asked again for a later block.
+	RecheckHead() (isCurrent bool)
 	// ReportStep receives the time of the latest check for such a gap, in each round and before each vote is signed.
 	ReportStep(stepTime protocol.Timestamp)
 }

@@ -21,6 +21,8 @@ type poller struct {
 	// open is the poll that lacks a result, or nil.
 	open                           *poll
 	queryTime, startTime, sendTime time.Duration
+	// isAwaitingHead is true once Application.RecheckHead has refused a result.
+	isAwaitingHead bool
 }
 
 type poll struct {
@@ -58,6 +60,7 @@ func (p *poller) updatePoll() {
 		clear(p.nonces)
 	case p.application.GetPermission() != simplex.SignAll:
 		// After a restart of all, no member signs before this one does. A poll that opened now would lack the later nonces.
+	case p.isAwaitingHead && !p.application.RecheckHead():
 	case len(p.nonces) > 0 && p.open == nil && now-p.startTime >= interval:
 		p.open, p.startTime, p.sendTime = p.newPoll(), max(p.startTime+interval, now-burst), now
 		p.sendPoll(p.chain.Committee.Members...)
@@ -98,9 +101,15 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	if collector.Count() >= quorum || !collector.Add(from, vote.Signature) {
 		return
 	}
-	if votes, isCertified := collector.Certify(quorum); isCertified {
-		p.sendResult(vote.IsBlocked, votes)
+	votes, isCertified := collector.Certify(quorum)
+	if !isCertified {
+		return
 	}
+	if p.isAwaitingHead = !p.application.RecheckHead(); p.isAwaitingHead {
+		p.open = nil // Its view may precede the blocks that the recheck finds.
+		return
+	}
+	p.sendResult(vote.IsBlocked, votes)
 }
 
 func (p *poller) sendResult(isBlocked bool, votes *protocol.Certificate) {

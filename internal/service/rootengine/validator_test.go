@@ -202,6 +202,8 @@ func (*testValidator) ReportMissingVote() bool       { return true }
 func (*testValidator) ReportStep(protocol.Timestamp) {}
 func (*testValidator) ReportClockGap()               {}
 
+func (*testValidator) RecheckHead() bool { return true }
+
 // ReportLag copies the peer's height after one round trip, if both directions are open.
 func (v *testValidator) ReportLag(peer protocol.ValidatorID) {
 	c, request := v.cluster, hosttest.Packet{From: v.id, To: peer, Kind: host.KindBaseRoot}

@@ -67,8 +67,46 @@ func TestS6ReplayedBlocksCannotSkipTheHeadCheck(t *testing.T) {
 	}
 }
 
-// The collectors start first, and a faulty member makes them poll. The holder starts before the quorum.
+// Every member is confirmed while the holder is down. The holder starts before a root poll has a result.
 func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
+	t.Parallel()
+	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
+		c, holder := revertAllButOneFollower(t, seed, lag)
+		holder.process.Crash()
+		c.world.RunFor(5 * time.Second)
+		c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == simplex.KindPollVote })
+		reverted := c.listOthers(holder)
+		c.startValidators(reverted...)
+		c.world.RunFor(2 * time.Second)
+		root := reverted[0].node.store.head.state.Assignment.Root
+		faulty := c.validators[root.Members[0]]
+		position := faulty.node.engine.GetNotarizedPosition()
+		for range 10 {
+			for _, collector := range restart.ListCollectors(faulty.node.store.opening.state) {
+				c.world.SendMessage(faulty.id, collector, &restart.HeadRequest{Nonce: protocol.Hash{1}, Position: position})
+			}
+			c.world.RunFor(500 * time.Millisecond)
+		}
+		require.Positive(t, c.world.GetTraffic(faulty.id, restart.KindHeadResult).ReceivedMessages)
+		require.Empty(t, c.world.GetHandlerErrors())
+		c.startValidators(holder)
+		c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+			if packet.From == holder.id && (packet.Kind == restart.KindLeaseRenewal || packet.Kind == simplex.KindQuery) { // Their recipients are faulty too.
+				return hosttest.BlockedLink()
+			}
+			if packet.From == holder.id || packet.To == holder.id {
+				return hosttest.Link{Delay: 300 * time.Millisecond}
+			}
+			return hosttest.DefaultLink()
+		})
+		c.world.RunFor(5 * time.Second)
+		c.world.SetLinkHook(nil)
+		c.waitUntilSynced(30 * time.Second)
+	})
+}
+
+// The collectors start first, and a faulty member makes them poll. The holder starts before the quorum.
+func TestS6EarlyHeadCheckConfirmsNoLateMember(t *testing.T) {
 	t.Parallel()
 	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
 		c, holder := revertAllButOneFollower(t, seed, lag)
