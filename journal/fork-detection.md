@@ -72,6 +72,19 @@ Before that rule, the halt survived restarts, and `migrate` failed on it, becaus
 
 A live validator also refuses a transition or checkpoint that is higher but not newer than its head. Without that rule it imported the lost chain's (simulated).
 
+## A holder whose chain is the shorter one
+
+An independent tester (a model) started the holder after the live chain had passed its head, on real processes. Heights and times showed nothing, so it installed a checkpoint and a shard snapshot over the only record of the lost payments.
+
+| Rule | Why |
+|---|---|
+| A newer final block at the next height with another parent is evidence too | It covers a holder that gets blocks. If that block is of a later epoch, the holder requests the closing block of its own epoch. |
+| A checkpoint waits until its state's tree yields the hash at the head's height | The state holds at least the last 128 hashes. Each older page costs a round trip, with the existing page messages. |
+| After 30 s without the page, the checkpoint is installed | Otherwise a page that every peer has lost would keep the validator out for good. The lookup also asks the root members in turn, so a faulty source cannot force this. |
+| The exit waits 10 s, and a new head cancels it | A reverted clock or a faulty leader can make a lost block the newer one. In a running chain, a live validator advances. In a halted one it exits (K32), with its data intact. |
+
+The holder may append the live chain's transitions to its log before the checkpoint arrives. Its blocks and states stay.
+
 ## What it costs
 
 Measured on four cores of a Xeon at 2.8 GHz, beside other work.

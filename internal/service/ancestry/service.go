@@ -50,6 +50,7 @@ type Service struct {
 	failureCount int
 	cancelFetch  func()
 	servedPeers  map[protocol.ValidatorID]bool // Within pageInterval.
+	lookup       *lookup                       // Nil unless FindAncestor runs.
 }
 
 // New returns a Service, and registers its message handlers on config.Loop. It reads no file.
@@ -136,6 +137,7 @@ func (s *Service) fetchPage(id merkle.PageID, isRepeated bool) {
 }
 
 func (s *Service) handleResponse(from protocol.ValidatorID, response *PageResponse) error {
+	s.importLookupPage(response)
 	if s.missing != nil && response.ID == *s.missing && from == s.source {
 		s.cancelFetch()
 		s.missing = nil

@@ -104,6 +104,24 @@ func TestS25ValidatorProvesEveryHeightAfterARestartWithoutPeers(t *testing.T) {
 	require.NoError(t, n.proveAncestors(0, n.listOneHeightOfEachPage()...))
 }
 
+func TestS25ValidatorFindsAnAncestorOfAStateThatItLacksDespiteALyingSource(t *testing.T) {
+	n := newNetwork(t, protocol.AncestryHorizon, 0)
+	n.root.Assignment.Root = n.root.Assignment.Shards[0]
+	n.addBlocks(2*segmentBlocks + 300)
+	liar := n.world.StartNode(2).NewLoop()
+	host.Handle(liar, func(from protocol.ValidatorID, request *ancestry.PageRequest) error {
+		liar.Send(&ancestry.PageResponse{ID: request.ID}, from)
+		return nil
+	})
+	service := ancestry.New(ancestry.Config{Loop: n.world.StartNode(1).NewLoop(), FS: n.disks[1], Self: 1, Horizon: n.horizon})
+	for _, height := range []protocol.RootHeight{1, merkle.PageSize, segmentBlocks + 5, 2 * segmentBlocks, n.root.Height - 1} {
+		var found protocol.Hash
+		service.FindAncestor(&n.root, height, 2, func(hash protocol.Hash, _ bool) { found = hash })
+		n.world.RunFor(ancestry.LookupTimeout)
+		require.Equal(t, computeBlockHash(height), found, "height %d", height)
+	}
+}
+
 func TestS25ValidatorFetchesThePagesThatItMissedDespiteALyingPeer(t *testing.T) {
 	n := newNetwork(t, protocol.AncestryHorizon, 0)
 	n.addBlocks(2*segmentBlocks + 300)

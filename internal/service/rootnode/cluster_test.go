@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
@@ -50,6 +51,8 @@ type cluster struct {
 	interceptUpdate func(*rootchain.Update)
 	// isFinalizationWithheld drops the finalize votes of all validators.
 	isFinalizationWithheld bool
+	// hasAncestry runs an ancestry.Service on each validator that starts.
+	hasAncestry bool
 }
 
 type testValidator struct {
@@ -173,9 +176,15 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		if !v.isRestored {
 			require.NoError(c.t, restart.PermitFirstStart(v.getData()))
 		}
+		var ancestors *ancestry.Service
+		var findAncestor AncestorFinder
+		if c.hasAncestry {
+			ancestors = ancestry.New(ancestry.Config{Loop: loop, FS: v.fs, Self: v.id, Horizon: protocol.AncestryHorizon})
+			findAncestor = ancestors.FindAncestor
+		}
 		var err error
 		v.node, err = New(Config{
-			Loop: loop, FS: v.fs, Genesis: schedule.NewGenesisState(c.Genesis), Signer: c.NewSigner(v.id), PeerAddress: v.peerAddress,
+			Loop: loop, FS: v.fs, Genesis: schedule.NewGenesisState(c.Genesis), Signer: c.NewSigner(v.id), PeerAddress: v.peerAddress, FindAncestor: findAncestor,
 			Machine: restart.Machine{
 				Data: v.getData(), Markers: identifyingFS{v.keyFS, v.fileIDs, 0}, Memory: v.memory, LockID: v.lockID, IsNewNetwork: c.head.Height == 0,
 				IsPeerConnected: func(id protocol.ValidatorID) bool {
@@ -190,6 +199,9 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 			OnUpdate: func(update *rootchain.Update) {
 				if v.isOnLostChain {
 					return
+				}
+				if ancestors != nil {
+					ancestors.ObserveRoot(update.State)
 				}
 				c.checkUpdate(v, update, startHeight)
 				shards.observeState(update.State)

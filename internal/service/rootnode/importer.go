@@ -25,12 +25,21 @@ type importer struct {
 	// onProgress runs after each response that has extended the store.
 	onProgress func()
 	isStarted  bool
+
+	proofs             *proofTracker
+	findAncestor       AncestorFinder       // May be nil.
+	sender             protocol.ValidatorID // Of the latest response.
+	isCheckingAncestry bool
 }
 
 func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncResponse) error {
 	if !i.isStarted {
 		return nil // A response for the previous process can arrive before Node.Start.
 	}
+	if proof := findLaterChainProof(response, i.store.head.state); proof != nil {
+		return i.proofs.checkLaterChain(from, proof)
+	}
+	i.sender = from
 	before := i.store.getProgress()
 	err := i.importResponse(response)
 	i.follower.wasResponseRedundant = i.store.getProgress() == before
@@ -108,11 +117,40 @@ func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
 }
 
 func (i *importer) installCheckpoint(checkpoint *Checkpoint) error {
-	state, err := decodeCheckpoint(checkpoint)
-	if err == nil && i.checkVersion(state.state.ProtocolVersion) {
-		i.commitCheckpoint(state)
+	if i.isCheckingAncestry {
+		return nil
 	}
-	return err
+	next, err := decodeCheckpoint(checkpoint)
+	if err != nil || !i.checkVersion(next.state.ProtocolVersion) {
+		return err
+	}
+	if i.findAncestor == nil || i.store.head.state.Height == 0 {
+		i.commitCheckpoint(next)
+	} else {
+		i.checkAncestry(next)
+	}
+	return nil
+}
+
+// checkAncestry installs next unless its chain has another block at the head's height. That would erase a lost chain.
+func (i *importer) checkAncestry(next finalState) {
+	head, sender := i.store.head.state, i.sender
+	i.isCheckingAncestry = true
+	i.findAncestor(next.state, head.Height, sender, func(hash protocol.Hash, isFound bool) {
+		i.isCheckingAncestry = false
+		switch {
+		case isFound && hash != head.BlockHash:
+			i.proofs.stopOnLaterChain(head, &next.block.Proof.Header)
+		case next.state.Height > i.store.head.state.Height:
+			if !isFound {
+				i.loop.Logger().Warn("no peer proves that the root checkpoint descends from the head", "height", next.state.Height, "head_height", head.Height)
+			}
+			i.commitCheckpoint(next)
+			i.follower.wasResponseRedundant = false
+			i.follower.observeDelivery(sender, true)
+			i.onProgress()
+		}
+	})
 }
 
 // importBlocks commits the blocks that continue the chain. It verifies each block's own proof, because

@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -70,6 +71,87 @@ func TestHolderOfALostEpochStopsAndLeavesTheSecondChainRunning(t *testing.T) {
 			c.startValidators(holder)
 			c.waitUntilSynced(30 * time.Second)
 		})
+	}
+}
+
+// The holder gets blocks, a checkpoint whose state has the hash at its height, or one whose state lacks it.
+func TestHolderOfAShorterLostChainStopsAndKeepsItsBlocks(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ epochDuration, absence time.Duration }{
+		{time.Hour, 5 * time.Second}, {testEpochDuration, 5 * time.Second}, {testEpochDuration, 30 * time.Second},
+		{testEpochDuration, 2 * time.Minute}, {time.Hour, 4 * time.Minute},
+	} {
+		t.Run(fmt.Sprintf("epochs of %s, absent for %s", test.epochDuration, test.absence), func(t *testing.T) {
+			t.Parallel()
+			c, holder := startSecondChainAfter(t, 1, test.epochDuration, 0, func(c *cluster) {
+				c.hasAncestry = true
+				c.world.RunFor(3 * time.Second)
+			})
+			lostHead := holder.node.store.head.state
+			c.world.RunFor(test.absence)
+			require.Greater(t, c.head.Height, lostHead.Height)
+			c.restartHolder(holder)
+			c.world.RunFor(lostChainTimeout + 5*time.Second)
+			require.ErrorIs(t, holder.process.Err(), ErrLostChain)
+			require.Equal(t, lostHead.BlockHash, holder.node.store.head.state.BlockHash)
+		})
+	}
+}
+
+func TestValidatorOfTheLiveChainInstallsACheckpointAfterItsAncestryCheck(t *testing.T) {
+	t.Parallel()
+	for name, arePagesLost := range map[string]bool{"peers have the pages": false, "no peer has them": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, rootchaintest.NewNetwork(1, 5, protocol.DefaultParameters(5, 1, testEpochDuration)))
+			c.hasAncestry = true
+			c.startValidators(c.validators...)
+			c.waitUntilSynced(10 * time.Second)
+			absent, timeout := c.validators[0], 5*time.Second
+			absent.process.Crash()
+			c.world.RunFor(2 * time.Minute)
+			require.Greater(t, c.head.Ancestors.CountClosedPages(0), 2)
+			if arePagesLost {
+				timeout += ancestry.LookupTimeout
+				c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == new(ancestry.PageResponse).Kind() })
+			}
+			c.startValidators(absent)
+			c.waitUntilSynced(timeout)
+		})
+	}
+}
+
+// The reverted clocks make the lost blocks the newer ones. A faulty peer sends them to a validator that restarts.
+func TestNewerBlocksOfALostChainStopNoValidatorOfTheLiveChain(t *testing.T) {
+	t.Parallel()
+	for _, isHalted := range []bool{false, true} {
+		c, faulty := startSecondChainAfter(t, 1, time.Hour, time.Minute, func(c *cluster) {
+			c.crashValidators(c.validators...)
+			c.world.RunFor(30 * time.Second)
+			c.startValidators(c.validators...)
+			c.world.RunFor(30 * time.Second)
+		})
+		victim := c.validators[1]
+		victim.process.Crash()
+		if isHalted {
+			c.crashValidators(c.validators[2:]...)
+		}
+		c.startValidators(victim)
+		victim.process.SetClockOffset(-time.Minute)
+		c.world.RunFor(time.Millisecond)
+		head := victim.node.store.head.state
+		blocks, err := faulty.node.store.readBlocks(head.Height + 1)
+		require.NoError(t, err)
+		require.True(t, isOfLaterChain(&blocks[0].Proof.Header, head))
+		require.NoError(t, victim.node.importer.handleResponse(faulty.id, &SyncResponse{Blocks: blocks}))
+		require.True(t, victim.node.proofs.isStopScheduled)
+		c.world.RunFor(2 * lostChainTimeout)
+		if isHalted {
+			knownbug.Expect(t, "K32", func(t testing.TB) { require.NoError(t, victim.process.Err()) })
+			continue
+		}
+		require.NoError(t, victim.process.Err())
+		require.Greater(t, victim.node.store.head.state.Height, head.Height)
 	}
 }
 

@@ -42,6 +42,8 @@ type Config struct {
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnProbes, if set, regularly receives the requests for peers that the registry lacks, by the kind of their responses.
 	OnProbes func(requests map[host.Kind]host.Message)
+	// FindAncestor, if set, checks that each checkpoint descends from the head.
+	FindAncestor AncestorFinder
 }
 
 // Node is the root chain of one validator. All methods but GetTransitions must run on Config.Loop.
@@ -117,6 +119,7 @@ func New(config Config) (*Node, error) {
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower, release: config.Release,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: n.proofs.notifySubscribers,
+		proofs: n.proofs, findAncestor: config.FindAncestor,
 	}
 	assembler := newAssembler(n.importer)
 	host.Handle(loop, assembler.handleResponse)

@@ -26,7 +26,8 @@ type proofTracker struct {
 
 	laterProof *protocol.RootProof // The highest that has arrived without its block, or nil.
 	// subscribers holds the positions of the peers that have asked during this halt, and may rely on the answer.
-	subscribers map[protocol.ValidatorID]simplex.Position
+	subscribers     map[protocol.ValidatorID]simplex.Position
+	isStopScheduled bool // By stopOnLaterChain.
 }
 
 func (t *proofTracker) GetHead() *rootchain.State           { return t.store.head.state }
@@ -107,7 +108,7 @@ func (t *proofTracker) handleProofResponse(from protocol.ValidatorID, response *
 		return nil
 	}
 	if isOfLaterChain(header, state) {
-		return t.stopOnLaterChain(&response.RootProof)
+		return t.checkLaterChain(from, &response.RootProof)
 	}
 	if header.Epoch != state.Epoch || header.Height <= state.Height || isOfEarlierChain(header, state) ||
 		t.laterProof != nil && header.Height <= t.laterProof.Header.Height {

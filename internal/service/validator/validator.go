@@ -112,6 +112,13 @@ func New(config Config) (*Validator, error) {
 		OnAddressHint: config.OnAddressHint,
 		OnProbes:      config.OnProbes,
 		OnWait:        func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
+		FindAncestor: func(state *rootchain.State, height protocol.RootHeight, source protocol.ValidatorID, done func(protocol.Hash, bool)) {
+			config.QueryLoop.Post(func() {
+				v.Ancestry.FindAncestor(state, height, source, func(hash protocol.Hash, isFound bool) {
+					config.RootLoop.Post(func() { done(hash, isFound) })
+				})
+			})
+		},
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() {
 				v.Ancestry.ObserveRoot(update.State)
