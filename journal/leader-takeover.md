@@ -20,7 +20,9 @@ On 1,000 processes the p99 was 4.1 s with 10% killed and 8 s under attack (measu
 | `--internet`, 40 s, seed 1 | 1.28 | 1.25; 1.15 with 167 ms rounds |
 | The behaviors of `cheating-fifth`, 90 s | 5.60, 5.45, 4.75 | 2.95, 2.51, 3.62 |
 
-In the last row no honest leader was replaced under load. With packet loss, at most one member voted in any term, so the limits do not
+**The last row did not hold on later commits.** It is 21.8, 4.11 and 4.77 at c86b4b07, and 6.39, 5.85 and 5.68 at 864ac247, with the pace of a slow root. The cause was not bisected.
+
+In the table's runs of that row no honest leader was replaced under load. With packet loss, at most one member voted in any term, so the limits do not
 misfire, and rotation by clock was not built.
 
 | Measured on 4 shared cores, one run each | Before, with AVX-512 | After, without |
