@@ -98,7 +98,13 @@ func TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond(t *testing.T) {
 				status = clitest.RunJSONCommand[operator.Status](t, "validator", "status", "--config", configPath)
 			}
 			require.Equal(t, []protocol.Amount{testBond, forfeit}, []protocol.Amount{status.Bond, status.Forfeit})
-			clitest.RequireFailure(t, "two conflicting statements", "validator", "join", "--config", configPath)
+			var output []byte
+			var joinErr error
+			for deadline := time.Now().Add(client.DefaultMaxAge); joinErr == nil && time.Now().Before(deadline); { // An old read shows a seated validator, for which join does nothing.
+				output, joinErr = clitest.NewCommand(t, "validator", "join", "--config", configPath).CombinedOutput()
+			}
+			require.EqualError(t, joinErr, "exit status 1", "%s", output)
+			require.Contains(t, string(output), "two conflicting statements")
 
 			endBondLock(n)
 			balance, err := n.client.GetBalance(t.Context(), identity)
