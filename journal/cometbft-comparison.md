@@ -37,3 +37,15 @@ Measured: one run of 8 s for each cell, on 16 cores of an AMD EPYC machine witho
 
 With 4 validators the peer is ahead: `MaxTransferRate` caps a committee at 32,768/s, although its processes used only a quarter of the cores.
 With 16, CometBFT's validators saturate the cores at 20,000/s, where ours use half of them.
+
+## With the caps removed
+
+Measured in the same way at 5278a097, for 12 s each, but on another machine of that kind.
+
+| Validators | p99 in seconds, by transfers/s |
+|---|---|
+| 4 | 1.4 at 60,000; 1.1 at 80,000; **8.3** at 90,000; **11.5** at 120,000 |
+| 16 | 0.6 at 30,000; 1.2 at 45,000; **13.4** at 60,000 |
+
+At 80,000/s each validator used 1.3 cores, so a serial stage is the limit with 4; it was not isolated. The steps are too coarse to establish a factor of two,
+and with bundles the peer is at least level at 4 validators. The final comparison needs finer steps, longer runs and alternation.

@@ -112,3 +112,40 @@ That is the length of one root run, so the longer runs are the suspect.
 **Question for many machines.** One machine of 32 cores is saturated by 200 validators in 40 committees at 60,000/s, so it cannot show a
 root of 400 with real throttling beside 40 committees of 25. The simulator predicts a p50 of 1.0-1.1 s and a worst p99 of 1.4-1.5 s for the new root and
 leader rules. Do 1,000 real processes on 192 ordinary cores agree, how do they compare with eb550a5 there, and which stage, role or fault is the next limit?
+
+**Answer: no.** All runs are measured, once each, on the same 24 machines of 8 AMD EPYC (Zen 4) virtual cores with AVX-512 switched off, and one more for the load:
+`wide`, `mixed`, `wan`, `retail`, 30 s epochs. The machines were 50-95% busy, a third of them lost 20-60% of their time to other tenants, and under load they added a median
+of 10-56 ms to a round trip. Each row but the second and the last has its own network. Every audit and replay passed.
+
+| Commit | Round | Transfers/s | Seconds | p50, s | Worst committee's p99, s | Expired | Root blocks/s | What the run showed |
+|---|---|---|---|---|---|---|---|---|
+| a6ee8181 | 250 ms | 60,000 | 95 | 11.3 | 65 | 22% | 1.4 | Root runs failed in cascades. Members verified each overdue header. |
+| a6ee8181 | 250 ms | 20,000 | 45 | 3.4 | 12.2 | 0 | 4.0 | The validators' stages summed to 1.3 s. The client's new window took root delay for overload. |
+| **eb550a5** | 500 ms | 60,000 | 60 | **2.88** | **11.2** | 0 | 1.8 | One reshuffle |
+| 8a7df96d | 400 ms | 60,000 | 60 | 12.4 | 63 | 14% | 1.8 | The same client fault |
+| The root's adaptive timeout, before 4a9015eb | 250 ms | 60,000 | 45 | 5.7 | 44 | 4% | | Monitors reported honest leaders for omissions. |
+| e6a40119 | 250 ms | 30,000 | 45 | 3.5 | 23 | 0 | 1.8 | |
+| 7be5cced | 250 ms | 60,000 | 60 | 6.7 | 46 | 9% | 1.2 | A slow root's blocks grew to 160 headers, which slowed it further. |
+| 7be5cced | 500 ms | 60,000 | 60 | 2.29 | 7.4 | 0 | 1.9 | Two reshuffles |
+| 197d3176 | 250 ms | 60,000 | 50 | 4.6 | 27 | 39 transfers | 2.0 | Only omission reports still ended runs. |
+| 19f04522 | 250 ms | 60,000 | 50 | 5.4 | 43 | 0.3% | | Shards that follow the root's pace did not help here. |
+| **511243f9**, the default | 500 ms | 60,000 | 110 | **2.88** | **10.9** | 0 | 2.0 | Three reshuffles |
+| The same; 100 validators killed after 19 s | 500 ms | 60,000 | 50 | 2.52 | 10.1 | 0 | | Windows of 3.7, 4.1, 5.6, 8.6 and 7.1 s. The root leader was not a target. |
+
+So the default is no better than eb550a5 within what single runs can show, and a validator still takes 0.115-0.124 cores against 0.121. The savings per transfer went into
+twice as many shard blocks and into backup collectors. The mean stages of a block at 511243f9 were 0.05 s to build, 0.35 s to its certificate, 0.39 s to a root proposal
+and 0.84 s to finality. The simulator has about 0.4 s for the last.
+
+**Wrong guess.** The calibrated simulator and one machine both supported rounds of 250 ms at every size. Neither has hosts that are contended by 42 processes, a tunnel and other tenants.
+
+**A power loss** of all machines at 197d3176, with two staying down and no load yet, halted the root for 37 s after the restart began. The processes had started within 3 s.
+Members were confirmed after 35 s, which matches the 30 s wait for a connected but silent validator (K30). `weak` machines are the suspects: their loops paused for over 10 s in all runs.
+
+Leads, in the order of their likely gain:
+
+1. At 511243f9, settlements in all shards stopped together for 1-3 s about ten times in 110 s, mostly between reshuffles. No root run was lost, and the network logged no stall of the root.
+   The load generator's machine and the client's polling of heads are the first suspects. These pauses set the p99.
+2. Root finality takes twice its simulated time. No run has timed its hops: dissemination, checks, votes and certificates.
+3. Capacity probes are noisy on such hosts. `home` machines became checkers and relays, and a few `desktop` and `rack` machines became light validators.
+4. At most 20 of the 100 `weak` machines were ready. They lose the root chain, and thousands of handshakes with them time out.
+5. In the starts before 0ea0d090, four or five `home` machines stayed behind for minutes, so that `cluster up` failed or hung. Later runs did not wait for every validator.
