@@ -351,3 +351,11 @@ Restored, and passing:
 
 Each open bug that had an expected failure still has one. K28's covers only credit pushes, not withheld certificates.
 The [mutations](safety-mutations.md#rerun-after-the-redesign) were rerun.
+
+## After that review
+
+Nobody else has checked these.
+
+- `TestS6EarlyHeadCheckConfirmsNoLaterStart` has its original body again, and passes since fc5a4dc0. The weaker variant stays as `TestS6EarlyHeadCheckConfirmsNoLateMember`.
+- `TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond` repeats `validator join` while that reads an old state, for up to the maximum read age.
+- The fixture of `TestLedgerDetectsViolations` sets its account price where the checker now reads it.

@@ -109,3 +109,9 @@ on 20 AMD EPYC virtual cores.
   and panicked on the pruned state. A leader now extends its proposal only if that proposal's parent is the notarized block.
 
 Seeds 1 to 100 have the same trace hash before and after both fixes.
+
+## After the takeover and the restart package
+
+At ec7a95ca, 9,256 new seeds from 100,000 up ran to their end; a time limit stopped six batches of 1,700 early. One failed, and broke no safety rule: seed 104749
+did not recover within 60 s. It has one attacker and 18 power losses. By its trace, the restarted members waited 30 s for a silent validator, and the collectors'
+[recheck of an old confirmation](confirm-then-sign.md) then waited again (K30).
