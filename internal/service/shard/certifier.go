@@ -26,6 +26,7 @@ type tally struct {
 	votes      *voting.Collector
 	firstVotes map[protocol.ValidatorID]*Vote
 	proposed   time.Duration
+	lastVoter  protocol.ValidatorID // Completed the quorum.
 	// waitStartTime is the latest of the proposal, its retransmissions and the certificates of earlier blocks.
 	waitStartTime time.Duration
 	onCertified   func(*protocol.Certificate) // Nil once called.
@@ -103,7 +104,7 @@ func (c *certifier) addVote(from protocol.ValidatorID, vote *Vote) bool {
 			}
 		}
 		onCertified := t.onCertified
-		t.onCertified = nil
+		t.onCertified, t.lastVoter = nil, from
 		onCertified(certificate)
 	}
 	return true

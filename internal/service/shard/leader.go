@@ -35,6 +35,7 @@ type leader struct {
 	credits     *creditBuffer
 	importer    slotImporter
 	controller  *proposer.Controller
+	summary     termSummary
 
 	stopTimer, cancelBlockTimer func()
 
@@ -62,6 +63,7 @@ func startLeader(backup *backupCollector, certifier *certifier, history *propose
 		heartbeats:  startHeartbeats(env, pipeline.shard, term),
 		distributor: newDistributor(env, term),
 		term:        term,
+		summary:     termSummary{startTime: env.Loop.Elapsed()},
 		credits:     newCreditBuffer(env, pipeline.shard),
 		importer:    slotImporter{environment: env, shard: pipeline.shard},
 	}
@@ -82,6 +84,7 @@ func (l *leader) stop() {
 	l.stopTimer()
 	l.heartbeats.isStopped.Store(true)
 	l.cancelBlockTimer()
+	l.summary.writeLog(l.Loop.Logger(), l.pipeline.shard, l.term.GetIndex())
 }
 
 func (l *leader) getRecord() *rootchain.ShardRecord { return l.root.Shards[l.pipeline.shard] }
@@ -155,6 +158,7 @@ func (l *leader) proposeIfDue() {
 		l.controller.ObserveProposal(execution.Block, now)
 		l.proposeBlock(&ownBlock{parent: previous}, execution)
 		l.stages.reportStage(StageBuild, l.Loop.Elapsed()-now)
+		l.summary.addBlock(execution.Block, now, l.Loop.Elapsed(), l.Loop.Now().Sub(l.root.Timestamp), l.queue.CountWaiting())
 	}
 }
 
@@ -206,6 +210,7 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 		l.uncertified = slices.Delete(l.uncertified, index, index+1)
 		l.controller.ObserveCertificate(own.reference.Height, l.Loop.Elapsed())
 		l.stages.observeCertificate(timedBlock{l.pipeline.shard, own.reference.Height, l.Loop.Now()}, l.Loop.Elapsed()-own.tally.proposed)
+		l.summary.addCertificate(l.Loop.Elapsed()-own.tally.proposed, own.tally.lastVoter)
 	}
 	l.heartbeats.hasNewCertificate.Store(true)
 	l.pipeline.submitCertificate(own.entry, certificate)
