@@ -187,6 +187,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	}
 	report := buildReport(r.options.Schedule, sender.outcomes, countUsedShards(sender.outcomes, &c.Genesis.Parameters))
 	report.ReshuffleCount = int(r.client.GetCheckpoint().Epoch - firstEpoch)
+	report.SendLagP99Millis = sender.sendLags.computePercentileMillis(99)
 	report.measureReshuffles(r.options.Schedule, sender.switchOffsets)
 	report.measureUsage(startUsage, endUsage, sender.calls.byURL)
 	return report, sender.outcomes, nil

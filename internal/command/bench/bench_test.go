@@ -50,6 +50,8 @@ func TestRunRecordsACompleteHistoryWhileServersStop(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
 	require.Equal(t, len(schedule), report.Settled)
+	require.Positive(t, report.SendLagP99Millis)
+	require.Less(t, report.SendLagP99Millis, report.SettleMaxMillis, "the lag is a part of the latency")
 
 	records, settledCount := make(map[RecordType][]Record), 0
 	for line := range bytes.Lines(history.Bytes()) {

@@ -60,6 +60,7 @@ type load struct {
 	signatures [][][64]byte // Of the batches that were signed before the load.
 
 	switchOffsets []time.Duration // Written only by watchEpochs.
+	sendLags      latencySamples  // From the scheduled time to the Submit call.
 
 	sentCount, endedCount atomic.Int64
 }
@@ -67,7 +68,7 @@ type load struct {
 // run returns once every entry has an outcome, which is unresolved if DrainTimeout ran out.
 func (l *load) run(ctx context.Context) error {
 	rows := l.rows
-	l.outcomes = make([]Outcome, len(rows))
+	l.outcomes, l.sendLags = make([]Outcome, len(rows)), make(latencySamples, 0, len(rows))
 	timeout := l.options.Schedule.getDuration() + l.options.DrainTimeout
 	if l.startTime = cmp.Or(l.startTime, time.Now().Add(signingLead)); time.Now().After(l.startTime) {
 		return fmt.Errorf("the load was ready %v after its start time", time.Since(l.startTime).Round(time.Millisecond))
@@ -139,6 +140,7 @@ func (l *load) sendTransfer(ctx context.Context, row int, transfer *protocol.Tra
 			From: uint64(entry.Payer), FromShard: result.PayerShard, To: uint64(entry.Payee), ToShard: result.PayeeShard,
 		})
 	}
+	l.sendLags = append(l.sendLags, time.Since(l.getScheduledTime(row)))
 	l.sentCount.Add(1)
 	l.pending.Add(1)
 	if l.options.Mode == ModeWallet {

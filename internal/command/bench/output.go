@@ -25,6 +25,7 @@ func (r *Report) WriteText(writer io.Writer) error {
 	}
 	fmt.Fprintf(table, "\nSettled per second: %.1f\nWorst committee's settle p99: %.0f ms\nReshuffles: %d\n",
 		r.SettledPerSecond, r.WorstCommitteeSettleP99Millis, r.ReshuffleCount)
+	fmt.Fprintf(table, "Load generator's send lag p99: %.0f ms\n", r.SendLagP99Millis)
 	fmt.Fprintf(table, "Validator CPU: %.1f s, or %.0f us per transfer per committee member\n", r.ValidatorCPUSeconds, r.MemberCPUMicros)
 	fmt.Fprintf(table, "Peer bytes per transfer: the median member received %.0f, and none sent over %.0f\n", r.MedianReceivedBytes, r.MaxSentBytes)
 	if r.EntryCPUMicros != 0 {

@@ -55,6 +55,8 @@ type Latencies struct {
 type Report struct {
 	Latencies
 	ReshuffleCount int `json:"reshuffle_count"`
+	// SendLagP99Millis is the part of the latencies that the load generator caused by sending late.
+	SendLagP99Millis float64 `json:"send_lag_p99_ms"`
 
 	Usage
 
