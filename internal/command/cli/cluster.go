@@ -86,6 +86,7 @@ func newClusterUpCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the validator keys, and of --hardware and --network")
 	flags.StringVar(&options.Profile.Hardware, "hardware", "", "limit each validator's CPU and bandwidth by a `profile`: mixed")
 	flags.StringVar(&options.Profile.Network, "network", "", "delay the traffic between validators by a `profile`: wan")
+	flags.BoolVar(&options.IsVerbose, "debug-log", false, "set each validator's log_level to debug, which times the steps of each root view")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "`names` of the machines that share the validators (default: loopback only)")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "this machine's index in --hosts, or -1 to run no validator")
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("lowest port on --hosts (default %d)", cluster.DefaultBasePort))

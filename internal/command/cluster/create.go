@@ -94,7 +94,7 @@ func writeCluster(ctx context.Context, directory string, options Options, addres
 	for index, secrets := range network.Keys {
 		if options.isLocal(index) {
 			writes.Go(func() error {
-				return writeValidator(getValidatorDirectory(directory, index), secrets, addresses[index], limits[index])
+				return writeValidator(getValidatorDirectory(directory, index), secrets, addresses[index], limits[index], options.IsVerbose)
 			})
 		} else if limits[index].CPUCores != 0 {
 			writes.Go(func() error { return limits[index].WriteFile(getLimitsPath(directory, index, false)) })
@@ -106,8 +106,11 @@ func writeCluster(ctx context.Context, directory string, options Options, addres
 	return genesisfiles.WriteNetwork(ctx, network, directory)
 }
 
-func writeValidator(directory string, secrets *keys.Validator, address validatorAddress, limits hardware.Limits) error {
+func writeValidator(directory string, secrets *keys.Validator, address validatorAddress, limits hardware.Limits, isVerbose bool) error {
 	config := newConfig(address)
+	if isVerbose {
+		config.LogLevel = "debug"
+	}
 	if err := os.MkdirAll(filepath.Join(directory, keysDirectoryName), 0o700); err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ type Options struct {
 	Profile                          hardware.Profile // default: no limits
 	// OutboundOnlyCount is the number of validators, from the highest index, that accept no peer connections.
 	OutboundOnlyCount int
+	IsVerbose         bool // sets each validator's log_level to debug
 
 	// Hosts names the machines of the cluster; each runs an equal range of validators. If it is
 	// empty, every validator runs on this machine and listens on free loopback ports.

@@ -28,6 +28,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/viewtrace"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -78,6 +79,7 @@ type environment struct {
 	// stepTime is the wall clock's at the latest checkClockGap.
 	stepTime protocol.Timestamp
 	probe    quorumProbe
+	trace    *viewtrace.Recorder
 }
 
 // getRetryInterval returns the retransmission interval. It does not back off, which bounds the time to
@@ -112,7 +114,7 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 		return nil, err
 	}
 	e := &Engine{environment: environment{
-		loop: loop, self: signer.ID(), parameters: parameters, application: application,
+		loop: loop, self: signer.ID(), parameters: parameters, application: application, trace: viewtrace.NewRecorder(loop),
 		core:     simplex.Config{Signer: signer, Network: network, Application: application, Log: log, Logger: loop.Logger(), Fail: loop.Fail},
 		timeout:  timeoutEstimator{minimum: parameters.RootTimeout / 2, current: parameters.RootTimeout / 2},
 		overload: overloadDetector{maxVoteDuration: parameters.RootInterval / 2, stallTimeout: parameters.RootTimeout},
@@ -144,6 +146,9 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 	})
 	return e, nil
 }
+
+// GetTrace returns the recorder to which the application adds its own steps.
+func (e *Engine) GetTrace() *viewtrace.Recorder { return e.trace }
 
 // StartEpoch replaces the running instance with that of a later epoch. On a member of either, the
 // anchor must be durable.

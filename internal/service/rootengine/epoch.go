@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/service/viewtrace"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -33,6 +34,10 @@ func (s *epochState) startTimer(delay time.Duration, callback func()) (cancel fu
 			callback()
 		}
 	})
+}
+
+func (s *epochState) recordStep(view protocol.View, step viewtrace.Step) {
+	s.trace.Record(s.chain.Epoch, view, step)
 }
 
 func (s *epochState) getRun() uint64 { return s.chain.GetView().GetRun() }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/viewtrace"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -23,6 +24,14 @@ func (i *instance) acceptsMessage(from protocol.ValidatorID, kind host.Kind) boo
 }
 
 func (i *instance) importCertificates(certificates []*simplex.Certificate) error {
+	for _, certificate := range certificates {
+		switch certificate.Kind {
+		case protocol.RootNotarize:
+			i.recordStep(certificate.View, viewtrace.NotarizationIn)
+		case protocol.RootFinalize:
+			i.recordStep(certificate.View, viewtrace.FinalizationIn)
+		}
+	}
 	hasNew, err := i.chain.ImportCertificates(certificates)
 	if hasNew {
 		i.checkHighestSigners()
@@ -32,10 +41,11 @@ func (i *instance) importCertificates(certificates []*simplex.Certificate) error
 }
 
 func (i *instance) handleProposal(from protocol.ValidatorID, proposal *simplex.Proposal) error {
+	view := proposal.Block.Header.View
+	i.recordStep(view, viewtrace.Received)
 	if err := i.importCertificates(proposal.Certificates); err != nil {
 		return err
 	}
-	view := proposal.Block.Header.View
 	if vote := i.votes.notarizeVote; vote != nil && vote.Statement.View == view && from == i.chain.GetLeader(view.GetRun()) {
 		i.loop.Send(vote, from) // The leader repeats its proposal because it lacks the vote.
 	}
@@ -48,6 +58,10 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *simplex.P
 
 // handleVote collects a vote, and broadcasts the certificate that it completes.
 func (i *instance) handleVote(from protocol.ValidatorID, vote *simplex.Vote) error {
+	view, arrivalTime := vote.Statement.View, i.trace.GetTime()
+	if vote.Statement.Kind == protocol.RootNotarize {
+		i.recordStep(view, viewtrace.FirstVote)
+	}
 	if i.collector.bufferIfEarly(receivedVote{from, vote}) {
 		return nil
 	}
@@ -55,6 +69,13 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *simplex.Vote) err
 	switch {
 	case certificate != nil:
 		i.collector.publishCertificate(certificate)
+		switch certificate.Kind {
+		case protocol.RootNotarize:
+			i.trace.RecordAt(i.chain.Epoch, view, viewtrace.LastVote, arrivalTime)
+			i.recordStep(view, viewtrace.Certified)
+		case protocol.RootFinalize:
+			i.recordStep(view, viewtrace.FinalCertified)
+		}
 	case vote.Statement.Kind != protocol.RootNullify || voteCount != protocol.CountRootStallSeats(i.chain.Committee.Size()):
 		return err
 	default:

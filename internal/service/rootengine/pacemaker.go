@@ -2,11 +2,13 @@ package rootengine
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/service/viewtrace"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -67,6 +69,7 @@ func (p *pacemaker) enterView() {
 	p.timeout.updateTimeout(getRunEnd(p.chain.GetView()))
 	startTime := max(now, p.nextRoundTime)
 	p.viewTiming = viewTiming{view: p.chain.GetView(), entryTime: now, startTime: startTime, dueTime: startTime}
+	p.recordStep(p.view, viewtrace.Entered)
 	if run == previous.view.GetRun() {
 		// Half of the least timeout is a round. The leader could have proposed from the start of the previous
 		// view. Earlier delays do not count against it, because they may be those of a busy quorum.
@@ -197,6 +200,8 @@ func (p *pacemaker) expireView(cause string) {
 
 // logTimeout logs only at the upcoming leaders, or one failure would appear in the logs of all members.
 func (p *pacemaker) logTimeout(cause string) {
+	p.recordStep(p.view, viewtrace.TimedOut)
+	p.trace.Annotate(p.chain.Epoch, p.view, slog.String("cause", cause))
 	if !slices.Contains(p.listLeaders(p.getRun(), 1+lookaheadRuns), p.self) {
 		return
 	}

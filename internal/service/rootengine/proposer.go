@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/service/viewtrace"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -36,7 +37,9 @@ func (p *proposer) proposeBlock() {
 	if proposal := p.voter.Propose(); proposal != nil {
 		p.pacemaker.scheduleRoundAfter(p.loop.Now())
 		p.pipelineTime = p.loop.Elapsed() + p.parameters.RootInterval*2/3
+		p.recordStep(proposal.Block.Header.View, viewtrace.Built)
 		p.loop.Send(proposal, p.peers...)
+		p.recordStep(proposal.Block.Header.View, viewtrace.Proposed)
 		p.scheduleRetry(proposal)
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/service/viewtrace"
+	"github.com/salvora/salvora/protocol"
 )
 
 // voteSender sends this member's votes, and repeats them to more collectors while they stay uncertified.
@@ -26,6 +28,11 @@ type pendingVote struct {
 func (s *voteSender) sendVote(vote *simplex.Vote) {
 	primaries, backups := s.selectCollectors(vote.Statement)
 	s.loop.Send(vote, append(primaries, backups...)...)
+	if vote.Statement.Kind == protocol.RootNotarize {
+		s.recordStep(vote.Statement.View, viewtrace.Voted)
+	} else {
+		s.recordStep(vote.Statement.View, viewtrace.FinalizeVoted)
+	}
 }
 
 func (s *voteSender) sendFinalizeVotes() {

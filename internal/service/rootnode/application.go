@@ -2,15 +2,18 @@ package rootnode
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/beacon"
 	"github.com/salvora/salvora/internal/service/restart"
+	"github.com/salvora/salvora/internal/service/viewtrace"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -39,7 +42,8 @@ type application struct {
 
 // BuildBlock implements rootengine.Application.
 func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
-	parent := a.getState(parentHash)
+	parent, trace := a.getState(parentHash), a.engine.GetTrace()
+	trace.Record(parent.Epoch, view, viewtrace.BuildStarted)
 	candidates := a.pool.collectCandidates(parent)
 	a.pool.operations.precheckOperations(a.loop, func() *rootchain.State { return a.pool.final })
 	candidates.Seed = a.beacon.PollSeed(parent)
@@ -48,11 +52,17 @@ func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView prot
 		return parent.Build(view, parentView, a.loop.Now(), items)
 	})
 	a.states[state.BlockHash] = state
+	if trace != nil {
+		trace.Annotate(parent.Epoch, view, slog.Int("headers", len(block.Body.Headers)))
+		trace.Annotate(parent.Epoch, view, slog.Int("bytes", codec.MeasureSize(block)))
+	}
 	return block
 }
 
 // VerifyBlock implements rootengine.Application.
 func (a *application) VerifyBlock(block *protocol.RootBlock) error {
+	a.recordStep(&block.Header, viewtrace.CheckStarted)
+	defer a.recordStep(&block.Header, viewtrace.Applied)
 	state, err := a.getState(block.Header.Parent).Apply(block)
 	if err == nil {
 		a.states[state.BlockHash] = state
@@ -62,7 +72,12 @@ func (a *application) VerifyBlock(block *protocol.RootBlock) error {
 
 // VerifySignatures implements rootengine.Application.
 func (a *application) VerifySignatures(block *protocol.RootBlock) error {
+	defer a.recordStep(&block.Header, viewtrace.Checked)
 	return a.headers.verifyBody(a.getState(block.Header.Parent), a.getState(block.Header.Hash()).SelectSignedItems(block.Body))
+}
+
+func (a *application) recordStep(header *protocol.RootHeader, step viewtrace.Step) {
+	a.engine.GetTrace().Record(header.Epoch, header.View, step)
 }
 
 // ObserveNotarized implements rootengine.Application.

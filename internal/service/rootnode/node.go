@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/internal/service/rootengine"
+	"github.com/salvora/salvora/internal/service/viewtrace"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -124,7 +125,10 @@ func New(config Config) (*Node, error) {
 	assembler := newAssembler(n.importer)
 	host.Handle(loop, assembler.handleResponse)
 	host.HandleShared(loop, assembler.handleShare)
-	host.Handle(loop, assembler.handleProof)
+	host.Handle(loop, func(from protocol.ValidatorID, message *BlockProof) error {
+		n.application.recordStep(&message.Proof.Header, viewtrace.ProofIn)
+		return assembler.handleProof(from, message)
+	})
 	host.Handle(loop, n.handleSubmission)
 	host.Handle(loop, n.proofs.handleProofRequest)
 	host.Handle(loop, n.proofs.handleProofResponse)
@@ -214,6 +218,7 @@ func (n *Node) commitBlock(next finalState) bool {
 	next.block = n.descendants.internDescendants(next.block)
 	n.server.pushBlock(next.block)
 	n.announceState(next)
+	n.application.recordStep(&next.block.Proof.Header, viewtrace.Final)
 	parent := n.store.head.state
 	mustSync := next.state.Epoch != parent.Epoch && (parent.Assignment.Root.HasMember(n.self) || next.state.Assignment.Root.HasMember(n.self))
 	if !checkDisk(n.loop, n.store.appendBlock(next, mustSync)) {

@@ -4,6 +4,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/service/broadcast"
+	"github.com/salvora/salvora/internal/service/viewtrace"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -22,6 +23,10 @@ func (n *Node) newProposalChannel(config *Config) *broadcast.Channel[*simplex.Pr
 			return broadcast.Slot{Term: uint64(proposal.Block.Header.Epoch), Sequence: uint64(proposal.Block.Header.View)}
 		},
 		FindParticipants: func(slot broadcast.Slot) (*broadcast.Participants, error) {
+			position := simplex.Position{Epoch: protocol.Epoch(slot.Term), View: protocol.View(slot.Sequence)}
+			if trace := n.engine.GetTrace(); trace != nil && n.engine.GetNotarizedPosition().IsBefore(position) {
+				trace.Record(position.Epoch, position.View, viewtrace.FirstFragment)
+			}
 			return n.findProposalParticipants(slot), nil
 		},
 	})

@@ -1,0 +1,101 @@
+// Package viewtrace owns the debug log line that times the steps of one root view at one validator.
+// journal/root-trace.py merges the lines of all validators into the duration of each hop.
+package viewtrace
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Step is a key of the log line. Its value is the wall clock, in Unix milliseconds, at the first occurrence.
+type Step string
+
+// The steps of a view, in their usual order.
+const (
+	Entered        Step = "entered"
+	BuildStarted   Step = "build"
+	Built          Step = "built"
+	Proposed       Step = "proposed"
+	FirstFragment  Step = "fragment"
+	Received       Step = "received"
+	CheckStarted   Step = "check"
+	Applied        Step = "applied"
+	Checked        Step = "checked"
+	Voted          Step = "voted"
+	FirstVote      Step = "first_vote"
+	LastVote       Step = "last_vote"
+	Certified      Step = "certified"
+	NotarizationIn Step = "notarization"
+	FinalizeVoted  Step = "finalize_voted"
+	FinalCertified Step = "final_certified"
+	FinalizationIn Step = "finalization"
+	ProofIn        Step = "proof"
+	Final          Step = "final"
+	TimedOut       Step = "timed_out"
+)
+
+// logDelay is the time from a view's first step to its log line.
+const logDelay = 5 * time.Second
+
+// maxOpenViews bounds the views without a log line, which peers can name.
+const maxOpenViews = 256
+
+// Recorder collects the steps of recent views on one loop. A nil Recorder ignores them.
+type Recorder struct {
+	loop  host.Host
+	views map[simplex.Position][]slog.Attr
+}
+
+// NewRecorder returns nil unless loop logs at the debug level.
+func NewRecorder(loop host.Host) *Recorder {
+	if !loop.Logger().Enabled(context.Background(), slog.LevelDebug) {
+		return nil
+	}
+	return &Recorder{loop: loop, views: map[simplex.Position][]slog.Attr{}}
+}
+
+// GetTime returns the argument for a later RecordAt.
+func (r *Recorder) GetTime() protocol.Timestamp {
+	if r == nil {
+		return 0
+	}
+	return r.loop.ReadWallClock()
+}
+
+// Record notes that step of view happens now.
+func (r *Recorder) Record(epoch protocol.Epoch, view protocol.View, step Step) {
+	r.RecordAt(epoch, view, step, r.GetTime())
+}
+
+// RecordAt notes that step of view has happened at timestamp.
+func (r *Recorder) RecordAt(epoch protocol.Epoch, view protocol.View, step Step, timestamp protocol.Timestamp) {
+	r.Annotate(epoch, view, slog.Uint64(string(step), uint64(timestamp)))
+}
+
+// Annotate adds attribute to the line of view, unless that has its key.
+func (r *Recorder) Annotate(epoch protocol.Epoch, view protocol.View, attribute slog.Attr) {
+	if r == nil {
+		return
+	}
+	position := simplex.Position{Epoch: epoch, View: view}
+	attributes, isOpen := r.views[position]
+	if !isOpen {
+		if len(r.views) == maxOpenViews {
+			return
+		}
+		attributes = []slog.Attr{slog.Uint64("epoch", uint64(epoch)), slog.Uint64("view", uint64(view))}
+		r.loop.After(logDelay, func() {
+			r.loop.Logger().LogAttrs(context.Background(), slog.LevelDebug, "root view", r.views[position]...)
+			delete(r.views, position)
+		})
+	}
+	if !slices.ContainsFunc(attributes, func(old slog.Attr) bool { return old.Key == attribute.Key }) {
+		r.views[position] = append(attributes, attribute)
+	}
+}
