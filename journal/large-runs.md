@@ -149,3 +149,10 @@ Leads, in the order of their likely gain:
 3. Capacity probes are noisy on such hosts. `home` machines became checkers and relays, and a few `desktop` and `rack` machines became light validators.
 4. At most 20 of the 100 `weak` machines were ready. They lose the root chain, and thousands of handshakes with them time out.
 5. In the starts before 0ea0d090, four or five `home` machines stayed behind for minutes, so that `cluster up` failed or hung. Later runs did not wait for every validator.
+
+## Where the time goes on 1,000 processes
+
+**Question for many machines.** The progress lines of the run at 511243f9 show that the load generator itself sent up to 3.3 s late, while its transfers in flight did not drain.
+On one machine the same generator, with 30 million accounts at 60,000/s, never lagged, and its garbage collections paused it for under 1 ms. One machine also cannot hold a throttled root of 400
+beside 40 loaded committees of 25. So: does the generator's process or its whole machine pause, how much of the p99 is that, and which hops make root finality twice its simulated time?
+The second question needs all 1,000 processes, which need 192 cores.
