@@ -359,3 +359,5 @@ Nobody else has checked these.
 - `TestS6EarlyHeadCheckConfirmsNoLaterStart` has its original body again, and passes since fc5a4dc0. The weaker variant stays as `TestS6EarlyHeadCheckConfirmsNoLateMember`.
 - `TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond` repeats `validator join` while that reads an old state, for up to the maximum read age.
 - The fixture of `TestLedgerDetectsViolations` sets its account price where the checker now reads it.
+- `TestAgentContinuesAfterAProxyRepeatsARequest` and its TypeScript twin required the double charge. They now require one charge (`TestRequestThatAProxyRepeatsIsServedAndPaidOnce`).
+  `TestServerClosesAHoldBeforeItsExpiry` expects a 402 before `ErrNoHold`, because a request pays from one hold.

@@ -27,7 +27,21 @@ In TypeScript, WebCrypto signs and verifies the vouchers. OpenSSL's rule is stri
 | `net/http` repeats a GET after a broken connection. The client took the refusal of the repetition as "not charged", and each later voucher was too low. | The client adds what a refused voucher lacked, as far as its own signature shows it |
 | After a restart, one of several concurrent vouchers covered the earlier process's charges by chance, with the same result | The same |
 
-Without a limit, a server could charge and refuse each of a request's 64 attempts. Corrections from the process's own vouchers are therefore limited to the sum of its requests' prices.
+## What a dishonest server gets
+
+Those two fixes believed a refusal, within a budget of the requests' prices, so a server could take twice each price. A review found two more ways, both larger:
+it could refuse a voucher as `unusable_hold` or change its payee, and get one for each of the client's holds; and Go's `http.Client` paid again for each of 10 redirects.
+
+The budget and the corrections are gone. A voucher's amount is now the sum of the prices of the caller's requests that are in flight or may have been charged, and a request signs for one hold.
+Two honest cases needed the corrections:
+
+| Case | Now |
+|---|---|
+| A restarted agent does not know its hold's charges, or that the hold is closed | A probe with the amount 0 costs one round trip for each hold and process. It cannot be accepted by chance. |
+| A proxy repeats a served request | The caller gets the 402, and has paid once. Before, it was served and charged twice. |
+
+Clients leave a hold a tenth of the margin before the server does, or each change of holds could fail the requests in flight.
+`TestDishonestServerGetsAtMostThePriceOfEachRequest` and `dishonestserver.test.js` give random answers, and sum the highest vouchers.
 
 ## Results
 

@@ -9,6 +9,9 @@ import (
 )
 
 // channel signs the vouchers of one hold. It is safe for concurrent use.
+//
+// A server can capture the highest voucher that it has seen, whatever it answers. So no answer raises total: only a request
+// of the caller does, by its price, or the key's own signature from an earlier process.
 type channel struct {
 	key   *protocol.SigningKey
 	terms *protocol.Hold
@@ -18,23 +21,33 @@ type channel struct {
 
 	mutex    sync.Mutex
 	sequence uint64
-	// owed is the sum of the prices that the server may have charged, and corrected the part that correctTotal has added.
-	owed, corrected protocol.Amount
-	// correctionBudget grows by the price of each request, so a lying server gets at most twice the prices.
-	correctionBudget protocol.Amount
+	// total is earlierTotal plus the price of each request that is in flight or may have been charged.
+	total, earlierTotal protocol.Amount
 	// unconfirmed holds the payments that got no answer. The server may have charged one without serving its request.
 	unconfirmed []payment
-	isRefused   bool
+	// isProbed is set once the server has accepted the hold and reported its charges.
+	isProbed  bool
+	isRefused bool
 }
 
-// payment is a voucher that raises the total by price.
+// payment is the voucher of one attempt.
 type payment struct {
+	channel *channel
 	voucher *protocol.Voucher
-	price   protocol.Amount
-	// corrected is the value of channel.corrected that the voucher includes.
-	corrected protocol.Amount
-	// isUnconfirmed is set once a request with it has had no answer.
-	isUnconfirmed bool
+	// price is its part of channel.total. It is 0 for a probe, whose voucher has the amount 0.
+	price protocol.Amount
+	// earlierTotal is the value of channel.earlierTotal that the voucher includes.
+	earlierTotal protocol.Amount
+	// isReused is set if price belongs to an earlier request, which got no answer.
+	isReused bool
+}
+
+// getReservation returns what the payment's own request has added to channel.total.
+func (p payment) getReservation() protocol.Amount {
+	if p.isReused {
+		return 0
+	}
+	return p.price
 }
 
 func newChannel(key *protocol.SigningKey, terms *protocol.Hold) *channel {
@@ -42,10 +55,17 @@ func newChannel(key *protocol.SigningKey, terms *protocol.Hold) *channel {
 	return &channel{key: key, terms: terms, id: terms.String(), firstSequence: sequence, sequence: sequence}
 }
 
-// signPayment returns false if the hold cannot pay for offer.
-func (c *channel) signPayment(offer *requirements) (payment, bool) {
-	margin := time.Duration(offer.Extra.CaptureMarginSeconds) * time.Second
-	if c.terms.CaptureKey != offer.Extra.CaptureKey || !slices.Contains(c.terms.Payees, offer.PayTo) || time.Until(c.terms.Expiry.Time()) < margin {
+// getClientMargin returns the time before a hold's expiry from which no new request uses it. The tenth beyond the server's
+// margin covers clock skew and requests in flight.
+func getClientMargin(offer *requirements) time.Duration {
+	return time.Duration(offer.Extra.CaptureMarginSeconds) * (1100 * time.Millisecond)
+}
+
+// signPayment replaces a request's reservation, which is 0 at first, by the price of offer. It returns false, and changes
+// nothing, if the hold cannot pay that.
+func (c *channel) signPayment(offer *requirements, reservation protocol.Amount) (payment, bool) {
+	isExpiring := reservation == 0 && time.Until(c.terms.Expiry.Time()) < getClientMargin(offer)
+	if isExpiring || c.terms.CaptureKey != offer.Extra.CaptureKey || !slices.Contains(c.terms.Payees, offer.PayTo) {
 		return payment{}, false
 	}
 	c.mutex.Lock()
@@ -53,57 +73,53 @@ func (c *channel) signPayment(offer *requirements) (payment, bool) {
 	if c.isRefused {
 		return payment{}, false
 	}
-	if index := slices.IndexFunc(c.unconfirmed, func(p payment) bool { return p.price == offer.Amount }); index >= 0 {
+	if index := slices.IndexFunc(c.unconfirmed, func(p payment) bool { return p.price == offer.Amount }); index >= 0 && reservation == 0 {
 		reused := c.unconfirmed[index]
 		c.unconfirmed = slices.Delete(c.unconfirmed, index, index+1)
 		return reused, true
 	}
-	if offer.Amount > c.terms.Amount-min(c.owed, c.terms.Amount) {
+	if offer.Amount > c.terms.Amount-min(c.total-reservation, c.terms.Amount) {
 		return payment{}, false
 	}
-	c.sequence, c.owed = c.sequence+1, c.owed+offer.Amount
-	return payment{voucher: protocol.SignVoucher(c.key, c.terms, c.sequence, c.owed), price: offer.Amount, corrected: c.corrected}, true
+	if c.sequence++; !c.isProbed {
+		return payment{channel: c, voucher: protocol.SignVoucher(c.key, c.terms, c.sequence, 0)}, true
+	}
+	c.total = c.total - reservation + offer.Amount
+	return payment{channel: c, voucher: protocol.SignVoucher(c.key, c.terms, c.sequence, c.total), price: offer.Amount, earlierTotal: c.earlierTotal}, true
 }
 
+// addUnconfirmed takes a payment that got no answer.
 func (c *channel) addUnconfirmed(p payment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	p.isUnconfirmed = true
-	c.unconfirmed = append(c.unconfirmed, p)
-}
-
-// cancelPayment takes a payment that the server has answered without a charge. It may have charged an earlier attempt.
-func (c *channel) cancelPayment(p payment, reason string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isRefused = c.isRefused || reason == reasonHold; !p.isUnconfirmed {
-		c.owed -= p.price
+	if p.isReused = true; p.price > 0 {
+		c.unconfirmed = append(c.unconfirmed, p)
 	}
 }
 
-func (c *channel) addCorrectionBudget(price protocol.Amount) {
+// releaseReservation takes the last payment of a request that has cost nothing.
+func (c *channel) releaseReservation(p payment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.correctionBudget += min(price, c.terms.Amount-c.correctionBudget)
+	c.total -= p.getReservation()
 }
 
-// correctTotal adds what the refused payment lacked: the charges of an earlier process, or of a request that a proxy or net/http
-// has sent twice. It believes only what a signed voucher allows. It reports whether a new voucher includes more corrections.
-func (c *channel) correctTotal(refused payment, state extra) bool {
+func (c *channel) markRefused() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRefused = true
+}
+
+// addEarlierCharges takes the server's state after reasonAmount, and believes it as far as a voucher of an earlier process
+// covers it. It reports whether total now includes more such charges than the refused payment.
+func (c *channel) addEarlierCharges(refused payment, state extra) bool {
 	last := state.LastVoucher
-	if last == nil || last.VerifySignature(c.terms) != nil {
-		return false
-	}
+	isEarlier := last != nil && last.Sequence <= c.firstSequence && last.VerifySignature(c.terms) == nil
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	charged := min(state.Charged, last.Amount, c.terms.Amount)
-	// A concurrent request may have corrected the total since the signature.
-	covered := refused.voucher.Amount - refused.price + c.corrected - refused.corrected
-	deficit := charged - min(charged, covered)
-	if last.Sequence > c.firstSequence {
-		deficit = min(deficit, c.correctionBudget)
-		c.correctionBudget -= deficit
+	if c.isProbed = true; isEarlier {
+		earlierTotal := max(c.earlierTotal, min(state.Charged, last.Amount, c.terms.Amount))
+		c.total, c.earlierTotal = c.total-c.earlierTotal+earlierTotal, earlierTotal
 	}
-	c.owed, c.corrected = c.owed+deficit, c.corrected+deficit
-	return c.corrected > refused.corrected
+	return c.earlierTotal > refused.earlierTotal
 }

@@ -31,7 +31,7 @@ const (
 	maxCaptureMargin = 24 * time.Hour
 )
 
-// Errors of a Transport, after which the request has cost nothing.
+// Errors of a Transport, after which an honest server has charged nothing.
 var (
 	ErrPriceTooHigh = errors.New("the price exceeds MaxPrice")
 	ErrNoHold       = errors.New("no hold can pay for the request")
@@ -66,7 +66,8 @@ type Wallet struct {
 }
 
 // Transport is an http.RoundTripper that pays when a server answers 402. It remembers prices, so later requests take one
-// round trip. It repeats no request that a server may have served.
+// round trip. Whatever a server answers, it gets at most the price of each request that the caller has made: a redirect of
+// a paid request is sent without a payment.
 type Transport struct {
 	options     TransportOptions
 	opening     *semaphore.Weighted
@@ -104,6 +105,9 @@ func getOfferKey(request *http.Request) string {
 
 // RoundTrip implements http.RoundTripper. It returns a 402 that no further voucher can change.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if isRedirectOfPaidRequest(request) {
+		return t.sendRequest(request)
+	}
 	request, err := makeRepeatable(request)
 	if err != nil {
 		return nil, err
@@ -111,24 +115,69 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	t.mutex.Lock()
 	offer := t.offers[getOfferKey(request)]
 	t.mutex.Unlock()
-	for attempt, hasPaid := 1, false; ; attempt++ {
-		response, next, err := t.sendAttempt(request, offer, hasPaid)
+	var current payment
+	if offer != nil {
+		if current, err = t.signPayment(request.Context(), offer); err != nil {
+			return nil, err
+		}
+	}
+	for attempt := 1; ; attempt++ {
+		response, next, err := t.sendAttempt(request, offer, current)
 		if next == nil || attempt == maxAttempts {
 			return response, err
 		}
+		previous := current
+		if current, err = t.signNextPayment(request, next, previous); current.channel == nil {
+			if previous.channel != nil {
+				previous.channel.releaseReservation(previous)
+			}
+			if err == nil {
+				return response, nil
+			}
+		}
 		_, _ = io.CopyN(io.Discard, response.Body, maxHeaderSize) // It frees the connection.
-		_ = response.Body.Close()
-		if next.Amount > t.options.MaxPrice {
-			return nil, fmt.Errorf("%w: it is %d, expected at most %d", ErrPriceTooHigh, next.Amount, t.options.MaxPrice)
+		if _ = response.Body.Close(); err != nil {
+			return nil, err
 		}
-		offer, hasPaid = next, offer != nil
-		t.mutex.Lock()
-		if len(t.offers) == maxOffers {
-			clear(t.offers)
-		}
-		t.offers[getOfferKey(request)] = offer
-		t.mutex.Unlock()
+		offer = next
 	}
+}
+
+// isRedirectOfPaidRequest reports whether an http.Client has derived request from one with a payment.
+func isRedirectOfPaidRequest(request *http.Request) bool {
+	for cause := request.Response; cause != nil && cause.Request != nil; cause = cause.Request.Response {
+		if cause.Request.Header.Get(HeaderSignature) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Transport) sendRequest(request *http.Request) (*http.Response, error) {
+	response, err := t.options.Base.RoundTrip(request)
+	if err == nil {
+		response.Request = request // For isRedirectOfPaidRequest.
+	}
+	return response, err
+}
+
+// signNextPayment returns no payment and no error if the hold of previous cannot pay for offer. A server can capture a
+// refused voucher too, so one request pays from one hold.
+func (t *Transport) signNextPayment(request *http.Request, offer *requirements, previous payment) (payment, error) {
+	if offer.Amount > t.options.MaxPrice {
+		return payment{}, fmt.Errorf("%w: it is %d, expected at most %d", ErrPriceTooHigh, offer.Amount, t.options.MaxPrice)
+	}
+	t.mutex.Lock()
+	if len(t.offers) == maxOffers {
+		clear(t.offers)
+	}
+	t.offers[getOfferKey(request)] = offer
+	t.mutex.Unlock()
+	if reservation := previous.getReservation(); reservation > 0 {
+		next, _ := previous.channel.signPayment(offer, reservation)
+		return next, nil
+	}
+	return t.signPayment(request.Context(), offer)
 }
 
 // makeRepeatable returns request, or a copy whose body is in memory. It closes the original body.
@@ -146,45 +195,46 @@ func makeRepeatable(request *http.Request) (*http.Request, error) {
 	return request, err
 }
 
-// sendAttempt sends request with a payment for offer, if that is set. It returns the offer for a further attempt, or nil.
-func (t *Transport) sendAttempt(original *http.Request, offer *requirements, hasPaid bool) (response *http.Response, next *requirements, err error) {
-	request := original.Clone(original.Context())
+// sendAttempt sends original with current, if offer is set. It returns the offer for a further attempt, or nil.
+func (t *Transport) sendAttempt(original *http.Request, offer *requirements, current payment) (response *http.Response, next *requirements, err error) {
+	request, channel := original.Clone(original.Context()), current.channel
+	if offer != nil {
+		request.Header.Set(HeaderSignature, encodeHeader(paymentPayload{protocolVersion, *offer, commitment{channel.id, current.voucher}}))
+	}
 	if request.GetBody != nil {
-		if request.Body, err = request.GetBody(); err != nil {
-			return nil, nil, err
-		}
+		request.Body, err = request.GetBody()
+	}
+	if err == nil {
+		response, err = t.sendRequest(request)
 	}
 	if offer == nil {
-		if response, err = t.options.Base.RoundTrip(request); err == nil {
+		if err == nil {
 			next, _ = t.readOffer(response)
 		}
 		return response, next, err
 	}
-	channel, payment, err := t.signPayment(request.Context(), offer)
-	if err != nil {
-		return nil, nil, err
-	}
-	if !hasPaid {
-		channel.addCorrectionBudget(payment.price)
-	}
-	request.Header.Set(HeaderSignature, encodeHeader(paymentPayload{protocolVersion, *offer, commitment{channel.id, payment.voucher}}))
 	var settlement settlementResponse
-	if response, err = t.options.Base.RoundTrip(request); err != nil || decodeHeader(response.Header.Get(HeaderResponse), &settlement) != nil {
-		channel.addUnconfirmed(payment)
+	if err != nil || decodeHeader(response.Header.Get(HeaderResponse), &settlement) != nil {
+		channel.addUnconfirmed(current)
 		return response, nil, err
 	}
 	if settlement.Success {
 		return response, nil, nil
 	}
-	channel.cancelPayment(payment, settlement.ErrorReason)
 	next, state := t.readOffer(response)
 	switch reason := settlement.ErrorReason; {
 	case next == nil:
-	case reason == reasonSequence, reason == reasonHold, reason == reasonRequirements && *next != *offer:
+	case reason == reasonHold:
+		channel.markRefused()
 		return response, next, nil
-	case reason == reasonAmount && (channel.correctTotal(payment, state) || payment.isUnconfirmed):
+	case reason == reasonSequence, reason == reasonRequirements && *next != *offer:
 		return response, next, nil
+	case reason == reasonAmount && (channel.addEarlierCharges(current, state) || current.getReservation() == 0):
+		return response, next, nil
+	case reason == reasonAmount: // A proxy or net/http has sent a request twice. The reservation pays for the lost response.
+		return response, nil, nil
 	}
+	channel.releaseReservation(current)
 	return response, nil, nil
 }
 
@@ -205,34 +255,34 @@ func (t *Transport) readOffer(response *http.Response) (_ *requirements, state e
 	return nil, state
 }
 
-func (t *Transport) signPayment(ctx context.Context, offer *requirements) (*channel, payment, error) {
-	if channel, payment := t.signWithKnownHold(offer); channel != nil {
-		return channel, payment, nil
+func (t *Transport) signPayment(ctx context.Context, offer *requirements) (payment, error) {
+	if signed, isSigned := t.signWithKnownHold(offer); isSigned {
+		return signed, nil
 	}
 	if err := t.opening.Acquire(ctx, 1); err != nil {
-		return nil, payment{}, err
+		return payment{}, err
 	}
 	defer t.opening.Release(1)
 	for {
-		if channel, payment := t.signWithKnownHold(offer); channel != nil {
-			return channel, payment, nil
+		if signed, isSigned := t.signWithKnownHold(offer); isSigned {
+			return signed, nil
 		}
 		if err := t.openHold(ctx, offer); err != nil {
-			return nil, payment{}, fmt.Errorf("%w: it costs %d for %s: %w", ErrNoHold, offer.Amount, offer.PayTo, err)
+			return payment{}, fmt.Errorf("%w: it costs %d for %s: %w", ErrNoHold, offer.Amount, offer.PayTo, err)
 		}
 	}
 }
 
-func (t *Transport) signWithKnownHold(offer *requirements) (*channel, payment) {
+func (t *Transport) signWithKnownHold(offer *requirements) (payment, bool) {
 	t.mutex.Lock()
 	channels := t.channels
 	t.mutex.Unlock()
 	for _, channel := range channels {
-		if payment, isSigned := channel.signPayment(offer); isSigned {
-			return channel, payment
+		if signed, isSigned := channel.signPayment(offer, 0); isSigned {
+			return signed, true
 		}
 	}
-	return nil, payment{}
+	return payment{}, false
 }
 
 func (t *Transport) openHold(ctx context.Context, offer *requirements) error {
@@ -246,7 +296,7 @@ func (t *Transport) openHold(ctx context.Context, offer *requirements) error {
 		return fmt.Errorf("HoldAmount is %d and the server's margin is %s, expected at least the price and at most %s", wallet.HoldAmount, margin, maxCaptureMargin)
 	}
 	hold, _, err := wallet.Ledger.OpenHold(ctx, wallet.Key, client.HoldOptions{
-		Amount: wallet.HoldAmount, Payees: []protocol.Address{offer.PayTo}, Duration: cmp.Or(wallet.HoldDuration, DefaultHoldDuration) + margin,
+		Amount: wallet.HoldAmount, Payees: []protocol.Address{offer.PayTo}, Duration: cmp.Or(wallet.HoldDuration, DefaultHoldDuration) + getClientMargin(offer),
 		CaptureKey: &offer.Extra.CaptureKey, VoucherKey: new(protocol.Address(t.options.VoucherKey.Public())),
 	})
 	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) { // The server refuses a hold whose open has not executed.

@@ -252,11 +252,11 @@ func TestRestartedAgentContinuesItsHoldWithConcurrentRequests(t *testing.T) {
 	f.requireRevenue(1 + restartCount*(requestCount+1))
 }
 
-// repeatingProxy sends the next repeatCount paid requests twice, and loses each first response.
+// repeatingProxy sends the next repeatCount requests twice, and loses each first response.
 type repeatingProxy struct{ repeatCount int }
 
 func (p *repeatingProxy) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.Header.Get(x402.HeaderSignature) != "" && p.repeatCount > 0 {
+	if p.repeatCount > 0 {
 		p.repeatCount--
 		lost := request.Clone(request.Context())
 		lost.Body, _ = request.GetBody()
@@ -269,19 +269,26 @@ func (p *repeatingProxy) RoundTrip(request *http.Request) (*http.Response, error
 	return http.DefaultTransport.RoundTrip(request)
 }
 
-func TestAgentContinuesAfterAProxyRepeatsARequest(t *testing.T) {
+func TestRequestThatAProxyRepeatsIsServedAndPaidOnce(t *testing.T) {
 	f := newFixture(t, x402.ServerOptions{})
-	proxy := &repeatingProxy{repeatCount: 1}
+	proxy := &repeatingProxy{}
 	agent := f.newAgent(x402.TransportOptions{Base: proxy, Holds: []*protocol.Hold{f.openHold(client.HoldOptions{Amount: 1000 * price})}})
-	require.NoError(t, errors.Join(f.buyEcho(agent), f.buyEcho(agent)))
+	failed, err := agent.Get(f.url + "/missing")
+	require.NoError(t, errors.Join(err, failed.Body.Close(), f.buyEcho(agent)))
+	for _, repeatCount := range []int{1, 1000} {
+		proxy.repeatCount = repeatCount
+		require.ErrorContains(t, f.buyEcho(agent), "insufficient_voucher")
+		proxy.repeatCount = 0
+		require.NoError(t, f.buyEcho(agent))
+	}
+	f.requireRevenue(5)
+}
 
-	// A server that charges each voucher and then refuses it gets at most twice the prices of the 3 requests.
-	proxy.repeatCount = 1000
-	require.ErrorContains(t, f.buyEcho(agent), "insufficient_voucher")
-	proxy.repeatCount = 0
-	require.EqualValues(t, 6, f.servedCount.Load())
-	require.NoError(t, f.buyEcho(agent))
-	f.requireRevenue(7)
+func TestRestartedAgentSkipsAUsedUpHold(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	options := x402.TransportOptions{Holds: []*protocol.Hold{f.openHold(client.HoldOptions{Amount: price}), f.openHold(client.HoldOptions{Amount: 100})}}
+	require.NoError(t, errors.Join(f.buyEcho(f.newAgent(options)), f.buyEcho(f.newAgent(options))))
+	f.requireRevenue(2)
 }
 
 func TestCaptureOmitsARequestThatFailsLater(t *testing.T) {
@@ -331,6 +338,7 @@ func TestServerClosesAHoldBeforeItsExpiry(t *testing.T) {
 	require.NoError(t, f.server.Load().Close())
 	f.options.CaptureMargin = 3 * time.Hour
 	f.startServer(f.options.Directory)
+	require.ErrorContains(t, f.buyEcho(agent), "unusable_hold")
 	require.ErrorIs(t, f.buyEcho(agent), x402.ErrNoHold)
 	require.Eventually(t, func() bool {
 		payer, err := f.ledger.GetBalance(t.Context(), hold.Payer)

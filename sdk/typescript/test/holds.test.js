@@ -219,13 +219,14 @@ test("a repeated request, a restarted agent and a late failure leave the total e
   };
 
   const fetchStatus = await createAgent();
-  repeatCount = 1;
-  assert.deepEqual([await fetchStatus(), await fetchStatus()], [200, 200]);
-  // A server that charges each voucher and then refuses it gets at most twice the prices of the 3 requests.
-  repeatCount = 1000;
-  assert.deepEqual([await fetchStatus(), servedCount], [402, 6n]);
-  repeatCount = 0;
-  assert.deepEqual([await fetchStatus(), await fetchStatus("/fail")], [200, 502]);
+  assert.equal(await fetchStatus(), 200);
+  for (const count of [1, 2, 1000]) {
+    repeatCount = count;
+    assert.equal(await fetchStatus(), 402);
+    repeatCount = 0;
+    assert.equal(await fetchStatus(), 200);
+  }
+  assert.deepEqual([await fetchStatus("/fail"), servedCount], [502, 7n]);
   await waitForBalance(merchant.address, INITIAL_BALANCE + 7n * PRICE);
 
   for (let count = 0; count < 4; count++) {

@@ -1,34 +1,42 @@
 import { computeHoldHash, computeVoucherMessage, formatHold, formatVoucher, isValidVoucher, parseVoucher, type Hold } from "../hold.js";
 import type { Signer } from "../keys.js";
-import { Reason, type Requirements } from "./messages.js";
+import type { Requirements } from "./messages.js";
 
-/** A voucher that raises the total by price. */
+/** The voucher of one attempt. */
 export interface VoucherPayment {
+  channel: Channel;
   voucher: Promise<string>;
+  /** Its part of the channel's total. It is 0 for a probe, whose voucher has the amount 0. */
   price: bigint;
-  /** What the voucher covers without price and without the corrections of correctTotal. */
-  uncorrected: bigint;
-  /** The corrections that it includes. */
-  corrected: bigint;
-  /** Is set once a request with it has had no answer. */
-  isUnconfirmed?: boolean;
+  /** What its own request has added to the total. It is 0 if price belongs to an earlier request, which got no answer. */
+  reservation: bigint;
+  /** The channel's earlierTotal that the voucher includes. */
+  earlierTotal: bigint;
 }
 
-/** Signs the vouchers of one hold. */
+/** The time before a hold's expiry from which no new request uses it. The tenth beyond the server's margin covers clock skew and requests in flight. */
+export function getClientMarginMs({ extra }: Requirements): number {
+  return extra.captureMarginSeconds * 1100;
+}
+
+/**
+ * Signs the vouchers of one hold. A server can capture the highest voucher that it has seen, whatever it answers. So no answer
+ * raises total: only a request of the caller does, by its price, or the key's own signature from an earlier process.
+ */
 export class Channel {
   readonly id: string;
+  isRefused = false;
   private readonly hash: Uint8Array;
   /** The creation time in microseconds, so the vouchers of an earlier process have lower sequences. */
   private readonly firstSequence = BigInt(Date.now()) * 1000n;
   private sequence = this.firstSequence;
-  /** The sum of the prices that the server may have charged, and the part that correctTotal has added. */
-  private owed = 0n;
-  private corrected = 0n;
-  /** Grows by the price of each request, so a lying server gets at most twice the prices. */
-  correctionBudget = 0n;
+  /** earlierTotal plus the price of each request that is in flight or may have been charged. */
+  private total = 0n;
+  private earlierTotal = 0n;
   /** The payments that got no answer. The server may have charged one without serving its request. */
   private readonly unconfirmed: VoucherPayment[] = [];
-  private isRefused = false;
+  /** Is set once the server has accepted the hold and reported its charges. */
+  private isProbed = false;
 
   constructor(
     private readonly key: Signer,
@@ -37,53 +45,53 @@ export class Channel {
     [this.id, this.hash] = [formatHold(terms), computeHoldHash(terms)];
   }
 
-  /** Returns undefined if the hold cannot pay for offer. */
-  signPayment({ amount, payTo, extra }: Requirements): VoucherPayment | undefined {
-    const { terms } = this;
-    const isExpiring = Number(terms.expiryMs) - Date.now() < extra.captureMarginSeconds * 1000;
-    if (this.isRefused || isExpiring || terms.captureKey !== extra.captureKey || !terms.payees.includes(payTo)) return undefined;
-    const price = BigInt(amount);
-    const index = this.unconfirmed.findIndex((payment) => payment.price === price);
+  /** Replaces a request's reservation by the price of offer. Returns undefined, and changes nothing, if the hold cannot pay that. */
+  signPayment(offer: Requirements, reservation = 0n): VoucherPayment | undefined {
+    const { terms, earlierTotal } = this;
+    const isExpiring = reservation === 0n && Number(terms.expiryMs) - Date.now() < getClientMarginMs(offer);
+    if (this.isRefused || isExpiring || terms.captureKey !== offer.extra.captureKey || !terms.payees.includes(offer.payTo)) return undefined;
+    const price = BigInt(offer.amount);
+    const index = reservation === 0n ? this.unconfirmed.findIndex((payment) => payment.price === price) : -1;
     if (index >= 0) return this.unconfirmed.splice(index, 1)[0];
-    if (this.owed + price > terms.amount) return undefined;
-    const [uncorrected, corrected] = [this.owed - this.corrected, this.corrected];
-    return { voucher: this.signVoucher({ sequence: ++this.sequence, amount: (this.owed += price) }), price, uncorrected, corrected };
+    if (this.total - reservation + price > terms.amount) return undefined;
+    if (!this.isProbed) return { channel: this, voucher: this.signVoucher(0n), price: 0n, reservation: 0n, earlierTotal };
+    this.total += price - reservation;
+    return { channel: this, voucher: this.signVoucher(this.total), price, reservation: price, earlierTotal };
   }
 
-  private async signVoucher(body: { sequence: bigint; amount: bigint }): Promise<string> {
+  private async signVoucher(amount: bigint): Promise<string> {
+    const body = { sequence: ++this.sequence, amount };
     return formatVoucher({ ...body, signature: await this.key.signMessage(computeVoucherMessage(this.hash, body)) });
   }
 
+  /** Takes a payment that got no answer. */
   addUnconfirmed(payment: VoucherPayment): void {
-    this.unconfirmed.push({ ...payment, isUnconfirmed: true });
+    if (payment.price > 0n) this.unconfirmed.push({ ...payment, reservation: 0n });
   }
 
-  /** Takes a payment that was not sent, or that the server has answered without a charge. It may have charged an earlier attempt. */
-  cancelPayment({ price, isUnconfirmed }: VoucherPayment, reason?: unknown): void {
-    this.isRefused ||= reason === Reason.Hold;
-    if (!isUnconfirmed) this.owed -= price;
+  /** Takes the last payment of a request that has cost nothing. */
+  releaseReservation({ reservation }: VoucherPayment): void {
+    this.total -= reservation;
   }
 
   /**
-   * Adds what the refused payment lacked: the charges of an earlier process, or of a request that a proxy or a browser has sent
-   * twice. It believes only what a signed voucher allows. It reports whether a new voucher includes more corrections.
+   * Takes the server's state after Reason.Amount, and believes it as far as a voucher of an earlier process covers it.
+   * Reports whether total now includes more such charges than the refused payment.
    */
-  correctTotal(refused: VoucherPayment, chargedText: unknown, voucherText: unknown): boolean {
-    let last, charged;
+  addEarlierCharges(refused: VoucherPayment, chargedText: unknown, voucherText: unknown): boolean {
+    this.isProbed = true;
+    const increase = this.readEarlierTotal(chargedText, voucherText) - this.earlierTotal;
+    if (increase > 0n) [this.total, this.earlierTotal] = [this.total + increase, this.earlierTotal + increase];
+    return this.earlierTotal > refused.earlierTotal;
+  }
+
+  private readEarlierTotal(chargedText: unknown, voucherText: unknown): bigint {
     try {
-      [last, charged] = [parseVoucher(voucherText as string), BigInt((chargedText ?? 0) as string)];
+      const [last, charged] = [parseVoucher(voucherText as string), BigInt(chargedText as string)];
+      if (last.sequence > this.firstSequence || !isValidVoucher(this.terms, last)) return 0n;
+      return charged < last.amount ? charged : last.amount;
     } catch {
-      return false;
+      return 0n;
     }
-    if (!isValidVoucher(this.terms, last)) return false;
-    // A concurrent request may have corrected the total since the signature.
-    let deficit = (charged < last.amount ? charged : last.amount) - refused.uncorrected - this.corrected;
-    if (deficit < 0n) deficit = 0n;
-    if (last.sequence > this.firstSequence) {
-      if (deficit > this.correctionBudget) deficit = this.correctionBudget;
-      this.correctionBudget -= deficit;
-    }
-    [this.owed, this.corrected] = [this.owed + deficit, this.corrected + deficit];
-    return this.corrected > refused.corrected;
   }
 }

@@ -3,7 +3,7 @@ import { OutcomeUnknownError, type Client } from "../client.js";
 import type { Hold } from "../hold.js";
 import { SigningKey, type Signer } from "../keys.js";
 import { WebCryptoKey } from "../webcryptokey.js";
-import { Channel, type VoucherPayment } from "./channel.js";
+import { Channel, getClientMarginMs, type VoucherPayment } from "./channel.js";
 import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
 import type { PaymentRequired, Requirements, SettlementResponse } from "./messages.js";
 
@@ -37,14 +37,14 @@ export interface PayingFetchOptions {
   fetch?: typeof fetch;
 }
 
-/** The price exceeds maxPrice, or no hold can pay it. The request has cost nothing. */
+/** The price exceeds maxPrice, or no hold can pay it. An honest server has charged nothing. */
 export class PaymentRefusedError extends Error {
   override name = "PaymentRefusedError";
 }
 
 /**
- * Returns a fetch that pays when a server answers 402. It remembers prices, so later requests take one round trip. It repeats no
- * request that a server may have served, and follows no redirect of a paid one. It returns a 402 that no further voucher can change.
+ * Returns a fetch that pays when a server answers 402. It remembers prices, so later requests take one round trip. Whatever a server
+ * answers, it gets at most the price of each call. It follows no redirect of a paid request, and returns a 402 that no further voucher can change.
  */
 export async function createPayingFetch(options: PayingFetchOptions): Promise<typeof fetch> {
   checkKeys("options", options, ["networkId", "voucherKey", "maxPrice", "holds", "wallet", "fetch"]);
@@ -88,15 +88,31 @@ class RequestPayer {
       const overrides: RequestInit = { headers, ...(payment !== undefined && { redirect: "manual" }) };
       return request ? baseFetch(request.clone(), overrides) : baseFetch(input, { ...init, ...overrides });
     };
-    for (let attempt = 1, hasPaid = false, offer = this.offers.get(offerKey); ; attempt++) {
-      const { response, next } = offer ? await this.sendPayment(sendRequest, offer, hasPaid) : await this.sendUnpaid(sendRequest);
+    let offer = this.offers.get(offerKey);
+    let payment = offer && (await this.signPayment(offer));
+    for (let attempt = 1; ; attempt++) {
+      const { response, next } = offer && payment ? await this.sendPayment(sendRequest, offer, payment) : await this.sendUnpaid(sendRequest);
       if (!next || attempt === MAX_ATTEMPTS) return response;
-      await response.body?.cancel();
-      if (BigInt(next.amount) > this.options.maxPrice) throw new PaymentRefusedError(`the price is ${next.amount}, expected at most the maxPrice of ${this.options.maxPrice}`);
-      if (this.offers.size >= MAX_OFFERS) this.offers.clear();
-      hasPaid = offer !== undefined;
-      this.offers.set(offerKey, (offer = next));
+      const previous = payment;
+      payment = await this.signNextPayment(offerKey, (offer = next), previous).catch(async (error: unknown) => {
+        previous?.channel.releaseReservation(previous);
+        await response.body?.cancel();
+        throw error;
+      });
+      if (!payment) {
+        previous?.channel.releaseReservation(previous);
+        return response;
+      }
+      void response.body?.cancel().catch(() => undefined);
     }
+  }
+
+  /** Returns undefined if the hold of previous cannot pay for offer. A server can capture a refused voucher too, so one request pays from one hold. */
+  private async signNextPayment(offerKey: string, offer: Requirements, previous?: VoucherPayment): Promise<VoucherPayment | undefined> {
+    if (BigInt(offer.amount) > this.options.maxPrice) throw new PaymentRefusedError(`the price is ${offer.amount}, expected at most the maxPrice of ${this.options.maxPrice}`);
+    if (this.offers.size >= MAX_OFFERS) this.offers.clear();
+    this.offers.set(offerKey, offer);
+    return previous?.reservation ? previous.channel.signPayment(offer, previous.reservation) : this.signPayment(offer);
   }
 
   private async sendUnpaid(sendRequest: () => Promise<Response>) {
@@ -105,11 +121,10 @@ class RequestPayer {
   }
 
   /** Also returns the offer for a further attempt. */
-  private async sendPayment(sendRequest: (payment: string) => Promise<Response>, offer: Requirements, hasPaid: boolean): Promise<{ response: Response; next?: Requirements }> {
-    const [channel, payment] = await this.signPayment(offer);
-    if (!hasPaid) channel.correctionBudget += payment.price;
+  private async sendPayment(sendRequest: (payment: string) => Promise<Response>, offer: Requirements, payment: VoucherPayment): Promise<{ response: Response; next?: Requirements }> {
+    const { channel } = payment;
     const voucher = await payment.voucher.catch((error: unknown) => {
-      channel.cancelPayment(payment);
+      channel.releaseReservation(payment);
       throw error;
     });
     const response = await sendRequest(encodeHeader({ x402Version: PROTOCOL_VERSION, accepted: offer, payload: { hold: channel.id, voucher } })).catch((error: unknown) => {
@@ -119,16 +134,18 @@ class RequestPayer {
     const settlement = decodeHeader<SettlementResponse>(response.headers.get(HEADER_RESPONSE));
     if (!settlement) channel.addUnconfirmed(payment);
     if (settlement?.success !== false) return { response };
-    const reason = settlement.errorReason;
-    channel.cancelPayment(payment, reason);
     const refusal = this.readOffer(response);
-    if (!refusal) return { response };
+    const reason = refusal && settlement.errorReason;
+    channel.isRefused ||= reason === Reason.Hold;
     const canSucceed =
       reason === Reason.Sequence ||
       reason === Reason.Hold ||
-      (reason === Reason.Requirements && !isSameOffer(offer, refusal.offer)) ||
-      (reason === Reason.Amount && (channel.correctTotal(payment, refusal.charged, refusal.lastVoucher) || payment.isUnconfirmed === true));
-    return { response, ...(canSucceed && { next: refusal.offer }) };
+      (reason === Reason.Requirements && !isSameOffer(refusal?.offer, offer)) ||
+      (reason === Reason.Amount && (channel.addEarlierCharges(payment, refusal?.charged, refusal?.lastVoucher) || payment.reservation === 0n));
+    if (refusal && canSucceed) return { response, next: refusal.offer };
+    // After Reason.Amount, a proxy or a browser has sent a request twice. The reservation pays for the lost response.
+    if (reason !== Reason.Amount) channel.releaseReservation(payment);
+    return { response };
   }
 
   /** Returns the requirements of a 402 that this client can meet, and separately their fields about one hold. */
@@ -142,18 +159,19 @@ class RequestPayer {
     return isValid ? { offer: { ...found, extra } as Requirements, charged, lastVoucher } : undefined;
   }
 
-  private async signPayment(offer: Requirements): Promise<[Channel, VoucherPayment]> {
+  private async signPayment(offer: Requirements): Promise<VoucherPayment> {
     for (;;) {
       for (const channel of this.channels) {
         const payment = channel.signPayment(offer);
-        if (payment) return [channel, payment];
+        if (payment) return payment;
       }
       // Another request's failure may concern another server.
       await (this.opening?.catch(() => undefined) ?? (this.opening = this.openHold(offer).finally(() => (this.opening = undefined))));
     }
   }
 
-  private async openHold({ amount, payTo, extra }: Requirements): Promise<void> {
+  private async openHold(offer: Requirements): Promise<void> {
+    const { amount, payTo, extra } = offer;
     const { wallet, voucherKey } = this.options;
     const createError = (cause: string) => new PaymentRefusedError(`no hold can pay ${amount} to ${JSON.stringify(payTo)}: ${cause}`);
     if (!wallet) throw createError("each hold is for another server, used up, about to expire or refused, and there is no wallet");
@@ -162,7 +180,7 @@ class RequestPayer {
     if (BigInt(amount) > holdAmount || extra.captureMarginSeconds > MAX_CAPTURE_MARGIN_SECONDS) {
       throw createError(`holdAmount is ${holdAmount} and the server's margin is ${extra.captureMarginSeconds} s, expected at least the price and at most a day`);
     }
-    const durationMs = holdDurationMs + extra.captureMarginSeconds * 1000;
+    const durationMs = holdDurationMs + getClientMarginMs(offer);
     const open = await client.createOpen(key, { amount: holdAmount, payees: [payTo], durationMs, captureKey: checkString("captureKey", extra.captureKey), voucherKey: voucherKey.address });
     const addChannel = () => {
       this.openedCount++;
