@@ -30,6 +30,7 @@ type application struct {
 	headers *headerCache
 	beacon  *beacon.Beacon
 	server  *server
+	trace   *viewtrace.Recorder
 	// commitBlock returns false after Host.Fail.
 	commitBlock func(finalState) bool
 	conflicts   conflictQueue
@@ -42,7 +43,7 @@ type application struct {
 
 // BuildBlock implements rootengine.Application.
 func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
-	parent, trace := a.getState(parentHash), a.engine.GetTrace()
+	parent, trace := a.getState(parentHash), a.trace
 	trace.Record(parent.Epoch, view, viewtrace.BuildStarted)
 	candidates := a.pool.collectCandidates(parent)
 	a.pool.operations.precheckOperations(a.loop, func() *rootchain.State { return a.pool.final })
@@ -77,7 +78,7 @@ func (a *application) VerifySignatures(block *protocol.RootBlock) error {
 }
 
 func (a *application) recordStep(header *protocol.RootHeader, step viewtrace.Step) {
-	a.engine.GetTrace().Record(header.Epoch, header.View, step)
+	a.trace.Record(header.Epoch, header.View, step)
 }
 
 // ObserveNotarized implements rootengine.Application.

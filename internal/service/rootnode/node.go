@@ -106,6 +106,7 @@ func New(config Config) (*Node, error) {
 	if n.engine, err = rootengine.New(n.proposals, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
+	n.application.trace = n.engine.GetTrace()
 	n.guard, err = restart.New(restart.Config{
 		Machine: config.Machine, Loop: loop, Signer: config.Signer, Chain: n.proofs, Engine: n.engine, PeerAddress: config.PeerAddress, OnUpdate: config.OnUpdate,
 	})
