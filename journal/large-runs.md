@@ -156,3 +156,24 @@ Leads, in the order of their likely gain:
 On one machine the same generator, with 30 million accounts at 60,000/s, never lagged, and its garbage collections paused it for under 1 ms. One machine also cannot hold a throttled root of 400
 beside 40 loaded committees of 25. So: does the generator's process or its whole machine pause, how much of the p99 is that, and which hops make root finality twice its simulated time?
 The second question needs all 1,000 processes, which need 192 cores.
+
+**Answer.** Measured once each at 850d7266, with debug logs, on 24 machines of 8 AMD EPYC (Zen 3) virtual cores, which have no AVX-512. Only one or two lost over 15% of their time to other tenants.
+
+| Round | Transfers/s | Seconds | p50, s | Worst committee's p99, s | Root blocks/s | Send lag p99, s |
+|---|---|---|---|---|---|---|
+| 250 ms | 60,000 | 50 | 2.88 | 9.8 | 2.2 | 0.13 |
+| 500 ms | 60,000 | 60 | 2.24 | 8.1 | 1.7 | 0.14 |
+| The same network, later | 60,000 | 45 | 2.09 | 4.5 | | 0.004 |
+
+- **The generator** lagged by 180-300 ms during each of its garbage collections, every 13 s. That period matches the earlier pauses, which a contended machine probably stretched. It is not the cause of the p99 here.
+  `bench` now reports its send lag, and later runs give it `GOGC=400`.
+- **The hosts are saturated in bursts.** They were 70-90% busy: 5 cores of validators, and over one of network tunnels. All validators of a host get the root block, and their aligned shard blocks, at the same instant,
+  so run queues were 30-80 long. A check of 12 ms took 62-73 ms. CPU time is therefore latency here, with a factor of about five.
+- **A root view** at 250 ms, in ms after the build began (medians; two thirds of the members where that applies): proposed 132, first fragment 289, assembled 364, voted 471, certified 571, notarized 654, final 905, final at a follower 946.
+  No single hop is the gap to the simulator. Each takes 30-70 ms longer.
+- **Omission reports** ended six runs of honest root leaders in 50 s, and single shards stalled for 5-9 s. These set the p99.
+- **`weak` machines** took their own slowness for a pause, and polled all peers. The answers were 2.2% of the network's CPU time.
+- A lower priority for the validators (the third row) changed neither the idle time nor the median. The kernel's automatic scheduling groups were on, so it probably had no effect.
+
+On one machine (4 x 25, `mixed`, `wan`, 12,000/s, AVX-512 off, three alternating runs), eb550a5 had a p50 of 1,165, 1,087 and 1,093 ms, a worst p99 of 3,849, 1,723 and 2,209 ms, and 61.0, 55.8 and 57.2 µs
+of CPU time per transfer and member. 3fb24e1b had 1,025, 1,042 and 1,074 ms; 1,378, 1,418 and 1,410 ms; and 50.9, 51.5 and 54.4 µs.
