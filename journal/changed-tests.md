@@ -361,3 +361,5 @@ Nobody else has checked these.
 - The fixture of `TestLedgerDetectsViolations` sets its account price where the checker now reads it.
 - `TestAgentContinuesAfterAProxyRepeatsARequest` and its TypeScript twin required the double charge. They now require one charge (`TestRequestThatAProxyRepeatsIsServedAndPaidOnce`).
   `TestServerClosesAHoldBeforeItsExpiry` expects a 402 before `ErrNoHold`, because a request pays from one hold.
+- K32's two expected failures are plain assertions. The two `TestHolderOfA...` tests expect a report instead of an exit, and the same stored head.
+- `TestValidatorOfTheLiveChainInstallsACheckpointAfterItsAncestryCheck` no longer expects an installation without a proof. It expects the old head until a page arrives.

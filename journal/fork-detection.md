@@ -65,8 +65,7 @@ but not its opening block, and both chains draw the same committees. Members the
 
 My first version kept only the 16 held certificates nearest to the current view. A member 3,400 views behind then walked the nullifications in quadratic time and never saw the finalization, so it also keeps the highest of each kind.
 
-**What remains of K32.** A replay of the lost chain's *proposals* proves that each leader signed two blocks for a view. All 4 honest leaders of 5 were penalized, in 4 of 4 simulated runs, and the chain halted. A conflict would have to name a common parent, in root votes and in shard votes, whose
-messages are part of every proof. A lost nullification also still ends a live run, once.
+A lost nullification still ends a live run, once. A replay of the lost *proposals* had all 4 honest leaders of 5 penalized, in 4 of 4 simulated runs: see [conflicts across a revert](conflicts-across-a-revert.md).
 
 Before that rule, the halt survived restarts, and `migrate` failed on it, because the vote logs kept the certificate. Without those logs, one move on real processes kept the live chain's payment.
 
@@ -80,8 +79,8 @@ An independent tester (a model) started the holder after the live chain had pass
 |---|---|
 | A newer final block at the next height with another parent is evidence too | It covers a holder that gets blocks. If that block is of a later epoch, the holder requests the closing block of its own epoch. |
 | A checkpoint waits until its state's tree yields the hash at the head's height | The state holds at least the last 128 hashes. Each older page costs a round trip, with the existing page messages. |
-| After 30 s without the page, the checkpoint is installed | Otherwise a page that every peer has lost would keep the validator out for good. The lookup also asks the root members in turn, so a faulty source cannot force this. |
-| The exit waits 10 s, and a new head cancels it | A reverted clock or a faulty leader can make a lost block the newer one. In a running chain, a live validator advances. In a halted one it exits (K32), with its data intact. |
+| Without the page, no checkpoint is installed | My first version installed it after 30 s, so that a page that every peer has lost keeps nobody out. That overwrote the lost chain silently, and a cheater with a lost checkpoint could do the same to a live validator. Now the lookup repeats, and readiness names the cause. |
+| The holder stays up and is not ready | It used to exit after 10 s without a new head. After a revert of the clocks, a cheater could thereby stop a live validator in a halt (K32). The exit had protected the live chain from the holder's certificates, which members now hold back anyway. Counting the peers that confirm the other chain would have kept the exit, for a new message pair. |
 
 The holder may append the live chain's transitions to its log before the checkpoint arrives. Its blocks and states stay.
 

@@ -96,7 +96,7 @@ func TestEncodingVectors(t *testing.T) {
 		"delay_report_message":   hex.EncodeToString(network.DelayReportMessage(reference, []uint16{1, 20, 300, 0})),
 		"beacon_message":         hex.EncodeToString(network.BeaconMessage(2)),
 		"ready_message":          hex.EncodeToString(network.ReadyMessage(2, 1)),
-		"root_nullify_message":   hex.EncodeToString(network.RootMessage(protocol.RootNullify, 2, 9, protocol.Hash{})),
+		"root_nullify_message":   hex.EncodeToString(protocol.RootStatement{Kind: protocol.RootNullify, View: 9}.GetMessage(network, 2)),
 	}
 	codectest.RequireVectors(t, "testdata/vectors.json", actual, *updateVectors)
 }

@@ -148,5 +148,5 @@ func signCertificate(t testing.TB, committee *protocol.Committee, message []byte
 
 func signRootVote(t testing.TB, kind protocol.RootVoteKind, header *protocol.RootHeader, signerCount int) protocol.Certificate {
 	t.Helper()
-	return signCertificate(t, newCommittee(0, 4), header.Network.RootMessage(kind, header.Epoch, header.View, header.Hash()), signerCount)
+	return signCertificate(t, newCommittee(0, 4), header.GetStatement(kind).GetMessage(header.Network, header.Epoch), signerCount)
 }

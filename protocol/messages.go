@@ -29,20 +29,6 @@ const (
 	messageNewKeys
 )
 
-// RootVoteKind is the statement that a root member signs.
-type RootVoteKind uint8
-
-// The statements of Simplex consensus.
-const (
-	RootPropose RootVoteKind = iota
-	RootNotarize
-	RootNullify
-	RootFinalize
-)
-
-// Code implements codec.Value.
-func (k *RootVoteKind) Code(c *codec.Codec) { codec.Enum(c, k, RootFinalize) }
-
 func (n NetworkID) encodeMessage(kind messageType, codeFields func(*codec.Codec)) (message []byte) {
 	codec.WithEncoding(func(c *codec.Codec) {
 		n.Code(c)
@@ -106,16 +92,6 @@ func (n NetworkID) ReadyMessage(epoch Epoch, shard ShardID) []byte {
 	return n.encodeMessage(messageReady, func(c *codec.Codec) {
 		codec.Uint(c, &epoch)
 		codec.Uint(c, &shard)
-	})
-}
-
-// RootMessage returns what a root member signs for a view. blockHash is zero for RootNullify.
-func (n NetworkID) RootMessage(kind RootVoteKind, epoch Epoch, view View, blockHash Hash) []byte {
-	return n.encodeMessage(messageRoot, func(c *codec.Codec) {
-		kind.Code(c)
-		codec.Uint(c, &epoch)
-		codec.Uint(c, &view)
-		blockHash.Code(c)
 	})
 }
 

@@ -50,7 +50,7 @@ func (p *RootProof) verifyFinality(bls crypto.BLS, network NetworkID, committee 
 		}
 		last = child
 	}
-	message := network.RootMessage(RootFinalize, last.Epoch, last.View, last.Hash())
+	message := last.GetStatement(RootFinalize).GetMessage(network, last.Epoch)
 	return committee.VerifyCertificate(bls, message, &p.Certificate, RootQuorum(committee.Size()))
 }
 

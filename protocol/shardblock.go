@@ -87,7 +87,7 @@ func (h *ShardHeader) Hash() Hash { return crypto.SumEncoding(crypto.DomainShard
 
 // Reference returns what proposals and votes for the block sign.
 func (h *ShardHeader) Reference() BlockReference {
-	return BlockReference{Shard: h.Shard, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Hash: h.Hash()}
+	return BlockReference{Shard: h.Shard, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Hash: h.Hash(), Origin: Origin{h.Parent, h.Timestamp}}
 }
 
 // IsCheckpoint reports whether members keep a snapshot of the state after header: at the first block of each
@@ -114,6 +114,7 @@ type BlockReference struct {
 	Term   TermNumber
 	Height Height
 	Hash   Hash
+	Origin Origin
 }
 
 // Code implements codec.Value.
@@ -123,6 +124,18 @@ func (r *BlockReference) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Term)
 	codec.Uint(c, &r.Height)
 	r.Hash.Code(c)
+	r.Origin.Code(c)
+}
+
+// GetPosition returns r without its hash and origin. One process signs one block for each position.
+func (r BlockReference) GetPosition() BlockReference {
+	r.Hash, r.Origin = Hash{}, Origin{}
+	return r
+}
+
+// ConflictsWith reports whether no honest validator signs both r and other, even after a revert.
+func (r BlockReference) ConflictsWith(other BlockReference) bool {
+	return r.GetPosition() == other.GetPosition() && r.Hash != other.Hash && r.Origin.isConcurrentWith(other.Origin)
 }
 
 // Delivery is a run of credit batches from one stream, with its proof (S9). A stream is a hash chain

@@ -19,13 +19,16 @@ func findOpenKey(s *State, number protocol.KeyNumber) (*BeaconKey, error) {
 
 // KeyDealing is a holder's contribution to a beacon key.
 type KeyDealing struct {
-	Number  protocol.KeyNumber
-	Dealing *crypto.Dealing
+	Number protocol.KeyNumber
+	// HoldersHash keeps out the dealings of a lost chain, whose key had other holders. Their shares would ban the dealer.
+	HoldersHash protocol.Hash
+	Dealing     *crypto.Dealing
 }
 
 // Code implements codec.Value.
 func (a *KeyDealing) Code(c *codec.Codec) {
 	codec.Uint(c, &a.Number)
+	a.HoldersHash.Code(c)
 	codec.Required(c, &a.Dealing)
 }
 
@@ -41,6 +44,8 @@ func (a *KeyDealing) checkState(s *State, sender protocol.ValidatorID) error {
 		return err
 	case key.IsDealt || !key.Holders.HasMember(sender) || slices.Contains(key.Dealers, sender) || s.Validators[sender].Penalty.IsBanned:
 		return fmt.Errorf("beacon key %d takes no dealing from validator %d", a.Number, sender)
+	case a.HoldersHash != key.Holders.Hash():
+		return fmt.Errorf("dealing is for holders %s, expected %s", a.HoldersHash, key.Holders.Hash())
 	case len(a.Dealing.Commitments) != key.GetThreshold() || len(a.Dealing.MaskedShares) != key.Holders.Size():
 		return fmt.Errorf("dealing has %d commitments and %d shares, expected %d and %d",
 			len(a.Dealing.Commitments), len(a.Dealing.MaskedShares), key.GetThreshold(), key.Holders.Size())

@@ -66,9 +66,7 @@ func (b *SignedBlock) isProposal() bool { return len(b.Signature) == ed25519.Sig
 
 // ConflictsWith reports whether no honest validator signs both b and other.
 func (b *SignedBlock) ConflictsWith(other *SignedBlock) bool {
-	rehashed := b.Block
-	rehashed.Hash = other.Block.Hash
-	return b.Block != other.Block && rehashed == other.Block && len(b.Signature) == len(other.Signature)
+	return b.Block.ConflictsWith(other.Block) && len(b.Signature) == len(other.Signature)
 }
 
 func (b *SignedBlock) verifySigner(s *State, bls crypto.BLS, id protocol.ValidatorID) error {
@@ -99,7 +97,7 @@ func (k *OnlineKeys) verifySignature(bls crypto.BLS, isProposal bool, message, s
 	return fmt.Errorf("%w: %d bytes by identity %s", protocol.ErrInvalidSignature, len(signature), k.Identity)
 }
 
-// ShardConflict proves that Offender proposed, or voted for, two blocks of one term and height.
+// ShardConflict proves that Offender proposed, or voted for, two blocks of one term, height and origin.
 type ShardConflict struct {
 	Offender      protocol.ValidatorID
 	First, Second SignedBlock
@@ -134,25 +132,21 @@ func (p *ShardConflict) verifyProof(s *State, bls crypto.BLS, _ protocol.Validat
 
 func (p *ShardConflict) applyTo(t *transition, _ protocol.ValidatorID) { p.getOffense().applyTo(t) }
 
-// RootConflict proves that Offender signed one kind of statement for two root blocks of one view. A
+// RootConflict proves that Offender proposed, or voted to notarize, two root blocks of one view and origin. A
 // nullify and a finalize vote are no such proof: an honest member with a restored disk can sign both (S6).
 type RootConflict struct {
 	Offender   protocol.ValidatorID
-	Kind       protocol.RootVoteKind
 	Epoch      protocol.Epoch
-	View       protocol.View
-	Hashes     [2]protocol.Hash
+	Statements [2]protocol.RootStatement
 	Signatures [2][]byte // As in SignedBlock.
 }
 
 // Code implements codec.Value.
 func (p *RootConflict) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Offender)
-	p.Kind.Code(c)
 	codec.Uint(c, &p.Epoch)
-	codec.Uint(c, &p.View)
-	for index := range p.Hashes {
-		p.Hashes[index].Code(c)
+	for index := range p.Statements {
+		p.Statements[index].Code(c)
 		c.Bytes(&p.Signatures[index], ed25519.SignatureSize)
 	}
 }
@@ -164,7 +158,7 @@ func (p *RootConflict) getOffense() offense {
 }
 
 func (p *RootConflict) checkState(s *State, _ protocol.ValidatorID) error {
-	if p.Hashes[0] == p.Hashes[1] {
+	if !p.Statements[0].ConflictsWith(p.Statements[1]) {
 		return errNoConflict
 	}
 	return p.getOffense().checkState(s)
@@ -174,9 +168,9 @@ func (p *RootConflict) checkState(s *State, _ protocol.ValidatorID) error {
 func (p *RootConflict) IsApplicable(s *State) bool { return p.checkState(s, p.Offender) == nil }
 
 func (p *RootConflict) verifyProof(s *State, bls crypto.BLS, _ protocol.ValidatorID) error {
-	for index, hash := range p.Hashes {
-		message := s.Network.RootMessage(p.Kind, p.Epoch, p.View, hash)
-		if err := s.Validators[p.Offender].verifySignature(bls, p.Epoch, p.Kind == protocol.RootPropose, message, p.Signatures[index]); err != nil {
+	for index, statement := range p.Statements {
+		message := statement.GetMessage(s.Network, p.Epoch)
+		if err := s.Validators[p.Offender].verifySignature(bls, p.Epoch, statement.Kind == protocol.RootPropose, message, p.Signatures[index]); err != nil {
 			return fmt.Errorf("statement %d of validator %d: %w", index, p.Offender, err)
 		}
 	}

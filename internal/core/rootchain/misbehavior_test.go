@@ -42,17 +42,29 @@ func (c offenderChain) signBlock(block protocol.BlockReference, isProposal bool)
 }
 
 func (c offenderChain) newShardConflict(isProposal bool) *rootchain.ShardConflict {
+	return c.newShardConflictOf(isProposal, protocol.Origin{})
+}
+
+// newShardConflictOf gives the first block the zero origin.
+func (c offenderChain) newShardConflictOf(isProposal bool, second protocol.Origin) *rootchain.ShardConflict {
 	return &rootchain.ShardConflict{
 		Offender: offenderID,
 		First:    c.signBlock(protocol.BlockReference{Epoch: c.State.Epoch, Hash: protocol.Hash{1}}, isProposal),
-		Second:   c.signBlock(protocol.BlockReference{Epoch: c.State.Epoch, Hash: protocol.Hash{2}}, isProposal),
+		Second:   c.signBlock(protocol.BlockReference{Epoch: c.State.Epoch, Hash: protocol.Hash{2}, Origin: second}, isProposal),
 	}
 }
 
 func (c offenderChain) newRootConflict(kind protocol.RootVoteKind) *rootchain.RootConflict {
-	conflict := &rootchain.RootConflict{Offender: offenderID, Kind: kind, View: 5, Hashes: [2]protocol.Hash{{1}, {2}}}
-	for index, hash := range conflict.Hashes {
-		message := c.State.Network.RootMessage(kind, 0, 5, hash)
+	return c.newRootConflictOf(kind, protocol.Origin{})
+}
+
+// newRootConflictOf gives the first block the zero origin.
+func (c offenderChain) newRootConflictOf(kind protocol.RootVoteKind, second protocol.Origin) *rootchain.RootConflict {
+	conflict := &rootchain.RootConflict{Offender: offenderID, Statements: [2]protocol.RootStatement{
+		{Kind: kind, View: 5, Hash: protocol.Hash{1}}, {Kind: kind, View: 5, Hash: protocol.Hash{2}, Origin: second},
+	}}
+	for index, statement := range conflict.Statements {
+		message := statement.GetMessage(c.State.Network, 0)
 		conflict.Signatures[index] = new(c.BLS.Sign(c.VotingKeys[offenderID], message))[:]
 		if kind == protocol.RootPropose {
 			conflict.Signatures[index] = new(c.IdentityKeys[offenderID].Sign(message))[:]
@@ -141,7 +153,7 @@ func TestHonestValidatorCannotBeFramed(t *testing.T) {
 	alteredGroup.Transfers.Transfers[0].Signature[0] ^= 1
 	otherKind.Signatures[1] = c.newRootConflict(protocol.RootFinalize).Signatures[1]
 	oneRootBlock, otherForger := c.newRootConflict(protocol.RootPropose), c.newForgery(9, true)
-	oneRootBlock.Hashes[1], oneRootBlock.Signatures[1] = oneRootBlock.Hashes[0], oneRootBlock.Signatures[0]
+	oneRootBlock.Statements[1], oneRootBlock.Signatures[1] = oneRootBlock.Statements[0], oneRootBlock.Signatures[0]
 	otherForger.Offender++
 	for name, proof := range map[string]rootchain.Action{
 		"one root block twice":  oneRootBlock,
@@ -157,6 +169,7 @@ func TestHonestValidatorCannotBeFramed(t *testing.T) {
 			p.First.Block.Epoch, p.Second.Block.Epoch = ^protocol.Epoch(0), ^protocol.Epoch(0)
 			p.First, p.Second = c.signBlock(p.First.Block, true), c.signBlock(p.Second.Block, true)
 		}),
+		"finalize votes":   c.newRootConflict(protocol.RootFinalize),
 		"two kinds":        otherKind,
 		"valid transfers":  c.newForgery(19, true),
 		"altered transfer": alteredGroup,
@@ -165,6 +178,20 @@ func TestHonestValidatorCannotBeFramed(t *testing.T) {
 	}
 	operation := signOperation(c.State, c.newShardConflict(true), 1, c.IdentityKeys[0])
 	require.ErrorIs(t, c.State.VerifySignatures(c.BLS, &protocol.RootBody{Operations: []*protocol.Operation{operation}}), protocol.ErrInvalidSignature)
+}
+
+func TestS13OnlyBlocksThatNoRevertSeparatesConflict(t *testing.T) {
+	limit := protocol.Timestamp(0).Add(protocol.MaxConflictInterval)
+	for origin, isConflict := range map[protocol.Origin]bool{{Timestamp: limit}: true, {Timestamp: limit + 1}: false, {Parent: protocol.Hash{1}}: false} {
+		signer := newOffenderChain()
+		shardVotes, rootVotes := signer.newShardConflictOf(false, origin), signer.newRootConflictOf(protocol.RootNotarize, origin)
+		for _, proof := range []rootchain.Action{shardVotes, rootVotes, signer.newShardConflictOf(true, origin), signer.newRootConflictOf(protocol.RootPropose, origin)} {
+			require.Equal(t, isConflict, newOffenderChain().submitAction(proof) == nil, "%T with origin %v", proof, origin)
+		}
+		shardVotes.Second.Block.Origin, rootVotes.Statements[1].Origin = protocol.Origin{}, protocol.Origin{}
+		require.ErrorContains(t, signer.submitAction(shardVotes), "signature", "the signature does not cover origin %v", origin)
+		require.ErrorContains(t, signer.submitAction(rootVotes), "signature", "the signature does not cover origin %v", origin)
+	}
 }
 
 func FuzzShardConflict(f *testing.F) { codectest.Fuzz(f, newOffenderChain().newShardConflict(true)) }

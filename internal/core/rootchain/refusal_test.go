@@ -58,7 +58,7 @@ func TestS14KeyGenerationRefusesInvalidActions(t *testing.T) {
 	newDealing := func(context []byte, threshold int, keys []crypto.BLSPublicKey) *rootchain.KeyDealing {
 		dealing, err := crypto.NewDealing([32]byte{1}, context, threshold, keys)
 		require.NoError(t, err)
-		return &rootchain.KeyDealing{Dealing: dealing}
+		return &rootchain.KeyDealing{HoldersHash: holders.Hash(), Dealing: dealing}
 	}
 	threshold := started.NextBeacon.GetThreshold()
 	valid := newDealing(context, threshold, holders.Keys)
@@ -70,6 +70,7 @@ func TestS14KeyGenerationRefusesInvalidActions(t *testing.T) {
 		alter(s.NextBeacon)
 		return &s
 	}
+	lostHolders := protocol.Committee{Members: holders.Members, Keys: slices.Concat(holders.Keys[1:], holders.Keys[:1])}
 	markDealt := func(key *rootchain.BeaconKey) { key.IsDealt = true }
 	dealt := alterKey(*recorded, markDealt)
 	_, evidence := c.NewSigner(0).OpenShare(valid.Dealing, context, 0)
@@ -84,6 +85,7 @@ func TestS14KeyGenerationRefusesInvalidActions(t *testing.T) {
 		{started, newDealing(context, threshold-1, holders.Keys), "commitments"},
 		{started, newDealing(context, threshold, holders.Keys[1:]), "shares"},
 		{started, newDealing(nil, threshold, holders.Keys), ""},
+		{alterKey(*started, func(key *rootchain.BeaconKey) { key.Holders = &lostHolders }), valid, "is for holders"},
 		{recorded, &rootchain.KeyComplaint{Dealer: 1, Evidence: evidence}, "has no share"},
 		{recorded, &rootchain.KeyComplaint{Evidence: evidence}, ""},
 		{recorded, &rootchain.KeyConfirmation{DealingCount: 1}, "still takes dealings"},

@@ -16,6 +16,8 @@ type Update struct {
 	// SyncedHeight is 0 until the node has caught up (S6). From then on it is a fixed height, above
 	// every root height that the node can have seen before it started.
 	SyncedHeight protocol.RootHeight
+	// MayBeReplayed is true if State is older than the start of the node, so that a lost chain may have continued it.
+	MayBeReplayed bool
 	// IsAbstaining is true while the node counts as offline for the root, because an earlier process may have voted (S6).
 	IsAbstaining bool
 	// Openings are the states that opened the latest epochs, oldest first, even before the node started.

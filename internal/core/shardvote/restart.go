@@ -15,7 +15,7 @@ type RestartBarrier struct {
 
 // ObserveRoot takes each final root state, in order.
 func (b *RestartBarrier) ObserveRoot(update *rootchain.Update) {
-	if b.synced == nil && update.SyncedHeight != 0 && update.State.Height >= update.SyncedHeight {
+	if b.synced == nil && update.SyncedHeight != 0 && update.State.Height >= update.SyncedHeight && !update.MayBeReplayed {
 		b.synced = update.State
 	}
 }

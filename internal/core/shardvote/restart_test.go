@@ -17,3 +17,9 @@ func TestS6BarrierOpensOnlyAtTheSyncedHeight(t *testing.T) {
 		require.Equal(t, expected, barrier.IsSynced(), "synced height %d", syncedHeight)
 	}
 }
+
+func TestS13BarrierOpensAtNoReplayedBlock(t *testing.T) {
+	var barrier shardvote.RestartBarrier
+	barrier.ObserveRoot(&rootchain.Update{State: &rootchain.State{Height: 5}, SyncedHeight: 5, MayBeReplayed: true})
+	require.False(t, barrier.IsSynced())
+}

@@ -27,6 +27,10 @@ func newTreeNode(block *protocol.RootBlock) *treeNode {
 	return &treeNode{RootBlock: block, hash: block.Header.Hash()}
 }
 
+func (n *treeNode) getStatement(kind protocol.RootVoteKind) Statement {
+	return n.Header.GetStatementWithHash(kind, n.hash)
+}
+
 func (n *treeNode) checkBodyHash() error {
 	if bodyHash := n.Body.Hash(); bodyHash != n.Header.BodyHash {
 		return fmt.Errorf("root block of view %d has body hash %s, expected %s", n.Header.View, bodyHash, n.Header.BodyHash)

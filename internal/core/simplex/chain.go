@@ -171,7 +171,7 @@ func (c *Chain) ImportProposal(proposal *Proposal) error {
 		return nil
 	}
 	node := newTreeNode(proposal.Block)
-	signed := &ProposalSignature{c.Epoch, view, node.hash, proposal.Signature}
+	signed := &ProposalSignature{c.Epoch, node.getStatement(protocol.RootPropose), proposal.Signature}
 	isFirst := view > c.CertifiedView && c.proposals[view] == nil
 	if isFirst {
 		if err := node.checkBodyHash(); err != nil {

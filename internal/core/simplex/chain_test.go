@@ -50,7 +50,7 @@ func (f *chainFixture) buildChild(parent *protocol.RootBlock, view protocol.View
 }
 
 func (f *chainFixture) signProposal(block *protocol.RootBlock) *Proposal {
-	return &Proposal{Block: block, Signature: f.signer.SignRootProposal(0, block.Header.View, block.Header.Hash())}
+	return &Proposal{Block: block, Signature: f.signer.SignRootProposal(&block.Header)}
 }
 
 func (f *chainFixture) signCertificate(statement Statement) []*Certificate {
@@ -64,7 +64,7 @@ func (f *chainFixture) importCertificate(statement Statement) {
 }
 
 func (f *chainFixture) certifyBlock(kind protocol.RootVoteKind, block *protocol.RootBlock) *protocol.RootBlock {
-	f.importCertificate(Statement{kind, block.Header.View, block.Header.Hash()})
+	f.importCertificate(block.Header.GetStatement(kind))
 	require.NoError(f.t, f.chain.ImportBlock(block))
 	f.chain.ReleaseCertificates()
 	return block
@@ -73,7 +73,7 @@ func (f *chainFixture) certifyBlock(kind protocol.RootVoteKind, block *protocol.
 func (f *chainFixture) requestVote(block *protocol.RootBlock) *Vote {
 	require.NoError(f.t, f.chain.ImportProposal(f.signProposal(block)))
 	require.Same(f.t, block, f.chain.GetProposal())
-	return f.Notarize(0)
+	return f.Notarize(0, 0)
 }
 
 func TestS5OnlyAValidChildGetsAVote(t *testing.T) {
@@ -94,7 +94,7 @@ func TestS5OnlyAValidChildGetsAVote(t *testing.T) {
 		alter(f, &child.Header)
 		require.Equal(t, name == "valid", f.requestVote(child) != nil, name)
 		f.blockErr = nil
-		require.Nil(t, f.Notarize(0), name)
+		require.Nil(t, f.Notarize(0, 0), name)
 	}
 }
 
@@ -152,8 +152,8 @@ func TestS5CertificateThatDoesNotConnectIsNoProgress(t *testing.T) {
 	require.Empty(t, f.chain.held)
 	for view := range protocol.View(100) {
 		f.importCertificate(Statement{Kind: protocol.RootNullify, View: view + 2})
-		f.importCertificate(Statement{protocol.RootNotarize, view + 1, protocol.Hash{1}})
-		f.importCertificate(Statement{protocol.RootFinalize, view + 1, protocol.Hash{1}})
+		f.importCertificate(Statement{Kind: protocol.RootNotarize, View: view + 1, Hash: protocol.Hash{1}})
+		f.importCertificate(Statement{Kind: protocol.RootFinalize, View: view + 1, Hash: protocol.Hash{1}})
 	}
 	f.chain.ReleaseCertificates()
 	require.NoError(t, f.failure)
@@ -168,10 +168,10 @@ func TestMemberThatIsBehindVerifiesNoCertificateThatItWouldDrop(t *testing.T) {
 	f := newChainFixture(t)
 	const viewCount = 4 * maxHeldCertificates
 	for view := range protocol.View(viewCount) {
-		f.importCertificate(Statement{protocol.RootFinalize, view + 1, protocol.Hash{1}})
+		f.importCertificate(Statement{Kind: protocol.RootFinalize, View: view + 1, Hash: protocol.Hash{1}})
 	}
 	importUnsigned := func(view protocol.View) error {
-		_, err := f.chain.ImportCertificates([]*Certificate{{Statement: Statement{protocol.RootFinalize, view, protocol.Hash{1}}}})
+		_, err := f.chain.ImportCertificates([]*Certificate{{Statement: Statement{Kind: protocol.RootFinalize, View: view, Hash: protocol.Hash{1}}}})
 		return err
 	}
 	for view := range protocol.View(viewCount) {
@@ -209,7 +209,7 @@ func TestS5CheckedChildOfAnotherBlockGetsNoVote(t *testing.T) {
 	require.True(t, f.chain.proposals[2].isAccepted)
 	f.certifyBlock(protocol.RootNotarize, second)
 	require.EqualValues(t, 2, f.chain.GetView())
-	require.Nil(t, f.Notarize(0))
+	require.Nil(t, f.Notarize(0, 0))
 }
 
 func TestS5ForgedMessagesAreRefused(t *testing.T) {
@@ -229,7 +229,7 @@ func TestS5ForgedMessagesAreRefused(t *testing.T) {
 	require.ErrorIs(t, err, protocol.ErrInvalidCertificate)
 
 	block := f.buildChild(nil, 1)
-	f.importCertificate(Statement{protocol.RootNotarize, 1, block.Header.Hash()})
+	f.importCertificate(block.Header.GetStatement(protocol.RootNotarize))
 	block.Body.Seed = new(crypto.BLSSignature)
 	require.ErrorContains(t, f.chain.ImportBlock(block), "body hash")
 }

@@ -28,11 +28,11 @@ type firstProposal struct {
 }
 
 func (m *ProposalSignature) getSignedStatement() *SignedStatement {
-	return &SignedStatement{Statement{protocol.RootPropose, m.View, m.Hash}, m.Signature[:]}
+	return &SignedStatement{m.Statement, m.Signature[:]}
 }
 
 func (c *Chain) verifyProposalSignature(signed *ProposalSignature) error {
-	message := c.config.Network.RootMessage(protocol.RootPropose, c.Epoch, signed.View, signed.Hash)
+	message := signed.GetMessage(c.config.Network, c.Epoch)
 	if !crypto.VerifySignature(c.GetIdentity(c.GetLeader(signed.View.GetRun())), message, signed.Signature) {
 		return fmt.Errorf("leader signature on root proposal of view %d: %w", signed.View, protocol.ErrInvalidSignature)
 	}
@@ -44,19 +44,26 @@ func (c *Chain) CheckConflict(signed *ProposalSignature) error {
 	return c.compareProposal(signed, false)
 }
 
-func (c *Chain) compareProposal(signed *ProposalSignature, isVerified bool) error {
+// compareProposal takes isAdopted for the verified proposal on which this member votes. It replaces an earlier signature of
+// another origin, with which a leader could otherwise hide a conflict.
+func (c *Chain) compareProposal(signed *ProposalSignature, isAdopted bool) error {
 	if signed.View == 0 || signed.View > GetRunEnd(c.GetHighestView()+1) {
 		return nil
 	}
 	index, isFound := slices.BinarySearchFunc(c.firstProposals, signed.View, func(first *firstProposal, view protocol.View) int {
 		return cmp.Compare(first.View, view)
 	})
-	// No valid signature is verified twice, so a replay costs nothing.
-	if isFound && (c.firstProposals[index].isReported || c.firstProposals[index].Hash == signed.Hash) ||
-		!isFound && index == 0 && len(c.firstProposals) == maxFirstProposals {
+	if isFound && !c.firstProposals[index].ConflictsWith(signed.Statement) {
+		if first := c.firstProposals[index]; isAdopted && first.Statement != signed.Statement {
+			*first = firstProposal{ProposalSignature: *signed, isReported: first.isReported}
+		}
 		return nil
 	}
-	if !isVerified {
+	// No valid signature is verified twice, so a replay costs nothing.
+	if isFound && c.firstProposals[index].isReported || !isFound && index == 0 && len(c.firstProposals) == maxFirstProposals {
+		return nil
+	}
+	if !isAdopted {
 		if err := c.verifyProposalSignature(signed); err != nil {
 			return err
 		}

@@ -48,7 +48,7 @@ func (c *Chain) ObserveFinal(proof *protocol.RootProof) {
 	if count := len(proof.Descendants); count > 0 {
 		certified = &proof.Descendants[count-1]
 	}
-	statement := Statement{protocol.RootFinalize, certified.View, certified.Hash()}
+	statement := certified.GetStatement(protocol.RootFinalize)
 	c.held = slices.DeleteFunc(c.held, func(held *Certificate) bool { return held.Statement == statement })
 	c.addCertificate(&Certificate{statement, proof.Certificate})
 	c.setApplied(newTreeNode(&protocol.RootBlock{Header: proof.Header}))

@@ -34,30 +34,8 @@ const (
 	MaxPendingFinalizeVotes = 4
 )
 
-// Statement is what a root signature asserts within an epoch. Hash is zero for a nullify vote.
-type Statement struct {
-	Kind protocol.RootVoteKind
-	View protocol.View
-	Hash protocol.Hash
-}
-
-// Code implements codec.Value.
-func (s *Statement) Code(c *codec.Codec) {
-	codec.Uint(c, &s.Kind)
-	codec.Uint(c, &s.View)
-	switch s.Kind {
-	case protocol.RootPropose, protocol.RootNotarize, protocol.RootFinalize:
-		s.Hash.Code(c)
-	case protocol.RootNullify:
-	default:
-		c.Failf("root vote kind %d is unknown", s.Kind)
-	}
-}
-
-// GetMessage returns the signed bytes (S5).
-func (s *Statement) GetMessage(network protocol.NetworkID, epoch protocol.Epoch) []byte {
-	return network.RootMessage(s.Kind, epoch, s.View, s.Hash)
-}
+// Statement is what a root signature asserts within an epoch.
+type Statement = protocol.RootStatement
 
 // Certificate is a root quorum's signature on a statement: a notarization, a nullification or a
 // finalization.
@@ -229,9 +207,8 @@ func (m *Omission) GetEpoch() protocol.Epoch { return m.Epoch }
 
 // ProposalSignature is a leader's signature on a block, which a member forwards if that block is not adopted.
 type ProposalSignature struct {
-	Epoch     protocol.Epoch
-	View      protocol.View
-	Hash      protocol.Hash
+	Epoch protocol.Epoch
+	Statement
 	Signature [ed25519.SignatureSize]byte
 }
 
@@ -241,8 +218,9 @@ func (*ProposalSignature) Kind() host.Kind { return KindProposalSignature }
 // Code implements codec.Value.
 func (m *ProposalSignature) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
-	codec.Uint(c, &m.View)
-	m.Hash.Code(c)
+	if m.Statement.Code(c); m.Statement.Kind != protocol.RootPropose {
+		c.Failf("statement has kind %d, expected a proposal", m.Statement.Kind)
+	}
 	c.Fixed(m.Signature[:])
 }
 

@@ -10,7 +10,7 @@ import (
 func newSampleCertificates() []*Certificate {
 	votes := protocol.Certificate{Signers: protocol.NewBitmap(9)}
 	return []*Certificate{
-		{Statement{protocol.RootFinalize, 7, protocol.Hash{1}}, votes},
+		{Statement{Kind: protocol.RootFinalize, View: 7, Hash: protocol.Hash{1}}, votes},
 		{Statement{Kind: protocol.RootNullify, View: 8}, votes},
 	}
 }
@@ -66,7 +66,7 @@ func FuzzOmission(f *testing.F) {
 }
 
 func FuzzProposalSignature(f *testing.F) {
-	codectest.Fuzz(f, &ProposalSignature{Epoch: 3, View: 9})
+	codectest.Fuzz(f, &ProposalSignature{Epoch: 3, Statement: Statement{View: 9}})
 }
 
 func FuzzLogRecord(f *testing.F) {

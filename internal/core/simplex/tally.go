@@ -23,7 +23,7 @@ func NewTally(chain *Chain) *Tally {
 // peer cannot create one.
 func (t *Tally) isCollectable(statement Statement) bool {
 	proposal := t.chain.proposals[statement.View]
-	isProposed := proposal != nil && proposal.hash == statement.Hash
+	isProposed := proposal != nil && proposal.getStatement(statement.Kind) == statement
 	switch {
 	case !t.chain.isNew(statement):
 		return false
@@ -64,7 +64,7 @@ func (t *Tally) AddVote(from protocol.ValidatorID, vote *Vote) (voteCount int, c
 func (t *Tally) FindNotarizeVotes() *voting.Collector {
 	view := t.chain.GetView()
 	if proposal := t.chain.proposals[view]; proposal != nil {
-		return t.collectors[Statement{protocol.RootNotarize, view, proposal.hash}]
+		return t.collectors[proposal.getStatement(protocol.RootNotarize)]
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	logDirectory     = "simplex"
-	logRecordVersion = 2
+	logRecordVersion = 3
 	// A log key is the epoch followed by logViewBits bits of the view.
 	logViewBits = 32
 )

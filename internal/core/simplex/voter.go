@@ -71,27 +71,29 @@ func (v *Voter) Propose() *Proposal {
 		return nil
 	}
 	node := chain.blocks.buildBlock(parent, view)
-	if !v.logStatement(Statement{protocol.RootPropose, view, node.hash}) || !v.syncLog() {
+	if !v.logStatement(node.getStatement(protocol.RootPropose)) || !v.syncLog() {
 		return nil
 	}
 	chain.addProposal(node)
-	return &Proposal{Block: node.RootBlock, Signature: v.signer.SignRootProposal(chain.Epoch, view, node.hash), Certificates: justification}
+	return &Proposal{Block: node.RootBlock, Signature: v.signer.SignRootProposal(&node.Header), Certificates: justification}
 }
 
 // Notarize votes for the current view's proposal once it is justified, valid, and at most MaxTimestampLead ahead of now.
-func (v *Voter) Notarize(now protocol.Timestamp) *Vote {
+// A block that is older than earliest gets no vote, because a lost vote could conflict with that one (see protocol.Origin).
+func (v *Voter) Notarize(earliest, now protocol.Timestamp) *Vote {
 	chain, view := v.chain, v.chain.GetView()
 	node := chain.proposals[view]
 	if node == nil || node.isRejected || !v.PermitsVote(protocol.RootNotarize, view) {
 		return nil
 	}
 	parent := chain.findParent(node.Header.ParentView)
-	if parent == nil || node.Header.Timestamp > now.Add(MaxTimestampLead) || !chain.checkProposal(parent, node) {
+	isStale := node.Header.Timestamp < earliest && node.Header.Kind != protocol.RootFiller // Its parent and view determine a filler.
+	if parent == nil || isStale || node.Header.Timestamp > now.Add(MaxTimestampLead) || !chain.checkProposal(parent, node) {
 		return nil
 	}
 	chain.blocks.add(node)
 	v.log.appendRecord(chain.Epoch, view, &logRecord{Block: node.RootBlock})
-	return v.castVote(Statement{protocol.RootNotarize, view, node.hash})
+	return v.castVote(node.getStatement(protocol.RootNotarize))
 }
 
 // Nullify votes to end the current view and the rest of its run.
@@ -102,7 +104,7 @@ func (v *Voter) Nullify() *Vote {
 // LogFinalize logs a finalize vote for the highest notarized block, if the rules permit one. Unless mustSync
 // is set, the vote shares the fsync of the member's next statement.
 func (v *Voter) LogFinalize(mustSync bool) {
-	statement := Statement{protocol.RootFinalize, v.chain.NotarizedView, v.chain.GetNotarizedHash()}
+	statement := Statement{Kind: protocol.RootFinalize, View: v.chain.NotarizedView, Hash: v.chain.GetNotarizedHash()}
 	if statement.View == v.chain.FinalizedView || !v.logStatement(statement) {
 		return
 	}
@@ -154,5 +156,5 @@ func (v *Voter) syncLog() bool {
 
 func (v *Voter) signStatement(statement Statement) *Vote {
 	epoch := v.chain.Epoch
-	return &Vote{Epoch: epoch, Statement: statement, Signature: v.signer.SignRootVote(statement.Kind, epoch, statement.View, statement.Hash)}
+	return &Vote{Epoch: epoch, Statement: statement, Signature: v.signer.SignRootVote(epoch, statement)}
 }

@@ -42,13 +42,13 @@ func (s *Signer) GetVotingKey() crypto.BLSPublicKey { return s.getPublicVotingKe
 func (s *Signer) BLS() crypto.BLS { return s.bls }
 
 // SignRootProposal signs the proposal of a root block.
-func (s *Signer) SignRootProposal(epoch protocol.Epoch, view protocol.View, blockHash protocol.Hash) [64]byte {
-	return s.identityKey.Sign(s.network.RootMessage(protocol.RootPropose, epoch, view, blockHash))
+func (s *Signer) SignRootProposal(header *protocol.RootHeader) [64]byte {
+	return s.identityKey.Sign(header.GetStatement(protocol.RootPropose).GetMessage(s.network, header.Epoch))
 }
 
-// SignRootVote signs a vote to notarize, nullify or finalize view.
-func (s *Signer) SignRootVote(kind protocol.RootVoteKind, epoch protocol.Epoch, view protocol.View, blockHash protocol.Hash) crypto.BLSSignature {
-	return s.signVote(s.network.RootMessage(kind, epoch, view, blockHash))
+// SignRootVote signs a vote to notarize, nullify or finalize a view.
+func (s *Signer) SignRootVote(epoch protocol.Epoch, statement protocol.RootStatement) crypto.BLSSignature {
+	return s.signVote(statement.GetMessage(s.network, epoch))
 }
 
 // SignRootPoll signs the answer to a poll for restarted validators.

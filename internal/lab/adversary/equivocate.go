@@ -42,11 +42,11 @@ func signConflictingRootVotes(i *interceptor) {
 		}
 		header := &proposal.Block.Header
 		for _, statement := range []simplex.Statement{
-			{Kind: protocol.RootNotarize, View: header.View, Hash: header.Hash()},
-			{Kind: protocol.RootFinalize, View: header.View, Hash: header.Hash()},
+			header.GetStatement(protocol.RootNotarize),
+			header.GetStatement(protocol.RootFinalize),
 			{Kind: protocol.RootNullify, View: header.View},
 		} {
-			signature := i.signer.SignRootVote(statement.Kind, header.Epoch, statement.View, statement.Hash)
+			signature := i.signer.SignRootVote(header.Epoch, statement)
 			i.transmitMessage(&simplex.Vote{Epoch: header.Epoch, Statement: statement, Signature: signature}, i.listRootLeaders()...)
 		}
 		return true
@@ -54,6 +54,6 @@ func signConflictingRootVotes(i *interceptor) {
 }
 
 func (a *Adversary) signRootProposal(block *protocol.RootBlock, justification []*simplex.Certificate) *simplex.Proposal {
-	message := a.network.RootMessage(protocol.RootPropose, block.Header.Epoch, block.Header.View, block.Header.Hash())
+	message := block.Header.GetStatement(protocol.RootPropose).GetMessage(a.network, block.Header.Epoch)
 	return &simplex.Proposal{Block: block, Signature: a.config.Keys.Identity.Sign(message), Certificates: justification}
 }

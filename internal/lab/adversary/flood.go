@@ -132,7 +132,7 @@ func (i *interceptor) listInvalidRequests(record *rootchain.ShardRecord) []host.
 	root := i.getRoot()
 	statement := simplex.Statement{Kind: protocol.RootFinalize, View: inventedHeightOffset}
 	votes := protocol.Certificate{
-		Signers: newFullBitmap(root.Assignment.Root), Signature: i.signer.SignRootVote(statement.Kind, root.Epoch, statement.View, statement.Hash),
+		Signers: newFullBitmap(root.Assignment.Root), Signature: i.signer.SignRootVote(root.Epoch, statement),
 	}
 	return []host.Message{
 		&simplex.Certificates{Epoch: root.Epoch, Certificates: []*simplex.Certificate{{Statement: statement, Votes: votes}}},

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// LookupTimeout bounds FindAncestor, because every peer may have lost a page.
+	// LookupTimeout bounds FindAncestor, because the peers may not have the chain of its state.
 	LookupTimeout = 30 * time.Second
 	// lookupInterval is the time between two requests for one page.
 	lookupInterval = 500 * time.Millisecond

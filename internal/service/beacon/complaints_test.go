@@ -17,7 +17,7 @@ import (
 func (f *fixture) commitFaultyDealing() (holder protocol.ValidatorID, complaint *rootchain.KeyComplaint) {
 	dealer, dealing := f.commitAllButLastDealing()
 	dealing.MaskedShares[0][31] ^= 1
-	require.NoError(f.t, f.commitAction(dealer, &rootchain.KeyDealing{Dealing: dealing}))
+	require.NoError(f.t, f.commitAction(dealer, &rootchain.KeyDealing{HoldersHash: f.State.NextBeacon.Holders.Hash(), Dealing: dealing}))
 	holder = f.State.NextBeacon.Holders.Members[0]
 	_, evidence := dealing.OpenShare(f.State.Network.DealingMessage(0, dealer), 0, f.VotingKeys[holder])
 	return holder, &rootchain.KeyComplaint{Dealer: dealer, Evidence: evidence}
@@ -87,7 +87,7 @@ func TestS14InvalidatedComplaintLeavesTimeForAnother(t *testing.T) {
 				}
 				_, evidence := dealing.OpenShare(context, colluderSeat, f.VotingKeys[colluder])
 				complaints[id] = &rootchain.KeyComplaint{Dealer: id, Evidence: evidence}
-				require.NoError(t, f.commitAction(id, &rootchain.KeyDealing{Dealing: dealing}))
+				require.NoError(t, f.commitAction(id, &rootchain.KeyDealing{HoldersHash: f.State.NextBeacon.Holders.Hash(), Dealing: dealing}))
 			}
 			f.omitsComplaints, f.beacons[colluder] = true, nil
 			victim := key.Holders.Members[victimSeat]

@@ -46,7 +46,7 @@ func isDealingDue(state *rootchain.State, key *rootchain.BeaconKey, seat int) bo
 }
 
 func (h *holder) submitDealing(key *rootchain.BeaconKey) {
-	config, action := h.config, &rootchain.KeyDealing{Number: key.Number}
+	config, action := h.config, &rootchain.KeyDealing{Number: key.Number, HoldersHash: key.Holders.Hash()}
 	var seed [32]byte
 	for index := range seed {
 		seed[index] = byte(config.Loop.Random().Uint32())

@@ -33,7 +33,7 @@ func (f *fixture) commitAllButLastDealing() (dealer protocol.ValidatorID, dealin
 	key := f.State.NextBeacon
 	for seat := range key.GetThreshold() {
 		if seat > 0 {
-			require.NoError(f.t, f.commitAction(dealer, &rootchain.KeyDealing{Dealing: dealing}))
+			require.NoError(f.t, f.commitAction(dealer, &rootchain.KeyDealing{HoldersHash: f.State.NextBeacon.Holders.Hash(), Dealing: dealing}))
 		}
 		var err error
 		dealer = key.Holders.Members[seat]
@@ -57,14 +57,14 @@ func TestS14LastDealerCannotChooseTheGroupKey(t *testing.T) {
 	require.NoError(t, err)
 
 	dealing.Commitments[0] = difference.GetGroupKey()
-	dealingErr := f.commitAction(dealer, &rootchain.KeyDealing{Dealing: dealing})
+	dealingErr := f.commitAction(dealer, &rootchain.KeyDealing{HoldersHash: f.State.NextBeacon.Holders.Hash(), Dealing: dealing})
 	groupKey, err := f.State.NextBeacon.ComputeGroupKey()
 	require.NoError(t, err)
 	require.NotEqual(t, rogueKey.Public(), groupKey, "the dealer alone can sign for the group")
 	require.ErrorContains(t, dealingErr, "proof of the dealt secret")
 
 	dealing.Commitments[0] = crypto.BLSPublicKey{}
-	require.ErrorIs(t, f.commitAction(dealer, &rootchain.KeyDealing{Dealing: dealing}), crypto.ErrInvalidBLSKey)
+	require.ErrorIs(t, f.commitAction(dealer, &rootchain.KeyDealing{HoldersHash: f.State.NextBeacon.Holders.Hash(), Dealing: dealing}), crypto.ErrInvalidBLSKey)
 }
 
 // A confirmation that stayed pending would fail verification, and pools would block its honest sender.
@@ -72,7 +72,7 @@ func TestS14ComplaintMakesAnEarlierConfirmationObsolete(t *testing.T) {
 	f := newFixture(t)
 	dealer, dealing := f.commitAllButLastDealing()
 	dealing.MaskedShares[0][31] ^= 1
-	require.NoError(t, f.commitAction(dealer, &rootchain.KeyDealing{Dealing: dealing}))
+	require.NoError(t, f.commitAction(dealer, &rootchain.KeyDealing{HoldersHash: f.State.NextBeacon.Holders.Hash(), Dealing: dealing}))
 	f.Advance(epochDuration / 4)
 	key := f.State.NextBeacon
 	holder := key.Holders.Members[0]

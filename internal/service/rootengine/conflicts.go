@@ -11,7 +11,7 @@ import (
 // maxRecentVotes is the number of each member's votes that a conflictDetector compares.
 const maxRecentVotes = 8
 
-// conflictDetector finds members of this root or the previous one that cast one kind of vote for two blocks of a
+// conflictDetector finds members of this root or the previous one that vote to notarize two blocks of a
 // view. It keeps each member's own latest votes, because those of a slow machine arrive many views late. It checks
 // no signature, so each member can cause one report in an epoch.
 type conflictDetector struct {
@@ -34,18 +34,19 @@ func (d *conflictDetector) isMember(id protocol.ValidatorID) bool {
 
 // checkVote records a vote of signer, and reports an earlier conflicting one to application.
 func (d *conflictDetector) checkVote(application Application, signer protocol.ValidatorID, vote *simplex.Vote) {
-	if vote.Statement.Kind == protocol.RootPropose || d.isReported[signer] || !d.isMember(signer) {
+	if vote.Statement.Kind != protocol.RootNotarize || d.isReported[signer] || !d.isMember(signer) {
 		return
 	}
 	for _, first := range d.recentVotes[signer] {
-		if first.Epoch != vote.Epoch || first.Statement.Kind != vote.Statement.Kind || first.Statement.View != vote.Statement.View {
-			continue
-		}
-		if first.Statement != vote.Statement {
+		switch {
+		case first.Epoch != vote.Epoch:
+		case first.Statement == vote.Statement:
+			return
+		case first.Statement.ConflictsWith(vote.Statement):
 			d.isReported[signer] = true
 			application.ReportConflict(signer, vote.Epoch, getSignedStatement(first), getSignedStatement(vote))
+			return
 		}
-		return
 	}
 	d.recentVotes[signer] = bounded.Append(d.recentVotes[signer], vote, maxRecentVotes)
 }

@@ -12,6 +12,10 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+func (v *testValidator) signProposal(statement simplex.Statement) *simplex.ProposalSignature {
+	return &simplex.ProposalSignature{Statement: statement, Signature: v.identity.Sign(statement.GetMessage(v.cluster.network, 0))}
+}
+
 func TestS5ConflictingLateVotesAreReportedOnce(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 4})
 	signer, target := c.getLeader(1), c.getLeader(2)
@@ -51,7 +55,11 @@ func TestS5ConflictingProposalAfterANullificationIsReportedOnce(t *testing.T) {
 }
 
 func TestS5ConflictingProposalsToDisjointMembersAreReported(t *testing.T) {
-	for name, recipientCount := range map[string]int{"notarized": 1, "nullified": 3} {
+	for name, test := range map[string]struct {
+		recipientCount int
+		hasDecoy       bool // An earlier signature for another parent.
+	}{"notarized": {1, false}, "nullified": {3, false}, "after a decoy": {3, true}} {
+		recipientCount := test.recipientCount
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{memberCount: 7})
 			leader := c.getLeader(1)
@@ -59,6 +67,11 @@ func TestS5ConflictingProposalsToDisjointMembersAreReported(t *testing.T) {
 			leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
 				if proposal, isProposal := message.(*simplex.Proposal); isProposal && proposal.Block.Header.View%protocol.RootRunLength == 1 {
 					peers = leader.engine.instance.peers
+					for _, v := range c.validators {
+						if test.hasDecoy && v != leader {
+							require.NoError(t, v.engine.instance.chain.CheckConflict(leader.signProposal(simplex.Statement{View: proposal.Block.Header.View})))
+						}
+					}
 					leader.Host.Send(leader.alterProposal(proposal, func(header *protocol.RootHeader) { header.Timestamp++ }), peers[:recipientCount]...)
 					peers = peers[recipientCount:]
 				}
@@ -84,9 +97,9 @@ func TestS5ForgedProposalSignatureNeitherCausesNorHidesAReport(t *testing.T) {
 		i := target.engine.instance
 		require.True(t, c.RunUntil(func() bool { return i.getLeader() == leader.id }, 2*runDuration))
 		view := i.chain.GetView()
-		forged := &simplex.ProposalSignature{View: view, Hash: protocol.Hash{forgedHash}}
+		forged := &simplex.ProposalSignature{Statement: simplex.Statement{View: view, Hash: protocol.Hash{forgedHash}}}
 		signHash := func(hash protocol.Hash) *simplex.ProposalSignature {
-			return &simplex.ProposalSignature{View: view, Hash: hash, Signature: leader.identity.Sign(c.network.RootMessage(protocol.RootPropose, 0, view, hash))}
+			return leader.signProposal(simplex.Statement{View: view, Hash: hash})
 		}
 		require.ErrorIs(t, i.chain.CheckConflict(forged), protocol.ErrInvalidSignature)
 		require.NoError(t, i.chain.CheckConflict(signHash(protocol.Hash{1})))
@@ -111,7 +124,7 @@ func TestS5ProposalsAreComparedAfterTheirEpoch(t *testing.T) {
 	next.Epoch++
 	target.engine.StartEpoch(next)
 	for _, hash := range []protocol.Hash{{1}, {2}} {
-		signed := &simplex.ProposalSignature{View: view, Hash: hash, Signature: leader.identity.Sign(c.network.RootMessage(protocol.RootPropose, 0, view, hash))}
+		signed := leader.signProposal(simplex.Statement{View: view, Hash: hash})
 		require.NoError(t, target.engine.routeMessage(leader.id, signed, nil))
 	}
 	require.Equal(t, []protocol.ValidatorID{leader.id}, target.conflictSigners)

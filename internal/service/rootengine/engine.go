@@ -80,6 +80,8 @@ type environment struct {
 	stepTime protocol.Timestamp
 	probe    quorumProbe
 	trace    *viewtrace.Recorder
+	// startTime is the loop's at the start, or at the end of the latest clock gap.
+	startTime time.Duration
 }
 
 // getRetryInterval returns the retransmission interval. It does not back off, which bounds the time to
@@ -115,9 +117,10 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 	}
 	e := &Engine{environment: environment{
 		loop: loop, self: signer.ID(), parameters: parameters, application: application, trace: viewtrace.NewRecorder(loop),
-		core:     simplex.Config{Signer: signer, Network: network, Application: application, Log: log, Logger: loop.Logger(), Fail: loop.Fail},
-		timeout:  timeoutEstimator{minimum: parameters.RootTimeout / 2, current: parameters.RootTimeout / 2},
-		overload: overloadDetector{maxVoteDuration: parameters.RootInterval / 2, stallTimeout: parameters.RootTimeout},
+		startTime: loop.Elapsed(),
+		core:      simplex.Config{Signer: signer, Network: network, Application: application, Log: log, Logger: loop.Logger(), Fail: loop.Fail},
+		timeout:   timeoutEstimator{minimum: parameters.RootTimeout / 2, current: parameters.RootTimeout / 2},
+		overload:  overloadDetector{maxVoteDuration: parameters.RootInterval / 2, stallTimeout: parameters.RootTimeout},
 	}}
 	log.OnSync = func() { application.ReportStep(e.stepTime) }
 	registerHandler(e, (*instance).handleProposal)

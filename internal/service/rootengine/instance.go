@@ -169,7 +169,7 @@ func (i *instance) voteToNotarize() {
 		return
 	}
 	startTime := i.loop.Elapsed()
-	if vote := i.voter.Notarize(i.loop.Now()); vote != nil {
+	if vote := i.voter.Notarize(i.GetEarliestTimestamp(), i.loop.Now()); vote != nil {
 		if isOrdinary {
 			i.rateLimiter.recordVote(&i.parameters, &proposal.Header, startTime)
 		}

@@ -271,7 +271,7 @@ func (v *testValidator) alterProposal(proposal *simplex.Proposal, alter func(*pr
 	altered, block := *proposal, *proposal.Block
 	alter(&block.Header)
 	altered.Block = &block
-	altered.Signature = v.identity.Sign(v.cluster.network.RootMessage(protocol.RootPropose, block.Header.Epoch, block.Header.View, block.Header.Hash()))
+	altered.Signature = v.identity.Sign(block.Header.GetStatement(protocol.RootPropose).GetMessage(v.cluster.network, block.Header.Epoch))
 	return &altered
 }
 

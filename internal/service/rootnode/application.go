@@ -115,8 +115,7 @@ func (a *application) IsIdle(block *protocol.RootBlock) bool {
 // ReportConflict implements rootengine.Application.
 func (a *application) ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *simplex.SignedStatement) {
 	a.conflicts.addConflict(&rootchain.RootConflict{
-		Offender: signer, Kind: first.Statement.Kind, Epoch: epoch, View: first.Statement.View,
-		Hashes:     [2]protocol.Hash{first.Statement.Hash, second.Statement.Hash},
+		Offender: signer, Epoch: epoch, Statements: [2]protocol.RootStatement{first.Statement, second.Statement},
 		Signatures: [2][]byte{first.Signature, second.Signature},
 	})
 }

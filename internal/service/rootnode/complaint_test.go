@@ -24,7 +24,7 @@ func TestS14UpcomingLeaderRecordsAComplaint(t *testing.T) {
 	c.blockPackets(func(packet hosttest.Packet) bool {
 		return packet.Kind == new(beacon.Complaints).Kind() && packet.To == c.validators[packet.To].node.engine.GetUpcomingLeaders(1)[0]
 	})
-	require.NoError(t, c.validators[dealer].node.SubmitAction(&rootchain.KeyDealing{Number: key.Number, Dealing: dealing}))
+	require.NoError(t, c.validators[dealer].node.SubmitAction(&rootchain.KeyDealing{Number: key.Number, HoldersHash: key.Holders.Hash(), Dealing: dealing}))
 	c.waitUntil("the renewed key", 3*testEpochDuration, func() bool { return c.head.Beacon.Number == key.Number })
 	require.NotContains(t, c.head.Beacon.Dealers, dealer)
 	require.True(t, c.head.Validators[dealer].Penalty.IsBanned)

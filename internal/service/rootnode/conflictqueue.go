@@ -23,7 +23,7 @@ type conflictQueue struct {
 // first, because their proof ends the leader's runs.
 func (q *conflictQueue) addConflict(conflict *rootchain.RootConflict) {
 	index := 0
-	if conflict.Kind != protocol.RootPropose {
+	if conflict.Statements[0].Kind != protocol.RootPropose {
 		index = q.loop.Random().IntN(len(q.conflicts) + 1)
 	}
 	if len(q.conflicts) < protocol.MaxCommitteeSize {

@@ -144,14 +144,14 @@ func TestS14ForgedProofsDelayNoKeyDealing(t *testing.T) {
 		}
 		for _, id := range forgers {
 			signature := new(f.forgeSignature(id))[:]
-			submitAction(id, &rootchain.RootConflict{
-				Offender: id + 1, Kind: protocol.RootNotarize, Epoch: f.State.Epoch, Hashes: [2]protocol.Hash{{1}, {2}}, Signatures: [2][]byte{signature, signature},
-			})
+			conflict := f.newConflict(id+1, false)
+			conflict.Epoch, conflict.Signatures = f.State.Epoch, [2][]byte{signature, signature}
+			submitAction(id, conflict)
 		}
 		require.Len(t, f.pool.operations.pending, len(forgers))
 		dealing, err := crypto.NewDealing([32]byte{1}, f.State.Network.DealingMessage(key.Number, dealer), key.GetThreshold(), key.Holders.Keys)
 		require.NoError(t, err)
-		submitAction(dealer, &rootchain.KeyDealing{Number: key.Number, Dealing: dealing})
+		submitAction(dealer, &rootchain.KeyDealing{Number: key.Number, HoldersHash: key.Holders.Hash(), Dealing: dealing})
 		f.commitWithFewChecks(t)
 		require.Contains(t, f.State.NextBeacon.Dealers, dealer)
 	}

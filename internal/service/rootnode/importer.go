@@ -132,19 +132,19 @@ func (i *importer) installCheckpoint(checkpoint *Checkpoint) error {
 	return nil
 }
 
-// checkAncestry installs next unless its chain has another block at the head's height. That would erase a lost chain.
+// checkAncestry installs next only if it provably descends from the head. Otherwise it could erase the only copy of a lost chain.
 func (i *importer) checkAncestry(next finalState) {
 	head, sender := i.store.head.state, i.sender
 	i.isCheckingAncestry = true
 	i.findAncestor(next.state, head.Height, sender, func(hash protocol.Hash, isFound bool) {
 		i.isCheckingAncestry = false
 		switch {
-		case isFound && hash != head.BlockHash:
-			i.proofs.stopOnLaterChain(head, &next.block.Proof.Header)
-		case next.state.Height > i.store.head.state.Height:
-			if !isFound {
-				i.loop.Logger().Warn("no peer proves that the root checkpoint descends from the head", "height", next.state.Height, "head_height", head.Height)
-			}
+		case i.store.head.state.BlockHash != head.BlockHash: // The result says nothing about the new head.
+		case !isFound:
+			i.proofs.reportDivergence("no peer has proved that the checkpoint at height %d is one", next.state.Height)
+		case hash != head.BlockHash:
+			i.proofs.reportLaterChain(&next.block.Proof.Header)
+		default:
 			i.commitCheckpoint(next)
 			i.follower.wasResponseRedundant = false
 			i.follower.observeDelivery(sender, true)

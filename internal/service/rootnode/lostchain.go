@@ -1,22 +1,19 @@
 package rootnode
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
-// ErrLostChain stops a validator whose final blocks a reverted root quorum has replaced. Its certificates would verify
-// in the live chain's epoch of the same number, and halt that chain.
-var ErrLostChain = errors.New("data_directory holds a root chain that the network has replaced after a revert")
-
-// lostChainTimeout is the time in which a validator that has seen a newer block of another chain can show that its own is live.
-// A reverted clock or a faulty leader can make a lost block the newer one.
-const lostChainTimeout = 10 * time.Second
+// divergence is evidence that the network has replaced a head after a revert. It stops nothing, because a faulty peer can
+// replay a lost chain whose clocks were ahead, and it lapses once the validator applies a block.
+type divergence struct {
+	head        protocol.Hash
+	description string
+}
 
 // AncestorFinder is ancestry.Service.FindAncestor. It calls done on Config.Loop.
 type AncestorFinder func(state *rootchain.State, height protocol.RootHeight, source protocol.ValidatorID, done func(hash protocol.Hash, isFound bool))
@@ -72,21 +69,25 @@ func (t *proofTracker) checkLaterChain(from protocol.ValidatorID, proof *protoco
 	if err := proof.Verify(t.bls, openings[index].state.Network, openings[index].state.Assignment.Root); err != nil {
 		return fmt.Errorf("proof of root height %d: %w", header.Height, err)
 	}
-	t.stopOnLaterChain(head, header)
+	t.reportLaterChain(header)
 	return nil
 }
 
-// stopOnLaterChain takes a final header that is newer than head, and no descendant of it. The validator stops unless it applies
-// a block within lostChainTimeout.
-func (t *proofTracker) stopOnLaterChain(head *rootchain.State, header *protocol.RootHeader) {
-	if t.isStopScheduled {
-		return
+// reportLaterChain takes a final header that is newer than the head, and no descendant of it.
+func (t *proofTracker) reportLaterChain(header *protocol.RootHeader) {
+	t.reportDivergence("the final block at height %d of epoch %d is of another chain", header.Height, header.Epoch)
+}
+
+func (t *proofTracker) reportDivergence(format string, arguments ...any) {
+	head := t.store.head.state
+	t.divergence = divergence{head.BlockHash, fmt.Sprintf("a descendant of its height %d, but %s; if the other validators are ready, "+
+		"move data_directory aside, because it may be the only record of lost payments, and start again", head.Height, fmt.Sprintf(format, arguments...))}
+}
+
+// describeDivergence returns "" unless there is evidence against the current head.
+func (t *proofTracker) describeDivergence() string {
+	if t.divergence.head != t.store.head.state.BlockHash {
+		return ""
 	}
-	t.isStopScheduled = true
-	t.loop.After(lostChainTimeout, func() {
-		if t.isStopScheduled = false; t.store.head.state.Height == head.Height {
-			t.loop.Fail(fmt.Errorf("%w: it ends at height %d of epoch %d, but height %d of epoch %d is newer; move it aside, because it may be the only record of the lost payments, and start again",
-				ErrLostChain, head.Height, head.Epoch, header.Height, header.Epoch))
-		}
-	})
+	return t.divergence.description
 }

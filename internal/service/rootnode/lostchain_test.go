@@ -13,7 +13,6 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -25,7 +24,10 @@ import (
 // startSecondChain reverts all validators but holder by lostDuration, and runs them without it. Every validator is a root
 // member. The cluster then checks only the second chain.
 func startSecondChain(t *testing.T, seed uint64, epochDuration, lostDuration time.Duration) (c *cluster, holder *testValidator) {
-	return startSecondChainAfter(t, seed, epochDuration, 0, func(c *cluster) { c.world.RunFor(lostDuration) })
+	return startSecondChainAfter(t, seed, epochDuration, 0, func(c *cluster) {
+		c.hasAncestry = true
+		c.world.RunFor(lostDuration)
+	})
 }
 
 // startSecondChainAfter sets the reverted clocks back by clockLag.
@@ -57,7 +59,7 @@ func (c *cluster) restartHolder(holder *testValidator) {
 	holder.isOnLostChain = true
 }
 
-func TestHolderOfALostEpochStopsAndLeavesTheSecondChainRunning(t *testing.T) {
+func TestHolderOfALostEpochReportsItAndLeavesTheSecondChainRunning(t *testing.T) {
 	t.Parallel()
 	const lostDuration = 30 * time.Second
 	for seed := range uint64(3) {
@@ -66,7 +68,8 @@ func TestHolderOfALostEpochStopsAndLeavesTheSecondChainRunning(t *testing.T) {
 			c, holder := startSecondChain(t, seed, testEpochDuration, lostDuration)
 			c.restartHolder(holder)
 			c.world.RunFor(2 * lostDuration)
-			require.ErrorIs(t, holder.process.Err(), ErrLostChain)
+			require.Contains(t, holder.wait, "is of another chain")
+			holder.process.Crash()
 			holder.fs, holder.isOnLostChain = storagetest.NewMemoryFS(), false
 			c.startValidators(holder)
 			c.waitUntilSynced(30 * time.Second)
@@ -75,7 +78,7 @@ func TestHolderOfALostEpochStopsAndLeavesTheSecondChainRunning(t *testing.T) {
 }
 
 // The holder gets blocks, a checkpoint whose state has the hash at its height, or one whose state lacks it.
-func TestHolderOfAShorterLostChainStopsAndKeepsItsBlocks(t *testing.T) {
+func TestHolderOfAShorterLostChainReportsItAndKeepsItsBlocks(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ epochDuration, absence time.Duration }{
 		{time.Hour, 5 * time.Second}, {testEpochDuration, 5 * time.Second}, {testEpochDuration, 30 * time.Second},
@@ -91,8 +94,8 @@ func TestHolderOfAShorterLostChainStopsAndKeepsItsBlocks(t *testing.T) {
 			c.world.RunFor(test.absence)
 			require.Greater(t, c.head.Height, lostHead.Height)
 			c.restartHolder(holder)
-			c.world.RunFor(lostChainTimeout + 5*time.Second)
-			require.ErrorIs(t, holder.process.Err(), ErrLostChain)
+			c.world.RunFor(15 * time.Second)
+			require.Contains(t, holder.wait, "is of another chain")
 			require.Equal(t, lostHead.BlockHash, holder.node.store.head.state.BlockHash)
 		})
 	}
@@ -107,16 +110,22 @@ func TestValidatorOfTheLiveChainInstallsACheckpointAfterItsAncestryCheck(t *test
 			c.hasAncestry = true
 			c.startValidators(c.validators...)
 			c.waitUntilSynced(10 * time.Second)
-			absent, timeout := c.validators[0], 5*time.Second
+			absent := c.validators[0]
 			absent.process.Crash()
 			c.world.RunFor(2 * time.Minute)
 			require.Greater(t, c.head.Ancestors.CountClosedPages(0), 2)
-			if arePagesLost {
-				timeout += ancestry.LookupTimeout
-				c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == new(ancestry.PageResponse).Kind() })
-			}
+			head := absent.node.store.head.state
+			c.blockPackets(func(packet hosttest.Packet) bool {
+				return arePagesLost && packet.Kind == new(ancestry.PageResponse).Kind()
+			})
 			c.startValidators(absent)
-			c.waitUntilSynced(timeout)
+			if arePagesLost {
+				c.world.RunFor(3 * ancestry.LookupTimeout)
+				require.Equal(t, head.BlockHash, absent.node.store.head.state.BlockHash)
+				require.Contains(t, absent.wait, "no peer has proved")
+				c.world.SetLinkHook(nil)
+			}
+			c.waitUntilSynced(5 * time.Second)
 		})
 	}
 }
@@ -144,14 +153,19 @@ func TestNewerBlocksOfALostChainStopNoValidatorOfTheLiveChain(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, isOfLaterChain(&blocks[0].Proof.Header, head))
 		require.NoError(t, victim.node.importer.handleResponse(faulty.id, &SyncResponse{Blocks: blocks}))
-		require.True(t, victim.node.proofs.isStopScheduled)
-		c.world.RunFor(2 * lostChainTimeout)
+		require.NotEmpty(t, victim.node.proofs.describeDivergence())
+		c.world.RunFor(20 * time.Second)
 		if isHalted {
-			knownbug.Expect(t, "K32", func(t testing.TB) { require.NoError(t, victim.process.Err()) })
-			continue
+			require.NoError(t, victim.process.Err())
+			c.startValidators(c.validators[2:]...)
+			for _, v := range c.validators[2:] {
+				v.process.SetClockOffset(-time.Minute)
+			}
+			c.world.RunFor(10 * time.Second)
 		}
 		require.NoError(t, victim.process.Err())
 		require.Greater(t, victim.node.store.head.state.Height, head.Height)
+		require.Empty(t, victim.node.proofs.describeDivergence())
 	}
 }
 
@@ -228,17 +242,17 @@ func TestSecondChainSurvivesAReplayOfTheLostChain(t *testing.T) {
 					}
 					height := c.head.Height
 					c.world.RunFor(10 * time.Second)
-					requireProgress := func(t testing.TB) {
-						require.Greater(t, c.head.Height, max(height, protocol.RootHeight(lostDuration/testRound)))
-					}
-					if slices.Contains(kinds, simplex.KindProposal) { // Each leader has signed one view in both chains, and is penalized.
-						knownbug.Expect(t, "K32", requireProgress)
-					} else {
-						requireProgress(t)
-					}
+					require.Greater(t, c.head.Height, max(height, protocol.RootHeight(lostDuration/testRound)))
+					requireNoPenalty(t, c.head)
 				})
 			}
 		}
+	}
+}
+
+func requireNoPenalty(t *testing.T, state *rootchain.State) {
+	for id := range state.Validators {
+		require.False(t, state.Validators[id].Penalty.IsActive(), "validator %d is penalized", id)
 	}
 }
 
@@ -259,6 +273,6 @@ func recordConsensusMessage(recorded map[simplex.Position][]host.Message, packet
 		header := &proposal.Block.Header
 		addMessage(header.Epoch, header.View+1, &simplex.BlockResponse{Block: proposal.Block})
 		addMessage(header.Epoch, header.View, proposal)
-		addMessage(header.Epoch, header.View, &simplex.ProposalSignature{Epoch: header.Epoch, View: header.View, Hash: header.Hash(), Signature: proposal.Signature})
+		addMessage(header.Epoch, header.View, &simplex.ProposalSignature{Epoch: header.Epoch, Statement: header.GetStatement(protocol.RootPropose), Signature: proposal.Signature})
 	}
 }

@@ -115,7 +115,7 @@ func New(config Config) (*Node, error) {
 	}
 	n.application.Guard, n.proofs.guard, n.proofs.engine = n.guard, n.guard, n.engine
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
-	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, guard: n.guard, onWait: config.OnWait}
+	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, guard: n.guard, proofs: n.proofs, onWait: config.OnWait}
 	n.hints = newHintExchange(&config, store, n.guard.IsStalled)
 	n.follower.onWalk, n.server.onRequest = n.hints.requestHints, n.proofs.sendLiveProof
 	n.importer = &importer{
@@ -254,7 +254,7 @@ func (n *Node) announceState(final finalState) {
 		n.follower.pollIndex = 0 // The polls of a halted root say nothing about its sources.
 		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
 	}
-	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight}
+	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight, MayBeReplayed: final.state.Timestamp < n.engine.GetEarliestTimestamp()}
 	update.IsAbstaining = n.syncedHeight == 0 || n.HasLostVotes() || !n.engine.HasPassedHorizon()
 	for _, opening := range n.store.listOpenings() {
 		update.Openings = append(update.Openings, opening.state)

@@ -19,12 +19,13 @@ func (f *poolFixture) submitAction(sender protocol.ValidatorID, action rootchain
 }
 
 func (f *poolFixture) newConflict(offender protocol.ValidatorID, isForged bool) *rootchain.RootConflict {
-	conflict := &rootchain.RootConflict{Offender: offender, Kind: protocol.RootNotarize, Hashes: [2]protocol.Hash{{1}, {2}}}
-	for index, hash := range conflict.Hashes {
-		conflict.Signatures[index] = new(f.NewSigner(offender).SignRootVote(conflict.Kind, 0, 0, hash))[:]
-	}
-	if isForged {
-		conflict.View++
+	conflict := &rootchain.RootConflict{Offender: offender}
+	for index := range conflict.Statements {
+		conflict.Statements[index] = protocol.RootStatement{Kind: protocol.RootNotarize, Hash: protocol.Hash{byte(index)}}
+		conflict.Signatures[index] = new(f.NewSigner(offender).SignRootVote(0, conflict.Statements[index]))[:]
+		if isForged {
+			conflict.Statements[index].View++
+		}
 	}
 	return conflict
 }

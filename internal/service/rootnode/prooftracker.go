@@ -26,8 +26,8 @@ type proofTracker struct {
 
 	laterProof *protocol.RootProof // The highest that has arrived without its block, or nil.
 	// subscribers holds the positions of the peers that have asked during this halt, and may rely on the answer.
-	subscribers     map[protocol.ValidatorID]simplex.Position
-	isStopScheduled bool // By stopOnLaterChain.
+	subscribers map[protocol.ValidatorID]simplex.Position
+	divergence  divergence
 }
 
 func (t *proofTracker) GetHead() *rootchain.State           { return t.store.head.state }

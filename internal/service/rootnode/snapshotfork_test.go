@@ -208,7 +208,7 @@ func buildFiller(parent *protocol.RootHeader) *protocol.RootBlock {
 
 // replayNotarizedBlock is replayBlock for a block that never became final.
 func (c *cluster) replayNotarizedBlock(block *protocol.RootBlock, faulty *testValidator, recipients []*testValidator) {
-	root, statement := c.head.Assignment.Root, simplex.Statement{Kind: protocol.RootNotarize, View: block.Header.View, Hash: block.Header.Hash()}
+	root, statement := c.head.Assignment.Root, block.Header.GetStatement(protocol.RootNotarize)
 	for _, v := range recipients {
 		signers := slices.DeleteFunc(slices.Clone(root.Members), func(id protocol.ValidatorID) bool { return id == v.id })
 		votes := c.Sign(root, statement.GetMessage(c.head.Network, block.Header.Epoch), signers...)

@@ -17,6 +17,7 @@ type stallReporter struct {
 	store  *store
 	engine *rootengine.Engine
 	guard  *restart.Guard
+	proofs *proofTracker
 	onWait func(description string)
 
 	nextLogTime time.Duration
@@ -25,7 +26,7 @@ type stallReporter struct {
 func (r *stallReporter) checkProgress() {
 	description, now := "", r.loop.Elapsed()
 	if r.guard.IsHalted() {
-		description = cmp.Or(r.guard.DescribeWait(), r.engine.DescribeWait())
+		description = cmp.Or(r.proofs.describeDivergence(), r.guard.DescribeWait(), r.engine.DescribeWait())
 	}
 	if description != "" && now >= r.nextLogTime {
 		r.nextLogTime = now + stallLogInterval

@@ -13,7 +13,7 @@ import (
 // because late votes on a sample block are evidence too.
 type certifier struct {
 	*environment
-	tallies map[protocol.BlockReference]*tally // By reference with a zero Hash.
+	tallies map[protocol.BlockReference]*tally // By position.
 	// reportedTerms holds the term of each voter's latest reported conflict. A report costs pairing checks.
 	reportedTerms map[protocol.ValidatorID]protocol.TermNumber
 	invalidVoters voting.InvalidVoters
@@ -61,7 +61,7 @@ func (c *certifier) openTally(
 		waitStartTime: c.Loop.Elapsed(),
 		onCertified:   onCertified,
 	}
-	c.tallies[getTallyKey(block)] = t
+	c.tallies[block.GetPosition()] = t
 	c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
 	return t
 }
@@ -72,7 +72,7 @@ func (c *certifier) closeTally(t *tally, isSample bool) {
 		c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
 		return
 	}
-	delete(c.tallies, getTallyKey(t.block))
+	delete(c.tallies, t.block.GetPosition())
 	if !isSample || !t.isCertified() {
 		return
 	}
@@ -88,7 +88,7 @@ func (c *certifier) closeTally(t *tally, isSample bool) {
 
 // addVote reports whether this validator has proposed at the term number and height of vote.
 func (c *certifier) addVote(from protocol.ValidatorID, vote *Vote) bool {
-	t := c.tallies[getTallyKey(vote.Block)]
+	t := c.tallies[vote.Block.GetPosition()]
 	if t == nil || !t.committee.HasMember(from) {
 		return false
 	}
@@ -114,7 +114,7 @@ func (c *certifier) checkConflict(t *tally, from protocol.ValidatorID, vote *Vot
 	switch first := t.firstVotes[from]; {
 	case first == nil:
 		t.firstVotes[from] = vote
-	case first.Block != vote.Block && c.reportedTerms[from] != t.block.Term:
+	case first.Block.ConflictsWith(vote.Block) && c.reportedTerms[from] != t.block.Term:
 		c.reportedTerms[from] = t.block.Term
 		c.SubmitAction(&rootchain.ShardConflict{
 			Offender: from,
@@ -122,9 +122,4 @@ func (c *certifier) checkConflict(t *tally, from protocol.ValidatorID, vote *Vot
 			Second:   rootchain.SignedBlock{Block: vote.Block, Signature: vote.Signature[:]},
 		})
 	}
-}
-
-func getTallyKey(block protocol.BlockReference) protocol.BlockReference {
-	block.Hash = protocol.Hash{}
-	return block
 }

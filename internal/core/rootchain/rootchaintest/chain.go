@@ -35,7 +35,7 @@ func (c *Chain) Commit(candidates *protocol.RootBody) *rootchain.Update {
 func (c *Chain) CommitAt(now protocol.Timestamp, candidates *protocol.RootBody) *rootchain.Update {
 	block, state := c.State.Build(c.view+1, c.view, now, candidates)
 	header := block.Header
-	message := state.Network.RootMessage(protocol.RootFinalize, header.Epoch, header.View, state.BlockHash)
+	message := header.GetStatement(protocol.RootFinalize).GetMessage(state.Network, header.Epoch)
 	proof := &protocol.RootProof{Header: header, Certificate: c.Sign(c.State.Assignment.Root, message)}
 	update := &rootchain.Update{State: state, Block: block, Proof: proof, SyncedHeight: c.SyncedHeight}
 	c.State, c.Updates, c.view = state, append(c.Updates, update), header.View

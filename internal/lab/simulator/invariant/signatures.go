@@ -51,15 +51,18 @@ type rootPosition struct {
 type rootVote struct {
 	rootPosition
 	hash          protocol.Hash
+	origin        protocol.Origin
 	dataLossCount int // Of the Signer, when the vote was signed.
 }
 
-// Code implements codec.Value for the fields of protocol.NetworkID.RootMessage.
+// Code implements codec.Value for the fields of protocol.RootStatement.GetMessage.
 func (v *rootVote) Code(c *codec.Codec) {
 	v.kind.Code(c)
 	codec.Uint(c, &v.epoch)
 	codec.Uint(c, &v.view)
-	v.hash.Code(c)
+	if v.hash.Code(c); v.kind == protocol.RootNotarize {
+		v.origin.Code(c)
+	}
 }
 
 // NewSigner returns the record of a validator that has signed nothing.
@@ -82,7 +85,7 @@ func (s *Signer) ObserveSignature(message []byte, disk *storagetest.MemoryFS) er
 	var vote rootVote
 	var block protocol.BlockReference
 	switch {
-	case decodeAs(s.network.RootMessage(vote.kind, vote.epoch, vote.view, vote.hash), &vote):
+	case decodeAs(simplex.Statement{}.GetMessage(s.network, 0), &vote):
 		return s.observeRootVote(vote, disk)
 	case decodeAs(s.network.ShardVoteMessage(block), &block):
 		s.unconfirmedVotes = append(s.unconfirmedVotes, shardVote{block, disk.ReadSyncedFiles(fmt.Sprint("shards/", block.Shard))})
@@ -105,7 +108,8 @@ func (s *Signer) ObserveRootProposal(header *protocol.RootHeader, disk *storaget
 	if s.chain.states[opening].Assignment.GetRootLeader(header.View.GetRun()) != s.id {
 		return nil
 	}
-	return s.observeRootVote(rootVote{rootPosition: rootPosition{protocol.RootPropose, header.Epoch, header.View}, hash: header.Hash()}, disk)
+	statement := header.GetStatement(protocol.RootPropose)
+	return s.observeRootVote(rootVote{rootPosition: rootPosition{statement.Kind, header.Epoch, header.View}, hash: statement.Hash, origin: statement.Origin}, disk)
 }
 
 // CheckFinalVotes checks that each block that has become final was durable when the validator voted for it.
@@ -131,7 +135,7 @@ func (s *Signer) observeShardSignature(block protocol.BlockReference, isProposal
 }
 
 func (s *Signer) observeRootVote(vote rootVote, disk *storagetest.MemoryFS) error {
-	if !containsEncoding(disk.ReadSyncedFiles("simplex"), &simplex.Statement{Kind: vote.kind, View: vote.view, Hash: vote.hash}) {
+	if !containsEncoding(disk.ReadSyncedFiles("simplex"), &simplex.Statement{Kind: vote.kind, View: vote.view, Hash: vote.hash, Origin: vote.origin}) {
 		return fmt.Errorf("S5: root vote %+v was signed before it was fsynced", vote.rootPosition)
 	}
 	if previous, found := s.rootVotes[vote.rootPosition]; found && previous.hash != vote.hash {

@@ -53,7 +53,7 @@ func (c *chain) signHeader(header protocol.RootHeader) protocol.RootProof {
 		proof.Certificate.Signers.Set(seat)
 		keys = append(keys, c.secretKeys[members[seat]])
 	}
-	proof.Certificate.Signature = crypto.SumShares(keys).Sign(c.network.RootMessage(protocol.RootFinalize, header.Epoch, header.View, header.Hash()))
+	proof.Certificate.Signature = crypto.SumShares(keys).Sign(header.GetStatement(protocol.RootFinalize).GetMessage(c.network, header.Epoch))
 	return proof
 }
 
