@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
@@ -40,16 +41,22 @@ const (
 	TimedOut       Step = "timed_out"
 )
 
-// logDelay is the time from a view's first step to its log line.
+// logDelay is the least time from a view's first step to its log line. A timer for it would change a simulated run.
 const logDelay = 5 * time.Second
 
-// maxOpenViews bounds the views without a log line, which peers can name.
-const maxOpenViews = 256
+// maxOpenLines bounds the unwritten lines, whose views peers can name.
+const maxOpenLines = 256
 
 // Recorder collects the steps of recent views on one loop. A nil Recorder ignores them.
 type Recorder struct {
 	loop  host.Host
-	views map[simplex.Position][]slog.Attr
+	lines []*line // Oldest first.
+}
+
+type line struct {
+	position   simplex.Position
+	startTime  time.Duration
+	attributes []slog.Attr
 }
 
 // NewRecorder returns nil unless loop logs at the debug level.
@@ -57,7 +64,7 @@ func NewRecorder(loop host.Host) *Recorder {
 	if !loop.Logger().Enabled(context.Background(), slog.LevelDebug) {
 		return nil
 	}
-	return &Recorder{loop: loop, views: map[simplex.Position][]slog.Attr{}}
+	return &Recorder{loop: loop}
 }
 
 // GetTime returns the argument for a later RecordAt.
@@ -65,7 +72,7 @@ func (r *Recorder) GetTime() protocol.Timestamp {
 	if r == nil {
 		return 0
 	}
-	return r.loop.ReadWallClock()
+	return r.loop.Now()
 }
 
 // Record notes that step of view happens now.
@@ -83,19 +90,16 @@ func (r *Recorder) Annotate(epoch protocol.Epoch, view protocol.View, attribute 
 	if r == nil {
 		return
 	}
-	position := simplex.Position{Epoch: epoch, View: view}
-	attributes, isOpen := r.views[position]
-	if !isOpen {
-		if len(r.views) == maxOpenViews {
-			return
-		}
-		attributes = []slog.Attr{slog.Uint64("epoch", uint64(epoch)), slog.Uint64("view", uint64(view))}
-		r.loop.After(logDelay, func() {
-			r.loop.Logger().LogAttrs(context.Background(), slog.LevelDebug, "root view", r.views[position]...)
-			delete(r.views, position)
-		})
+	position, now := simplex.Position{Epoch: epoch, View: view}, r.loop.Elapsed()
+	for len(r.lines) > 0 && (now-r.lines[0].startTime > logDelay || len(r.lines) > maxOpenLines) {
+		r.loop.Logger().LogAttrs(context.Background(), slog.LevelDebug, "root view", bounded.PopFront(&r.lines).attributes...)
 	}
-	if !slices.ContainsFunc(attributes, func(old slog.Attr) bool { return old.Key == attribute.Key }) {
-		r.views[position] = append(attributes, attribute)
+	index := slices.IndexFunc(r.lines, func(open *line) bool { return open.position == position })
+	if index < 0 {
+		index = len(r.lines)
+		r.lines = append(r.lines, &line{position, now, []slog.Attr{slog.Uint64("epoch", uint64(epoch)), slog.Uint64("view", uint64(view))}})
+	}
+	if open := r.lines[index]; !slices.ContainsFunc(open.attributes, func(old slog.Attr) bool { return old.Key == attribute.Key }) {
+		open.attributes = append(open.attributes, attribute)
 	}
 }
