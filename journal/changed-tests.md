@@ -363,3 +363,14 @@ Nobody else has checked these.
   `TestServerClosesAHoldBeforeItsExpiry` expects a 402 before `ErrNoHold`, because a request pays from one hold.
 - K32's two expected failures are plain assertions. The two `TestHolderOfA...` tests expect a report instead of an exit, and the same stored head.
 - `TestValidatorOfTheLiveChainInstallsACheckpointAfterItsAncestryCheck` no longer expects an installation without a proof. It expects the old head until a page arrives.
+
+## The recheck moves to the members
+
+| Test | Change |
+|---|---|
+| `TestS6NextRootCannotSkipTheHeadCheck` | It has its original body again. The weaker variant stays as `TestS6RevertedRootSignsNoPollForTheNextRoot`. |
+| `TestS6MemoryConfirmsNoRevertedMember` | Now `TestS6BriefRevertWaitsForAPausedHolder`, with the same cases and no shared memory. |
+| `TestSilentFifthDoesNotDelayARestartOfAllProcesses`, the script `continuity`, and the first case of `...KilledBesideASilentValidator` | Deleted with the record in shared memory. **Weaker** for time: in a small network, K30 applies to a restart of the processes again. |
+| `kill-all-wide` and its small variant | The action `power-loss` only cleared that record, so they use `kill`. |
+| The script `duplicate` | The head poll confirms the process that the record had confirmed. |
+| `TestS6PollResultMustBeFreshAndSigned` | It checks `VerifyResult`, which is now apart from `ApplyResult`, and also a valid result. |

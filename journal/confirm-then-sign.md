@@ -47,4 +47,4 @@ every member is confirmed while the holder is down, and dropped poll votes keep 
 | A final block after the confirmed position that is older than the poll revokes the confirmation | Its holder may have more, so a new poll must wait for it. A reverted clock hides this. |
 
 An expiry was rejected on paper: the root can resume in any period of validity, and cheaters could keep those of a quorum from overlapping. A recheck by the recipients would miss the followers, which count any result.
-A faulty collector can skip the recheck. A holder that connects after the first wait is then protected only once its proof has arrived.
+A faulty collector could skip that recheck, so [the members now make it](restart-recheck.md).

@@ -63,7 +63,7 @@ All figures are measured. Shapes are validators/committees.
 | 6 | A member of a committee that fills up or has retired failed `/ready` | Readiness needed a replica of the closed shard | 197d3176 |
 | 7 | After a fork, the holder of the shorter lost chain overwrote it instead of exiting | Only heights and times were compared | cacc1f00 |
 
-Find 5 remains possible as a failover to other machines and back within 10 s. The [assumptions](../docs/guarantees.md#assumptions) now exclude that case; no code detects it.
+Find 5 remained possible as a failover to other machines and back within 10 s, until [the record was removed](restart-recheck.md#the-record-in-shared-memory).
 
 Finds 1, 2, 3 and 5 came from reading the code, 4 from a recorded run, and 6 and 7 from unexpected output of other checks.
 

@@ -1,5 +1,7 @@
 # A proof that a restart is no revert
 
+**Removed.** A failover to other machines and back within 10 s left the record intact, and forked. See [the recheck](restart-recheck.md#the-record-in-shared-memory).
+
 ## The problem
 
 One connected but silent validator delayed every restart of a halted root by 30 s (K30), because it may be a paused holder of later blocks. With a cheating fifth, that is every restart.

@@ -248,7 +248,7 @@ func TestS6MemberSignsNothingForAnotherEpoch(t *testing.T) {
 func TestS6OnlyABlockAboveThePolledViewEndsTheCatchUp(t *testing.T) {
 	voter, nonce := newTestMember(t).restartVoter(), protocol.Hash{1}
 	restart := NewRestart(voter, nonce)
-	require.NoError(t, restart.ImportResult(signPollResult(voter, 1, nonce, false)))
+	restart.ApplyResult(signPollResult(voter, 1, nonce, false))
 	for view := protocol.View(1); view <= 2; view++ {
 		voter.chain.ObserveFinal(&protocol.RootProof{Header: protocol.RootHeader{View: view, Height: protocol.RootHeight(view)}})
 		require.Equal(t, view == 2, restart.IsCaughtUp())

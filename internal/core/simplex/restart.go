@@ -84,22 +84,20 @@ func (c *Chain) VerifyPoll(result *PollResult, nonce protocol.Hash) (isValid boo
 	return true, nil
 }
 
-// ImportResult sets the horizon from the first result that covers the nonce.
+// VerifyResult reports whether result is valid for the nonce.
+func (r *Restart) VerifyResult(result *PollResult) (isValid bool, err error) {
+	return r.voter.chain.VerifyPoll(result, r.nonce)
+}
+
+// ApplyResult sets the horizon from the first result that VerifyResult has accepted.
 //
-// If a quorum is blocked, the other members cannot pass the horizon, so a confirmed voter resumes from its log.
-func (r *Restart) ImportResult(result *PollResult) error {
-	canResume := result.IsBlocked && r.voter.getPermission() == SignAll
-	if r.IsFinished() || r.HasHorizon() && !canResume {
-		return nil
-	}
-	if isValid, err := r.voter.chain.VerifyPoll(result, r.nonce); !isValid {
-		return err
-	}
+// If a quorum is blocked, the other members cannot pass the horizon, so the voter resumes from its log. That quorum may
+// be reverted, so only a member that has checked the head itself may apply such a result.
+func (r *Restart) ApplyResult(result *PollResult) {
 	if view := result.Subject.View; !r.HasHorizon() {
 		r.polledView, r.voter.horizon = view, GetRunEnd(view+1)+protocol.RootRunLength
 	}
-	r.voter.isResumed = canResume
-	return nil
+	r.voter.isResumed = r.voter.isResumed || result.IsBlocked
 }
 
 // LowerHorizon shortens the abstention by a run once the run of the polled view plus 1 has a finalization above the

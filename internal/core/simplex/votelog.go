@@ -2,7 +2,6 @@ package simplex
 
 import (
 	"fmt"
-	"hash/crc32"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -55,11 +54,7 @@ type VoteLog struct {
 	// highestKey is that of any record, and syncedKey that of a durable one.
 	highestKey, syncedKey uint64
 	// voteKey bounds the keys of the logged votes.
-	voteKey uint64
-	// lastMark identifies the last record, and syncedMark the last durable one.
-	lastMark, syncedMark uint64
-	// OnSync, if set, runs after each Sync, and so before each vote is signed.
-	OnSync    func()
+	voteKey   uint64
 	onFailure func(error)
 	hasFailed bool
 }
@@ -71,14 +66,13 @@ func OpenVoteLog(fs storage.FS, onFailure func(error)) (*VoteLog, error) {
 		return nil, fmt.Errorf("open root vote log: %w", err)
 	}
 	l := &VoteLog{log: log, onFailure: onFailure}
-	err = log.Replay(func(key uint64, location storage.Location, data []byte) error {
-		l.highestKey, l.lastMark = max(l.highestKey, key), computeMark(key, location, data)
+	err = log.Replay(func(key uint64, _ storage.Location, _ []byte) error {
+		l.highestKey = max(l.highestKey, key)
 		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("scan root vote log: %w", err)
 	}
-	l.syncedMark = l.lastMark
 	l.recoveredEpoch, l.syncedKey, l.voteKey = protocol.Epoch(l.highestKey>>logViewBits), l.highestKey, l.highestKey
 	return l, nil
 }
@@ -86,22 +80,6 @@ func OpenVoteLog(fs storage.FS, onFailure func(error)) (*VoteLog, error) {
 // GetSyncedPosition returns the highest position of a durable record.
 func (l *VoteLog) GetSyncedPosition() Position {
 	return Position{protocol.Epoch(l.syncedKey >> logViewBits), protocol.View(l.syncedKey & (1<<logViewBits - 1))}
-}
-
-// GetSyncedMark returns a value that identifies the last durable record, or 0 if there is none.
-func (l *VoteLog) GetSyncedMark() uint64 { return l.syncedMark }
-
-// HasMark reports whether the log holds the record of mark, and so all earlier ones that are not pruned.
-func (l *VoteLog) HasMark(mark uint64) (isFound bool) {
-	l.checkError(l.log.Replay(func(key uint64, location storage.Location, data []byte) error {
-		isFound = isFound || computeMark(key, location, data) == mark
-		return nil
-	}))
-	return isFound || mark == 0
-}
-
-func computeMark(key uint64, location storage.Location, data []byte) uint64 {
-	return key<<logViewBits | uint64(crc32.Update(uint32(location.Segment<<24)^uint32(location.Offset), crc32.IEEETable, data))
 }
 
 // LacksVote reports whether position follows every logged vote.
@@ -140,18 +118,14 @@ func (l *VoteLog) appendRecord(epoch protocol.Epoch, view protocol.View, record 
 	if record.Block != nil {
 		record.BlockDelta = l.blocks.Encode(key, codec.Encode(record.Block))
 	}
-	data := codec.Encode(record)
-	location, err := l.log.Append(key, data)
-	l.lastMark = computeMark(key, location, data)
+	_, err := l.log.Append(key, codec.Encode(record))
 	l.checkError(err)
 }
 
 // Sync reports whether every record appended so far is durable.
 func (l *VoteLog) Sync() bool {
 	if l.checkError(l.log.Sync()); !l.hasFailed {
-		if l.syncedKey, l.syncedMark = l.highestKey, l.lastMark; l.OnSync != nil {
-			l.OnSync()
-		}
+		l.syncedKey = l.highestKey
 	}
 	return !l.hasFailed
 }

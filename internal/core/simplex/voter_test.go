@@ -99,7 +99,7 @@ func TestS6HorizonCoversEveryLostVote(t *testing.T) {
 	for polledView, horizon := range map[protocol.View]protocol.View{0: 32, 15: 32, 16: 48, 31: 48} {
 		restart := NewRestart(abstaining, nonce)
 		for _, isBlocked := range []bool{false, true} {
-			require.NoError(t, restart.ImportResult(signPollResult(abstaining, polledView, nonce, isBlocked)))
+			restart.ApplyResult(signPollResult(abstaining, polledView, nonce, isBlocked))
 			for kind := range protocol.RootFinalize + 1 {
 				require.Equal(t, isBlocked && kind == protocol.RootNullify, abstaining.PermitsVote(kind, horizon))
 				require.True(t, abstaining.PermitsVote(kind, horizon+1))
@@ -117,7 +117,7 @@ func TestS6OnlyAFinalizationInThePolledRunLowersTheHorizon(t *testing.T) {
 		voter.chain.addCertificate(&Certificate{Statement: Statement{Kind: protocol.RootFinalize, View: test.finalizedView}})
 		restart.LowerHorizon()
 		require.Equal(t, unknownView, voter.horizon)
-		require.NoError(t, restart.ImportResult(signPollResult(voter, test.polledView, nonce, false)))
+		restart.ApplyResult(signPollResult(voter, test.polledView, nonce, false))
 		restart.LowerHorizon()
 		require.Equal(t, test.horizon, voter.horizon, "%+v", test)
 	}
@@ -126,13 +126,18 @@ func TestS6OnlyAFinalizationInThePolledRunLowersTheHorizon(t *testing.T) {
 func TestS6PollResultMustBeFreshAndSigned(t *testing.T) {
 	voter, nonce := newTestMember(t).restartVoter(), protocol.Hash{1}
 	restart := NewRestart(voter, nonce)
-	require.NoError(t, restart.ImportResult(signPollResult(voter, 2, protocol.Hash{2}, true)))
+	isValid, err := restart.VerifyResult(signPollResult(voter, 2, protocol.Hash{2}, true))
+	require.NoError(t, err)
+	require.False(t, isValid)
 	for _, alter := range []func(*PollResult){func(r *PollResult) { r.Subject.View-- }, func(r *PollResult) { r.IsBlocked = true }} {
 		result := signPollResult(voter, 2, nonce, false)
 		alter(result)
-		require.Error(t, restart.ImportResult(result))
+		isValid, err = restart.VerifyResult(result)
+		require.Error(t, err)
+		require.False(t, isValid)
 	}
-	require.False(t, restart.HasHorizon())
+	isValid, _ = restart.VerifyResult(signPollResult(voter, 2, nonce, false))
+	require.True(t, isValid)
 }
 
 func TestS6PollViewMustBeNearTheHighestCertificate(t *testing.T) {
@@ -151,7 +156,7 @@ func TestS6LoweredHorizonCoversEveryEarlierProcess(t *testing.T) {
 		voter.chain.addCertificate(&Certificate{Statement: Statement{Kind: protocol.RootFinalize, View: finalizedView}})
 		for polledView := range protocol.View(lastView) {
 			restart := NewRestart(voter, nonce)
-			require.NoError(t, restart.ImportResult(signPollResult(voter, polledView, nonce, false)))
+			restart.ApplyResult(signPollResult(voter, polledView, nonce, false))
 			restart.LowerHorizon()
 			for view := protocol.View(1); view <= polledView+1; view++ {
 				for _, kind := range []protocol.RootVoteKind{protocol.RootNotarize, protocol.RootNullify} {

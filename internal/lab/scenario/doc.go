@@ -52,7 +52,6 @@
 // settled.
 //
 //   - kill: required; SIGKILL. Unsynced writes survive in the page cache; the simulator drops them.
-//   - power-loss: required; A kill that also clears the targets' shared memory, so that they start as after a reboot.
 //   - restart: optional; Kills and starts the targets. Without targets, starts every killed validator.
 //   - pause: required; SIGSTOP.
 //   - partition: required; Cuts the links between the targets and the selector peers (default: all others). Cuts add

@@ -12,17 +12,16 @@ type Action string
 
 // The actions of a Fault.
 const (
-	ActionKill      Action = "kill"       // SIGKILL
-	ActionPowerLoss Action = "power-loss" // SIGKILL, and the loss of the targets' shared memory
-	ActionRestart   Action = "restart"    // kills and starts the targets; without targets, starts all killed validators
-	ActionPause     Action = "pause"      // SIGSTOP
-	ActionPartition Action = "partition"  // cuts the links between the targets and the peers
-	ActionHeal      Action = "heal"       // ends every partition and pause
-	ActionWipe      Action = "wipe"       // restarts the targets with empty disks
-	ActionBackup    Action = "backup"     // copies the targets' disks
-	ActionRollback  Action = "rollback"   // restarts every validator that has a backup with that backup
-	ActionThrottle  Action = "throttle"   // changes the targets' emulated hardware
-	ActionAudit     Action = "audit"      // sums all balances
+	ActionKill      Action = "kill"      // SIGKILL
+	ActionRestart   Action = "restart"   // kills and starts the targets; without targets, starts all killed validators
+	ActionPause     Action = "pause"     // SIGSTOP
+	ActionPartition Action = "partition" // cuts the links between the targets and the peers
+	ActionHeal      Action = "heal"      // ends every partition and pause
+	ActionWipe      Action = "wipe"      // restarts the targets with empty disks
+	ActionBackup    Action = "backup"    // copies the targets' disks
+	ActionRollback  Action = "rollback"  // restarts every validator that has a backup with that backup
+	ActionThrottle  Action = "throttle"  // changes the targets' emulated hardware
+	ActionAudit     Action = "audit"     // sums all balances
 )
 
 // Fault is one timed action.
@@ -70,7 +69,7 @@ func validateFaults(s *Scenario) error {
 
 func (f *Fault) validate(key string, shape *Cluster) error {
 	err := checkChoice(key+".action", f.Action,
-		ActionKill, ActionPowerLoss, ActionRestart, ActionPause, ActionPartition, ActionHeal, ActionWipe, ActionBackup, ActionRollback, ActionThrottle, ActionAudit,
+		ActionKill, ActionRestart, ActionPause, ActionPartition, ActionHeal, ActionWipe, ActionBackup, ActionRollback, ActionThrottle, ActionAudit,
 		ActionUpgrade, ActionJoin, ActionExit, ActionAwait)
 	hasNoTargets := f.Action == ActionHeal || f.Action == ActionRollback || f.Action == ActionAudit || f.Action == ActionJoin || f.Action == ActionAwait
 	switch {

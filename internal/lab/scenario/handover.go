@@ -61,7 +61,7 @@ func (r *runner) checkHandovers(report *Report, logs []string) {
 	}
 	var killed []int
 	for _, fault := range report.Faults {
-		if fault.Action == ActionKill || fault.Action == ActionPowerLoss {
+		if fault.Action == ActionKill {
 			killed = mergeIndices(killed, fault.Targets)
 		}
 	}

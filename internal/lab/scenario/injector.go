@@ -12,8 +12,6 @@ import (
 
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/lab/partition"
-	"github.com/salvora/salvora/internal/service/node"
-	"github.com/salvora/salvora/protocol"
 )
 
 const (
@@ -72,12 +70,6 @@ func (i *injector) applyAction(ctx context.Context, action Action, targets, peer
 	switch action {
 	case ActionKill:
 		return i.killProcesses(targets)
-	case ActionPowerLoss:
-		err := i.killProcesses(targets)
-		for _, index := range i.filterLocal(targets) {
-			err = errors.Join(err, node.ClearSharedMemory(i.cluster.Genesis.NetworkID(), protocol.ValidatorID(index)))
-		}
-		return err
 	case ActionRestart:
 		return i.restartProcesses(ctx, targets, func(string) error { return nil })
 	case ActionPause:

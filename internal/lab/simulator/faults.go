@@ -107,7 +107,6 @@ func injectOneWayPartition(s *simulation, targets []*machine) (undo func()) {
 
 func injectPowerLoss(m *machine) (undo func()) {
 	m.disk.Crash(m.simulation.random)
-	m.memory = storagetest.NewMemoryFS()
 	return m.stopProcess()
 }
 

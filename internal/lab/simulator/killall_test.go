@@ -37,7 +37,6 @@ func TestEveryShardResumesAfterAllValidatorsAreKilledOnAWideAreaNetwork(t *testi
 // The validator accepts connections and answers nothing, as a paused holder of a later block does.
 func TestEveryShardResumesAfterAllValidatorsAreKilledBesideASilentValidator(t *testing.T) {
 	t.Parallel()
-	require.Less(t, measureResumeTime(t, 1, 10*time.Millisecond, (*machine).stopProcess, 0), killAllResumeLimit)
 	resumeTime := measureResumeTime(t, 1, 10*time.Millisecond, injectPowerLoss, 0)
 	require.Less(t, resumeTime, 30*time.Second+killAllResumeLimit)
 	knownbug.Expect(t, "K30", func(t testing.TB) { require.Less(t, resumeTime, killAllResumeLimit) })

@@ -35,7 +35,6 @@ type machine struct {
 	disk       *storagetest.MemoryFS
 	backup     *storagetest.MemoryFS // An earlier copy of disk.
 	keyDisk    *storagetest.MemoryFS // Survives the loss of disk.
-	memory     *storagetest.MemoryFS // Survives a process, but no power loss.
 	signer     *invariant.Signer     // nil for an attacker.
 	process    *process
 	release    protocol.Release      // Of the next process.
@@ -61,7 +60,7 @@ type process struct {
 func newMachine(s *simulation, id protocol.ValidatorID) *machine {
 	m := &machine{
 		simulation: s, id: id, endpoint: endpoint(len(s.machines)),
-		disk: storagetest.NewMemoryFS(), backup: storagetest.NewMemoryFS(), keyDisk: storagetest.NewMemoryFS(), memory: storagetest.NewMemoryFS(),
+		disk: storagetest.NewMemoryFS(), backup: storagetest.NewMemoryFS(), keyDisk: storagetest.NewMemoryFS(),
 		clockSkew: drawDuration(s.random, -maxClockSkew, maxClockSkew),
 	}
 	if !slices.Contains(s.twins, id) && !slices.Contains(s.adversaries, id) {
@@ -110,7 +109,7 @@ func (m *machine) newValidatorConfig() validator.Config {
 	s := m.simulation
 	newLoop := func() host.Host { return &routedHost{Host: m.process.NewLoop(), machine: m} }
 	config := validatortest.NewConfig(s.genesis, m.id, m.disk)
-	config.Machine.Markers, config.Machine.Memory, config.Machine.IsPeerConnected = m.keyDisk, m.memory, m.process.IsConnected
+	config.Machine.Markers, config.Machine.IsPeerConnected = m.keyDisk, m.process.IsConnected
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	config.BLS, config.Release = observedBLS{config.BLS, m}, m.release
 	// A suspended validator may crash before it announces a block.

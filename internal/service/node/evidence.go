@@ -33,14 +33,6 @@ func MarkKeysUnused(dataDirectory string, identity protocol.Address) error {
 	return wrapWriteError(dataDirectory, restart.MarkKeysUnused(newIdentifyingDirectory(dataDirectory), identity))
 }
 
-// ClearSharedMemory is restart.ClearMemory for this machine.
-func ClearSharedMemory(network protocol.NetworkID, id protocol.ValidatorID) error {
-	if memory := openSharedMemory(); memory != nil {
-		return restart.ClearMemory(memory, network, id)
-	}
-	return nil
-}
-
 func wrapWriteError(dataDirectory string, err error) error {
 	if err != nil {
 		return fmt.Errorf("write to data_directory %s: %w", dataDirectory, err)

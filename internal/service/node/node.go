@@ -295,7 +295,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow),
 		FS:        directory,
 		Machine: restart.Machine{
-			Data: newIdentifyingDirectory(n.config.DataDirectory), Markers: newMarkerDirectory(n.config), Memory: openSharedMemory(),
+			Data: newIdentifyingDirectory(n.config.DataDirectory), Markers: newMarkerDirectory(n.config),
 			LockID: directory.GetLockID(), IsNewNetwork: n.options.IsNewNetwork, IsPeerConnected: n.transport.IsConnected,
 		},
 		Release:   n.options.Release,

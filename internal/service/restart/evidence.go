@@ -7,8 +7,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
-	"github.com/salvora/salvora/internal/platform/storage"
-	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -46,19 +44,12 @@ func getMarkerName(network protocol.NetworkID, id protocol.ValidatorID) string {
 	return fmt.Sprintf("%s%d%s", getMarkerPrefix(network), id, markerSuffix)
 }
 
-// ClearMemory removes what validator id has written to a Machine.Memory, as a reboot does.
-func ClearMemory(memory storage.FS, network protocol.NetworkID, id protocol.ValidatorID) error {
-	return memory.Remove(getMarkerName(network, id))
-}
-
 // evidence reads and maintains every file that says something about earlier processes.
 type evidence struct {
 	*Config
-	marker         epochMarker
-	markerName     string
-	isSavingMarker bool
-	// steps is in Machine.Memory. It holds the time of the Engine's last step with simplex.SignAll, and the mark of its vote log.
-	steps                                    recordLog
+	marker                                   epochMarker
+	markerName                               string
+	isSavingMarker                           bool
 	isFirstStartPermitted, hasFirstStartFile bool
 	permit                                   *ResumePermit // May be nil.
 }
@@ -67,7 +58,6 @@ type evidence struct {
 func loadEvidence(config *Config) (e *evidence, lossCause string, err error) {
 	state, identity := config.Chain.GetHead(), config.Signer.GetIdentity()
 	e = &evidence{Config: config, markerName: getMarkerName(state.Network, config.Signer.ID())}
-	e.steps = recordLog{fs: config.Memory, name: e.markerName} // Processes on all copies of the data share it.
 	e.isFirstStartPermitted = IsFirstStartPermitted(e.Data)
 	e.hasFirstStartFile = e.isFirstStartPermitted
 	var unusedIdentity protocol.Address
@@ -108,27 +98,8 @@ func (e *evidence) writeContinuity(isComplete bool) error {
 	return writeSealedFile(e.Data, continuityFile, 0, new(e.Signer.GetIdentity()))
 }
 
-// isContinuous reports whether this process follows a confirmed one as closely as the steps of one process follow each other,
-// with every vote of that one. A revert of the disk leaves Machine.Memory ahead of the log, and a reboot empties it.
-func (e *evidence) isContinuous() bool {
-	stepTime, mark := e.steps.readLast()
-	e.recordStep(0)
-	gap := e.Loop.ReadWallClock().Sub(protocol.Timestamp(stepTime))
-	return stepTime != 0 && gap >= 0 && gap <= rootengine.MaxClockGap && e.Engine.GetVoteLog().HasMark(mark)
-}
-
-// recordStep must precede the sending of each vote. The stepTime 0 withdraws the record.
-func (e *evidence) recordStep(stepTime protocol.Timestamp) {
-	if err := e.steps.appendRecord(uint64(stepTime), e.Engine.GetVoteLog().GetSyncedMark()); err != nil {
-		e.Loop.Logger().Warn("cannot write to shared memory, so the next start of a halted root needs a head poll", "error", err)
-		e.checkDisk(e.Memory.Remove(e.steps.name))
-		e.steps.fs = nil
-	}
-}
-
 // recordTransition returns false after Host.Fail. A loss ends once the blocks and certificates that replace the votes are durable.
 func (e *evidence) recordTransition(from, to phase) bool {
-	e.recordStep(0)
 	if from == phaseLostVotes {
 		return e.Chain.SyncFinalBlocks() && e.Engine.GetVoteLog().Sync() && e.checkDisk(e.writeContinuity(true))
 	}

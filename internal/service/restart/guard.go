@@ -23,8 +23,6 @@ import (
 type Machine struct {
 	// Data is the data directory, and Markers that of the epoch marker, which outlives it. Only an IdentifyingFS reveals a copy.
 	Data, Markers storage.FS
-	// Memory, if set, outlives the process, but no reboot, and is in no snapshot of a disk.
-	Memory storage.FS
 	// LockID is equal only for processes that cannot run at the same time.
 	LockID uint64
 	// IsNewNetwork states that the caller has just created the genesis, so no holder of a block can exist. It shortens the
@@ -107,9 +105,7 @@ func New(config Config) (*Guard, error) {
 
 // Start must follow the first ObserveEpoch, and the start of the Engine.
 func (g *Guard) Start() {
-	if g.startTime, g.isStarted = g.loop.Elapsed(), true; g.evidence.isContinuous() {
-		g.applyEvent(eventContinuity)
-	}
+	g.startTime, g.isStarted = g.loop.Elapsed(), true
 	g.ObserveHead()
 	host.Repeat(g.loop, g.getRound(), g.updatePhase)
 	host.Repeat(g.loop, LeaseInterval, func() {
@@ -174,14 +170,6 @@ func (g *Guard) ReportClockGap() {
 // RecheckHead implements rootengine.Application.
 func (g *Guard) RecheckHead() (isCurrent bool) {
 	return g.GetPermission() == simplex.SignAll && g.poller.recheckHead()
-}
-
-// ReportStep implements rootengine.Application.
-func (g *Guard) ReportStep(stepTime protocol.Timestamp) {
-	if g.GetPermission() != simplex.SignAll {
-		stepTime = 0
-	}
-	g.evidence.recordStep(stepTime)
 }
 
 // DescribeWait returns "" unless another process, a later block or the head poll keeps this validator from signing.

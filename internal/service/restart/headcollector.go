@@ -46,6 +46,8 @@ type headBatch struct {
 	tree      *merkle.Tree
 	wait      peerWait
 	queryTime time.Duration
+	// answerDeadlines holds one for each connected validator in missing, which replaces that of wait.
+	answerDeadlines map[protocol.ValidatorID]time.Duration
 	// pushTime is the earliest for the next unrequested result, and pushedCount the length of the latest one's Awaited.
 	pushTime    time.Duration
 	pushedCount int
@@ -82,6 +84,9 @@ func (c *headCollector) handleRequest(from protocol.ValidatorID, message *HeadRe
 		c.requests[from] = request
 	}
 	request.expiryTime = c.loop.Elapsed() + requestLifetime*c.getRetryInterval()
+	if request.batch != nil {
+		c.updateAwaited(request.batch) // A recheck must see the connections since the last tick.
+	}
 	if c.sendResult(from); !c.isTicking {
 		c.isTicking = true
 		c.loop.After(c.getRound()/4, c.runTick) // Validators that share a batch resume together.
@@ -123,7 +128,10 @@ func (c *headCollector) runTick() {
 
 func (c *headCollector) openBatch(requests []*collectedRequest) {
 	dialTime := max(c.dialTime, c.loop.Elapsed()+c.getRound()-DialTimeout) // The first queries may cause dials too.
-	batch := &headBatch{wait: newPeerWait(dialTime, c.loop.Elapsed(), c.getRound(), c.isFirstStart()), received: map[protocol.ValidatorID]*HeadVote{}}
+	batch := &headBatch{
+		wait:     newPeerWait(dialTime, c.loop.Elapsed(), math.MaxInt64-c.loop.Elapsed(), c.getRound(), c.isFirstStart()),
+		received: map[protocol.ValidatorID]*HeadVote{}, answerDeadlines: map[protocol.ValidatorID]time.Duration{},
+	}
 	var nonces []protocol.Hash
 	for index, request := range requests {
 		request.batch, request.leafIndex, nonces = batch, index, append(nonces, request.nonce)
@@ -193,11 +201,26 @@ func addVoters(voters map[protocol.ValidatorID]bool, signers protocol.Bitmap) {
 	}
 }
 
+// updateAwaited gives each validator AnswerTimeout from the start of its connection.
+func (c *headCollector) updateAwaited(batch *headBatch) (isKnown bool) {
+	now := c.loop.Elapsed()
+	batch.result.Awaited, isKnown = batch.wait.listAwaited(now, batch.missing, func(id protocol.ValidatorID) bool {
+		if !c.isConnected(id) {
+			delete(batch.answerDeadlines, id)
+		} else if batch.answerDeadlines[id] == 0 {
+			batch.answerDeadlines[id] = now + AnswerTimeout
+		}
+		return now < batch.answerDeadlines[id]
+	})
+	batch.pushedCount = max(batch.pushedCount, len(batch.result.Awaited))
+	return isKnown
+}
+
 // updateResult sends the result to the requesters of batch when it lists fewer awaited validators.
 func (c *headCollector) updateResult(batch *headBatch) {
 	c.aggregateVotes(batch)
-	now, result, isKnown := c.loop.Elapsed(), &batch.result, false
-	if result.Awaited, isKnown = batch.wait.listAwaited(now, batch.missing, c.isConnected); !isKnown && result.Position == nil {
+	now, result := c.loop.Elapsed(), &batch.result
+	if isKnown := c.updateAwaited(batch); !isKnown && result.Position == nil {
 		return
 	}
 	if result.Position == nil {

@@ -78,7 +78,7 @@ func (r *modelRun) canVote(id int) bool {
 }
 
 func (r *modelRun) isWaitOver(now time.Duration, pending []protocol.ValidatorID) bool {
-	wait := newPeerWait(0, 0, testRound, false)
+	wait := newPeerWait(0, 0, AnswerTimeout, testRound, false)
 	if r.rules.hasNoAnswerTimeout {
 		wait.answerDeadline = never
 	}

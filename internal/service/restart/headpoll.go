@@ -41,7 +41,9 @@ type headPoll struct {
 	confirmedPosition *simplex.Position
 	confirmationTime  time.Duration
 	openTimestamp     protocol.Timestamp
-	isRepeated        bool
+	// recheckCollectors omits the collectors that were connected but silent until the outcome.
+	recheckCollectors       []protocol.ValidatorID
+	isRepeated, isRechecked bool
 
 	nonce       protocol.Hash
 	epoch       protocol.Epoch // Of the keys of voters.
@@ -62,8 +64,10 @@ type headPoll struct {
 func (p *headPoller) advancePoll() event {
 	now, epoch := p.loop.Elapsed(), p.chain.GetHead().Epoch
 	if p.poll == nil {
-		p.poll = &headPoll{openTimestamp: p.loop.Now(), ahead: map[protocol.ValidatorID]bool{}}
-		p.startWait()
+		p.poll = &headPoll{
+			openTimestamp: p.loop.Now(), nonce: host.DrawNonce(p.loop), startTime: now, quorumTime: now, requestTime: now,
+			pending: slices.Clone(p.collectors), awaited: map[protocol.ValidatorID][]protocol.ValidatorID{}, ahead: map[protocol.ValidatorID]bool{},
+		}
 	}
 	poll := p.poll
 	if poll.voters == nil || poll.epoch != epoch { // An ID may have passed to a joiner.
@@ -87,25 +91,38 @@ func (p *headPoller) advancePoll() event {
 	return eventSeatsConfirmed
 }
 
-// startWait draws a nonce, so that each collector waits for the validators that are connected now.
-func (p *headPoller) startWait() {
-	poll, now := p.poll, p.loop.Elapsed()
-	poll.nonce, poll.startTime, poll.quorumTime, poll.requestTime = host.DrawNonce(p.loop), now, now, now
-	poll.pending, poll.awaited = slices.Clone(p.collectors), map[protocol.ValidatorID][]protocol.ValidatorID{}
+// recordOutcome keeps the poll open for recheckHead and hasMissedBlock.
+func (p *headPoller) recordOutcome() {
+	poll := p.poll
+	poll.confirmedPosition, poll.confirmationTime = new(p.engine.GetNotarizedPosition()), p.loop.Elapsed()
+	poll.recheckCollectors = slices.DeleteFunc(slices.Clone(p.collectors), func(id protocol.ValidatorID) bool {
+		_, hasAnswered := poll.awaited[id]
+		return !hasAnswered && p.isConnected(id)
+	})
 }
 
-// recheckHead repeats the wait if the outcome is older than DialTimeout, because a holder may have started since. It does so
-// once, and keeps the votes, so faulty validators can add at most one AnswerTimeout.
+// recheckHead asks the collectors again if the outcome is older than DialTimeout, because a holder may have connected since. It does
+// so once. A collector awaits no validator twice during one connection, so the recheck usually takes one round trip.
 func (p *headPoller) recheckHead() (isCurrent bool) {
-	poll := p.poll
-	if poll == nil || poll.confirmedPosition == nil || !p.IsStalled() {
+	poll, now := p.poll, p.loop.Elapsed()
+	if poll == nil || poll.confirmedPosition == nil {
 		return true
 	}
-	if !poll.isRepeated && p.loop.Elapsed()-poll.confirmationTime > DialTimeout {
-		poll.isRepeated = true
-		p.startWait()
+	if !poll.isRepeated && now-poll.confirmationTime > DialTimeout {
+		poll.isRepeated, poll.pending, poll.quorumTime, poll.requestTime = true, poll.recheckCollectors, now, now
+		clear(poll.awaited)
+		p.advancePoll()
 	}
-	return !poll.isRepeated || p.isWaitOver()
+	p.endRecheck()
+	return poll.isRepeated == poll.isRechecked
+}
+
+// endRecheck reports whether this call has ended the recheck.
+func (p *headPoller) endRecheck() (hasEnded bool) {
+	if hasEnded = p.poll.isRepeated && !p.poll.isRechecked && p.isWaitOver(); hasEnded {
+		p.poll.isRechecked = true
+	}
+	return hasEnded
 }
 
 // hasMissedBlock reports whether the head follows the confirmed position, but is older than the poll. Its holder may have more.
@@ -181,7 +198,7 @@ func (p *headPoller) hasQuorum(hasLostVotes bool) bool {
 
 // isWaitOver needs no collector once every validator has voted, because none can have omitted anybody.
 func (p *headPoller) isWaitOver() bool {
-	wait := newPeerWait(p.poll.startTime, p.poll.quorumTime, p.getRound(), p.isFirstStart())
+	wait := newPeerWait(p.poll.startTime, p.poll.quorumTime, AnswerTimeout, p.getRound(), p.isFirstStart())
 	return wait.isOver(p.loop.Elapsed(), p.poll.pending, p.isConnected) || len(listMissingVoters(p.chain.GetHead(), p.poll.voters)) == 0
 }
 

@@ -35,11 +35,11 @@ func getVoteTime(startTime, now, round time.Duration, isFirstStart bool) time.Du
 type peerWait struct{ dialDeadline, answerDeadline time.Duration }
 
 // newPeerWait takes the time since which peers have been dialed, and the time from which their answers are due.
-func newPeerWait(dialTime, askTime, round time.Duration, isFirstStart bool) peerWait {
+func newPeerWait(dialTime, askTime, answerTimeout, round time.Duration, isFirstStart bool) peerWait {
 	if isFirstStart {
 		return peerWait{askTime + firstStartRounds*round, askTime + firstStartRounds*round}
 	}
-	return peerWait{dialTime + DialTimeout, askTime + AnswerTimeout}
+	return peerWait{dialTime + DialTimeout, askTime + answerTimeout}
 }
 
 // listAwaited takes the peers that have not answered, and returns those that the wait still needs. isKnown is false while

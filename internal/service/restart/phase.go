@@ -15,7 +15,6 @@ const (
 type event string
 
 const (
-	eventContinuity     event = "the machine's memory shows that the log is current"
 	eventCaughtUp       event = "a final block follows the view of a root poll"
 	eventPassedHorizon  event = "a final block follows every earlier vote"
 	eventSeatsConfirmed event = "two thirds of the seats have confirmed the head"
@@ -33,7 +32,6 @@ var transitions = map[phase]map[event]phase{
 		eventAllConfirmed:  phaseConfirmed,
 	},
 	phaseUnconfirmed: {
-		eventContinuity:     phaseConfirmed,
 		eventCaughtUp:       phaseConfirmed,
 		eventSeatsConfirmed: phaseConfirmed,
 		eventAllConfirmed:   phaseConfirmed,
@@ -56,7 +54,7 @@ func (g *Guard) applyEvent(cause event) {
 	if g.phase == phaseConfirmed {
 		g.poller.poll = nil // The next confirmation needs a new nonce.
 	} else if next == phaseConfirmed && g.poller.poll != nil {
-		g.poller.poll.confirmedPosition, g.poller.poll.confirmationTime = new(g.engine.GetNotarizedPosition()), g.loop.Elapsed()
+		g.poller.recordOutcome()
 	}
 	g.phase = next
 	g.loop.Logger().Info("restart phase changed", "phase", next, "cause", cause, "height", g.chain.GetHead().Height)
@@ -82,7 +80,9 @@ func (g *Guard) updatePhase() {
 	if !g.needsHeadPoll() {
 		g.poller.poll = nil
 	} else if outcome := g.poller.advancePoll(); outcome != "" {
-		g.applyEvent(outcome)
+		if g.applyEvent(outcome); g.poller.endRecheck() {
+			g.engine.ObservePermission()
+		}
 	}
 }
 

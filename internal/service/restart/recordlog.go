@@ -12,7 +12,7 @@ const (
 	maxRecordLogSize = 512
 )
 
-// recordLog holds two numbers for the next process of the same boot, so it needs no fsync. Without fs it holds nothing.
+// recordLog holds two numbers for the next process of the same boot, so it needs no fsync.
 type recordLog struct {
 	fs   storage.FS
 	name string
@@ -22,9 +22,6 @@ type recordLog struct {
 
 // readLast returns zeros if the log is empty or damaged.
 func (l *recordLog) readLast() (first, second uint64) {
-	if l.fs == nil {
-		return 0, 0
-	}
 	file, err := l.fs.Open(l.name)
 	if err != nil {
 		return 0, 0
@@ -42,9 +39,6 @@ func (l *recordLog) readLast() (first, second uint64) {
 }
 
 func (l *recordLog) appendRecord(first, second uint64) (err error) {
-	if l.fs == nil {
-		return nil
-	}
 	if l.file == nil {
 		if l.file, err = l.fs.Create(l.name); err != nil {
 			return err

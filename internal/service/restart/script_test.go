@@ -64,7 +64,6 @@ type scriptNode struct {
 	output  strings.Builder
 	// disks holds "data" and "markers", and snapshots their copies.
 	disks, snapshots map[string]scriptDisk
-	memory           storage.FS
 	state            *rootchain.State
 
 	isCaughtUp, hasPassedHorizon bool
@@ -100,9 +99,8 @@ func (n *scriptNode) setHead(height protocol.RootHeight, epoch protocol.Epoch) {
 	require.NoError(n.t, storage.WriteFile(n.disks["data"], "head", []byte{byte(height), byte(epoch)}))
 }
 
-func (n *scriptNode) startProcess(clockOffset time.Duration) {
+func (n *scriptNode) startProcess() {
 	n.process, n.isCaughtUp, n.hasPassedHorizon = n.world.StartNode(0), false, false
-	n.process.SetClockOffset(clockOffset)
 	n.loop, n.state = n.process.NewLoop(), n.network.NewGenesisState()
 	head, err := storage.ReadFile(n.disks["data"], "head")
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -110,11 +108,9 @@ func (n *scriptNode) startProcess(clockOffset time.Duration) {
 	}
 	n.log, err = simplex.OpenVoteLog(n.disks["data"], n.loop.Fail)
 	require.NoError(n.t, err)
-	machine := Machine{Data: n.disks["data"], Markers: n.disks["markers"], Memory: n.memory, LockID: n.disks["data"].ids["."], IsPeerConnected: func(protocol.ValidatorID) bool { return true }}
+	machine := Machine{Data: n.disks["data"], Markers: n.disks["markers"], LockID: n.disks["data"].ids["."], IsPeerConnected: func(protocol.ValidatorID) bool { return true }}
 	n.guard, err = New(Config{Machine: machine, Loop: n.loop, Signer: n.network.NewSigner(0), Chain: n, Engine: n, OnUpdate: func(*rootchain.Update) {}})
 	require.NoError(n.t, err)
-	n.log.OnSync = func() { n.guard.ReportStep(n.loop.Now()) }
-	host.Repeat(n.loop, testRound, n.log.OnSync)
 	n.guard.ObserveEpoch()
 	n.guard.Start()
 }
@@ -148,12 +144,9 @@ func (n *scriptNode) runCommand(name string, arguments []string) {
 	}
 	switch name {
 	case "start":
-		n.startProcess(0)
+		n.startProcess()
 	case "kill":
 		n.process.Crash()
-	case "reboot":
-		n.process.Crash()
-		n.memory = storagetest.NewMemoryFS()
 	case "sleep":
 		duration, err := time.ParseDuration(arguments[0])
 		require.NoError(n.t, err)
@@ -182,8 +175,6 @@ func (n *scriptNode) runCommand(name string, arguments []string) {
 		n.provedPosition = simplex.Position{Epoch: protocol.Epoch(numbers[0]), View: 1}
 	case "forget-proof":
 		n.provedPosition = simplex.Position{}
-	case "start-behind":
-		n.startProcess(-time.Minute)
 	case "pause":
 		const pauseDuration = 5 * LeaseInterval
 		n.guard.AnnounceUpdate(&rootchain.Update{State: n.state, SyncedHeight: n.state.Height})
@@ -257,7 +248,7 @@ func TestS6Scripts(t *testing.T) {
 
 func newScriptNode(t *testing.T) *scriptNode {
 	network := rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, time.Hour))
-	n := &scriptNode{t: t, network: network, world: hosttest.NewWorld(1), memory: storagetest.NewMemoryFS()}
+	n := &scriptNode{t: t, network: network, world: hosttest.NewWorld(1)}
 	n.disks = map[string]scriptDisk{"data": n.newDisk(), "markers": n.newDisk()}
 	n.world.SetLogger(slog.New(slog.NewTextHandler(&n.output, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key != "cause" && attribute.Key != "error" {

@@ -50,10 +50,9 @@ type Application interface {
 	ReportMissingVote() (isNew bool)
 	// ReportClockGap reports a gap over MaxClockGap, after which no earlier answer of a peer counts.
 	ReportClockGap()
-	// RecheckHead precedes each result of a root poll. It returns false while the peers are asked again for a later block.
+	// RecheckHead follows a blocked result of a root poll. It reports whether this validator is confirmed, and no peer
+	// that may hold a later block has connected since. Engine.ObservePermission follows the end of that wait.
 	RecheckHead() (isCurrent bool)
-	// ReportStep receives the time of the latest check for such a gap, in each round and before each vote is signed.
-	ReportStep(stepTime protocol.Timestamp)
 }
 
 // EpochConfig describes one consensus instance, and this validator's part in it.
@@ -122,7 +121,6 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 		timeout:   timeoutEstimator{minimum: parameters.RootTimeout / 2, current: parameters.RootTimeout / 2},
 		overload:  overloadDetector{maxVoteDuration: parameters.RootInterval / 2, stallTimeout: parameters.RootTimeout},
 	}}
-	log.OnSync = func() { application.ReportStep(e.stepTime) }
 	registerHandler(e, (*instance).handleProposal)
 	registerHandler(e, (*instance).handleVote)
 	registerHandler(e, (*instance).handleStatus)
@@ -182,6 +180,7 @@ func (e *Engine) ObserveFinal(proof *protocol.RootProof) {
 		e.overload.finalHeight, e.overload.finalTime = proof.Header.Height, e.loop.Elapsed()
 	}
 	if i := e.instance; i != nil && proof.Header.Epoch == i.chain.Epoch && proof.Header.View > i.chain.GetAppliedView() {
+		i.recovery.checkFinalBlock(&proof.Header)
 		i.chain.ObserveFinal(proof)
 		i.postAdvance()
 	}

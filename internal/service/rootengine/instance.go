@@ -72,7 +72,7 @@ func (i *instance) isVoting() bool {
 func (i *instance) runTick() {
 	i.startTimer(i.parameters.RootInterval, i.runTick)
 	i.checkClockGap()
-	i.application.ReportStep(i.stepTime)
+	i.recovery.resumeIfCurrent()
 	i.recovery.lowerHorizon()
 	i.recovery.sendQuery()
 	clear(i.fetcher.responseCounts)

@@ -18,11 +18,9 @@ type poller struct {
 	pacemaker *pacemaker
 	// nonces holds the latest nonce of each validator that waits for a result.
 	nonces map[protocol.ValidatorID]protocol.Hash
-	// open is the poll that lacks a result, or nil.
-	open                           *poll
+	// open is the poll that lacks a result, and blocked the latest one with only a blocked result. Both may be nil.
+	open, blocked                  *poll
 	queryTime, startTime, sendTime time.Duration
-	// isAwaitingHead is true once Application.RecheckHead has refused a result.
-	isAwaitingHead bool
 }
 
 type poll struct {
@@ -60,7 +58,6 @@ func (p *poller) updatePoll() {
 		clear(p.nonces)
 	case p.application.GetPermission() != simplex.SignAll:
 		// After a restart of all, no member signs before this one does. A poll that opened now would lack the later nonces.
-	case p.isAwaitingHead && !p.application.RecheckHead():
 	case len(p.nonces) > 0 && p.open == nil && now-p.startTime >= interval:
 		p.open, p.startTime, p.sendTime = p.newPoll(), max(p.startTime+interval, now-burst), now
 		p.sendPoll(p.chain.Committee.Members...)
@@ -93,11 +90,14 @@ func (p *poller) sendPoll(members ...protocol.ValidatorID) {
 // handleVote sends the result that vote completes. A blocked collector keeps the poll open until a quorum is
 // blocked too, so that fast faulty members cannot prevent that result.
 func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
-	open, quorum := p.open, p.chain.GetQuorum()
-	if open == nil || vote.Subject != open.subject {
+	voted, quorum := p.open, p.chain.GetQuorum()
+	if p.blocked != nil && vote.Subject == p.blocked.subject && (voted == nil || voted.subject != vote.Subject) {
+		voted = p.blocked
+	}
+	if voted == nil || vote.Subject != voted.subject {
 		return
 	}
-	collector := open.votes[vote.IsBlocked]
+	collector := voted.votes[vote.IsBlocked]
 	if collector.Count() >= quorum || !collector.Add(from, vote.Signature) {
 		return
 	}
@@ -105,22 +105,27 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	if !isCertified {
 		return
 	}
-	if p.isAwaitingHead = !p.application.RecheckHead(); p.isAwaitingHead {
-		p.open = nil // Its view may precede the blocks that the recheck finds.
-		return
+	p.sendResult(voted, vote.IsBlocked, votes)
+	switch {
+	case voted == p.blocked:
+		p.blocked = nil
+	case vote.IsBlocked:
+		p.open, p.blocked = nil, voted
+	case !p.pacemaker.isBlocked():
+		p.open = nil
 	}
-	p.sendResult(vote.IsBlocked, votes)
+	p.updatePoll()
 }
 
-func (p *poller) sendResult(isBlocked bool, votes *protocol.Certificate) {
-	for index, requester := range p.open.requesters {
-		p.loop.Send(&simplex.PollResult{Subject: p.open.subject, IsBlocked: isBlocked, Votes: *votes, Path: p.open.tree.Prove(index)}, requester)
-		if p.nonces[requester] == p.open.nonces[requester] {
+// sendResult sends a blocked result only to members. The other requesters keep their nonces for the next poll.
+func (p *poller) sendResult(voted *poll, isBlocked bool, votes *protocol.Certificate) {
+	for index, requester := range voted.requesters {
+		if isBlocked && !p.chain.Committee.HasMember(requester) {
+			continue
+		}
+		p.loop.Send(&simplex.PollResult{Subject: voted.subject, IsBlocked: isBlocked, Votes: *votes, Path: voted.tree.Prove(index)}, requester)
+		if p.nonces[requester] == voted.nonces[requester] {
 			delete(p.nonces, requester)
 		}
-	}
-	if isBlocked || !p.pacemaker.isBlocked() {
-		p.open = nil
-		p.updatePoll()
 	}
 }

@@ -2,6 +2,8 @@ package rootengine
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
@@ -16,13 +18,20 @@ type recovery struct {
 	// restart is nil if this validator had caught up before the epoch began.
 	restart       *simplex.Restart
 	nextQueryTime time.Duration
-	// firstView is the current view when the nonce was drawn, and queryView that at the latest attempt.
+	// firstView is the current view when the nonce was drawn or the permission last rose, and queryView that at the latest attempt.
 	firstView, queryView protocol.View
+	// blockedResult is valid, and waits for Application.RecheckHead. It may be nil.
+	blockedResult *simplex.PollResult
+	// resumeTimestamp is when blockedResult was applied, or 0.
+	resumeTimestamp protocol.Timestamp
+	// deferredSubjects holds the latest poll of each collector that this member has signed only as blocked.
+	deferredSubjects map[protocol.ValidatorID]simplex.PollSubject
 }
 
 // resetRestart makes the voter abstain until a poll covers a new nonce.
 func (r *recovery) resetRestart() {
 	r.restart, r.firstView = simplex.NewRestart(r.voter, host.DrawNonce(r.loop)), r.chain.GetView()
+	r.blockedResult, r.resumeTimestamp, r.deferredSubjects = nil, 0, map[protocol.ValidatorID]simplex.PollSubject{}
 }
 
 func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
@@ -53,11 +62,46 @@ func (r *recovery) sendQuery() {
 	r.queryView, r.nextQueryTime = r.chain.GetView(), r.loop.Elapsed()+r.getRetryInterval()
 }
 
+// importResult leaves a blocked result to the members, because its signers' confirmations may be old.
 func (r *recovery) importResult(result *simplex.PollResult) error {
-	if r.restart == nil || r.checkSuspended() {
+	if r.restart == nil || r.checkSuspended() || r.restart.IsFinished() ||
+		result.IsBlocked && (!r.chain.IsMember || r.blockedResult != nil) || !result.IsBlocked && r.hasHorizon() {
 		return nil
 	}
-	return r.restart.ImportResult(result)
+	isValid, err := r.restart.VerifyResult(result)
+	if isValid && result.IsBlocked {
+		r.blockedResult = result
+		r.resumeIfCurrent()
+	} else if isValid {
+		r.restart.ApplyResult(result)
+	}
+	return err
+}
+
+// resumeIfCurrent applies blockedResult, unless the head poll has found a later block. It then signs the deferred polls, which
+// the followers need, before any nullification can pass their views.
+func (r *recovery) resumeIfCurrent() {
+	if r.blockedResult != nil && r.blockedResult.Subject.View+1 < r.chain.NotarizedView {
+		r.blockedResult = nil
+	}
+	if r.blockedResult == nil || !r.application.RecheckHead() {
+		return
+	}
+	r.restart.ApplyResult(r.blockedResult)
+	r.blockedResult, r.resumeTimestamp = nil, r.loop.Now()
+	for _, collector := range slices.Sorted(maps.Keys(r.deferredSubjects)) {
+		r.sendPollVote(collector, r.deferredSubjects[collector], false)
+	}
+	clear(r.deferredSubjects)
+}
+
+// checkFinalBlock discards a blocked result whose quorum has missed header, so that no block of a lost chain ends the catch-up.
+// A faulty leader can backdate a new block, but a quorum has then voted in its view.
+func (r *recovery) checkFinalBlock(header *protocol.RootHeader) {
+	if !r.isCaughtUp() && header.Timestamp < r.resumeTimestamp.Add(-simplex.MaxTimestampLead) &&
+		r.core.Log.LacksVote(simplex.Position{Epoch: header.Epoch, View: header.View}) {
+		r.resetRestart()
+	}
 }
 
 func (r *recovery) lowerHorizon() {
@@ -66,17 +110,21 @@ func (r *recovery) lowerHorizon() {
 	}
 }
 
+// answerPoll defers the unblocked vote while the root is halted, because the recipients of that result make no recheck.
 func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.PollSubject) {
-	sendVote := func(isBlocked bool) {
-		if vote := r.voter.SignPoll(subject, isBlocked); vote != nil {
-			r.loop.Send(vote, collector)
-		}
-	}
 	if r.pacemaker.isBlocked() {
-		sendVote(true)
+		r.sendPollVote(collector, subject, true)
 	}
-	if r.hasHorizon() || r.chain.GetView() > r.firstView { // A halted root needs only the blocked vote.
-		sendVote(false)
+	if r.hasHorizon() || r.chain.GetView() > r.firstView {
+		r.sendPollVote(collector, subject, false)
+	} else if slices.Contains(r.listCollectors(true), collector) {
+		r.deferredSubjects[collector] = subject
+	}
+}
+
+func (r *recovery) sendPollVote(collector protocol.ValidatorID, subject simplex.PollSubject, isBlocked bool) {
+	if vote := r.voter.SignPoll(subject, isBlocked); vote != nil {
+		r.loop.Send(vote, collector)
 	}
 }
 

@@ -198,11 +198,10 @@ func (v *testValidator) GetPermission() simplex.Permission {
 	return simplex.SignAboveHorizon
 }
 
-func (*testValidator) ReportMissingVote() bool       { return true }
-func (*testValidator) ReportStep(protocol.Timestamp) {}
-func (*testValidator) ReportClockGap()               {}
+func (*testValidator) ReportMissingVote() bool { return true }
+func (*testValidator) ReportClockGap()         {}
 
-func (*testValidator) RecheckHead() bool { return true }
+func (v *testValidator) RecheckHead() bool { return v.GetPermission() == simplex.SignAll }
 
 // ReportLag copies the peer's height after one round trip, if both directions are open.
 func (v *testValidator) ReportLag(peer protocol.ValidatorID) {

@@ -12,9 +12,12 @@ func (e *Engine) GetVoteLog() *simplex.VoteLog { return e.core.Log }
 // The repeated query makes each collector repeat the poll that this member could not sign.
 func (e *Engine) ObservePermission() {
 	i := e.instance
-	i.recovery.nextQueryTime = 0
-	i.startTimer(0, i.recovery.sendQuery)
-	i.postAdvance()
+	i.recovery.nextQueryTime, i.recovery.firstView = 0, i.chain.GetView()
+	i.startTimer(0, func() {
+		i.recovery.resumeIfCurrent()
+		i.recovery.sendQuery()
+		i.advance()
+	})
 }
 
 // HasPassedHorizon reports whether a final block follows every vote that an earlier process can have cast.

@@ -70,7 +70,6 @@ type testValidator struct {
 	lockID        uint64
 	directoryID   uint64 // Changes the ID of each file in fs, as a copy does.
 	fileIDs       map[string]uint64
-	memory        storage.FS // nil unless the machine keeps its memory across processes.
 	// hiddenClockStep is a step of the wall clock that Host.Now does not follow yet.
 	hiddenClockStep time.Duration
 	// omitted holds the validators that a faulty collector treats as absent.
@@ -186,7 +185,7 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		v.node, err = New(Config{
 			Loop: loop, FS: v.fs, Genesis: schedule.NewGenesisState(c.Genesis), Signer: c.NewSigner(v.id), PeerAddress: v.peerAddress, FindAncestor: findAncestor,
 			Machine: restart.Machine{
-				Data: v.getData(), Markers: identifyingFS{v.keyFS, v.fileIDs, 0}, Memory: v.memory, LockID: v.lockID, IsNewNetwork: c.head.Height == 0,
+				Data: v.getData(), Markers: identifyingFS{v.keyFS, v.fileIDs, 0}, LockID: v.lockID, IsNewNetwork: c.head.Height == 0,
 				IsPeerConnected: func(id protocol.ValidatorID) bool {
 					return !slices.Contains(v.omitted, id) && v.process.IsConnected(id)
 				},

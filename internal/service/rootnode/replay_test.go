@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
@@ -105,6 +106,42 @@ func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 	})
 }
 
+// Every member is confirmed while the holder is down, and only a faulty collector gets their poll votes. It withholds the result
+// until the holder has started, which then accepts connections but is paused.
+func TestS6FaultyCollectorCannotSkipTheRecheck(t *testing.T) {
+	t.Parallel()
+	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
+		c, holder := revertAllButOneFollower(t, seed, lag)
+		holder.process.Crash()
+		c.world.RunFor(5 * time.Second)
+		reverted, nonces := c.listOthers(holder), map[protocol.ValidatorID]protocol.Hash{}
+		c.blockPackets(func(packet hosttest.Packet) bool {
+			if query := new(simplex.Query); packet.Kind == simplex.KindQuery && codec.Decode(packet.Payload, query) == nil {
+				nonces[packet.From] = query.Nonce
+			}
+			return packet.Kind == simplex.KindPollVote
+		})
+		c.startValidators(reverted...)
+		c.world.RunFor(7 * time.Second)
+		root := reverted[0].node.store.head.state.Assignment.Root
+		faulty := c.validators[root.Members[0]]
+		position := faulty.node.engine.GetNotarizedPosition()
+		c.startValidators(holder)
+		c.world.RunFor(0)
+		holder.process.Pause()
+		for _, v := range reverted {
+			tree := merkle.NewTree([]protocol.Hash{nonces[v.id]})
+			subject := simplex.PollSubject{Epoch: position.Epoch, View: position.View + simplex.PollViews, NonceRoot: tree.Root()}
+			result := &simplex.PollResult{Subject: subject, IsBlocked: true, Votes: c.Sign(root, subject.GetMessage(c.head.Network, true)), Path: tree.Prove(0)}
+			c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: v.id, Kind: result.Kind(), Payload: codec.Encode(result)})
+		}
+		c.requireHalt(reverted)
+		c.world.SetLinkHook(nil)
+		holder.process.Resume()
+		c.waitUntilSynced(30 * time.Second)
+	})
+}
+
 // The collectors start first, and a faulty member makes them poll. The holder starts before the quorum.
 func TestS6EarlyHeadCheckConfirmsNoLateMember(t *testing.T) {
 	t.Parallel()
@@ -164,9 +201,68 @@ func TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink(t *testing.
 	})
 }
 
-// A quorum of the next root has no seat in the reverted one.
-// A faulty collector polls the reverted root for it, and replays the rest of the epoch.
+// A quorum of the next root has no seat in the reverted one, whose members have signed a blocked poll for it.
+// A faulty collector delivers that result, and replays the rest of the epoch.
 func TestS6NextRootCannotSkipTheHeadCheck(t *testing.T) {
+	t.Parallel()
+	const validatorCount = 64
+	parameters := protocol.DefaultParameters(validatorCount, 2, testEpochDuration)
+	parameters.RootSize = 4
+	c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, validatorCount, parameters))
+	c.runEpochs(1)
+	c.world.RunFor(1100 * time.Millisecond)
+	root, subject := c.head.Assignment.Root, simplex.PollSubject{Epoch: c.head.Epoch, View: c.updates[c.head.Height].Proof.Header.View + simplex.PollViews}
+	reverts := map[protocol.ValidatorID]func(){}
+	for _, v := range c.validators {
+		reverts[v.id] = takeSnapshots([]*testValidator{v})
+	}
+	c.runEpochs(1)
+	closingHeight := c.head.Height
+	var nextMembers []*testValidator
+	for _, id := range c.head.Assignment.Root.Members {
+		if !root.HasMember(id) {
+			nextMembers = append(nextMembers, c.validators[id])
+		}
+	}
+	require.GreaterOrEqual(t, len(nextMembers), protocol.RootQuorum(parameters.RootSize))
+	c.world.RunFor(3 * time.Second)
+	holder := c.findValidator(false)
+	c.stopAtHead(holder)
+	for _, v := range c.listOthers(holder) {
+		reverts[v.id]()
+	}
+	c.world.RunFor(5 * time.Second)
+
+	faulty := c.validators[root.Members[0]]
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		if query := new(simplex.Query); packet.Kind == simplex.KindQuery && codec.Decode(packet.Payload, query) == nil && query.Epoch == subject.Epoch {
+			tree := merkle.NewTree([]protocol.Hash{query.Nonce})
+			subject.NonceRoot = tree.Root()
+			result := &simplex.PollResult{Subject: subject, IsBlocked: true, Votes: c.Sign(root, subject.GetMessage(c.head.Network, true)), Path: tree.Prove(0)}
+			c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: packet.From, Kind: result.Kind(), Payload: codec.Encode(result)})
+		}
+		return false
+	})
+	c.startValidators(nextMembers...)
+	c.world.RunFor(time.Second)
+	c.startValidators(holder)
+	c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.From == holder.id || packet.To == holder.id {
+			return hosttest.Link{Delay: 300 * time.Millisecond}
+		}
+		return hosttest.DefaultLink()
+	})
+	for height := protocol.RootHeight(1); height <= closingHeight; height++ {
+		c.replayBlock(height, faulty, nextMembers)
+	}
+	c.world.RunFor(5 * time.Second)
+	c.startValidators(c.listOthers(nextMembers...)...)
+	c.world.SetLinkHook(nil)
+	c.waitUntilSynced(30 * time.Second)
+}
+
+// As above, but the reverted root is unconfirmed, and the faulty collector has to poll it.
+func TestS6RevertedRootSignsNoPollForTheNextRoot(t *testing.T) {
 	t.Parallel()
 	const validatorCount = 64
 	parameters := protocol.DefaultParameters(validatorCount, 2, testEpochDuration)
