@@ -109,7 +109,7 @@ func stageFalseCredits(i *interceptor) {
 		credits := []protocol.Payment{{Payee: i.config.Keys.Identity.Public(), Amount: protocol.MaxAmount}}
 		if len(draft.Transfers) > 0 {
 			credits = append(credits, protocol.Payment{Payee: draft.Transfers[0].Payer, Amount: protocol.MaxAmount})
-			credits = append(credits, draft.Transfers[0].Payments[0])
+			credits = append(credits, draft.Transfers[0].Payments[:min(len(draft.Transfers[0].Payments), 1)]...) // An open or a void has none.
 		}
 		var forged []*protocol.StagedDelivery
 		for source := range protocol.ShardID(len(header.Cursors)) {

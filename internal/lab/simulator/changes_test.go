@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	changeSeedCount = flag.Uint64("change-seeds", 2, "number of seeds for upgrades, new keys and changes of the committee count")
+	changeSeedCount = flag.Uint64("change-seeds", 2, "number of seeds for holds, upgrades, new keys and changes of the committee count")
 	tracedSeed      = flag.Uint64("trace-change", 0, "the only such seed to run, with a trace on stderr")
 )
 
@@ -34,7 +34,7 @@ func runChangeSeeds(t *testing.T, edit func(*configuration), check func(*testing
 			t.Parallel()
 			s := newSimulation(seed, trace)
 			s.configuration = configuration{
-				epochDuration: 4 * time.Second, loadWindow: time.Second, accountPrice: s.accountPrice,
+				epochDuration: 4 * time.Second, loadWindow: time.Second, accountPrice: s.accountPrice, hasHolds: s.hasHolds,
 				creditBacklog: s.creditBacklog, linkDelay: s.linkDelay, backgroundDelay: s.backgroundDelay,
 			}
 			if seed%2 == 0 {

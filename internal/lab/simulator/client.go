@@ -28,7 +28,8 @@ type submission struct {
 	row           int
 	transfer      *protocol.Transfer
 	after         []protocol.Token
-	payer, payee  *account
+	payer         *account
+	payees        []*account            // Of each payment.
 	provingHeader *protocol.ShardHeader // Proved the outcome.
 	settledHeight protocol.RootHeight   // The highest final one when the client accepted the settlement.
 	lastClaim     receipt.Result        // The latest status without a proof.
@@ -37,8 +38,7 @@ type submission struct {
 func (s *submission) isDone() bool { return s.Status > receipt.StatusCommitted }
 
 func (s *submission) describeStatus() error {
-	return fmt.Errorf("transfer %d from shard %d to shard %d is %s; the last reason without a proof was %q",
-		s.row, s.payer.shard, s.payee.shard, s.Status, s.lastClaim.Reason)
+	return fmt.Errorf("transfer %d from shard %d is %s; the last reason without a proof was %q", s.row, s.payer.shard, s.Status, s.lastClaim.Reason)
 }
 
 // client sends transfers through the product's retry.Tracker, and each read to a random machine, attackers
@@ -189,7 +189,7 @@ func (c *client) acceptResult(pending *submission, result receipt.Result, provin
 	c.session.AddTokens(result.Tokens)
 	if result.Status == receipt.StatusCommitted {
 		c.writes = append(c.writes, pending)
-		c.readBalance(drawElement(c.simulation.random, []*account{pending.payer, pending.payee}))
+		c.readBalance(drawElement(c.simulation.random, append([]*account{pending.payer}, pending.payees...)))
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	costlySeedRatio = 40
 	// One seed in pricedSeedRatio has accountPrice, which most payments are below.
 	pricedSeedRatio, accountPrice = 4, 900
+	// One seed in holdSeedRatio also sends holds.
+	holdSeedRatio = 5
 	// longFaultDuration outlasts the evidence window and the retention of replay entries.
 	longFaultDuration = 150 * time.Second
 )
@@ -52,6 +54,7 @@ type configuration struct {
 	faultDuration time.Duration // Of the phase before healing.
 	fee           protocol.Amount
 	accountPrice  protocol.Amount
+	hasHolds      bool
 	creditBacklog protocol.Position
 	exitCount     int           // 0 or 1.
 	loadWindow    time.Duration // Short enough for random load to move slots; 0 disables moves.
@@ -75,6 +78,7 @@ func drawConfiguration(seed uint64, random *rand.Rand) configuration {
 		linkDelay:       drawElement(random, []time.Duration{time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond}),
 		backgroundDelay: drawElement(random, []time.Duration{time.Millisecond, 30 * time.Millisecond}),
 	}
+	c.hasHolds = seed%holdSeedRatio == 3
 	if seed%pricedSeedRatio == 2 {
 		c.accountPrice = accountPrice
 	}

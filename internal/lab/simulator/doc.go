@@ -21,7 +21,7 @@
 // than a commit, reused ids and replays of old transfers. A client reads the payer's or payee's balance as soon as a
 // transfer is committed. Transfers go through retry.Tracker, and each answer is verified from genesis with
 // internal/core/receipt. Most payers are in one shard, which changes about every 8 s. In three seeds of four, load
-// windows of at most 1 s turn that into slot moves.
+// windows of at most 1 s turn that into slot moves. One seed in 5 adds holds, whose split captures race with their opens, voids and expiries.
 //
 // # Faults
 //
@@ -73,6 +73,7 @@
 //   - S10: An honest validator's answers verify.
 //   - S17: Only the owner debits an account, and no transfer touches a frozen slot. A slot changes owner only after
 //     every credit from or to its accounts, and arrives with the balances of the model.
+//   - S30: Each hold's record and each held sum equal the model's after every block. No hold is released within 15 s of its expiry.
 //   - No core panics, stops without an injected I/O error, or refuses an honest peer's message.
 //
 // # Limits
@@ -83,7 +84,7 @@
 //   - Votes use an insecure stand-in for BLS that detects a wrong message or signer set. Ed25519 and the beacon are
 //     real.
 //   - A joiner pays no bond, and a seed has at most one join and one exit.
-//   - Transfers have one payee, and a shard's accounts fit in one snapshot chunk.
+//   - Only captures have several payees, and a shard's accounts fit in one snapshot chunk.
 //
 // After a change to a format or consensus rule of an unreleased version, rewrite its recording:
 //

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
@@ -32,10 +33,18 @@ func (h *history) addRecord(record checker.Record) {
 }
 
 func (h *history) recordSend(sent *submission) {
-	h.addRecord(checker.Record{
-		Type: checker.TypeSend, Row: sent.row, ID: sent.transfer.ID.String(), ValidUntilMillis: uint64(sent.ValidUntil),
-		Amount: uint64(sent.transfer.Total()), From: sent.payer.index, To: sent.payee.index,
-	})
+	record := checker.Record{Type: checker.TypeSend, Row: sent.row, ID: blockrecord.FormatID(sent.transfer), ValidUntilMillis: uint64(sent.ValidUntil), From: sent.payer.index}
+	if sent.transfer.Hold != nil {
+		record.Kind = sent.transfer.GetKind().String()
+	}
+	for index, payee := range sent.payees {
+		if amount := uint64(sent.transfer.Payments[index].Amount); index == 0 {
+			record.To, record.Amount = payee.index, amount
+		} else {
+			record.MorePayments = append(record.MorePayments, checker.RecordPayment{To: payee.index, Amount: amount})
+		}
+	}
+	h.addRecord(record)
 }
 
 func (h *history) recordStatus(sent *submission, status receipt.Status, provingHeader *protocol.ShardHeader) {
@@ -56,10 +65,10 @@ type balanceRead struct {
 // recordRead adds one record for each write that the read must reflect.
 func (h *history) recordRead(read balanceRead, balance receipt.Balance) {
 	for _, write := range read.writes {
-		if write.payer == read.holder || write.payee == read.holder {
+		if write.payer == read.holder || slices.Contains(write.payees, read.holder) {
 			h.addRecord(checker.Record{
 				Type: checker.TypeRead, Row: write.row, Client: read.clientIndex, StartMicros: read.startTime.Microseconds(),
-				Account: read.holder.index, Shard: int(balance.Shard), Height: uint64(balance.Height), Balance: uint64(balance.Amount),
+				Account: read.holder.index, Shard: int(balance.Shard), Height: uint64(balance.Height), Balance: uint64(balance.Amount + balance.Held),
 				RootHeight: uint64(balance.RootHeight), Confirmed: blockrecord.ConvertIntegers[uint64](balance.Confirmed),
 			})
 		}

@@ -37,6 +37,7 @@ type workload struct {
 	// canaryPayers, one in each shard, pay only after healing, so they cannot run out of funds.
 	canaryPayers, payers []*account
 	submissions          []*submission
+	holds                []*simulatedHold
 	hotShard             protocol.ShardID // Has most of the payers of new transfers.
 }
 
@@ -57,6 +58,9 @@ func startWorkload(s *simulation) *workload {
 	s.repeatUntilHealing(meanTransferInterval, w.submitRandomTransfer)
 	s.repeatUntilHealing(meanReplayInterval, w.replayRandomTransfer)
 	s.repeatUntilHealing(meanHotSpotInterval, func() { w.hotShard = w.getOwner(drawElement(s.random, w.payers)) })
+	if s.hasHolds {
+		s.repeatUntilHealing(meanHoldInterval, w.submitHoldTransfer)
+	}
 	return w
 }
 
@@ -131,21 +135,31 @@ func (w *workload) submitTransfer(id int, payer, payee *account, amount protocol
 	s := w.simulation
 	transfer := &protocol.Transfer{
 		Network: s.chain.GetLatest().Network, Payer: payer.address, AnchorTime: protocol.GetAnchorTime(s.world.Now().Add(validity)),
-		MaxCharge: s.fee,
+		MaxCharge: w.getMaxFee(),
 		Payments:  []protocol.Payment{{Payee: payee.address, Amount: amount}},
-	}
-	if s.hasUpgrade { // It allows the fee of both rule sets.
-		transfer.MaxCharge *= 2
 	}
 	if allowsAccountPrice(id) {
 		transfer.MaxCharge += s.accountPrice
 	}
 	binary.BigEndian.PutUint64(transfer.ID[8:], uint64(id)+1)
 	transfer.Sign(payer.key)
+	return w.submitSigned(transfer, payer, []*account{payee})
+}
+
+// getMaxFee allows the fee of both rule sets.
+func (w *workload) getMaxFee() protocol.Amount {
+	if w.simulation.hasUpgrade {
+		return 2 * w.simulation.fee
+	}
+	return w.simulation.fee
+}
+
+func (w *workload) submitSigned(transfer *protocol.Transfer, payer *account, payees []*account) *submission {
+	s := w.simulation
 	s.model.ObserveTransfer(transfer)
 	next := &submission{
 		Subject: receipt.NewSubject(transfer), Result: receipt.Result{Status: receipt.StatusUnknown},
-		row: len(w.submissions), transfer: transfer, payer: payer, payee: payee,
+		row: len(w.submissions), transfer: transfer, payer: payer, payees: payees,
 	}
 	w.submissions = append(w.submissions, next)
 	w.history.recordSend(next)

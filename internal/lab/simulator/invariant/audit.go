@@ -49,23 +49,22 @@ func (l *Ledger) sumFunds(rootHeight protocol.RootHeight) (sum protocol.Amount) 
 	return sum
 }
 
-// CheckSettled returns an error unless, at rootHeight, the debit of transfer was final and the head of the payee's
+// CheckSettled returns an error unless, at rootHeight, the debit of transfer was final and the head of each payee's
 // shard had applied its credit or counted it as confirmed. HasExecuted(rootHeight) must hold.
 func (l *Ledger) CheckSettled(transfer *protocol.Transfer, rootHeight protocol.RootHeight) error {
 	root, executed := l.chain.states[rootHeight], l.outcomes[transfer.Key()]
-	isApplied := executed != nil && executed.creditHeight > 0 && executed.creditHeight <= root.GetHead(executed.creditShard).Height
-	if !isApplied && (executed == nil || !l.isConfirmed(root, executed)) {
+	if executed == nil || executed.result != protocol.ResultCommitted || executed.debit.Height > root.GetHead(executed.debit.Shard).Height ||
+		slices.ContainsFunc(executed.credits, func(c *credit) bool { return !l.isSettled(root, c) }) {
 		return fmt.Errorf("S4: transfer %s was reported as settled at root height %d, before its credit was applied or confirmed", transfer.ID, rootHeight)
 	}
 	return nil
 }
 
-// isConfirmed relies on checkConfirmedCredits.
-func (l *Ledger) isConfirmed(root *rootchain.State, executed *outcome) bool {
-	debit := executed.debit
-	destination := l.getSlotMap(debit).GetOwner(executed.transfer.Payments[0].Payee)
-	return executed.result == protocol.ResultCommitted && debit.Height <= root.GetHead(debit.Shard).Height &&
-		debit.Sent[destination] <= root.GetSettledPosition(destination, debit.Shard)
+// isSettled relies on checkConfirmedCredits.
+func (l *Ledger) isSettled(root *rootchain.State, c *credit) bool {
+	debit, destination := c.debit, l.getSlotMap(c.debit).GetOwner(c.Payee)
+	return c.height > 0 && c.height <= root.GetHead(c.shard).Height ||
+		debit.Height <= root.GetHead(debit.Shard).Height && debit.Sent[destination] <= root.GetSettledPosition(destination, debit.Shard)
 }
 
 // checkConfirmedCredits requires that the inbox of each head holds the final credits up to the settled position,

@@ -17,7 +17,10 @@ type paidPayee struct {
 // checkDebit checks the charge and the index that a block records for transfer, and reports whether the block may
 // count its payee as new (S23).
 func (l *Ledger) checkDebit(header *protocol.ShardHeader, transfer *protocol.Transfer, debit *protocol.Debit) (mayBeNew bool, err error) {
-	parameters, payment := &l.chain.states[header.RootHeight].Parameters, transfer.Payments[0]
+	parameters, payment := &l.chain.states[header.RootHeight].Parameters, protocol.Payment{Payee: transfer.Payer}
+	if len(transfer.Payments) > 0 { // Only the first payee can be outside the genesis.
+		payment = transfer.Payments[0]
+	}
 	key := paidPayee{header.Shard, payment.Payee}
 	_, isLocal := l.shards[header.Shard].balances[header.Height][payment.Payee]
 	isUnknown := payment.Amount < parameters.AccountPrice && !isLocal && !l.paidPayees[key]
@@ -26,7 +29,7 @@ func (l *Ledger) checkDebit(header *protocol.ShardHeader, transfer *protocol.Tra
 	switch isCommitted := debit.Result == protocol.ResultCommitted; {
 	case debit.Index != l.debitCounts[transfer.Payer]:
 		return false, fmt.Errorf("S7: transfer %s has the debit index %d, expected %d", transfer.ID, debit.Index, l.debitCounts[transfer.Payer])
-	case debit.Fee != parameters.Fee || debit.GetCharge() > transfer.MaxCharge:
+	case debit.Fee != parameters.Fee*countFees(transfer) || debit.GetCharge() > transfer.MaxCharge:
 		return false, fmt.Errorf("S23: transfer %s with max_charge %d costs %+v, and the fee is %d", transfer.ID, transfer.MaxCharge, *debit, parameters.Fee)
 	case debit.AccountPrice > 0 && (debit.AccountPrice != parameters.AccountPrice || !mayBeNew || !isCommitted):
 		return false, fmt.Errorf("S23: transfer %s costs an account price of %d, but creates no account", transfer.ID, debit.AccountPrice)
@@ -49,7 +52,5 @@ func (l *Ledger) findOldestProofHeight(header *protocol.ShardHeader, transfer *p
 // hasAccountAt reports whether payee is in the genesis, or has a settled credit at rootHeight.
 func (l *Ledger) hasAccountAt(payee protocol.Address, rootHeight protocol.RootHeight) bool {
 	_, isInGenesis := l.shards[l.chain.states[0].Slots.GetOwner(payee)].balances[0][payee]
-	return isInGenesis || slices.ContainsFunc(l.transfersByPayee[payee], func(transfer *protocol.Transfer) bool {
-		return l.CheckSettled(transfer, rootHeight) == nil
-	})
+	return isInGenesis || slices.ContainsFunc(l.creditsByPayee[payee], func(c *credit) bool { return l.isSettled(l.chain.states[rootHeight], c) })
 }

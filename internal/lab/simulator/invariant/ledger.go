@@ -22,9 +22,12 @@ type Ledger struct {
 	outcomes   map[protocol.TransferKey]*outcome
 	blocks     []*protocol.ShardBlock
 
-	debitCounts      map[protocol.Address]protocol.DebitIndex
-	paidPayees       map[paidPayee]bool
-	transfersByPayee map[protocol.Address][]*protocol.Transfer // The committed ones.
+	debitCounts    map[protocol.Address]protocol.DebitIndex
+	paidPayees     map[paidPayee]bool
+	creditsByPayee map[protocol.Address][]*credit
+
+	holds           []*hold
+	holdEventCounts map[string]int
 
 	nextAuditHeight protocol.RootHeight
 }
@@ -36,19 +39,25 @@ type shardModel struct {
 	waiting  map[protocol.Height]*ledger.Execution  // Final blocks that the model has not executed.
 }
 
-// creditBatch holds the committed transfers of one block to one other shard.
+// creditBatch holds the credits of one block to one other shard.
 type creditBatch struct {
-	end      protocol.Position
-	outcomes []*outcome
+	end     protocol.Position
+	credits []*credit
 }
 
-// outcome is the execution of a transfer, which has one payment.
+// outcome is the execution of a transfer.
 type outcome struct {
-	transfer     *protocol.Transfer
-	result       protocol.Result
-	creditShard  protocol.ShardID
-	creditHeight protocol.Height // In creditShard; 0 until the credit is applied.
-	debit        *protocol.ShardHeader
+	result  protocol.Result
+	debit   *protocol.ShardHeader
+	credits []*credit
+}
+
+// credit is one payment of a committed transfer.
+type credit struct {
+	protocol.Payment
+	debit  *protocol.ShardHeader
+	shard  protocol.ShardID
+	height protocol.Height // In shard; 0 until the credit is applied.
 }
 
 // NewLedger returns the model of a development network with the given accounts and genesis states.
@@ -56,7 +65,8 @@ func NewLedger(chain *RootChain, genesis *protocol.Genesis, accounts []protocol.
 	l := &Ledger{
 		chain: chain, genesis: genesis,
 		signatures: map[protocol.Hash][64]byte{}, outcomes: map[protocol.TransferKey]*outcome{},
-		debitCounts: map[protocol.Address]protocol.DebitIndex{}, paidPayees: map[paidPayee]bool{}, transfersByPayee: map[protocol.Address][]*protocol.Transfer{},
+		debitCounts: map[protocol.Address]protocol.DebitIndex{}, paidPayees: map[paidPayee]bool{}, creditsByPayee: map[protocol.Address][]*credit{},
+		holdEventCounts: map[string]int{},
 	}
 	for _, state := range states {
 		l.shards = append(l.shards, &shardModel{
@@ -74,7 +84,9 @@ func NewLedger(chain *RootChain, genesis *protocol.Genesis, accounts []protocol.
 // ObserveTransfer records a transfer that its payer signed. No other transfer may execute.
 func (l *Ledger) ObserveTransfer(transfer *protocol.Transfer) {
 	l.signatures[transfer.BodyHash()] = transfer.Signature
-	l.addAccount(transfer.Payments[0].Payee)
+	for _, payment := range transfer.Payments {
+		l.addAccount(payment.Payee)
+	}
 }
 
 // addAccount makes the audits count an address that the genesis may lack.
@@ -150,28 +162,29 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 		model.balances[header.Height][payout.Payee] += payout.Amount
 		l.addAccount(payout.Payee)
 	}
-	outbound := make([][]*outcome, len(l.shards))
+	outbound := make([][]*credit, len(l.shards))
 	for index, transfer := range body.Transfers {
 		executed, err := l.debitPayer(header, transfer, &body.Debits[index])
 		if err != nil {
 			return err
 		}
-		switch destination := l.getSlotMap(header).GetOwner(transfer.Payments[0].Payee); {
-		case executed.result != body.Debits[index].Result:
+		if executed.result != body.Debits[index].Result {
 			return fmt.Errorf("P3: transfer %s has result %q, expected %q", transfer.ID, body.Debits[index].Result, executed.result)
-		case executed.result != protocol.ResultCommitted:
-		case destination == header.Shard:
-			l.creditPayee(header, executed)
-		default:
-			outbound[destination] = append(outbound[destination], executed)
+		}
+		for _, next := range executed.credits {
+			if destination := l.getSlotMap(header).GetOwner(next.Payee); destination == header.Shard {
+				l.creditPayee(header, next)
+			} else {
+				outbound[destination] = append(outbound[destination], next)
+			}
 		}
 	}
-	for destination, outcomes := range outbound {
-		if len(outcomes) > 0 {
-			model.outboxes[destination] = append(model.outboxes[destination], &creditBatch{header.Sent[destination], outcomes})
+	for destination, credits := range outbound {
+		if len(credits) > 0 {
+			model.outboxes[destination] = append(model.outboxes[destination], &creditBatch{header.Sent[destination], credits})
 		}
 	}
-	return l.compareBalances(execution.State, model.balances[header.Height])
+	return cmp.Or(l.compareBalances(execution.State, model.balances[header.Height]), l.compareHolds(execution.State))
 }
 
 // applyCredits applies the model's own batches up to the header's cursors, whatever the block delivers.
@@ -182,8 +195,8 @@ func (l *Ledger) applyCredits(header *protocol.ShardHeader) error {
 		}
 		outbox := &l.shards[source].outboxes[header.Shard]
 		for len(*outbox) > 0 && (*outbox)[0].end <= cursor {
-			for _, executed := range (*outbox)[0].outcomes {
-				l.creditPayee(header, executed)
+			for _, next := range (*outbox)[0].credits {
+				l.creditPayee(header, next)
 			}
 			*outbox = slices.Delete(*outbox, 0, 1)
 		}
@@ -191,19 +204,27 @@ func (l *Ledger) applyCredits(header *protocol.ShardHeader) error {
 	return nil
 }
 
-func (l *Ledger) creditPayee(header *protocol.ShardHeader, executed *outcome) {
-	payment := executed.transfer.Payments[0]
-	l.shards[header.Shard].balances[header.Height][payment.Payee] += payment.Amount
-	executed.creditShard, executed.creditHeight = header.Shard, header.Height
+func (l *Ledger) creditPayee(header *protocol.ShardHeader, applied *credit) {
+	l.shards[header.Shard].balances[header.Height][applied.Payee] += applied.Amount
+	applied.shard, applied.height = header.Shard, header.Height
+}
+
+// countFees returns 1 for an open, and 0 for a void.
+func countFees(transfer *protocol.Transfer) protocol.Amount {
+	if transfer.GetKind() == protocol.KindOpen {
+		return 1
+	}
+	return protocol.Amount(len(transfer.Payments))
 }
 
 func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Transfer, debit *protocol.Debit) (*outcome, error) {
 	parameters := &l.chain.states[header.RootHeight].Parameters
-	balances, fee, price := l.shards[header.Shard].balances[header.Height], parameters.Fee, parameters.AccountPrice
+	balances, fee, price := l.shards[header.Shard].balances[header.Height], parameters.Fee*countFees(transfer), parameters.AccountPrice
 	if err := l.checkOwnership(header, transfer); err != nil {
 		return nil, err
 	}
 	balance, exists := balances[transfer.Payer]
+	locked := price + l.sumHeldFunds(transfer.Payer)
 	switch signature, isSigned := l.signatures[transfer.BodyHash()]; {
 	case !isSigned || signature != transfer.Signature:
 		return nil, fmt.Errorf("S1: transfer %s is not signed by its payer", transfer.ID)
@@ -213,25 +234,33 @@ func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Tra
 		return nil, fmt.Errorf("S7: transfer %s with anchor_time %d executes at time %d", transfer.ID, transfer.AnchorTime, header.Timestamp)
 	case !exists:
 		return nil, fmt.Errorf("S17: transfer %s debits an account that its shard does not hold", transfer.ID)
-	case balance < fee+price && fee > 0:
+	case balance < fee+locked && fee > 0 && transfer.IsSignedByPayer():
 		return nil, fmt.Errorf("P2: transfer %s takes fee %d from balance %d", transfer.ID, fee, balance)
 	}
-	executed := &outcome{transfer: transfer, debit: header, result: protocol.ResultInsufficientFunds}
+	executed := &outcome{debit: header, result: protocol.ResultInsufficientFunds}
 	mayBeNew, err := l.checkDebit(header, transfer, debit)
 	if err != nil {
 		return nil, err
 	}
-	payment := transfer.Payments[0]
-	cost := payment.Amount + debit.AccountPrice
+	cost := transfer.Total() + debit.AccountPrice
 	if mayBeNew && debit.Result != protocol.ResultCommitted {
 		cost += price
 	}
-	if balance -= fee; balance >= cost+price {
+	if transfer.GetKind() == protocol.KindOpen {
+		locked += transfer.Hold.Terms.Amount + transfer.Hold.Terms.ChargeReserve + price
+	}
+	if balance -= fee; balance >= cost+locked || !transfer.IsSignedByPayer() { // The hold funds a capture.
 		balance, executed.result = balance-cost, protocol.ResultCommitted
-		l.transfersByPayee[payment.Payee] = append(l.transfersByPayee[payment.Payee], transfer)
+		for _, payment := range transfer.Payments {
+			next := &credit{Payment: payment, debit: header}
+			executed.credits, l.creditsByPayee[payment.Payee] = append(executed.credits, next), append(l.creditsByPayee[payment.Payee], next)
+		}
+		if transfer.Hold != nil {
+			err = l.applyHoldAction(transfer, debit.GetCharge(), price)
+		}
 	}
 	balances[transfer.Payer], l.outcomes[transfer.Key()] = balance, executed
-	return executed, nil
+	return executed, err
 }
 
 func (l *Ledger) compareBalances(state *ledger.State, expected map[protocol.Address]protocol.Amount) error {

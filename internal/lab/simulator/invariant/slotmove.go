@@ -3,6 +3,7 @@ package invariant
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -53,11 +54,12 @@ func (l *Ledger) applySlotChanges(parent, header *protocol.ShardHeader) error {
 
 // checkDrained returns an error unless every earlier transfer from or to address is settled in root.
 func (l *Ledger) checkDrained(root *rootchain.State, address protocol.Address) error {
-	for _, block := range l.blocks {
-		for index, transfer := range block.Body.Transfers {
-			isInvolved := transfer.Payer == address || transfer.Payments[0].Payee == address
-			if isInvolved && block.Header.RootHeight < root.Height && block.Body.Debits[index].Result == protocol.ResultCommitted &&
-				l.CheckSettled(transfer, root.Height) != nil {
+	for _, block := range l.blocks[:len(l.blocks)-1] { // The last one is in execution.
+		for _, transfer := range block.Body.Transfers {
+			isPending := func(c *credit) bool {
+				return (transfer.Payer == address || c.Payee == address) && !l.isSettled(root, c)
+			}
+			if block.Header.RootHeight < root.Height && slices.ContainsFunc(l.outcomes[transfer.Key()].credits, isPending) {
 				return fmt.Errorf("S17: a slot of transfer %s moves at root height %d, before its credit is applied", transfer.ID, root.Height)
 			}
 		}
@@ -70,7 +72,7 @@ func (l *Ledger) checkOwnership(header *protocol.ShardHeader, transfer *protocol
 	switch slots := l.getSlotMap(header); {
 	case slots.GetOwner(transfer.Payer) != header.Shard:
 		return fmt.Errorf("S17: transfer %s debits an account of another shard", transfer.ID)
-	case slots.IsFrozen(transfer.Payer.Slot()) || slots.IsFrozen(transfer.Payments[0].Payee.Slot()):
+	case slots.IsFrozen(transfer.Payer.Slot()) || slices.ContainsFunc(transfer.Payments, func(p protocol.Payment) bool { return slots.IsFrozen(p.Payee.Slot()) }):
 		return fmt.Errorf("S17: transfer %s changes an account in a frozen slot", transfer.ID)
 	}
 	return nil
