@@ -210,6 +210,18 @@ func TestPayStopsAtItsMaxCharge(t *testing.T) {
 	requireBalance(t, c, protocol.Address(protocol.DeriveDevelopmentKey(0).Public()).String(), strconv.Itoa(1_000_000-2*250-1002-9*5-1009))
 }
 
+func TestPayTakesARequestURI(t *testing.T) {
+	c := startCluster(t)
+	payee, _ := preparePayment(t, c)
+	uri := string(clitest.RunCommand(t, "request", "--dir", c.Directory, "--to", payee, "--amount", "40", "--reference", "order 7"))
+	pay := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", "payer.json"}
+	clitest.RequireFailure(t, "wrong network", append(pay, "--request", strings.Replace(uri, c.Genesis.NetworkID().String(), protocol.NetworkID{1}.String(), 1))...)
+	clitest.RequireFailure(t, "none of the others can be", append(pay, "--request", uri, "--to", payee, "--amount", "1")...)
+	clitest.RunCommand(t, append(pay, "--request", uri, "--idempotency-key", "7")...)
+	clitest.RunCommand(t, append(pay, "--to", payee, "--amount", "40", "--reference", "order 7", "--idempotency-key", "7")...)
+	requireBalance(t, c, payee, "40")
+}
+
 func testBadTransfers(t *testing.T, c *cluster.Cluster) {
 	key := protocol.DeriveDevelopmentKey(50)
 	for expectedError, editTransfer := range map[string]func(*protocol.Transfer){

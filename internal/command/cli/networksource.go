@@ -17,12 +17,16 @@ type networkSource struct {
 
 func (s *networkSource) addSourceFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&s.directory, "dir", "", "cluster `directory`")
-	flags.StringVar(&s.genesisPath, "genesis", "", "genesis `file` of the network, instead of --dir")
+	s.addGenesisFlags(command)
 	flags.Func("url", "API `URLs` of the only nodes to contact (default: those in the genesis)", func(list string) error {
 		s.urls = append(s.urls, strings.Split(list, ",")...) // An empty value stays, so the client refuses it as a URL.
 		return nil
 	})
+}
+
+func (s *networkSource) addGenesisFlags(command *cobra.Command) {
+	command.Flags().StringVar(&s.directory, "dir", "", "cluster `directory`")
+	command.Flags().StringVar(&s.genesisPath, "genesis", "", "genesis `file` of the network, instead of --dir")
 	command.MarkFlagsOneRequired("dir", "genesis")
 	command.MarkFlagsMutuallyExclusive("dir", "genesis")
 }

@@ -31,6 +31,7 @@ var errNoProof = errors.New("paid, but no proof was written")
 type payFlags struct {
 	connection
 	keyPath, payee, amount, reference, proofPath string
+	request                                      *protocol.PaymentRequest
 	idempotencyKey, recordPath                   string
 	filePath, outcomesPath                       string
 	gatewayURLs                                  []string
@@ -42,7 +43,7 @@ type payFlags struct {
 
 func newPayCommand() *cobra.Command {
 	var f payFlags
-	command := f.newCommand("pay --dir D --key FILE (--to ADDRESS --amount N | --file CSV) [--idempotency-key K]",
+	command := f.newCommand("pay --dir D --key FILE (--to ADDRESS --amount N | --request URI | --file CSV) [--idempotency-key K]",
 		"Pay an account, or each row of a file, and wait for the proof", defaultPayTimeout, f.runPay)
 	command.Long = command.Short + fmt.Sprintf(`.
 
@@ -64,6 +65,13 @@ and --timeout applies to each wait.`, exitCodeOutcomeUnknown, exitCodeNoProof)
 	flags.StringVar(&f.payee, "to", "", "`address` of the payee")
 	flags.StringVar(&f.amount, "amount", "", "`units` to pay, as a decimal integer")
 	flags.StringVar(&f.reference, "reference", "", fmt.Sprintf("`text` of up to %d bytes that the payment includes", protocol.MaxReferenceSize))
+	flags.Func("request", "payment request `URI`, in place of --to, --amount and --reference", func(uri string) error {
+		request, err := protocol.ParsePaymentRequest(uri)
+		if err == nil {
+			f.request, f.payee, f.amount, f.reference = &request, request.Payee.String(), request.Amount.String(), request.Reference
+		}
+		return err
+	})
 	flags.StringVar(&f.idempotencyKey, "idempotency-key", "", "`name` of the payment or payout; commands with the same name pay at most once")
 	flags.StringVar(&f.recordPath, "record", "", "like --idempotency-key, but the `name` is a path, and a mistyped or reused one is caught where possible")
 	flags.TimeVar(&f.createdAt, "created-at", time.Time{}, []string{time.RFC3339}, "`time` before which no command has used the name, such as 2027-03-01T09:00:00Z; earlier debits then need no check")
@@ -158,6 +166,11 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 	order, err := f.parseOrder()
 	if err != nil {
 		return err
+	}
+	if f.request != nil {
+		if err := f.request.Validate(f.client.GetNetworkID()); err != nil {
+			return fmt.Errorf("--request: %w", err)
+		}
 	}
 	if !f.createdAt.IsZero() && f.getTypedName() == "" {
 		return errors.New("--created-at needs --idempotency-key")

@@ -23,9 +23,12 @@ func (f *payFlags) addFileFlags(command *cobra.Command) {
 	flags.StringVar(&f.outcomesPath, "outcomes", "", "with --file: CSV `file` to write, with the status of each row")
 	flags.BoolVar(&f.isResume, "resume", false, "with --file: the changed or renamed file continues the payout, so pay only its unpaid rows")
 	flags.BoolVar(&f.isNew, "new", false, "pay even if an equal payment without a name was interrupted, or with --file, is in another payout")
-	command.MarkFlagsOneRequired("to", "file")
+	command.MarkFlagsOneRequired("to", "request", "file")
 	command.MarkFlagsRequiredTogether("to", "amount")
-	for _, names := range [][]string{{"file", "to"}, {"file", "reference"}, {"file", "proof"}, {"to", "outcomes"}, {"to", "resume"}} {
+	for _, names := range [][]string{
+		{"file", "to"}, {"file", "reference"}, {"file", "proof"}, {"to", "outcomes"}, {"to", "resume"},
+		{"request", "to"}, {"request", "reference"}, {"request", "file"}, {"request", "outcomes"}, {"request", "resume"},
+	} {
 		command.MarkFlagsMutuallyExclusive(names...)
 	}
 }

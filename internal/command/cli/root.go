@@ -28,7 +28,7 @@ func NewRootCommand() *cobra.Command {
 		newGatewayCommand(), newHistoryCommand(), newWatchCommand(), newStatementCommand(),
 		newCheckpointCommand(), newVerifyCommand(), newVersionCommand(),
 		newAssignmentCommand(), newReputationCommand(), newRiskCommand(),
-		newAuditCommand(), newBalanceCommand(), newBenchCommand(), newDemoCommand(), newPayCommand(), newHoldCommand(), newStatusCommand(),
+		newAuditCommand(), newBalanceCommand(), newBenchCommand(), newDemoCommand(), newPayCommand(), newRequestCommand(), newHoldCommand(), newStatusCommand(),
 	)
 }
 
