@@ -39,7 +39,7 @@ type Options struct {
 	// Checkpoint replaces Genesis as the root of trust. It should be less than 24 hours old. Looking up an
 	// earlier transfer downloads its shard's blocks up to the checkpoint.
 	Checkpoint *Checkpoint
-	// URLs lists the entry nodes. The default is every API URL in Genesis.
+	// URLs lists the entry nodes. The default is every API URL in Genesis, and later those of the seated validators.
 	URLs []string
 	// DisableDirect sends every request to an entry node, and none to a member of the owning committee.
 	DisableDirect bool
@@ -110,7 +110,7 @@ func New(options Options) (*Client, error) {
 		session: receipt.NewGenesisSession(&genesis.Parameters), directory: nodes,
 	}
 	c.verifier = newVerifier(c, options, cancel)
-	nodes.verifier = c.verifier
+	nodes.verifier, nodes.fetchLaterState, nodes.registryEpoch = c.verifier, c.fetchNewEpochState, checkpoint.Epoch
 	c.ResumeSession(checkpoint.RootBlock)
 	c.pastVerifier, c.segments = newPastVerifier(c.verifier, *checkpoint), newSegmentCache(c)
 	c.payees = newPayeeCache()

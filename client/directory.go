@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -16,24 +15,30 @@ import (
 )
 
 // directory chooses the node for each request. What nodes say about committees is only a hint: every
-// node routes every request, and the client dials only the URLs of its options and its genesis.
+// node routes every request, and the client dials only the URLs of its options, its genesis and a verified registry.
 type directory struct {
-	ctx           context.Context // Ends at Close or at a fork, with that cause.
-	verifier      *verifier
-	httpClient    *http.Client
-	answerTimeout time.Duration
-	endpoints     []*endpoint // All entry nodes and validators.
-	founders      []*endpoint // By ValidatorID; nil without an API URL in the genesis.
-	validators    []*endpoint // Equals founders, but is empty with DisableDirect.
+	ctx                                         context.Context // Ends at Close or at a fork, with that cause.
+	verifier                                    *verifier
+	httpClient                                  *http.Client
+	answerTimeout                               time.Duration
+	startTime                                   time.Time
+	isDirect, hasFixedEntries, isPrivateNetwork bool
+	// fetchLaterState returns nil if the current epoch is below its argument.
+	fetchLaterState func(context.Context, protocol.Epoch) (*EpochState, error)
 
-	mutex        sync.Mutex
-	entries      pool
-	routes       []route // By shard.
-	epoch        protocol.Epoch
-	refreshTime  time.Time
-	newMembers   [][]retry.Member // By shard, until the tracker takes them.
-	isRefreshing bool
-	isStale      bool // The latest download of the committees was of an old epoch.
+	mutex              sync.Mutex
+	endpoints          []*endpoint // All entry nodes and validators.
+	byURL              map[string]*endpoint
+	validators         []*endpoint    // By ValidatorID; nil without an API URL.
+	registryEpoch      protocol.Epoch // The client can read only the states of later epochs.
+	isFetchingRegistry bool
+	entries            pool
+	routes             []route // By shard.
+	epoch              protocol.Epoch
+	refreshTime        time.Time
+	newMembers         [][]retry.Member // By shard, until the tracker takes them.
+	isRefreshing       bool
+	isStale            bool // The latest download of the committees was of an old epoch.
 }
 
 // pool is a ring of endpoints.
@@ -66,37 +71,27 @@ func newDirectory(ctx context.Context, options Options) (*directory, error) {
 	d := &directory{
 		ctx: ctx, httpClient: newHTTPClient(options.LocalAddress), routes: make([]route, parameters.ShardCount),
 		answerTimeout: max(answerTimeoutRounds*parameters.RootInterval, time.Second),
-	}
-	byURL := make(map[string]*endpoint)
-	getEndpoint := func(address string) *endpoint {
-		if address = strings.TrimRight(address, "/"); byURL[address] == nil {
-			byURL[address] = newEndpoint(d.httpClient, address)
-			byURL[address].id, d.endpoints = retry.NodeID(len(d.endpoints)), append(d.endpoints, byURL[address])
-		}
-		return byURL[address]
+		isDirect:      !options.DisableDirect, hasFixedEntries: len(options.URLs) > 0, isPrivateNetwork: isPrivateNetwork(options.Genesis),
+		startTime: time.Now(), byURL: make(map[string]*endpoint), validators: make([]*endpoint, len(options.Genesis.Validators)),
 	}
 	for _, address := range options.URLs {
 		if err := validateURL(address); err != nil {
 			return nil, err
 		}
-		if node := getEndpoint(address); !slices.Contains(d.entries.endpoints, node) {
+		if node := d.addEndpoint(address, false); !slices.Contains(d.entries.endpoints, node) {
 			d.entries.endpoints = append(d.entries.endpoints, node)
 		}
 	}
-	validators := make([]*endpoint, len(options.Genesis.Validators))
-	for _, id := range rand.Perm(len(validators)) {
+	for _, id := range rand.Perm(len(d.validators)) {
 		if address := options.Genesis.Validators[id].APIURL; validateURL(address) == nil {
-			validators[id] = getEndpoint(address)
-			if len(options.URLs) == 0 && !slices.Contains(d.entries.endpoints, validators[id]) {
-				d.entries.endpoints = append(d.entries.endpoints, validators[id])
+			d.validators[id] = d.addEndpoint(address, false)
+			if len(options.URLs) == 0 && !slices.Contains(d.entries.endpoints, d.validators[id]) {
+				d.entries.endpoints = append(d.entries.endpoints, d.validators[id])
 			}
 		}
 	}
 	if len(d.entries.endpoints) == 0 {
 		return nil, errors.New("the URLs option is empty, and no validator in the genesis has an API URL")
-	}
-	if d.founders = validators; !options.DisableDirect {
-		d.validators = validators
 	}
 	return d, nil
 }

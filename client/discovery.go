@@ -32,7 +32,7 @@ func (d *directory) takeNewMembers(now time.Time) (committees [][]retry.Member) 
 }
 
 func (d *directory) refreshIfDue(now time.Time) {
-	if len(d.validators) > 0 && !d.isRefreshing && now.After(d.refreshTime) {
+	if d.isDirect && !d.isRefreshing && now.After(d.refreshTime) {
 		d.isRefreshing = true
 		go d.refreshMembers(d.isStale)
 	}
@@ -75,6 +75,11 @@ func (d *directory) refreshMembers(isRetry bool) {
 		return
 	}
 	d.refreshTime = time.Now().Add(membershipLifetime)
+	isLongLived := time.Since(d.startTime) > membershipLifetime // A single payment would end before the download.
+	if isLongLived && !d.isFetchingRegistry && protocol.Epoch(status.GetEpoch()) > d.registryEpoch && d.isRegistryOutdated(status.GetValidators()) {
+		d.isFetchingRegistry = true
+		go d.refreshRegistry(d.registryEpoch + 1)
+	}
 	d.newMembers = make([][]retry.Member, len(d.routes))
 	for shard, members := range d.groupMembers(status.GetValidators()) {
 		if d.routes[shard].isInactive = shard > 0 && shard >= len(status.GetShards()) && status.GetSeats().GetCommitteeSize() > 0; d.routes[shard].isInactive {
@@ -134,7 +139,7 @@ func (d *directory) probeMember(shard protocol.ShardID, node *endpoint) {
 // waitForMembers gives discovery a short time to find members of each committee.
 func (d *directory) waitForMembers(ctx context.Context) {
 	deadline := time.Now().Add(d.answerTimeout / 2)
-	for len(d.validators) > 0 && time.Now().Before(deadline) {
+	for d.isDirect && time.Now().Before(deadline) {
 		isComplete := true
 		for shard := range d.routes {
 			isComplete = d.hasMembers(protocol.ShardID(shard)) && isComplete

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -30,12 +31,13 @@ const (
 
 // endpoint is one node's API.
 type endpoint struct {
-	id             retry.NodeID // The index in directory.endpoints.
-	url            string       // Without credentials, so that errors can name it.
-	credentials    *url.Userinfo
-	httpClient     *http.Client
-	getService     func() salvorav1connect.LedgerServiceClient
-	livenessProbes singleflight.Group
+	id                 retry.NodeID // The index in directory.endpoints.
+	url                string       // Without credentials, so that errors can name it.
+	credentials        *url.Userinfo
+	httpClient         *http.Client
+	needsPublicAddress bool
+	getService         func() salvorav1connect.LedgerServiceClient
+	livenessProbes     singleflight.Group
 	// votingKeys holds those of the node's latest valid transitions. A reader takes it out while it uses it.
 	votingKeys atomic.Pointer[protocol.KeyCache]
 
@@ -74,11 +76,21 @@ func newEndpoint(httpClient *http.Client, address string) *endpoint {
 // Do implements connect.HTTPClient.
 func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
 	e.setCredentials(request)
-	response, err := e.httpClient.Do(request)
+	response, err := e.httpClient.Do(e.restrictDials(request))
 	if err == nil {
 		response.Body = observeBody(request.Context(), response.Body)
 	}
 	return response, err
+}
+
+// restrictDials applies needsPublicAddress to request, unless a proxy gets it, which has its own policy and often a private address.
+func (e *endpoint) restrictDials(request *http.Request) *http.Request {
+	if e.needsPublicAddress {
+		if proxy, _ := http.ProxyFromEnvironment(request); proxy == nil {
+			return request.WithContext(context.WithValue(request.Context(), publicAddressKey{}, true))
+		}
+	}
+	return request
 }
 
 // setCredentials adds the user and password of the node's URL to request.

@@ -59,7 +59,7 @@ func (f forwarder) sendRequest(node *endpoint, request *http.Request) (*http.Res
 			return nil, err
 		}
 	}
-	response, err := f.directory.httpClient.Transport.RoundTrip(forwarded)
+	response, err := f.directory.httpClient.Transport.RoundTrip(node.restrictDials(forwarded))
 	if err != nil && request.Context().Err() == nil {
 		f.directory.penalize(node, conditionSlow, time.Now()) // The caller's request body may be the cause.
 	}

@@ -25,9 +25,10 @@ func (d *directory) findHolder(ctx context.Context, heads *Heads, shard protocol
 	// Later transitions would retire the committee that signed the proof.
 	transitions = transitions[:min(protocol.Epoch(len(transitions)), heads.Epoch-firstEpoch)]
 	request := &salvorav1.PinStateRequest{HeaderProof: codec.Encode(heads.proofs[shard]), Transitions: transitions}
+	d.mutex.Lock()
 	nodes := d.validators
-	if len(nodes) == 0 {
-		nodes = d.entries.endpoints
+	if d.mutex.Unlock(); !d.isDirect {
+		nodes = d.listEntries()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

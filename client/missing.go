@@ -7,7 +7,7 @@ const maxPrunedQuorum = 8
 
 // getPrunedQuorum returns read.prunedQuorum for an entry read whose ErrPruned the caller takes as final.
 func (d *directory) getPrunedQuorum() int {
-	return min(len(d.entries.endpoints)/2+1, maxPrunedQuorum)
+	return min(len(d.listEntries())/2+1, maxPrunedQuorum)
 }
 
 // missingTally decides when the answers of one read show that its data is pruned. No proof shows that, so

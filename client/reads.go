@@ -77,7 +77,7 @@ func (c *Client) GetNetworkStatus(ctx context.Context, includeValidators bool) (
 	if err != nil {
 		return nil, fmt.Errorf("read the network status: %w", err)
 	}
-	for range min(len(c.directory.entries.endpoints), maxRefusals) - 1 {
+	for range min(len(c.directory.listEntries()), maxRefusals) - 1 {
 		if c.CheckAge(protocol.Timestamp(status.GetRootTimestampMs())) == nil {
 			break
 		}

@@ -64,7 +64,7 @@ func (s *relaySelector) avoidNode(node *endpoint) {
 // findNextEntry returns the first healthy entry node after previous, so that resends reach all of them. It returns nil if
 // there is none, or without DisableDirect, where selectAny is random.
 func (d *directory) findNextEntry(previous *endpoint, now time.Time) *endpoint {
-	if len(d.validators) > 0 {
+	if d.isDirect {
 		return nil
 	}
 	d.mutex.Lock()

@@ -68,9 +68,7 @@ func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
 		SendTransfers: t.queueTransfers, PollHeads: t.pollHeads, LookUpExpired: t.lookUpExpired,
 		OnUpdate: func(transfer *retry.Transfer) { t.handleUpdate(transfer.Owner.(*submission)) },
 	}
-	for _, entry := range c.directory.entries.endpoints {
-		config.Entries = append(config.Entries, entry.id)
-	}
+	config.Entries = c.directory.listEntryIDs()
 	t.core = retry.NewTracker(config)
 	go t.run()
 	return t
@@ -142,15 +140,18 @@ func (t *tracker) flushSubmissions() {
 	if t.startSubmissions(); t.core.CountOpen() == 0 {
 		return
 	}
-	for shard, members := range t.client.directory.takeNewMembers(time.Now()) {
-		t.core.SetMembers(protocol.ShardID(shard), members)
+	if committees := t.client.directory.takeNewMembers(time.Now()); committees != nil {
+		t.core.SetEntries(t.client.directory.listEntryIDs())
+		for shard, members := range committees {
+			t.core.SetMembers(protocol.ShardID(shard), members)
+		}
 	}
 	t.core.Flush(t.getElapsed())
 	for id, submissions := range t.unsent {
 		for len(submissions) > 0 {
 			request := buildRequest(submissions)
 			count := len(request.GetTransfers())
-			go t.runBatch(t.client.directory.endpoints[id], request, submissions[:count])
+			go t.runBatch(t.client.directory.getEndpoint(id), request, submissions[:count])
 			submissions = submissions[count:]
 		}
 	}
@@ -199,8 +200,8 @@ func (t *tracker) pollHeads(node retry.NodeID, minHeight protocol.RootHeight) {
 	go func() {
 		ctx, cancel := context.WithTimeout(t.ctx, timeout)
 		defer cancel()
-		heads, err := t.client.fetchHeads(ctx, t.client.directory.endpoints[node], minHeight, nil)
-		t.client.verifier.probeFork(ctx, t.client.directory.endpoints[node], err)
+		heads, err := t.client.fetchHeads(ctx, t.client.directory.getEndpoint(node), minHeight, nil)
+		t.client.verifier.probeFork(ctx, t.client.directory.getEndpoint(node), err)
 		t.postTask(func() {
 			if t.pollDuration = time.Since(startTime); err == nil {
 				t.core.HandleHeads(node, heads.proofs, t.getElapsed())

@@ -31,7 +31,7 @@ type transport struct {
 func newHTTPClient(localAddress net.Addr) *http.Client {
 	negotiated := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: connectionTimeout, KeepAlive: connectionTimeout, LocalAddr: localAddress}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: connectionTimeout, KeepAlive: connectionTimeout, LocalAddr: localAddress, ControlContext: checkDialedAddress}).DialContext,
 		ForceAttemptHTTP2:   true,
 		TLSHandshakeTimeout: connectionTimeout,
 		IdleConnTimeout:     idleTimeout,
@@ -70,14 +70,14 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if response, err = t.negotiated.RoundTrip(repeated); err == nil {
 		t.http1Hosts.Store(request.URL.Host, time.Now())
-		t.probes.DoChan(request.URL.Host, func() (any, error) { return nil, t.probeHTTP2(request.URL.Host) })
+		t.probes.DoChan(request.URL.Host, func() (any, error) { return nil, t.probeHTTP2(request.Context(), request.URL.Host) })
 	}
 	return response, err
 }
 
 // probeHTTP2 ends the fallback of a host that answers HTTP/2 again, as after a pause or a restart.
-func (t *transport) probeHTTP2(host string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), connectionTimeout)
+func (t *transport) probeHTTP2(ctx context.Context, host string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), connectionTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, "http://"+host, http.NoBody)
 	if err != nil {

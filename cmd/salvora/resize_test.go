@@ -1,11 +1,16 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/command/operator"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -17,6 +22,28 @@ func TestS27AddedValidatorsFormAFurtherCommittee(t *testing.T) {
 	state := n.awaitEpoch(func(s *rootchain.State) bool { return s.CountActiveShards() == 3 && !s.ShardPlan.IsBalancing })
 	require.InEpsilon(t, protocol.SlotCount/3, state.Slots.CountSlots(3)[2], 0.05)
 	clitest.RunCommand(t, "bench", "--dir", n.Directory, "--workload", "uniform", "--rate", "50", "--duration", "1s", "--skip-replay")
+}
+
+func TestClientsContinueAfterAllFoundersHaveLeft(t *testing.T) {
+	t.Parallel()
+	const founderCount = 4
+	n := startOpenNetwork(t, founderCount, "--committees", "1")
+	clitest.RunCommand(t, "cluster", "add", "--dir", n.Directory, "--validators", fmt.Sprint(founderCount))
+	for index := range founderCount {
+		_, err := n.RunOperator(t.Context(), index, (*operator.Operator).Exit)
+		require.NoError(t, err)
+	}
+	isSeated := func(v rootchain.Validator) bool { return v.Membership.Status == rootchain.Seated }
+	exitEpoch := n.awaitEpoch(func(s *rootchain.State) bool { return !slices.ContainsFunc(s.Validators[:founderCount], isSeated) }).Epoch
+	n.awaitEpoch(func(s *rootchain.State) bool { return s.Epoch > exitEpoch+1 })
+	require.NoError(t, n.Stop(0, 1, 2, 3))
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := n.client.Pay(ctx, protocol.DeriveDevelopmentKey(50), getDevelopmentAddress(51), 5)
+	require.NoError(t, err)
+	n.awaitEpoch(func(*rootchain.State) bool { return true })
+	clitest.RunCommand(t, "audit", "--dir", n.Directory)
 }
 
 func TestMemberOfACommitteeThatIsFillingUpIsReady(t *testing.T) {

@@ -110,10 +110,14 @@ func (c *connection) addAfterFlag(command *cobra.Command) {
 }
 
 func (c *connection) openClient() (err error) {
+	urls := c.urls
 	if c.genesisPath != "" {
 		c.genesis, err = protocol.ReadGenesis(c.genesisPath)
 	} else if c.cluster, err = cluster.Open(c.directory); err == nil {
 		c.genesis, err = c.cluster.Genesis, c.cluster.CheckRunning()
+		if len(urls) == 0 {
+			urls = c.cluster.ListEntryURLs()
+		}
 	}
 	var checkpoint *client.Checkpoint
 	if err == nil && c.checkpointPath != "" {
@@ -124,7 +128,7 @@ func (c *connection) openClient() (err error) {
 	}
 	if err == nil {
 		c.client, err = client.New(client.Options{
-			Genesis: c.genesis, Checkpoint: checkpoint, URLs: c.urls, DisableDirect: len(c.urls) > 0,
+			Genesis: c.genesis, Checkpoint: checkpoint, URLs: urls, DisableDirect: len(c.urls) > 0,
 			MaxAge: c.maxAge, AcceptFrozen: c.acceptsFrozen, OnStale: c.onStale,
 		})
 	}

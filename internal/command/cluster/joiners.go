@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -44,6 +45,16 @@ func (c *Cluster) ListJoiners() (indices []int) {
 		indices = append(indices, index)
 	}
 	return indices
+}
+
+// ListEntryURLs returns client.Options.URLs: none before the first joiner, and then all, because the founders may have left.
+func (c *Cluster) ListEntryURLs() (urls []string) {
+	for _, index := range rand.Perm(len(c.Validators)) {
+		if address := c.Validators[index].APIURL; address != "" && len(c.Validators) > c.countFounders() {
+			urls = append(urls, address)
+		}
+	}
+	return urls
 }
 
 // Add creates count validators, joins and starts them, and waits until they are ready. It also completes an interrupted Add.
