@@ -157,7 +157,6 @@ func newTransition(parent *State, view protocol.View, timestamp protocol.Timesta
 	s.Height, s.Timestamp, s.lastView = parent.Height+1, timestamp, view
 	s.Ancestors = parent.Ancestors.Append(parent.BlockHash)
 	s.now.uptime += min(timestamp.Sub(parent.Timestamp), s.Parameters.RootTimeout)
-	s.meanInterval += (s.now.uptime - parent.now.uptime - s.meanInterval) / paceBlockCount
 	recordHalts(&s, timestamp.Sub(parent.Timestamp))
 	if view.GetRun() != parent.lastView.GetRun() {
 		s.now.runCount++

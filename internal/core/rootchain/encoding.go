@@ -60,7 +60,6 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.Uint(c, &s.EpochStart)
 	codec.Uint(c, &s.Height)
 	codec.Uint(c, &s.Timestamp)
-	codec.Uint(c, &s.meanInterval)
 	codec.PointerList(c, &s.Recorded, protocol.MaxRootBodyItems)
 	s.Ancestors.Code(c)
 	codec.PointerList(c, &s.recentHeads, protocol.MaxPayeeProofAge)

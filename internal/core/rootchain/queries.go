@@ -85,14 +85,3 @@ func (s *State) SumTreasury() protocol.Amount {
 	}
 	return sum
 }
-
-// paceBlockCount is the inverse weight of a block in State.meanInterval.
-const paceBlockCount = 8
-
-// GetExtraBlockInterval returns the time that shard leaders add to BlockInterval while the root is slow, so that a slower
-// root does not get more headers in each block. It is 0 up to a mean interval of 1.5 rounds, which one failed view does
-// not reach. From 2.5 rounds, a shard has one block for each root block, up to IdleBlockInterval.
-func (s *State) GetExtraBlockInterval() time.Duration {
-	p := &s.Parameters
-	return max(min(2*s.meanInterval-3*p.RootInterval, min(s.meanInterval, p.IdleBlockInterval)-p.BlockInterval), 0)
-}

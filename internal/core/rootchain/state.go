@@ -70,7 +70,6 @@ type State struct {
 	seedKey           crypto.BLSPublicKey // Signed the latest seed. Beacon may have changed since.
 	seedSignature     crypto.BLSSignature // The latest seed.
 	lastView          protocol.View       // 0 at the start of an epoch.
-	meanInterval      time.Duration       // Of about paceBlockCount blocks; see GetExtraBlockInterval.
 	assignmentHashes  []AssignmentHash
 	recentHeads       []*headSnapshot   // Of the blocks up to Height.
 	halts             []halt            // Oldest first.

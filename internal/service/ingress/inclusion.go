@@ -73,7 +73,7 @@ func (b *checkedBlock) hasPayer(payer protocol.Address) bool {
 
 // getBaseLimit returns the time from a forward to the arrival of the last block that may lack it.
 func (m *inclusionMonitor) getBaseLimit() time.Duration {
-	return m.Parameters.BlockInterval + m.getRoot().GetExtraBlockInterval() + m.Parameters.LeaderTimeout/4
+	return m.Parameters.BlockInterval + m.Parameters.LeaderTimeout/4
 }
 
 func (m *inclusionMonitor) startTerm(committee *protocol.Committee, isTakeover bool) {
@@ -97,7 +97,6 @@ func (m *inclusionMonitor) addBlock(block ProposedBlock) {
 		m.blockedTime = block.BlockedTime
 	}
 	isDraining := m.blockedTime > 0 && m.Loop.Elapsed() < m.blockedTime+max(3*(m.blockedTime-m.stallStart), m.Parameters.LeaderTimeout)
-	isDraining = isDraining || m.getRoot().GetExtraBlockInterval() > 0 // What slows the root slows every leader too.
 	if m.isNearCapacity() || isDraining && m.recent[len(m.recent)-1].paymentCount >= proposer.FullBlockPayments {
 		m.saturationEnd = max(m.saturationEnd, m.Loop.Elapsed()+m.Parameters.LeaderTimeout/2)
 	}

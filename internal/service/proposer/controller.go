@@ -50,10 +50,9 @@ type Controller struct {
 	peakLimit   int // The highest recent limit.
 	uncertified []uncertifiedBlock
 	// isProbing limits the first block after a term without any, whose first block may have been too large.
-	isProbing     bool
-	isMarkedFull  bool
-	isThrottled   bool
-	extraInterval time.Duration
+	isProbing    bool
+	isMarkedFull bool
+	isThrottled  bool
 
 	lastStart, stallEndTime time.Duration
 	latency                 time.Duration // 0 before the first certificate.
@@ -87,9 +86,6 @@ func GetShortInterval(parameters *protocol.Parameters) time.Duration {
 // SetThrottled limits the shard to FullBlockPayments in each IdleBlockInterval, the lowest rate that members accept (L3).
 func (c *Controller) SetThrottled(isThrottled bool) { c.isThrottled = isThrottled }
 
-// SetExtraInterval makes blocks rarer and larger; see rootchain.State.GetExtraBlockInterval.
-func (c *Controller) SetExtraInterval(extra time.Duration) { c.extraInterval = extra }
-
 // IsBlockDue reports whether to start a block, for which paymentCount payments are queued, after depth non-final
 // ones. Short intervals use only half of the pipeline, which must also last through a pause of the root. Without any
 // work, a block only advances the shard's time.
@@ -99,13 +95,13 @@ func (c *Controller) IsBlockDue(now time.Duration, hasWork bool, paymentCount in
 		return elapsed >= c.parameters.IdleBlockInterval
 	}
 	if c.limit < largeBlockPayments && paymentCount >= c.limit {
-		return elapsed >= max(2*interval, interval+c.extraInterval) // A slow, saturated committee saves the fixed cost of every second block.
+		return elapsed >= 2*interval // A slow, saturated committee saves the fixed cost of every second block.
 	}
 	if paymentCount >= protocol.MaxBlockPayments && c.limit >= protocol.MaxBlockPayments {
 		return elapsed >= c.getFillTime() // Waiting longer would not make the block larger.
 	}
 	hasHighRate := time.Duration(paymentCount)*interval >= largeBlockPayments*elapsed && 2*depth <= protocol.MaxPipelineDepth
-	return hasHighRate && elapsed >= interval+c.extraInterval || hasWork && elapsed >= c.parameters.BlockInterval+c.extraInterval || elapsed >= c.parameters.IdleBlockInterval
+	return hasHighRate && elapsed >= interval || hasWork && elapsed >= c.parameters.BlockInterval || elapsed >= c.parameters.IdleBlockInterval
 }
 
 // getFillTime returns the short interval, or the time in which the limit fills the largest block if that is less.
@@ -127,13 +123,13 @@ func (c *Controller) setLimit(size int) {
 	c.peakLimit = max(c.limit, c.peakLimit-c.peakLimit/peakCertificateCount)
 }
 
-// getFullSize counts at most two short intervals and extraInterval, so that a pause is not followed by one huge block.
+// getFullSize counts at most two short intervals, so that a pause is not followed by one huge block.
 func (c *Controller) getFullSize(startTime time.Duration) int {
 	if c.lastStart == 0 {
 		return min(c.limit, maxBlockSize)
 	}
 	interval := GetShortInterval(c.parameters)
-	size := int(time.Duration(c.limit) * min(max(startTime-c.lastStart, c.getFillTime()), 2*interval+c.extraInterval) / interval)
+	size := int(time.Duration(c.limit) * min(max(startTime-c.lastStart, c.getFillTime()), 2*interval) / interval)
 	return min(max(size, FullBlockPayments), maxBlockSize)
 }
 
@@ -209,7 +205,7 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	if c.latency = latency; block.startTime < c.stallEndTime {
 		return
 	}
-	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval+c.extraInterval, GetShortInterval(c.parameters)
+	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval, GetShortInterval(c.parameters)
 	size := min(int(time.Duration(block.flightSize)*interval/latency*target/latency), maxGrowth*block.size)
 	minSize := c.limit * 3 / 4 // One certificate may be noise.
 	if latency <= target && !block.isFull {

@@ -175,14 +175,3 @@ func TestFastQuorumGetsSeveralOfTheLargestBlocksInAnInterval(t *testing.T) {
 	m.measureRate(3*time.Second, capacity)
 	require.InEpsilon(t, capacity, m.measureRate(5*time.Second, capacity), 0.05)
 }
-
-func TestExtraIntervalKeepsTheRateWithFewerBlocks(t *testing.T) {
-	m := newQuorumModel()
-	extra := m.parameters.IdleBlockInterval - m.parameters.BlockInterval
-	m.controller.SetExtraInterval(extra)
-	require.False(t, m.controller.IsBlockDue(extra, true, 2000, 0))
-	m.measureRate(30*time.Second, 3000)
-	startHeight := m.height
-	require.InEpsilon(t, 3000, m.measureRate(15*time.Second, 3000), 0.05)
-	require.InDelta(t, 20, int(m.height-startHeight), 1)
-}

@@ -146,7 +146,6 @@ func (l *leader) proposeIfDue() {
 	isClosing := l.getRecord().MustClose(l.term.GetIndex())
 	now := l.Loop.Elapsed()
 	l.controller.SetThrottled(l.root.IsThrottled(previous.Shard))
-	l.controller.SetExtraInterval(l.root.GetExtraBlockInterval())
 	isDue := l.tip == nil || isClosing || l.controller.IsBlockDue(now, hasWork, l.queue.CountWaiting(), previous.Height-l.getRecord().Head.Height)
 	if isDue && l.controller.CanPropose() && shardvote.IsWithinPipeline(l.root, previous.Shard, previous.Height+1) {
 		if l.tip == nil {

@@ -70,11 +70,10 @@ func (m *progressMonitor) getInputLimit() int { return m.limit - responseTicks }
 
 // getBlockLimit returns the longest time between two blocks. A term's first block has getInputLimit.
 func (m *progressMonitor) getBlockLimit() int {
-	extraTicks := int(m.root.GetExtraBlockInterval() / m.getTickInterval())
 	if !m.isLoaded || !m.root.IsLoaded(m.shard, 2*loadedBlockTransfers) {
-		return m.limit + extraTicks
+		return m.limit
 	}
-	return m.limit/2 + int(m.parameters.BlockInterval/m.getTickInterval()/2) + extraTicks
+	return m.limit/2 + int(m.parameters.BlockInterval/m.getTickInterval()/2)
 }
 
 // observeRoot judges a final header whose proposal has not arrived. Otherwise a leader could send its blocks to
