@@ -37,7 +37,7 @@ type Parameters struct {
 	Fee              Amount   `json:"fee"`                // For each payee.
 	AccountPrice     Amount   `json:"account_price"`      // Locked in each account, or paid for a new payee.
 	Bond             Amount   `json:"bond"`               // The price of a seat (S13).
-	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unapplied credits above which a destination is busy.
+	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unsettled final credits above which a destination is busy.
 	// FragmentSize is the share of one block that a connection carries. The default fits in TCP's initial
 	// window, so it needs no second round trip (journal/block-dissemination.md).
 	FragmentSize  int `json:"fragment_size"`

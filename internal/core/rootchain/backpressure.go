@@ -10,8 +10,9 @@ import (
 // backlogTimeouts is the wait of a final credit, in LeaderTimeouts, at which its destination takes no more.
 const backlogTimeouts = 2
 
-// creditBacklog measures the final credits that one shard has not applied. A bound on their count cannot
-// suit fast and slow committees alike, so it also times how long the cursors take to reach a mark.
+// creditBacklog measures the final credits to one shard that have not settled. A bound on their count cannot
+// suit fast and slow committees alike, so it also times how long the settled positions take to reach a mark.
+// The cursors would not do: they trail by a whole root pass, which a slow root alone can stretch to the limit.
 type creditBacklog struct {
 	count  protocol.Position
 	marks  []protocol.Position // Each source's Sent at one time; nil without a backlog. Shared and never modified.
@@ -30,16 +31,14 @@ func (b *creditBacklog) Code(c *codec.Codec) {
 // destination is silent: a crash is not an overload (L6).
 func updateCreditBacklog(t *transition, destination protocol.ShardID) {
 	s := t.state
-	old, cursors := s.Shards[destination].backlog, s.GetHead(destination).Cursors
-	backlog := creditBacklog{marks: make([]protocol.Position, len(cursors)), marked: s.now}
+	old, backlog := s.Shards[destination].backlog, creditBacklog{marks: make([]protocol.Position, len(s.Shards)), marked: s.now}
 	hasBacklog, isBehindMarks := false, false
-	for source, cursor := range cursors {
-		record := s.Shards[source]
-		sent := record.Head.Sent[destination]
-		backlog.count += sent - cursor
+	for source, record := range s.Shards {
+		sent, settled := record.Head.Sent[destination], s.GetSettledPosition(destination, protocol.ShardID(source))
+		backlog.count += sent - settled
 		if !s.hasTimedOut(record.progressed, 1) {
-			backlog.marks[source], hasBacklog = sent, hasBacklog || cursor < sent
-			isBehindMarks = isBehindMarks || source < len(old.marks) && cursor < old.marks[source]
+			backlog.marks[source], hasBacklog = sent, hasBacklog || settled < sent
+			isBehindMarks = isBehindMarks || source < len(old.marks) && settled < old.marks[source]
 		}
 	}
 	switch {
@@ -56,7 +55,7 @@ func updateCreditBacklog(t *transition, destination protocol.ShardID) {
 	}
 }
 
-// GetCreditBacklog returns the number of final credits that destination has not applied in a final block.
+// GetCreditBacklog returns the number of final credits to destination that have not settled.
 func (s *State) GetCreditBacklog(destination protocol.ShardID) protocol.Position {
 	return s.Shards[destination].backlog.count
 }

@@ -1608,7 +1608,7 @@ type CommitteeHealth struct {
 	QueuedPayments uint32 `protobuf:"varint,4,opt,name=queued_payments,json=queuedPayments,proto3" json:"queued_payments,omitempty"`
 	// The wait of the oldest queued transfer.
 	QueueAgeMs uint32 `protobuf:"varint,5,opt,name=queue_age_ms,json=queueAgeMs,proto3" json:"queue_age_ms,omitempty"`
-	// Final credits that the committee has not applied.
+	// Final credits to the committee that have not settled.
 	CreditBacklog uint64 `protobuf:"varint,6,opt,name=credit_backlog,json=creditBacklog,proto3" json:"credit_backlog,omitempty"`
 	// A lower bound on the wait of the oldest of them.
 	CreditAgeMs uint64 `protobuf:"varint,7,opt,name=credit_age_ms,json=creditAgeMs,proto3" json:"credit_age_ms,omitempty"`
