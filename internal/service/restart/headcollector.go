@@ -43,9 +43,9 @@ type collectedRequest struct {
 }
 
 type headBatch struct {
-	tree      *merkle.Tree
-	wait      peerWait
-	queryTime time.Duration
+	tree                     *merkle.Tree
+	wait                     peerWait
+	queryTime, answerTimeout time.Duration
 	// answerDeadlines holds one for each connected validator in missing, which replaces that of wait.
 	answerDeadlines map[protocol.ValidatorID]time.Duration
 	// pushTime is the earliest for the next unrequested result, and pushedCount the length of the latest one's Awaited.
@@ -111,12 +111,14 @@ func (c *headCollector) runTick() {
 	if c.batches = slices.DeleteFunc(c.batches, func(batch *headBatch) bool { return !isRequested[batch] }); len(c.batches) == 0 {
 		c.dialTime, c.nextBatchTime = now, now
 	}
-	if len(unbatched) > 0 && now >= c.nextBatchTime {
+	// Each query of a collector that lags is answered with a proof, and a slow one would never get past those.
+	isLagging := c.engine.GetNotarizedPosition().IsBefore(c.chain.GetProvedPosition())
+	if len(unbatched) > 0 && !isLagging && now >= c.nextBatchTime {
 		c.nextBatchTime = now + c.getRetryInterval()
 		c.openBatch(unbatched)
 	}
 	for _, batch := range c.batches {
-		if c.updateResult(batch); now >= batch.queryTime {
+		if c.updateResult(batch); !isLagging && now >= batch.queryTime {
 			batch.queryTime = now + c.getRetryInterval()
 			c.loop.Send(&HeadQuery{HeadSubject{batch.result.NonceRoot, c.engine.GetNotarizedPosition()}}, batch.missing...)
 		}
@@ -129,8 +131,9 @@ func (c *headCollector) runTick() {
 func (c *headCollector) openBatch(requests []*collectedRequest) {
 	dialTime := max(c.dialTime, c.loop.Elapsed()+c.getRound()-DialTimeout) // The first queries may cause dials too.
 	batch := &headBatch{
-		wait:     newPeerWait(dialTime, c.loop.Elapsed(), math.MaxInt64-c.loop.Elapsed(), c.getRound(), c.isFirstStart()),
-		received: map[protocol.ValidatorID]*HeadVote{}, answerDeadlines: map[protocol.ValidatorID]time.Duration{},
+		wait:          newPeerWait(dialTime, c.loop.Elapsed(), math.MaxInt64-c.loop.Elapsed(), c.getRound(), c.isFirstStart()),
+		answerTimeout: c.getAnswerTimeout(),
+		received:      map[protocol.ValidatorID]*HeadVote{}, answerDeadlines: map[protocol.ValidatorID]time.Duration{},
 	}
 	var nonces []protocol.Hash
 	for index, request := range requests {
@@ -201,14 +204,14 @@ func addVoters(voters map[protocol.ValidatorID]bool, signers protocol.Bitmap) {
 	}
 }
 
-// updateAwaited gives each validator AnswerTimeout from the start of its connection.
+// updateAwaited gives each validator answerTimeout from the start of its connection.
 func (c *headCollector) updateAwaited(batch *headBatch) (isKnown bool) {
 	now := c.loop.Elapsed()
 	batch.result.Awaited, isKnown = batch.wait.listAwaited(now, batch.missing, func(id protocol.ValidatorID) bool {
 		if !c.isConnected(id) {
 			delete(batch.answerDeadlines, id)
 		} else if batch.answerDeadlines[id] == 0 {
-			batch.answerDeadlines[id] = now + AnswerTimeout
+			batch.answerDeadlines[id] = now + batch.answerTimeout
 		}
 		return now < batch.answerDeadlines[id]
 	})

@@ -52,6 +52,8 @@ type headPoll struct {
 	// been absent until then.
 	startTime, quorumTime time.Duration
 	hadQuorum             bool
+	// answerTimeout never falls, so a replay of later blocks does not shorten it.
+	answerTimeout time.Duration
 	// awaited holds HeadResult.Awaited of each collector's latest result.
 	awaited map[protocol.ValidatorID][]protocol.ValidatorID
 	// pending holds the collectors without a result, or with one that awaits a validator outside voters. A later epoch does not replace them, so no replay restarts the wait.
@@ -74,7 +76,7 @@ func (p *headPoller) advancePoll() event {
 		poll.epoch, poll.voters = epoch, map[protocol.ValidatorID]bool{}
 	}
 	if now >= poll.requestTime {
-		poll.requestTime = now + p.getRetryInterval()
+		poll.requestTime, poll.answerTimeout = now+p.getRetryInterval(), max(poll.answerTimeout, p.getAnswerTimeout())
 		collectors := slices.Compact(slices.Sorted(slices.Values(slices.Concat(poll.pending, p.listAllCollectors()))))
 		p.loop.Send(&HeadRequest{poll.nonce, p.engine.GetNotarizedPosition()}, collectors...)
 	}
@@ -187,25 +189,20 @@ func (p *headPoller) listMissing() []protocol.ValidatorID {
 }
 
 func (p *headPoller) hasQuorum(hasLostVotes bool) bool {
-	isSeated := map[protocol.ValidatorID]bool{}
-	for _, committee := range p.chain.GetHead().Assignment.Shards {
-		for _, id := range committee.Members {
-			isSeated[id] = true
-		}
-	}
+	isSeated := p.listSeated()
 	return hasHeadQuorum(p.listMissing(), len(isSeated), func(id protocol.ValidatorID) bool { return isSeated[id] }, hasLostVotes)
 }
 
 // isWaitOver needs no collector once every validator has voted, because none can have omitted anybody.
 func (p *headPoller) isWaitOver() bool {
-	wait := newPeerWait(p.poll.startTime, p.poll.quorumTime, AnswerTimeout, p.getRound(), p.isFirstStart())
+	wait := newPeerWait(p.poll.startTime, p.poll.quorumTime, p.poll.answerTimeout, p.getRound(), p.isFirstStart())
 	return wait.isOver(p.loop.Elapsed(), p.poll.pending, p.isConnected) || len(listMissingVoters(p.chain.GetHead(), p.poll.voters)) == 0
 }
 
 func (p *headPoller) describeWait(hasLostVotes bool) string {
 	height := p.chain.GetHead().Height
 	if !p.isWaitOver() && (p.poll.hadQuorum || p.loop.Elapsed() < p.poll.startTime+DialTimeout) {
-		return fmt.Sprintf("validators %v to ask every validator for a block above root height %d, for at most %s", p.poll.pending, height, AnswerTimeout)
+		return fmt.Sprintf("validators %v to ask every validator for a block above root height %d, for at most %s", p.poll.pending, height, p.poll.answerTimeout)
 	}
 	var silent, ahead []protocol.ValidatorID
 	for _, id := range p.listMissing() {

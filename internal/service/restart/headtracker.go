@@ -51,6 +51,20 @@ func (t *headTracker) getRetryInterval() time.Duration {
 	return max(DialTimeout/2, t.getRound())
 }
 
+func (t *headTracker) getAnswerTimeout() time.Duration {
+	return computeAnswerTimeout(len(t.listSeated()), t.loop.Now().Sub(t.chain.GetHead().Timestamp))
+}
+
+func (t *headTracker) listSeated() map[protocol.ValidatorID]bool {
+	isSeated := map[protocol.ValidatorID]bool{}
+	for _, committee := range t.chain.GetHead().Assignment.Shards {
+		for _, id := range committee.Members {
+			isSeated[id] = true
+		}
+	}
+	return isSeated
+}
+
 // isFirstStart trusts no file, because a snapshot can be from before the first block.
 func (t *headTracker) isFirstStart() bool {
 	return t.config.IsNewNetwork && t.getKnownPosition() == simplex.Position{}

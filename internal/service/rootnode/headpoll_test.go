@@ -101,6 +101,25 @@ func TestS6RevertedQuorumWaitsForAHolderWithASlowUplink(t *testing.T) {
 	})
 }
 
+// The collector restarts in a running chain, and gets proofs but no blocks.
+func TestLaggingCollectorStopsItsQueries(t *testing.T) {
+	t.Parallel()
+	c, _ := startClusterWithOneEpoch(t)
+	collector := c.validators[restart.ListCollectors(c.validators[0].node.store.opening.state)[0]]
+	c.crashValidators(collector)
+	c.world.RunFor(3 * time.Second)
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		return packet.To == collector.id && packet.Kind != kindProofResponse
+	})
+	c.startValidators(collector)
+	c.world.RunFor(time.Second)
+	queryCount := c.world.GetTraffic(collector.id, restart.KindHeadQuery).SentMessages
+	c.world.RunFor(5 * time.Second)
+	require.Equal(t, queryCount, c.world.GetTraffic(collector.id, restart.KindHeadQuery).SentMessages)
+	c.world.SetLinkHook(nil)
+	c.waitUntilSynced(10 * time.Second)
+}
+
 // startClusterWithAbsentCollector stops one of 10 root members, so every head poll lasts for restart.DialTimeout.
 func startClusterWithAbsentCollector(t *testing.T, seed uint64) (*cluster, *testValidator) {
 	const validatorCount = 10

@@ -83,10 +83,8 @@ func (t *proofTracker) findNewestProof(epoch protocol.Epoch) (newest *protocol.R
 	if t.laterProof != nil && t.laterProof.Header.Height > t.store.head.state.Height {
 		newest = t.laterProof
 	}
-	if epoch < t.store.transitions.getCount() {
-		if transition, err := t.store.transitions.readTransition(epoch); err == nil && transition != nil {
-			newest = &transition.Proof
-		}
+	if closing := t.store.transitions.readProof(epoch); closing != nil {
+		newest = closing
 	}
 	if newest != nil && newest.Header.Epoch != epoch {
 		return nil

@@ -16,8 +16,7 @@ import (
 )
 
 // startClusterWithRootOf10 is startClusterWithOneEpoch with a root that tolerates a silent fifth and an absent member.
-func startClusterWithRootOf10(t *testing.T, seed uint64) (c *cluster, followers []*testValidator) {
-	const validatorCount = 20
+func startClusterWithRootOf10(t *testing.T, seed uint64, validatorCount int) (c *cluster, followers []*testValidator) {
 	parameters := protocol.DefaultParameters(validatorCount, 2, time.Hour)
 	parameters.RootSize = 10
 	c = newCluster(t, seed, rootchaintest.NewNetwork(seed, validatorCount, parameters))
@@ -27,23 +26,54 @@ func startClusterWithRootOf10(t *testing.T, seed uint64) (c *cluster, followers 
 	return c, slices.DeleteFunc(c.listOthers(), func(v *testValidator) bool { return c.head.Assignment.Root.HasMember(v.id) })
 }
 
-// A fifth of the members and of the followers accept connections and answer nothing, and one member stays down.
-// Each machine has the same inputs as after a revert beside paused holders (journal/proof-of-continuity.md).
-func TestSilentFifthDelaysTheRestartOfASmallNetwork(t *testing.T) {
-	t.Parallel()
-	c, followers := startClusterWithRootOf10(t, 0)
+// measureRestartBesideASilentFifth cuts the power for 8 s, and returns the time from the start until a new block is final.
+// A fifth of the members and of the followers then accept connections and answer nothing, and one member stays down.
+func measureRestartBesideASilentFifth(t *testing.T, validatorCount int) time.Duration {
+	c, followers := startClusterWithRootOf10(t, 0, validatorCount)
 	members := c.listOthers(followers...)
 	c.crashValidators(c.validators...)
-	c.world.RunFor(3 * time.Second)
+	c.world.RunFor(8 * time.Second)
 	c.startValidators(c.listOthers(members[2])...)
-	for _, v := range slices.Concat(members[:2], followers[:2]) {
+	for _, v := range slices.Concat(members[:2], followers[:len(followers)/5]) {
 		v.process.Pause()
 	}
 	startTime, startTimestamp := c.world.Elapsed(), c.world.Now()
 	c.waitUntil("a new block is final", 40*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
-	duration := c.world.Elapsed() - startTime
+	return c.world.Elapsed() - startTime
+}
+
+// Each machine has the same inputs as after a revert beside paused holders (journal/answer-timeout.md).
+func TestSilentFifthDelaysTheRestartOfASmallNetwork(t *testing.T) {
+	t.Parallel()
+	duration := measureRestartBesideASilentFifth(t, 20)
 	require.Less(t, duration, restart.AnswerTimeout+5*time.Second)
 	knownbug.Expect(t, "K30", func(t testing.TB) { require.Less(t, duration, 10*time.Second) })
+}
+
+// A connected validator among largeValidatorCount has 6 s to answer after a brief halt.
+const largeValidatorCount = 320
+
+func TestLargeNetworkRestartsWithinTenSecondsBesideASilentFifth(t *testing.T) {
+	t.Parallel()
+	require.Less(t, measureRestartBesideASilentFifth(t, largeValidatorCount), 10*time.Second)
+}
+
+func TestS6LargeNetworkWaitsForAPausedHolder(t *testing.T) {
+	t.Parallel()
+	for downtime, pause := range map[time.Duration]time.Duration{0: 7 * time.Second, 15 * time.Minute: restart.AnswerTimeout} {
+		t.Run(fmt.Sprint("down for ", downtime), func(t *testing.T) {
+			t.Parallel()
+			c, followers := startClusterWithRootOf10(t, 1, largeValidatorCount)
+			holder := followers[0]
+			reverted := c.revertAllButHolders(holder)
+			holder.process.Pause()
+			c.world.RunFor(downtime)
+			c.startValidators(reverted...)
+			c.world.RunFor(pause)
+			holder.process.Resume()
+			c.waitUntilSynced(30 * time.Second)
+		})
+	}
 }
 
 // The disks lose two rounds or 3 s, and the processes start 1 s or 10 s after their stop.
@@ -53,7 +83,7 @@ func TestS6BriefRevertWaitsForAPausedHolder(t *testing.T) {
 		for _, lostDuration := range []time.Duration{2 * testRound, 3 * time.Second} {
 			t.Run(fmt.Sprintf("down for %s, %s lost", downtime, lostDuration), func(t *testing.T) {
 				t.Parallel()
-				c, followers := startClusterWithRootOf10(t, 1)
+				c, followers := startClusterWithRootOf10(t, 1, 20)
 				holder := followers[0]
 				reverted := c.listOthers(holder)
 				revert := takeSnapshots(reverted)
@@ -74,7 +104,7 @@ func TestS6BriefRevertWaitsForAPausedHolder(t *testing.T) {
 // The quorum runs on other machines with block-level copies of its disks, and then returns to the originals.
 func TestS6QuickFailoverAndReturnWaitsForAPausedHolder(t *testing.T) {
 	t.Parallel()
-	c, followers := startClusterWithRootOf10(t, 1)
+	c, followers := startClusterWithRootOf10(t, 1, 20)
 	holder := followers[0]
 	moved := c.listOthers(holder)
 	returnToOriginals, height := takeSnapshots(moved), c.head.Height

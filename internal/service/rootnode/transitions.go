@@ -133,6 +133,20 @@ func (t *transitionLog) readTransition(epoch protocol.Epoch) (*protocol.EpochTra
 	return decodeTransition(data, t.keys)
 }
 
+// readProof is readTransition without the work for the next committee. It returns nil after an error too.
+func (t *transitionLog) readProof(epoch protocol.Epoch) *protocol.RootProof {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if epoch >= t.getCount() {
+		return nil
+	}
+	var record transitionRecord
+	if data, err := t.log.Read(t.locations[epoch]); err != nil || codec.Decode(data, diskRecord{&record}) != nil {
+		return nil
+	}
+	return &record.Proof
+}
+
 func decodeTransition(data []byte, history *keyHistory) (*protocol.EpochTransition, error) {
 	var record transitionRecord
 	if err := codec.Decode(data, diskRecord{&record}); err != nil {
