@@ -131,6 +131,7 @@ func (b *ShardBody) ProveTransfer(index int) TransferGroup {
 // so that signature verification and execution do not repeat them. The block must not be modified.
 type CheckedBlock struct {
 	*ShardBlock
+	Hints       SignatureHints // Optional; set before the first use.
 	bodyHashes  []Hash
 	encodedBody []byte
 }
@@ -174,7 +175,12 @@ func (b *CheckedBlock) GetEncodedBody() []byte { return b.encodedBody }
 // GetBodyHashes returns the BodyHash of each transfer. The caller must not modify the result.
 func (b *CheckedBlock) GetBodyHashes() []Hash { return b.bodyHashes }
 
+// GetSignatureBatch returns the transfers of the block.
+func (b *CheckedBlock) GetSignatureBatch() SignatureBatch {
+	return SignatureBatch{Transfers: b.Body.Transfers, BodyHashes: b.bodyHashes, Hints: b.Hints}
+}
+
 // VerifySignatures returns, in ascending order, the indices of the transfers that fail VerifySignature.
 func (b *CheckedBlock) VerifySignatures() (invalidIndices []int) {
-	return VerifyHashedTransfers(b.Body.Transfers, b.bodyHashes)
+	return b.GetSignatureBatch().Verify()
 }

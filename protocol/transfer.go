@@ -4,8 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -242,7 +240,7 @@ func (t *Transfer) VerifySignature() error {
 
 // VerifySignatures returns, in ascending order, the indices of the transfers that fail VerifySignature.
 func VerifySignatures(transfers []*Transfer) (invalidIndices []int) {
-	return VerifyHashedTransfers(transfers, ComputeBodyHashes(transfers))
+	return SignatureBatch{Transfers: transfers, BodyHashes: ComputeBodyHashes(transfers)}.Verify()
 }
 
 // ComputeBodyHashes returns the BodyHash of each transfer, faster than one call for each.
@@ -250,27 +248,4 @@ func ComputeBodyHashes(transfers []*Transfer) []Hash {
 	hashes := make([]Hash, len(transfers))
 	crypto.SumEncodings(crypto.DomainTransferBody, hashes, func(c *codec.Codec, index int) { transfers[index].codeBody(c) })
 	return hashes
-}
-
-// signatureBuffers recycles buffers. It carries no state from one use to the next.
-var signatureBuffers = sync.Pool{New: func() any { return new([]crypto.SignedHash) }}
-
-// VerifyHashedTransfers is VerifySignatures for a caller that has the BodyHash of each transfer.
-func VerifyHashedTransfers(transfers []*Transfer, bodyHashes []Hash) (invalidIndices []int) {
-	entries := signatureBuffers.Get().(*[]crypto.SignedHash)
-	defer signatureBuffers.Put(entries)
-	*entries = slices.Grow((*entries)[:0], len(transfers))
-	for index, transfer := range transfers {
-		*entries = append(*entries, crypto.SignedHash{PublicKey: transfer.GetSigner(), Message: bodyHashes[index], Signature: transfer.Signature})
-	}
-	var voucherOwners []int
-	*entries, voucherOwners = appendVoucherSignatures(*entries, transfers)
-	invalidIndices = crypto.VerifyBatch(*entries)
-	for position, index := range invalidIndices {
-		if index >= len(transfers) {
-			invalidIndices[position] = voucherOwners[index-len(transfers)]
-		}
-	}
-	slices.Sort(invalidIndices)
-	return slices.Compact(invalidIndices)
 }

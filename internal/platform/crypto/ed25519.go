@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// maxBatchSize bounds the memory of one batch equation to 1 or 2 MiB.
+	// maxBatchSize bounds the memory of one batch equation to 2 MiB.
 	maxBatchSize = 2048
 	// retryBatchSize is the size of the batches into which a rejected batch is split.
 	retryBatchSize = 64
+	// minHintedEntries is the size from which every processor uses the vector kernels, which alone read hints.
+	minHintedEntries = 16
 )
 
 // SigningKey is an Ed25519 private key.
@@ -63,21 +65,25 @@ func VerifySignature(publicKey [32]byte, message []byte, signature [64]byte) boo
 // SignedHash is an Ed25519 signature whose message is a hash.
 type SignedHash = edbatch.Entry
 
+// SignatureHint speeds up the verification of two signatures, and cannot change its result.
+type SignatureHint = edbatch.Hint
+
 // VerifyBatch returns, in ascending order, the indices of the entries that VerifySignature rejects.
 // The batch coefficients come from the operating system, and the result does not depend on them.
-func VerifyBatch(entries []SignedHash) (invalidIndices []int) {
+// hints[i], if present, is for entries 2i and 2i + 1. Without hints, it may set the XSum of any entry.
+func VerifyBatch(entries []SignedHash, hints ...SignatureHint) (invalidIndices []int) {
 	batchCount := 1 + len(entries)/maxBatchSize
-	return verifyInBatches(entries, 0, 1+len(entries)/batchCount)
+	return verifyInBatches(entries, hints, 0, (2+len(entries)/batchCount)&^1)
 }
 
-// verifyInBatches returns the indices of the invalid entries, counted from firstIndex. A batch equation
+// verifyInBatches returns the indices of the invalid entries, counted from firstIndex. batchSize is even. A batch equation
 // can only accept: an entry is reported as invalid only if VerifySignature rejects it.
-func verifyInBatches(entries []SignedHash, firstIndex, batchSize int) (invalidIndices []int) {
+func verifyInBatches(entries []SignedHash, hints []SignatureHint, firstIndex, batchSize int) (invalidIndices []int) {
 	for batch := range slices.Chunk(entries, batchSize) {
 		switch {
-		case len(batch) > 1 && isBatchValid(batch):
+		case len(batch) > 1 && isBatchValid(batch, hints):
 		case len(batch) > retryBatchSize:
-			invalidIndices = append(invalidIndices, verifyInBatches(batch, firstIndex, retryBatchSize)...)
+			invalidIndices = append(invalidIndices, verifyInBatches(batch, hints, firstIndex, retryBatchSize)...)
 		default:
 			for index := range batch {
 				if entry := &batch[index]; !VerifySignature(entry.PublicKey, entry.Message[:], entry.Signature) {
@@ -85,15 +91,37 @@ func verifyInBatches(entries []SignedHash, firstIndex, batchSize int) (invalidIn
 				}
 			}
 		}
-		firstIndex += len(batch)
+		firstIndex, hints = firstIndex+len(batch), hints[min(batchSize/2, len(hints)):]
 	}
 	return invalidIndices
 }
 
 // isBatchValid checks one batch equation over entries.
-func isBatchValid(entries []SignedHash) bool {
+func isBatchValid(entries []SignedHash, hints []SignatureHint) bool {
 	if edbatch.IsFaster(len(entries)) {
-		return edbatch.Verify(entries)
+		return edbatch.Verify(entries, hints)
 	}
 	return edbatch.VerifyPortable(entries)
+}
+
+// ComputeHints returns the hints for VerifyBatch, or nil if they would not speed it up or a point is not on the curve.
+// It takes square roots only for the entries whose XSum is zero.
+func ComputeHints(entries []SignedHash) []SignatureHint {
+	if len(entries) < minHintedEntries {
+		return nil
+	}
+	unknown := slices.DeleteFunc(slices.Clone(entries), func(entry SignedHash) bool { return entry.XSum != [32]byte{} })
+	if !edbatch.SetXSums(unknown) {
+		return nil
+	}
+	for index := range entries {
+		if entries[index].XSum == [32]byte{} {
+			entries[index].XSum, unknown = unknown[0].XSum, unknown[1:]
+		}
+	}
+	hints := make([]SignatureHint, (len(entries)+1)/2)
+	for index := range hints {
+		hints[index] = edbatch.NewHint(&entries[2*index].XSum, &entries[min(2*index+1, len(entries)-1)].XSum)
+	}
+	return hints
 }

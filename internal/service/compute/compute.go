@@ -9,11 +9,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Engine returns the same results as Direct.
+// Engine returns the same results as Direct, except that ComputeHints may return hints.
 type Engine interface {
 	VerifyTransfers(transfers []*protocol.Transfer) (invalidIndices []int)
 	VerifyBlock(block *protocol.CheckedBlock) (invalidIndices []int)
 	BuildBlock(parent *ledger.State, view ledger.RootView, draft ledger.Draft) (*ledger.Execution, []ledger.Exclusion)
+	ComputeHints(execution *ledger.Execution) protocol.SignatureHints
 	ExecuteBlock(parent *ledger.State, block *protocol.CheckedBlock) (*ledger.Execution, error)
 }
 
@@ -40,6 +41,9 @@ func (Direct) VerifyBlock(block *protocol.CheckedBlock) []int { return block.Ver
 func (Direct) BuildBlock(parent *ledger.State, view ledger.RootView, draft ledger.Draft) (*ledger.Execution, []ledger.Exclusion) {
 	return parent.Build(view, draft)
 }
+
+// ComputeHints returns nil. Whether there are hints depends on the processor, and a simulation must not.
+func (Direct) ComputeHints(*ledger.Execution) protocol.SignatureHints { return nil }
 
 // ExecuteBlock calls parent.ExecuteChecked.
 func (Direct) ExecuteBlock(parent *ledger.State, block *protocol.CheckedBlock) (*ledger.Execution, error) {

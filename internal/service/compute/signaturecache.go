@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -16,10 +17,12 @@ const signatureCacheSize = 1 << 12
 const minParallelBatch = 1024
 
 // Cached is a Direct that remembers the latest valid signatures of VerifyTransfers, so that a validator does not verify
-// its own clients' transfers again in a block. The zero value is ready, and safe for concurrent use.
+// its own clients' transfers again in a block, and a leader gets hints for free. The zero value is ready, and safe for concurrent use.
 type Cached struct {
 	Direct
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// tags has 16 further bits of the body hash of each entry, so that most lookups read only this small table.
+	tags    [signatureCacheSize]uint16
 	entries [signatureCacheSize]signedBody // Direct-mapped, so a collision costs only a verification.
 }
 
@@ -27,67 +30,104 @@ type Cached struct {
 type signedBody struct {
 	bodyHash  protocol.Hash
 	signature [64]byte
+	xSum      [32]byte
 }
 
-func (c *Cached) getEntry(bodyHash *protocol.Hash) *signedBody {
-	return &c.entries[binary.LittleEndian.Uint32(bodyHash[:])%signatureCacheSize]
+func locateEntry(bodyHash *protocol.Hash) (index int, tag uint16) {
+	return int(binary.LittleEndian.Uint16(bodyHash[:]) % signatureCacheSize), binary.LittleEndian.Uint16(bodyHash[2:])
+}
+
+// findEntryLocked returns nil unless the signature of transfer is cached.
+func (c *Cached) findEntryLocked(transfer *protocol.Transfer, bodyHash *protocol.Hash) *signedBody {
+	index, tag := locateEntry(bodyHash)
+	if entry := &c.entries[index]; c.tags[index] == tag && entry.bodyHash == *bodyHash && entry.signature == transfer.Signature {
+		return entry
+	}
+	return nil
 }
 
 // VerifyTransfers implements Engine.
 func (c *Cached) VerifyTransfers(transfers []*protocol.Transfer) []int {
-	bodyHashes := protocol.ComputeBodyHashes(transfers)
-	invalidIndices := c.verifyUncached(transfers, bodyHashes)
+	uncached, indices := c.selectUncached(protocol.SignatureBatch{Transfers: transfers, BodyHashes: protocol.ComputeBodyHashes(transfers)})
+	uncached.XSums = make([][32]byte, len(uncached.Transfers))
+	invalidPositions := verifyInParallel(uncached)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index, transfer := range transfers {
-		if _, isInvalid := slices.BinarySearch(invalidIndices, index); !isInvalid {
-			*c.getEntry(&bodyHashes[index]) = signedBody{bodyHashes[index], transfer.Signature}
+	for position, transfer := range uncached.Transfers {
+		if _, isInvalid := slices.BinarySearch(invalidPositions, position); !isInvalid {
+			index, tag := locateEntry(&uncached.BodyHashes[position])
+			c.tags[index], c.entries[index] = tag, signedBody{uncached.BodyHashes[position], transfer.Signature, uncached.XSums[position]}
 		}
 	}
-	return invalidIndices
+	return selectElements(indices, invalidPositions)
 }
 
 // VerifyBlock implements Engine.
 func (c *Cached) VerifyBlock(block *protocol.CheckedBlock) []int {
-	return c.verifyUncached(block.Body.Transfers, block.GetBodyHashes())
+	uncached, indices := c.selectUncached(block.GetSignatureBatch())
+	return selectElements(indices, verifyInParallel(uncached))
 }
 
-func (c *Cached) verifyUncached(transfers []*protocol.Transfer, bodyHashes []protocol.Hash) []int {
-	var indices []int
+// ComputeHints implements Engine.
+func (c *Cached) ComputeHints(execution *ledger.Execution) protocol.SignatureHints {
+	batch := protocol.SignatureBatch{Transfers: execution.Block.Body.Transfers, XSums: make([][32]byte, len(execution.Outcomes))}
 	c.mutex.Lock()
-	for index, transfer := range transfers {
-		if entry := c.getEntry(&bodyHashes[index]); entry.bodyHash != bodyHashes[index] || entry.signature != transfer.Signature {
-			indices = append(slices.Grow(indices, len(transfers)-index), index)
+	for index, transfer := range batch.Transfers {
+		if entry := c.findEntryLocked(transfer, &execution.Outcomes[index].BodyHash); entry != nil {
+			batch.XSums[index] = entry.xSum
 		}
 	}
 	c.mutex.Unlock()
-	if len(indices) == len(transfers) {
-		return verifyInParallel(transfers, bodyHashes)
-	}
-	uncached, uncachedHashes := make([]*protocol.Transfer, len(indices)), make([]protocol.Hash, len(indices))
-	for position, index := range indices {
-		uncached[position], uncachedHashes[position] = transfers[index], bodyHashes[index]
-	}
-	invalidIndices := verifyInParallel(uncached, uncachedHashes)
-	for position, index := range invalidIndices {
-		invalidIndices[position] = indices[index]
-	}
-	return invalidIndices
+	return batch.ComputeHints()
 }
 
-// verifyInParallel is protocol.VerifyHashedTransfers on as many cores as get a minParallelBatch.
-func verifyInParallel(transfers []*protocol.Transfer, bodyHashes []protocol.Hash) []int {
-	batchCount := min(len(transfers)/minParallelBatch, runtime.GOMAXPROCS(0))
-	if batchCount < 2 {
-		return protocol.VerifyHashedTransfers(transfers, bodyHashes)
+// selectUncached returns the transfers that need a verification, and their indices in batch. It does not separate the two of a hint.
+func (c *Cached) selectUncached(batch protocol.SignatureBatch) (uncached protocol.SignatureBatch, indices []int) {
+	indices = make([]int, 0, len(batch.Transfers))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isUncached := func(index int) bool {
+		return c.findEntryLocked(batch.Transfers[index], &batch.BodyHashes[index]) == nil
 	}
-	invalidIndices := make([][]int, batchCount)
+	var hintIndices []int
+	for index := range batch.Transfers {
+		hasHint := index/2 < len(batch.Hints)
+		if isUncached(index) || hasHint && isUncached(min(index^1, len(batch.Transfers)-1)) {
+			if indices = append(indices, index); hasHint && index%2 == 0 {
+				hintIndices = append(slices.Grow(hintIndices, len(batch.Hints)-index/2), index/2)
+			}
+		}
+	}
+	if len(indices) == len(batch.Transfers) {
+		return batch, indices
+	}
+	uncached.Transfers, uncached.BodyHashes = selectElements(batch.Transfers, indices), selectElements(batch.BodyHashes, indices)
+	uncached.Hints = selectElements(batch.Hints, hintIndices)
+	return uncached, indices
+}
+
+func selectElements[T any](elements []T, indices []int) (selected []T) {
+	selected = slices.Grow(selected, len(indices))
+	for _, index := range indices {
+		selected = append(selected, elements[index])
+	}
+	return selected
+}
+
+// verifyInParallel is batch.Verify on as many cores as get a minParallelBatch.
+func verifyInParallel(batch protocol.SignatureBatch) []int {
+	transferCount := len(batch.Transfers)
+	partCount := min(transferCount/minParallelBatch, runtime.GOMAXPROCS(0))
+	if partCount < 2 {
+		return batch.Verify()
+	}
+	invalidIndices, pairCount := make([][]int, partCount), (transferCount+1)/2
 	var workers sync.WaitGroup
-	for batch := range batchCount {
+	for part := range partCount {
 		workers.Go(func() {
-			start, end := batch*len(transfers)/batchCount, (batch+1)*len(transfers)/batchCount
-			for _, index := range protocol.VerifyHashedTransfers(transfers[start:end], bodyHashes[start:end]) {
-				invalidIndices[batch] = append(invalidIndices[batch], start+index)
+			start, end := part*pairCount/partCount*2, min((part+1)*pairCount/partCount*2, transferCount)
+			for _, index := range batch.Slice(start, end).Verify() {
+				invalidIndices[part] = append(invalidIndices[part], start+index)
 			}
 		})
 	}

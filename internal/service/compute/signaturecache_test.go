@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/crypto/edbatch"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -32,12 +34,55 @@ func TestS1CacheAcceptsNoAlteredCopyOfAVerifiedTransfer(t *testing.T) {
 		require.Equal(t, []int{2, 6}, engine.VerifyTransfers(mixed))
 	}
 
-	block := &protocol.ShardBlock{Body: protocol.ShardBody{Transfers: mixed, Debits: make([]protocol.Debit, len(mixed))}}
+	require.Equal(t, []int{2, 6}, engine.VerifyBlock(newCheckedBlock(t, mixed)))
+}
+
+func newCheckedBlock(t *testing.T, transfers []*protocol.Transfer) *protocol.CheckedBlock {
+	t.Helper()
+	block := &protocol.ShardBlock{Body: protocol.ShardBody{Transfers: transfers, Debits: make([]protocol.Debit, len(transfers))}}
 	block.Header.PayloadRoot, block.Header.PayloadSize = block.Body.ComputeHashAndSize()
-	block.Header.TransferCount = uint32(len(mixed))
+	block.Header.TransferCount = uint32(len(transfers))
 	checked, err := protocol.NewCheckedBlock(block)
 	require.NoError(t, err)
-	require.Equal(t, []int{2, 6}, engine.VerifyBlock(checked))
+	return checked
+}
+
+func computeHints(engine *Cached, transfers []*protocol.Transfer) protocol.SignatureHints {
+	execution := &ledger.Execution{Block: &protocol.ShardBlock{Body: protocol.ShardBody{Transfers: transfers}}}
+	for _, transfer := range transfers {
+		execution.Outcomes = append(execution.Outcomes, protocol.Outcome{BodyHash: transfer.BodyHash()})
+	}
+	return engine.ComputeHints(execution)
+}
+
+func TestHintsDoNotDependOnTheCache(t *testing.T) {
+	var engine Cached
+	transfers := newSignedTransfers(81)
+	expected := computeHints(&engine, transfers)
+	require.Equal(t, edbatch.IsSupported(), len(expected) == 41)
+	require.Empty(t, engine.VerifyTransfers(transfers[7:50]))
+	require.Equal(t, expected, computeHints(&engine, transfers))
+
+	block := newCheckedBlock(t, transfers)
+	block.Hints = expected
+	uncached, _ := engine.selectUncached(block.GetSignatureBatch())
+	require.Less(t, len(uncached.Transfers), len(transfers))
+	require.Equal(t, computeHints(new(Cached), uncached.Transfers), uncached.Hints)
+}
+
+func TestS1HintsHideNoForgeryAndBlameNoValidTransfer(t *testing.T) {
+	var engine Cached
+	transfers := newSignedTransfers(81)
+	hints := computeHints(&engine, transfers)
+	require.Empty(t, engine.VerifyTransfers(transfers[7:50]))
+	expected := []int{0, 6, 20, 23, 50, 80}
+	for _, index := range expected {
+		transfers[index].Signature[index%64]++
+	}
+	block := newCheckedBlock(t, transfers)
+	for _, block.Hints = range []protocol.SignatureHints{hints, hints[:len(hints)/4], hints[len(hints)/4:], make(protocol.SignatureHints, 100)} {
+		require.Equal(t, expected, engine.VerifyBlock(block))
+	}
 }
 
 func TestCacheSkipsTheVerificationOfItsEntries(t *testing.T) {
@@ -45,7 +90,8 @@ func TestCacheSkipsTheVerificationOfItsEntries(t *testing.T) {
 	transfer := newSignedTransfers(1)[0]
 	require.Empty(t, engine.VerifyTransfers([]*protocol.Transfer{transfer}))
 	transfer.Signature[0]++
-	engine.getEntry(new(transfer.BodyHash())).signature[0]++
+	index, _ := locateEntry(new(transfer.BodyHash()))
+	engine.entries[index].signature[0]++
 	require.Empty(t, engine.VerifyTransfers([]*protocol.Transfer{transfer}))
 }
 

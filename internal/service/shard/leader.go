@@ -199,6 +199,7 @@ func (l *leader) proposeBlock(own *ownBlock, execution *ledger.Execution) {
 	votes := l.certifier.openTally(reference, l.term.Committee, l.parameters.IsSample(own.parent, header),
 		func(certificate *protocol.Certificate) { l.publishCertificate(own, certificate) })
 	proposal := &Proposal{Block: execution.Block, Signature: l.pipeline.voter.SignProposal(l.term, reference)}
+	proposal.Hints = compute.GetEngine(l.Loop).ComputeHints(execution)
 	own.transmission = l.distributor.sendProposal(proposal, votes)
 	l.uncertified = append(l.uncertified, own)
 	own.entry = l.pipeline.addOwnBlock(l.term, proposal, execution)

@@ -29,6 +29,7 @@ type Proposal struct {
 	// Signature is the leader's, on ShardProposalMessage. It uses the identity key, because every
 	// member checks it and an Ed25519 check costs a small fraction of a pairing.
 	Signature [64]byte
+	Hints     protocol.SignatureHints
 
 	encodedBody []byte // Nil unless the proposal was received.
 }
@@ -44,6 +45,7 @@ func (p *Proposal) Code(c *codec.Codec) {
 	p.Block.Header.Code(c)
 	c.CodeSpan(&p.Block.Body, &p.encodedBody)
 	c.Fixed(p.Signature[:])
+	p.Hints.Code(c)
 }
 
 // Vote is a member's signature on ShardVoteMessage, sent to the block's leader and its backups.

@@ -84,6 +84,7 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) (*
 	if err != nil {
 		return nil, fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
 	}
+	authenticated.GetBlock().Hints = proposal.Hints
 	p.detector.addProposal(term.Leader, signed)
 	return p.addEntry(&entry{proposal: authenticated, reference: reference, signed: proposal, view: view, term: term}), nil
 }

@@ -102,6 +102,9 @@ func (e timedEngine) BuildBlock(parent *ledger.State, view ledger.RootView, draf
 	return execution, exclusions
 }
 
+// ComputeHints implements compute.Engine.
+func (timedEngine) ComputeHints(*ledger.Execution) protocol.SignatureHints { return nil }
+
 // ExecuteBlock implements compute.Engine.
 func (e timedEngine) ExecuteBlock(parent *ledger.State, block *protocol.CheckedBlock) (*ledger.Execution, error) {
 	execution, err := e.cache.executeOnce(parent, block)

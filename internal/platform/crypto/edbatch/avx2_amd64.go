@@ -18,33 +18,8 @@ func multiplyElementsAVX2(result, a, b *element)
 //go:noescape
 func squarePairAVX2(result, a *elementPair, count int)
 
-// propagateCarries adds overflow * 2^255, as 19 * overflow. It returns the low 255 bits of the sum, and the others.
-func (l limbs) propagateCarries(overflow uint64) (limbs, uint64) {
-	overflow *= 19
-	for index, limb := range l {
-		l[index], overflow = (limb+overflow)&limbMask, (limb+overflow)>>limbBits
-	}
-	return l, overflow
-}
-
-// reduceFully returns the canonical value: below p, with limbs below 2^51.
-func (l limbs) reduceFully() limbs {
-	_, overflow := l.propagateCarries(0)
-	_, quotient := l.propagateCarries(overflow + 1) // The quotient by p is overflow or overflow + 1.
-	reduced, _ := l.propagateCarries(quotient)
-	return reduced
-}
-
-func classifyLanesAVX2(a *element) (zeroMask, oddMask uint64) {
-	for lane := range laneCount {
-		value := a.getLane(lane).reduceFully()
-		if value == (limbs{}) {
-			zeroMask |= 1 << lane
-		}
-		oddMask |= value[0] & 1 << lane
-	}
-	return zeroMask, oddMask
-}
+//go:noescape
+func classifyLanesAVX2(a *element) (zeroMask, oddMask uint64)
 
 func copyLanesAVX2(result, a *element, laneMask uint64) {
 	for lane := range laneCount {

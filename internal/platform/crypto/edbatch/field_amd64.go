@@ -10,6 +10,7 @@ import (
 
 const (
 	laneCount = 8
+	allLanes  = 1<<laneCount - 1
 	limbCount = 5
 	limbBits  = 51
 	limbMask  = 1<<limbBits - 1
@@ -48,15 +49,38 @@ func (e *element) setLane(lane int, value limbs) {
 	e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane] = value[0], value[1], value[2], value[3], value[4]
 }
 
-func (e *element) convertLane(lane int) (result field.Element) {
-	value := e.getLane(lane).reduceFully()
-	var encoding [32]byte
+// propagateCarries adds overflow * 2^255, as 19 * overflow. It returns the low 255 bits of the sum, and the others.
+func (l *limbs) propagateCarries(overflow uint64) (low limbs, high uint64) {
+	high = 19 * overflow
+	for index, limb := range l {
+		low[index], high = (limb+high)&limbMask, (limb+high)>>limbBits
+	}
+	return low, high
+}
+
+// encode returns the canonical encoding. The limbs may be up to 2^62.
+func (l *limbs) encode() (encoding [32]byte) {
+	_, overflow := l.propagateCarries(0)
+	_, quotient := l.propagateCarries(overflow + 1) // The quotient by p is overflow or overflow + 1.
+	value, _ := l.propagateCarries(quotient)
 	for word := range len(encoding) / 8 {
 		shift := word * (64 - limbBits)
 		binary.LittleEndian.PutUint64(encoding[8*word:], value[word]>>shift|value[word+1]<<(limbBits-shift))
 	}
+	return encoding
+}
+
+func (e *element) convertLane(lane int) (result field.Element) {
+	encoding := new(e.getLane(lane)).encode()
 	_, _ = result.SetBytes(encoding[:]) // Only a wrong length is an error.
 	return result
+}
+
+// doubleElement multiplies value by 2^count.
+func doubleElement(value *element, count int) {
+	for range count {
+		addElements(value, value, value)
+	}
 }
 
 // elementPair is 16 integers modulo p.

@@ -3155,7 +3155,15 @@ DATA avx2Constants<>+512(SB)/8, $0x4302036cee2b6ff8
 DATA avx2Constants<>+520(SB)/8, $0x4302036cee2b6ff8
 DATA avx2Constants<>+528(SB)/8, $0x4302036cee2b6ff8
 DATA avx2Constants<>+536(SB)/8, $0x4302036cee2b6ff8
-GLOBL avx2Constants<>(SB), RODATA|NOPTR, $544
+DATA avx2Constants<>+544(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+552(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+560(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+568(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+576(SB)/8, $0x0000000000000001
+DATA avx2Constants<>+584(SB)/8, $0x0000000000000001
+DATA avx2Constants<>+592(SB)/8, $0x0000000000000001
+DATA avx2Constants<>+600(SB)/8, $0x0000000000000001
+GLOBL avx2Constants<>(SB), RODATA|NOPTR, $608
 
 // func addElementsAVX2(result uintptr, a uintptr, b uintptr)
 // Requires: AVX, AVX2
@@ -8726,5 +8734,112 @@ half:
 	ADDQ         $0x20, BX
 	DECQ         DI
 	JG           half
+	VZEROUPPER
+	RET
+
+// func classifyLanesAVX2(a uintptr) (zeroMask uint64, oddMask uint64)
+// Requires: AVX, AVX2
+TEXT ·classifyLanesAVX2(SB), $0-24
+	MOVQ      a+0(FP), AX
+	MOVQ      $0x00000000, CX
+	MOVQ      $0x00000000, DX
+	VMOVUPD   avx2Constants<>+544(SB), Y0
+	VPMULUDQ  avx2Constants<>+32(SB), Y0, Y0
+	VPADDQ    32(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    96(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    160(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    224(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    288(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    avx2Constants<>+576(SB), Y0, Y0
+	VPMULUDQ  avx2Constants<>+32(SB), Y0, Y0
+	VPADDQ    32(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    96(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    160(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    224(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    288(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPMULUDQ  avx2Constants<>+32(SB), Y0, Y0
+	VPADDQ    32(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y1
+	VPADDQ    96(AX), Y1, Y1
+	VPSRLQ    $0x33, Y1, Y2
+	VPADDQ    160(AX), Y2, Y2
+	VPSRLQ    $0x33, Y2, Y3
+	VPADDQ    224(AX), Y3, Y3
+	VPSRLQ    $0x33, Y3, Y4
+	VPADDQ    288(AX), Y4, Y4
+	VPSRLQ    $0x33, Y4, Y5
+	VORPD     Y1, Y0, Y1
+	VORPD     Y2, Y1, Y1
+	VORPD     Y3, Y1, Y1
+	VORPD     Y4, Y1, Y1
+	VANDPD    avx2Constants<>+0(SB), Y1, Y1
+	VPCMPEQQ  avx2Constants<>+544(SB), Y1, Y1
+	VPSLLQ    $0x3f, Y0, Y0
+	VMOVMSKPD Y1, BX
+	SHLQ      $0x04, CX
+	ORQ       BX, CX
+	VMOVMSKPD Y0, BX
+	SHLQ      $0x04, DX
+	ORQ       BX, DX
+	VMOVUPD   avx2Constants<>+544(SB), Y0
+	VPMULUDQ  avx2Constants<>+32(SB), Y0, Y0
+	VPADDQ    (AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    64(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    128(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    192(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    256(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    avx2Constants<>+576(SB), Y0, Y0
+	VPMULUDQ  avx2Constants<>+32(SB), Y0, Y0
+	VPADDQ    (AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    64(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    128(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    192(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPADDQ    256(AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y0
+	VPMULUDQ  avx2Constants<>+32(SB), Y0, Y0
+	VPADDQ    (AX), Y0, Y0
+	VPSRLQ    $0x33, Y0, Y1
+	VPADDQ    64(AX), Y1, Y1
+	VPSRLQ    $0x33, Y1, Y2
+	VPADDQ    128(AX), Y2, Y2
+	VPSRLQ    $0x33, Y2, Y3
+	VPADDQ    192(AX), Y3, Y3
+	VPSRLQ    $0x33, Y3, Y4
+	VPADDQ    256(AX), Y4, Y4
+	VPSRLQ    $0x33, Y4, Y5
+	VORPD     Y1, Y0, Y1
+	VORPD     Y2, Y1, Y1
+	VORPD     Y3, Y1, Y1
+	VORPD     Y4, Y1, Y1
+	VANDPD    avx2Constants<>+0(SB), Y1, Y1
+	VPCMPEQQ  avx2Constants<>+544(SB), Y1, Y1
+	VPSLLQ    $0x3f, Y0, Y0
+	VMOVMSKPD Y1, AX
+	SHLQ      $0x04, CX
+	ORQ       AX, CX
+	VMOVMSKPD Y0, AX
+	SHLQ      $0x04, DX
+	ORQ       AX, DX
+	MOVQ      CX, zeroMask+8(FP)
+	MOVQ      DX, oddMask+16(FP)
 	VZEROUPPER
 	RET

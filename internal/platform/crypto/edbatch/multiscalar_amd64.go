@@ -51,10 +51,11 @@ func (l windowLayout) computeBias() (bias biasedScalar) {
 	return bias
 }
 
-// termList represents the sum of scalars[i] times the point in lane i % 8 of points[i / 8]. Only the
-// digits in the first scalarLength bytes of each scalar count.
+// termList represents the sum of scalars[i] times the point in lane j % 8 of points[j / 8], for j = indices[i].
+// Only the digits in the first scalarLength bytes of each scalar count.
 type termList struct {
 	points       []affinePoint
+	indices      []int
 	scalars      []biasedScalar
 	scalarLength int
 }
@@ -104,8 +105,8 @@ func (t bucketTable) resetBuckets() {
 // accumulateTerms adds each point to the buckets of the 8 digits that start at byte offset.
 func (t bucketTable) accumulateTerms(terms termList, offset, width int) {
 	_ = t[countMagnitudes(width)-1] // The kernel checks no bounds.
-	for index := range terms.scalars {
-		addToBuckets(&t[0][0], &terms.points[index/laneCount], index%laneCount, terms.scalars[index].loadWord(offset), width)
+	for term, index := range terms.indices {
+		addToBuckets(&t[0][0], &terms.points[index/laneCount], index%laneCount, terms.scalars[term].loadWord(offset), width)
 	}
 }
 

@@ -16,37 +16,52 @@ type point struct {
 
 // affinePoint is 8 curve points, precomputed for addition and subtraction.
 type affinePoint struct {
-	yPlusX, yMinusX, xy2D, negatedXY2D element
+	yPlusX, yMinusX, xy2D, negatedXY2D, x element
 }
+
+// pointEncodings is 8 compressed points. The zero encoding is on the curve, so unused lanes can keep it.
+type pointEncodings [laneCount][32]byte
 
 // Constants of the field and the curve, equal in all lanes.
 var (
 	zero, one      = element{}, broadcastLimbs(limbs{1})
+	sixtyFour      = broadcastLimbs(limbs{64})
 	curveD         = broadcastLimbs(limbs{0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff})
 	rootOfMinusOne = broadcastLimbs(limbs{0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d})
 )
 
 func newIdentity() point { return point{y: one, z: one} }
 
-// decompressPair decodes up to 2 vectors of points and reports whether all are on the curve. As ZIP-215
+// decompressPoints decodes one vector for each of encodings, and reports whether all points are on the curve. As ZIP-215
 // requires, it accepts a y of p or above, and a set sign bit with x = 0.
-func decompressPair(points []affinePoint, encodings *[2][laneCount][32]byte) bool {
+func decompressPoints(points []affinePoint, encodings []pointEncodings) bool {
+	for start := 0; start < len(points); start += 2 {
+		if !decompressPair(points[start:min(start+2, len(points))], encodings[start:]) {
+			return false
+		}
+	}
+	return true
+}
+
+// decodeY returns the sign bits, and sets the fraction x^2 = (y^2 - 1) / (d y^2 + 1), whose denominator is never zero.
+func decodeY(y, numerator, denominator *element, encodings *pointEncodings) (signMask uint64) {
+	for lane := range encodings {
+		y.setLane(lane, decodeLimbs(&encodings[lane]))
+		signMask |= uint64(encodings[lane][31]>>7) << lane
+	}
+	multiplyElements(numerator, y, y)
+	multiplyElements(denominator, numerator, &curveD)
+	subtractElements(numerator, numerator, &one)
+	addElements(denominator, denominator, &one)
+	return signMask
+}
+
+// decompressPair is decompressPoints for at most 2 vectors.
+func decompressPair(points []affinePoint, encodings []pointEncodings) bool {
 	var x, y, numerator, denominator elementPair
 	var signMasks [len(y)]uint64
 	for index := range points {
-		for lane := range laneCount {
-			encoding := &encodings[index][lane]
-			y[index].setLane(lane, decodeLimbs(encoding))
-			signMasks[index] |= uint64(encoding[31]>>7) << lane
-		}
-	}
-
-	// The curve equation gives x^2 = (y^2 - 1) / (d y^2 + 1). The denominator is never zero.
-	squarePair(&numerator, &y, 1)
-	for index := range points {
-		multiplyElements(&denominator[index], &numerator[index], &curveD)
-		subtractElements(&numerator[index], &numerator[index], &one)
-		addElements(&denominator[index], &denominator[index], &one)
+		signMasks[index] = decodeY(&y[index], &numerator[index], &denominator[index], &encodings[index])
 	}
 	multiplyPairs(&x, &numerator, &denominator)
 	raiseToRootExponent(&x, &x)
@@ -77,10 +92,11 @@ func correctRoot(root, numerator, denominator *element, signMask uint64) bool {
 	_, oddMask := classifyLanes(root)
 	subtractElements(&temporary, &zero, root)
 	copyLanes(root, &temporary, oddMask^signMask)
-	return equalMask|oppositeMask == 1<<laneCount-1
+	return equalMask|oppositeMask == allLanes
 }
 
 func (p *affinePoint) setCoordinates(x, y *element) {
+	p.x = *x
 	addElements(&p.yPlusX, y, x)
 	subtractElements(&p.yMinusX, y, x)
 	multiplyElements(&p.xy2D, x, y)

@@ -91,8 +91,8 @@ func FuzzScalarMultiplicationMatchesLibrary(f *testing.F) {
 		multiplier, err := scalar.NewFromBytesModOrder(scalarEncoding[:])
 		require.NoError(t, err)
 		base, err := decompressWithLibrary(encoding)
-		terms := termList{scalars: make([]biasedScalar, 1), scalarLength: scalarBytes}
-		require.Equal(t, err == nil, terms.decompressPoints(func(int) [32]byte { return encoding }))
+		terms := termList{make([]affinePoint, 1), []int{0}, make([]biasedScalar, 1), scalarBytes}
+		require.Equal(t, err == nil, decompressPoints(terms.points, []pointEncodings{{encoding}}))
 		if err != nil {
 			return
 		}
@@ -100,8 +100,10 @@ func FuzzScalarMultiplicationMatchesLibrary(f *testing.F) {
 		for _, batchSize := range []int{1, minMediumWindowBatchSize, minWideWindowBatchSize} {
 			layout := selectWindowLayout(batchSize)
 			bias := layout.computeBias()
-			require.NoError(t, multiplier.ToBytes(terms.scalars[0][:scalarBytes]))
-			terms.scalars[0].addBias(&bias)
+			require.NoError(t, multiplier.ToBytes(scalarEncoding[:]))
+			var value residue
+			decodeWords(value[:], scalarEncoding[:])
+			terms.scalars[0] = addBias(value, &bias)
 			product := newBucketTable().sumTerms(layout, terms)
 			require.Equal(t, expected[:], product.Bytes(), "layout %v", layout)
 		}

@@ -29,12 +29,13 @@ func VerifyPortable(entries []Entry) bool {
 			return false
 		}
 	}
-	for index := range e.publicKeys {
-		if !e.setTerm(len(entries)+index, &e.keyScalars[index], &e.publicKeys[index]) {
+	for keyIndex, index := range e.firstEntries {
+		if !e.setTerm(len(entries)+keyIndex, &e.keyScalars[keyIndex], &entries[index].PublicKey) {
 			return false
 		}
 	}
-	termCount := len(entries) + len(e.publicKeys)
+	termCount := len(entries) + len(e.keyScalars)
+	e.setTerm(termCount-1, &e.keyScalars[len(e.firstEntries)], (*[32]byte)(curve.ED25519_BASEPOINT_COMPRESSED))
 	return new(curve.EdwardsPoint).MultiscalarMulVartime(e.scalars[:termCount], e.points[:termCount]).IsSmallOrder()
 }
 

@@ -4,12 +4,8 @@ import (
 	"crypto/rand"
 	"crypto/sha512"
 	"encoding/binary"
-	"fmt"
 	"math/bits"
 	"slices"
-
-	"filippo.io/edwards25519"
-	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
 const (
@@ -22,13 +18,14 @@ const (
 // signed digit v - 2^(w-1). The padding allows an 8-byte load at every offset.
 type biasedScalar [scalarBytes + 8]byte
 
-// addBias converts an integer below 2^253 to its biased representation, which is below 2^256.
-func (s *biasedScalar) addBias(bias *biasedScalar) {
-	var sum, carry uint64
-	for offset := 0; offset < scalarBytes; offset += 8 {
-		sum, carry = bits.Add64(s.loadWord(offset), bias.loadWord(offset), carry)
-		binary.LittleEndian.PutUint64(s[offset:], sum)
+// addBias returns the biased representation of a reduced value, which is below 2^256.
+func addBias(value residue, bias *biasedScalar) (result biasedScalar) {
+	var carry uint64
+	for index, word := range value {
+		word, carry = bits.Add64(word, bias.loadWord(8*index), carry)
+		binary.LittleEndian.PutUint64(result[8*index:], word)
 	}
+	return result
 }
 
 func (s *biasedScalar) loadWord(offset int) uint64 { return binary.LittleEndian.Uint64(s[offset:]) }
@@ -37,25 +34,13 @@ func (s *biasedScalar) loadWord(offset int) uint64 { return binary.LittleEndian.
 // signature of a frequent payer costs less than half as much as the first.
 type scalarSet struct {
 	coefficients []biasedScalar // z, by entry
-	publicKeys   [][32]byte     // The distinct encodings among all A and B.
-	keyScalars   []biasedScalar // Parallel to publicKeys, like keySums.
+	entryKeys    []int          // By entry, an index into firstEntries.
+	firstEntries []int          // For each distinct encoding of A, the first entry that has it.
+	keyScalars   []biasedScalar // Parallel to firstEntries, and followed by the scalar of B.
 
-	keySums     []edwards25519.Scalar
+	keySums     []residue
 	keyIndices  map[[32]byte]int
 	randomBytes []byte
-}
-
-// addKeyTerm adds modulo the group order. The cofactor removes what that changes for a key of mixed order.
-func (e *scalarSet) addKeyTerm(publicKey *[32]byte, value *edwards25519.Scalar) {
-	if index, isKnown := e.keyIndices[*publicKey]; isKnown {
-		e.keySums[index].Add(&e.keySums[index], value)
-		return
-	}
-	if e.keyIndices == nil {
-		e.keyIndices = make(map[[32]byte]int)
-	}
-	e.keyIndices[*publicKey] = len(e.publicKeys)
-	e.publicKeys, e.keySums = append(e.publicKeys, *publicKey), append(e.keySums, *value)
 }
 
 // resizeBuffer leaves arbitrary values in the elements of buffer.
@@ -63,68 +48,76 @@ func resizeBuffer[T any](buffer *[]T, length int) {
 	*buffer = slices.Grow((*buffer)[:0], length)[:length]
 }
 
-// computeScalars draws the coefficients and reports whether every s is below the group order.
-func (e *scalarSet) computeScalars(entries []Entry, bias biasedScalar) bool {
-	resizeBuffer(&e.coefficients, len(entries))
+// indexKeys sets entryKeys and firstEntries.
+func (e *scalarSet) indexKeys(entries []Entry) {
+	if e.keyIndices == nil {
+		e.keyIndices = make(map[[32]byte]int)
+	}
 	clear(e.keyIndices)
-	e.publicKeys, e.keySums = e.publicKeys[:0], e.keySums[:0]
+	e.entryKeys, e.firstEntries = e.entryKeys[:0], e.firstEntries[:0]
+	for index := range entries {
+		keyIndex, isKnown := e.keyIndices[entries[index].PublicKey]
+		if !isKnown {
+			keyIndex, e.firstEntries = len(e.firstEntries), append(e.firstEntries, index)
+			e.keyIndices[entries[index].PublicKey] = keyIndex
+		}
+		e.entryKeys = append(e.entryKeys, keyIndex)
+	}
+}
+
+// computeScalars draws the coefficients and reports whether every s is below the group order. It sums modulo that
+// order; the cofactor removes what this changes for a key of mixed order.
+func (e *scalarSet) computeScalars(entries []Entry, bias biasedScalar) bool {
+	e.indexKeys(entries)
+	resizeBuffer(&e.coefficients, len(entries))
+	resizeBuffer(&e.keySums, len(e.firstEntries)+1)
+	clear(e.keySums)
 	resizeBuffer(&e.randomBytes, coefficientBytes*len(entries))
 	_, _ = rand.Read(e.randomBytes) // crypto/rand.Read never returns an error.
 
-	coefficientBias := decodeCoefficient(&bias)
-	var response, product, baseScalar edwards25519.Scalar
+	baseSum := &e.keySums[len(e.firstEntries)]
 	for index := range entries {
-		entry := &entries[index]
-		if _, err := response.SetCanonicalBytes(entry.Signature[32:]); err != nil {
+		var response residue
+		if decodeWords(response[:], entries[index].Signature[32:]); !response.isReduced() {
 			return false
 		}
-
 		// The random bytes are the biased representation of z, so z is uniform over 2^128 consecutive
 		// integers, some negative, and its signed digits never carry into a further window.
 		copy(e.coefficients[index][:coefficientBytes], e.randomBytes[index*coefficientBytes:])
-		coefficient := decodeCoefficient(&e.coefficients[index])
-		coefficient.Subtract(&coefficient, &coefficientBias)
-
-		challenge := computeChallenge(entry)
-		e.addKeyTerm(&entry.PublicKey, product.Multiply(&coefficient, &challenge))
-		baseScalar.Subtract(&baseScalar, product.Multiply(&coefficient, &response))
+		magnitude, isNegative := decodeCoefficient(&e.coefficients[index], &bias)
+		challenge := computeChallenge(&entries[index])
+		keyTerm, baseTerm := multiplyByCoefficient(challenge[:], magnitude), multiplyByCoefficient(response[:], magnitude)
+		if isNegative {
+			baseTerm = baseTerm.negate()
+		} else {
+			keyTerm = keyTerm.negate()
+		}
+		keySum := &e.keySums[e.entryKeys[index]]
+		*keySum, *baseSum = keySum.subtract(keyTerm), baseSum.subtract(baseTerm)
 	}
-	e.addKeyTerm((*[32]byte)(curve.ED25519_BASEPOINT_COMPRESSED), &baseScalar)
 	resizeBuffer(&e.keyScalars, len(e.keySums))
-	for index := range e.keySums {
-		e.keyScalars[index] = encodeScalar(&e.keySums[index], &bias)
+	for index, sum := range e.keySums {
+		e.keyScalars[index] = addBias(sum, &bias)
 	}
 	return true
 }
 
 // computeChallenge hashes R and A as they were encoded, canonical or not, as ZIP-215 requires.
-func computeChallenge(entry *Entry) (challenge edwards25519.Scalar) {
+func computeChallenge(entry *Entry) (challenge [sha512.Size / 8]uint64) {
 	var input [96]byte
 	copy(input[:32], entry.Signature[:32])
 	copy(input[32:], entry.PublicKey[:])
 	copy(input[64:], entry.Message[:])
 	digest := sha512.Sum512(input[:])
-	requireScalar(challenge.SetUniformBytes(digest[:]))
+	decodeWords(challenge[:], digest[:])
 	return challenge
 }
 
-// decodeCoefficient returns the first coefficientBytes of value as an unsigned integer.
-func decodeCoefficient(value *biasedScalar) (result edwards25519.Scalar) {
-	var encoding [scalarBytes]byte
-	copy(encoding[:], value[:coefficientBytes])
-	requireScalar(result.SetCanonicalBytes(encoding[:]))
-	return result
-}
-
-func encodeScalar(value *edwards25519.Scalar, bias *biasedScalar) (result biasedScalar) {
-	copy(result[:], value.Bytes())
-	result.addBias(bias)
-	return result
-}
-
-// requireScalar panics if a scalar conversion failed, which no entry can cause.
-func requireScalar(_ *edwards25519.Scalar, err error) {
-	if err != nil {
-		panic(fmt.Errorf("edbatch: convert scalar: %w", err))
+// decodeCoefficient returns the integer that the first coefficientBytes of value represent.
+func decodeCoefficient(value, bias *biasedScalar) (magnitude [2]uint64, isNegative bool) {
+	difference, borrow := subtractWords(residue{value.loadWord(0), value.loadWord(8)}, residue{bias.loadWord(0), bias.loadWord(8)})
+	if borrow == 1 {
+		difference, _ = subtractWords(residue{}, difference)
 	}
+	return [2]uint64(difference[:]), borrow == 1
 }

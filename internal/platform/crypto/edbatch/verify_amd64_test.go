@@ -80,7 +80,10 @@ func verifyWithLibrary(entry Entry) bool {
 func verifyOnAllPaths(t *testing.T, entries []Entry) bool {
 	t.Helper()
 	isValid := VerifyPortable(entries)
-	require.Equal(t, isValid && IsSupported(), Verify(entries))
+	require.Equal(t, isValid && IsSupported(), Verify(entries, nil))
+	hints := computeHintsWithLibrary(entries)
+	require.Equal(t, isValid && IsSupported(), Verify(entries, hints))
+	require.Equal(t, isValid && IsSupported(), Verify(entries, hints[:len(hints)/2]))
 	return isValid
 }
 
@@ -174,7 +177,7 @@ func FuzzVerifyMatchesLibrary(f *testing.F) {
 		for index, mask := range mutation {
 			encoding[(int(offset)+index)%len(encoding)] ^= mask
 		}
-		entry = Entry{[32]byte(encoding), [32]byte(encoding[32:]), [64]byte(encoding[64:])}
+		entry = Entry{PublicKey: [32]byte(encoding), Message: [32]byte(encoding[32:]), Signature: [64]byte(encoding[64:])}
 		entries := slices.Clone(validEntries[:1+int(size)%len(validEntries)])
 		entries[random.IntN(len(entries))] = entry
 		require.Equal(t, verifyWithLibrary(entry), verifyOnAllPaths(t, entries))
@@ -201,13 +204,18 @@ func TestVerifyChecksEachSignatureOfARepeatedKey(t *testing.T) {
 
 func BenchmarkVerify(b *testing.B) {
 	skipIfUnsupported(b)
-	for _, size := range []int{1, 2, 4, 8, 16, 32, 64, 512, 2000} {
-		b.Run(fmt.Sprintf("size=%d", size), func(b *testing.B) {
-			entries := newValidEntries(size)
-			for b.Loop() {
-				require.True(b, Verify(entries))
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/signature")
-		})
+	for _, size := range []int{1, 2, 4, 8, 16, 32, 64, 190, 250, 375, 512, 2000} {
+		for _, hasHints := range []bool{false, true} {
+			b.Run(fmt.Sprintf("size=%d/hints=%t", size, hasHints), func(b *testing.B) {
+				entries, hints := newValidEntries(size), []Hint(nil)
+				if hasHints {
+					hints = computeHintsWithLibrary(entries)
+				}
+				for b.Loop() {
+					require.True(b, Verify(entries, hints))
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/signature")
+			})
+		}
 	}
 }

@@ -9,4 +9,7 @@ func IsSupported() bool { return false }
 func IsFaster(int) bool { return false }
 
 // Verify accepts no batch in this build.
-func Verify([]Entry) bool { return false }
+func Verify([]Entry, []Hint) bool { return false }
+
+// SetXSums reports false, like IsSupported.
+func SetXSums([]Entry) bool { return false }

@@ -215,6 +215,43 @@ func (k *avx2Kernel) generateAddPoints() {
 	emitForHalves(func() { emitAddition(k, result, p, newExtendedAddend(k, q, func() halfElement { return twoD })) }, result, p, q)
 }
 
+// generateClassifyLanes follows edbatch.limbs.encode.
+func (k *avx2Kernel) generateClassifyLanes() {
+	build.TEXT("classifyLanesAVX2", 0, "func(a uintptr) (zeroMask, oddMask uint64)")
+	source, masks := emit.LoadPointer("a"), [2]reg.GPVirtual{build.GP64(), build.GP64()}
+	for _, mask := range masks {
+		build.MOVQ(operand.U32(0), mask)
+	}
+	for half := 1; half >= 0; half-- {
+		value := k.load(source.Offset(half * emit.YMMBytes))
+		propagateCarries := func(overflow reg.VecVirtual) (sums [limbCount]reg.VecVirtual, high reg.VecVirtual) {
+			high = emit.YMM(build.VPMULUDQ, k.GetConstant(foldFactor), overflow)
+			for limb := range sums {
+				sums[limb] = emit.YMM(build.VPADDQ, value.limbs[limb], high)
+				high = emit.YMM(build.VPSRLQ, operand.U8(limbBits), sums[limb])
+			}
+			return sums, high
+		}
+		_, overflow := propagateCarries(emit.LoadYMM(k.GetConstant(0)))
+		_, quotient := propagateCarries(emit.YMM(build.VPADDQ, k.GetConstant(1), overflow))
+		sums, _ := propagateCarries(quotient)
+		union := sums[0]
+		for _, sum := range sums[1:] {
+			union = emit.YMM(build.VORPD, sum, union)
+		}
+		isZero := emit.YMM(build.VPCMPEQQ, k.GetConstant(0), emit.MaskYMM(k.GetConstant(limbMask), union))
+		for index, signs := range []reg.VecVirtual{isZero, emit.YMM(build.VPSLLQ, operand.U8(63), sums[0])} {
+			bits := build.GP64()
+			build.VMOVMSKPD(signs, bits.As32())
+			build.SHLQ(operand.U8(halfLaneCount), masks[index])
+			build.ORQ(bits, masks[index])
+		}
+	}
+	build.Store(masks[0], build.Return("zeroMask"))
+	build.Store(masks[1], build.Return("oddMask"))
+	emit.EndFunction()
+}
+
 func generateAVX2Kernels() {
 	k := &avx2Kernel{AVX2: emit.NewAVX2()}
 	k.generateBinaryKernel("addElementsAVX2", k.add)
@@ -224,4 +261,5 @@ func generateAVX2Kernels() {
 	k.generateAddPoints()
 	k.generateLoadBuckets()
 	k.generateAddToBuckets()
+	k.generateClassifyLanes()
 }
