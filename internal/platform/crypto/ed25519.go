@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxBatchSize bounds the memory of one batch equation to 2 MiB.
+	// maxBatchSize bounds the memory of one batch equation to 3 MiB.
 	maxBatchSize = 2048
 	// retryBatchSize is the size of the batches into which a rejected batch is split.
 	retryBatchSize = 64

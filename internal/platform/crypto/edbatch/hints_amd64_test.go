@@ -124,7 +124,7 @@ func FuzzResiduesMatchBigIntegers(f *testing.F) {
 		encoding, words := make([]byte, 64), make([]uint64, 8)
 		copy(encoding, input)
 		decodeWords(words, encoding)
-		require.Equal(t, decodeInteger(encoding[:32]).Cmp(order) < 0, residue(words).isReduced())
+		require.Equal(t, decodeInteger(encoding[:32]).Cmp(order) < 0, newResidue(words).isReduced())
 		coefficient := new(big.Int).Lsh(new(big.Int).SetUint64(high), 64)
 		expected := multiplyIntegers(decodeInteger(encoding), coefficient.Add(coefficient, new(big.Int).SetUint64(low)))
 		product := multiplyByCoefficient(words, [2]uint64{low, high})

@@ -7,7 +7,7 @@ import "golang.org/x/sys/cpu"
 func hasIFMA() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA }
 
 // Every kernel accepts limbs below 2^52, computes limbs below 2^51 + 2^18, and allows result to alias
-// an operand. The generator depends on the memory layout of element, point, affinePoint and bucket.
+// an operand. The generator depends on the memory layout of element, point, addend and bucket.
 
 func addElements(result, a, b *element) {
 	if hasIFMA() {
@@ -102,15 +102,14 @@ func loadBuckets(result *point, buckets *[laneCount]*bucket) {
 //go:noescape
 func loadBucketsIFMA(result *point, buckets *[laneCount]*bucket)
 
-// addToBuckets reads 8 biased digits of width bits from windows. It adds the point in sourceLane of source,
-// negated if digit i is negative, to bucket [|digit i|][i] of the bucketTable that starts at table.
-func addToBuckets(table *bucket, source *affinePoint, sourceLane int, windows uint64, width int) {
+// accumulateAddends adds addends[lane] to each lane of sum, and copies the result to buckets[lane].
+func accumulateAddends(sum *point, addends *[laneCount]*addend, buckets *[laneCount]*bucket) {
 	if hasIFMA() {
-		addToBucketsIFMA(table, source, sourceLane, windows, width)
+		accumulateAddendsIFMA(sum, addends, buckets)
 	} else {
-		addToBucketsAVX2(table, source, sourceLane, windows, width)
+		accumulateAddendsAVX2(sum, addends, buckets)
 	}
 }
 
 //go:noescape
-func addToBucketsIFMA(table *bucket, source *affinePoint, sourceLane int, windows uint64, width int)
+func accumulateAddendsIFMA(sum *point, addends *[laneCount]*addend, buckets *[laneCount]*bucket)

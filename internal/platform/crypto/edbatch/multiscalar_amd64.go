@@ -3,19 +3,23 @@
 package edbatch
 
 import (
+	"math"
 	"slices"
 
 	"filippo.io/edwards25519"
 )
 
-// This file is Pippenger's bucket method with one window per lane. Each lane has its own buckets, so
-// the 8 additions of one step never write to the same bucket, whatever the scalars are.
+// This file is Pippenger's method with one window per lane. Each lane adds its points to one running sum, in descending order of
+// their digits' magnitudes. The bucket of a magnitude keeps that sum after its last point, so the plain sum of the buckets
+// counts each point as often as its magnitude. That takes one addition for each bucket, where separate sums need two.
 
 const (
 	maxWindowBits = 8
-	// Batch sizes from which wider windows save more additions than their buckets cost.
-	minMediumWindowBatchSize = 64
-	minWideWindowBatchSize   = 288
+	// maxMagnitude is the largest absolute value of a signed digit.
+	maxMagnitude = 1 << (maxWindowBits - 1)
+	// Numbers of terms from which wider windows save more additions than their buckets cost.
+	minMediumWindowTerms = 48
+	minWideWindowTerms   = 256
 )
 
 // bucket is one point in extended coordinates, padded to three vectors.
@@ -24,19 +28,29 @@ type bucket struct {
 	_           [4]uint64
 }
 
+// addend is one lane of an affinePoint, padded to two vectors.
+type addend struct {
+	yPlusX, yMinusX, xy2D limbs
+	_                     uint64
+}
+
 // windowLayout lists the window width in bits of each group of 8 windows, least significant first. A
 // group of width w covers w bytes. The widths sum to scalarBytes, and a prefix to coefficientBytes.
 type windowLayout []int
 
-func selectWindowLayout(batchSize int) windowLayout {
-	switch {
-	case batchSize >= minWideWindowBatchSize:
-		return windowLayout{8, 8, 8, 8}
-	case batchSize >= minMediumWindowBatchSize:
-		return windowLayout{6, 5, 5, 6, 5, 5}
-	default:
-		return windowLayout{4, 4, 4, 4, 4, 4, 4, 4}
+// selectWindowLayout takes the numbers of terms with a scalar of coefficientBytes and of scalarBytes.
+func selectWindowLayout(shortCount, longCount int) (layout windowLayout) {
+	for _, termCount := range []int{shortCount + longCount, longCount} {
+		switch {
+		case termCount >= minWideWindowTerms:
+			layout = append(layout, 8, 8)
+		case termCount >= minMediumWindowTerms:
+			layout = append(layout, 6, 5, 5)
+		default:
+			layout = append(layout, 4, 4, 4, 4)
+		}
 	}
+	return layout
 }
 
 // computeBias returns the representation of zero, in which the top bit of every window is set.
@@ -51,29 +65,52 @@ func (l windowLayout) computeBias() (bias biasedScalar) {
 	return bias
 }
 
-// termList represents the sum of scalars[i] times the point in lane j % 8 of points[j / 8], for j = indices[i].
-// Only the digits in the first scalarLength bytes of each scalar count.
+// termList represents a sum of multiples of points.
 type termList struct {
-	points       []affinePoint
-	indices      []int
-	scalars      []biasedScalar
-	scalarLength int
+	buckets [maxMagnitude + 1][laneCount]bucket // First, for its alignment.
+	addends []addend                            // Each point, followed by its negation.
+	scalars []biasedScalar
+	// steps has, for each lane, the terms in the order of their addition.
+	steps [][laneCount]step
 }
 
-// sumTerms overwrites t. It joins the windows with scalar code, because each doubling depends on the previous one.
-func (t bucketTable) sumTerms(layout windowLayout, termLists ...termList) *edwards25519.Point {
+// step adds the element of addends at index to a bucket. Those of magnitude 0 come last, so they need no branch.
+type step struct{ index, magnitude uint16 }
+
+// maxTermCount is the limit of the 16-bit indices of addends.
+const maxTermCount = math.MaxUint16 / 2
+
+// identityBucket stands for the buckets above a lane's highest magnitude.
+var identityBucket = bucket{coordinates: [4]limbs{{0}, {1}, {1}, {0}}}
+
+// addTerms appends scalars[i] times the point in lane j % 8 of points[j / 8], for j = indices[i].
+func (l *termList) addTerms(scalars []biasedScalar, points []affinePoint, indices []int) {
+	start := len(l.addends)
+	l.scalars, l.addends = append(l.scalars, scalars...), slices.Grow(l.addends, 2*len(indices))[:start+2*len(indices)]
+	for term, index := range indices {
+		source, lane := &points[index/laneCount], index%laneCount
+		positive, negative := &l.addends[start+2*term], &l.addends[start+2*term+1]
+		for limb := range limbCount {
+			positive.yPlusX[limb], negative.yMinusX[limb] = source.yPlusX[limb][lane], source.yPlusX[limb][lane]
+			positive.yMinusX[limb], negative.yPlusX[limb] = source.yMinusX[limb][lane], source.yMinusX[limb][lane]
+			positive.xy2D[limb], negative.xy2D[limb] = source.xy2D[limb][lane], source.negatedXY2D[limb][lane]
+		}
+	}
+}
+
+// sumTerms empties l, which must have at most maxTermCount terms. After the first longCount terms, only the digits in the first
+// coefficientBytes of a scalar count. It joins the windows with scalar code, because each doubling depends on the previous one.
+func (l *termList) sumTerms(layout windowLayout, longCount int) *edwards25519.Point {
 	total := edwards25519.NewIdentityPoint()
 	offset := scalarBytes
 	for _, width := range slices.Backward(layout) {
-		offset -= width
-		table := t[:countMagnitudes(width)]
-		table.resetBuckets()
-		for _, terms := range termLists {
-			if offset < terms.scalarLength {
-				table.accumulateTerms(terms, offset, width)
-			}
+		scalars := l.scalars
+		if offset -= width; offset >= coefficientBytes {
+			scalars = scalars[:longCount]
 		}
-		windowSums := table.sumBuckets()
+		counts := l.sortDigits(scalars, offset, width)
+		l.fillBuckets()
+		windowSums := l.sumBuckets(counts[:1<<(width-1)+1])
 		for lane := laneCount - 1; lane >= 0; lane-- {
 			for range width {
 				total.Double(total)
@@ -81,47 +118,79 @@ func (t bucketTable) sumTerms(layout windowLayout, termLists ...termList) *edwar
 			total.Add(total, new(windowSums.getLane(lane)))
 		}
 	}
+	l.addends, l.scalars = l.addends[:0], l.scalars[:0]
 	return total
 }
 
-// bucketTable is indexed by digit magnitude and then by lane. The buckets of magnitude 0 are never
-// summed; they exist so that a zero digit needs no branch.
-type bucketTable [][laneCount]bucket
-
-func newBucketTable() bucketTable { return make(bucketTable, countMagnitudes(maxWindowBits)) }
-
-// countMagnitudes returns the number of absolute values of a signed digit of width bits.
-func countMagnitudes(width int) int { return 1<<(width-1) + 1 }
-
-func (t bucketTable) resetBuckets() {
-	for lane := range laneCount {
-		t[0][lane].coordinates = [4]limbs{{0}, {1}, {1}, {0}}
+// sortDigits sets steps, with a counting sort of the 8 digits that start at byte offset of each scalar. It returns
+// how often each magnitude occurs in each lane.
+func (l *termList) sortDigits(scalars []biasedScalar, offset, width int) (counts [maxMagnitude + 1][laneCount]uint16) {
+	resizeBuffer(&l.steps, len(scalars))
+	steps, zero, mask := l.steps, 1<<(width-1), uint8(1<<width-1)
+	var positions [laneCount][1 << maxWindowBits]uint16 // By biased digit; first counts.
+	for term := range scalars {
+		windows := scalars[term].loadWord(offset)
+		for lane := range laneCount {
+			positions[lane][uint8(windows)&mask]++
+			windows >>= width & 63
+		}
 	}
-	for length := 1; length < len(t); length *= 2 {
-		copy(t[length:], t[:length])
+	var templates [1 << maxWindowBits]step
+	var ends [laneCount]uint16
+	addDigit := func(digit int, template step) {
+		templates[digit] = template
+		for lane := range ends {
+			count := positions[lane][digit]
+			positions[lane][digit], ends[lane] = ends[lane], ends[lane]+count
+			counts[template.magnitude][lane] += count
+		}
+	}
+	for magnitude := zero; magnitude >= 0; magnitude-- {
+		if addDigit(zero-magnitude, step{index: 1, magnitude: uint16(magnitude)}); magnitude > 0 && magnitude < zero {
+			addDigit(zero+magnitude, step{magnitude: uint16(magnitude)})
+		}
+	}
+	for term := range scalars {
+		windows := scalars[term].loadWord(offset)
+		for lane := range laneCount {
+			digit := uint8(windows) & mask
+			position, template := positions[lane][digit], templates[digit]
+			positions[lane][digit], steps[position][lane] = position+1, step{template.index + 2*uint16(term), template.magnitude}
+			windows >>= width & 63
+		}
+	}
+	return counts
+}
+
+// fillBuckets runs the steps. It writes only the buckets of their magnitudes.
+func (l *termList) fillBuckets() {
+	sum := newIdentity()
+	var addends [laneCount]*addend
+	var buckets [laneCount]*bucket
+	for index := range l.steps {
+		for lane, next := range &l.steps[index] {
+			addends[lane], buckets[lane] = &l.addends[next.index], &l.buckets[next.magnitude][lane]
+		}
+		accumulateAddends(&sum, &addends, &buckets)
 	}
 }
 
-// accumulateTerms adds each point to the buckets of the 8 digits that start at byte offset.
-func (t bucketTable) accumulateTerms(terms termList, offset, width int) {
-	_ = t[countMagnitudes(width)-1] // The kernel checks no bounds.
-	for term, index := range terms.indices {
-		addToBuckets(&t[0][0], &terms.points[index/laneCount], index%laneCount, terms.scalars[term].loadWord(offset), width)
-	}
-}
-
-// sumBuckets returns, in each lane, the sum of that lane's buckets weighted by their magnitudes.
-func (t bucketTable) sumBuckets() point {
-	suffixSum, weightedSum := newIdentity(), newIdentity()
+// sumBuckets returns the sum of each lane's buckets, except that of magnitude 0. A magnitude without a term repeats the next higher one.
+func (l *termList) sumBuckets(counts [][laneCount]uint16) point {
+	sum := newIdentity()
 	var selected [laneCount]*bucket
+	for lane := range selected {
+		selected[lane] = &identityBucket
+	}
 	var row point
-	for magnitude := len(t) - 1; magnitude > 0; magnitude-- {
-		for lane := range selected {
-			selected[lane] = &t[magnitude][lane]
+	for magnitude := len(counts) - 1; magnitude > 0; magnitude-- {
+		for lane, count := range counts[magnitude] {
+			if count > 0 {
+				selected[lane] = &l.buckets[magnitude][lane]
+			}
 		}
 		loadBuckets(&row, &selected)
-		addPoints(&suffixSum, &suffixSum, &row)
-		addPoints(&weightedSum, &weightedSum, &suffixSum)
+		addPoints(&sum, &sum, &row)
 	}
-	return weightedSum
+	return sum
 }

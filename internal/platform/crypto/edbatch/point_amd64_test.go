@@ -91,20 +91,20 @@ func FuzzScalarMultiplicationMatchesLibrary(f *testing.F) {
 		multiplier, err := scalar.NewFromBytesModOrder(scalarEncoding[:])
 		require.NoError(t, err)
 		base, err := decompressWithLibrary(encoding)
-		terms := termList{make([]affinePoint, 1), []int{0}, make([]biasedScalar, 1), scalarBytes}
-		require.Equal(t, err == nil, decompressPoints(terms.points, []pointEncodings{{encoding}}))
+		terms, points := new(termList), make([]affinePoint, 1)
+		require.Equal(t, err == nil, decompressPoints(points, []pointEncodings{{encoding}}))
 		if err != nil {
 			return
 		}
 		expected := *new(curve.CompressedEdwardsY).SetEdwardsPoint(base.Mul(base, multiplier))
-		for _, batchSize := range []int{1, minMediumWindowBatchSize, minWideWindowBatchSize} {
-			layout := selectWindowLayout(batchSize)
+		for _, termCount := range []int{1, minMediumWindowTerms, minWideWindowTerms} {
+			layout := selectWindowLayout(0, termCount)
 			bias := layout.computeBias()
 			require.NoError(t, multiplier.ToBytes(scalarEncoding[:]))
-			var value residue
+			var value [4]uint64
 			decodeWords(value[:], scalarEncoding[:])
-			terms.scalars[0] = addBias(value, &bias)
-			product := newBucketTable().sumTerms(layout, terms)
+			terms.addTerms([]biasedScalar{addBias(newResidue(value[:]), &bias)}, points, []int{0})
+			product := terms.sumTerms(layout, 1)
 			require.Equal(t, expected[:], product.Bytes(), "layout %v", layout)
 		}
 	})

@@ -21,7 +21,7 @@ var portableEquations = sync.Pool{New: func() any { return new(portableEquation)
 func VerifyPortable(entries []Entry) bool {
 	e := portableEquations.Get().(*portableEquation)
 	defer portableEquations.Put(e)
-	if !e.computeScalars(entries, biasedScalar{}) {
+	if e.indexKeys(entries); !e.computeScalars(entries, biasedScalar{}) {
 		return false
 	}
 	for index := range entries {

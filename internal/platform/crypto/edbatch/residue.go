@@ -15,7 +15,10 @@ const (
 
 // residue is an integer modulo the group order, least significant word first. The scalars of the curve libraries
 // run in constant time and convert to Montgomery form, which takes five times as long for the terms of one signature.
-type residue [4]uint64
+// It is a struct because the compiler keeps no array in registers.
+type residue struct{ w0, w1, w2, w3 uint64 }
+
+func newResidue(words []uint64) residue { return residue{words[0], words[1], words[2], words[3]} }
 
 func decodeWords(words []uint64, encoding []byte) {
 	for index := range words {
@@ -25,10 +28,10 @@ func decodeWords(words []uint64, encoding []byte) {
 
 // subtractWords returns a - b modulo 2^256, and 1 if a is less than b.
 func subtractWords(a, b residue) (difference residue, borrow uint64) {
-	difference[0], borrow = bits.Sub64(a[0], b[0], 0)
-	difference[1], borrow = bits.Sub64(a[1], b[1], borrow)
-	difference[2], borrow = bits.Sub64(a[2], b[2], borrow)
-	difference[3], borrow = bits.Sub64(a[3], b[3], borrow)
+	difference.w0, borrow = bits.Sub64(a.w0, b.w0, 0)
+	difference.w1, borrow = bits.Sub64(a.w1, b.w1, borrow)
+	difference.w2, borrow = bits.Sub64(a.w2, b.w2, borrow)
+	difference.w3, borrow = bits.Sub64(a.w3, b.w3, borrow)
 	return difference, borrow
 }
 
@@ -41,10 +44,10 @@ func (r residue) isReduced() bool {
 func (r residue) subtract(b residue) residue {
 	difference, borrow := subtractWords(r, b)
 	var carry uint64
-	difference[0], carry = bits.Add64(difference[0], orderLow&-borrow, 0)
-	difference[1], carry = bits.Add64(difference[1], orderHigh&-borrow, carry)
-	difference[2], carry = bits.Add64(difference[2], 0, carry)
-	difference[3] += orderTop&-borrow + carry
+	difference.w0, carry = bits.Add64(difference.w0, orderLow&-borrow, 0)
+	difference.w1, carry = bits.Add64(difference.w1, orderHigh&-borrow, carry)
+	difference.w2, carry = bits.Add64(difference.w2, 0, carry)
+	difference.w3 += orderTop&-borrow + carry
 	return difference
 }
 
@@ -53,16 +56,16 @@ func (r residue) negate() residue { return residue{}.subtract(r) }
 // reduceWords returns an integer of at least 3 words modulo the group order, by long division.
 func reduceWords(words []uint64) residue {
 	top := len(words) - 3
-	r := residue{words[top], words[top+1], words[top+2]}
+	r := residue{words[top], words[top+1], words[top+2], 0}
 	for index := top - 1; index >= 0; index-- {
-		quotient := r[3]<<4 | r[2]>>60 // At most 1 too high.
-		if r[3] >= orderTop {
+		quotient := r.w3<<4 | r.w2>>60 // At most 1 too high.
+		if r.w3 >= orderTop {
 			quotient = math.MaxUint64
 		}
 		lowCarry, low := bits.Mul64(quotient, orderLow)
 		high, middle := bits.Mul64(quotient, orderHigh)
 		middle, carry := bits.Add64(middle, lowCarry, 0)
-		r = residue{words[index], r[0], r[1], r[2] - quotient<<60}.subtract(residue{low, middle, high + carry})
+		r = residue{words[index], r.w0, r.w1, r.w2 - quotient<<60}.subtract(residue{low, middle, high + carry, 0})
 	}
 	return r
 }

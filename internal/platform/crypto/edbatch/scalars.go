@@ -21,7 +21,7 @@ type biasedScalar [scalarBytes + 8]byte
 // addBias returns the biased representation of a reduced value, which is below 2^256.
 func addBias(value residue, bias *biasedScalar) (result biasedScalar) {
 	var carry uint64
-	for index, word := range value {
+	for index, word := range [...]uint64{value.w0, value.w1, value.w2, value.w3} {
 		word, carry = bits.Add64(word, bias.loadWord(8*index), carry)
 		binary.LittleEndian.PutUint64(result[8*index:], word)
 	}
@@ -65,10 +65,9 @@ func (e *scalarSet) indexKeys(entries []Entry) {
 	}
 }
 
-// computeScalars draws the coefficients and reports whether every s is below the group order. It sums modulo that
+// computeScalars follows indexKeys. It draws the coefficients and reports whether every s is below the group order. It sums modulo that
 // order; the cofactor removes what this changes for a key of mixed order.
 func (e *scalarSet) computeScalars(entries []Entry, bias biasedScalar) bool {
-	e.indexKeys(entries)
 	resizeBuffer(&e.coefficients, len(entries))
 	resizeBuffer(&e.keySums, len(e.firstEntries)+1)
 	clear(e.keySums)
@@ -77,8 +76,8 @@ func (e *scalarSet) computeScalars(entries []Entry, bias biasedScalar) bool {
 
 	baseSum := &e.keySums[len(e.firstEntries)]
 	for index := range entries {
-		var response residue
-		if decodeWords(response[:], entries[index].Signature[32:]); !response.isReduced() {
+		var response [scalarBytes / 8]uint64
+		if decodeWords(response[:], entries[index].Signature[32:]); !newResidue(response[:]).isReduced() {
 			return false
 		}
 		// The random bytes are the biased representation of z, so z is uniform over 2^128 consecutive
@@ -115,9 +114,9 @@ func computeChallenge(entry *Entry) (challenge [sha512.Size / 8]uint64) {
 
 // decodeCoefficient returns the integer that the first coefficientBytes of value represent.
 func decodeCoefficient(value, bias *biasedScalar) (magnitude [2]uint64, isNegative bool) {
-	difference, borrow := subtractWords(residue{value.loadWord(0), value.loadWord(8)}, residue{bias.loadWord(0), bias.loadWord(8)})
+	difference, borrow := subtractWords(residue{w0: value.loadWord(0), w1: value.loadWord(8)}, residue{w0: bias.loadWord(0), w1: bias.loadWord(8)})
 	if borrow == 1 {
 		difference, _ = subtractWords(residue{}, difference)
 	}
-	return [2]uint64(difference[:]), borrow == 1
+	return [2]uint64{difference.w0, difference.w1}, borrow == 1
 }

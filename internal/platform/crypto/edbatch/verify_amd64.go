@@ -23,21 +23,22 @@ func IsFaster(entryCount int) bool {
 //
 //	[8] (sum [z]R + sum [z k]A - [sum z s]B) = identity.
 //
-// A valid batch always passes, and any other batch with probability at most 2^-128. hints may cover any prefix of entries.
-// Without hints, a successful call sets each XSum. It needs up to 1 kB per entry, so the caller bounds len(entries).
+// A valid batch of at most 16,383 entries always passes, and an invalid one with probability at most 2^-128. hints may cover any
+// prefix of entries. Without hints, a successful call sets each XSum. It needs up to 1.5 kB per entry, so the caller bounds len(entries).
 func Verify(entries []Entry, hints []Hint) bool {
-	if !IsSupported() {
+	if !IsSupported() || 2*len(entries) >= maxTermCount {
 		return false
 	}
-	layout := selectWindowLayout(len(entries))
 	e := equations.Get().(*equation)
 	defer equations.Put(e)
+	e.indexKeys(entries)
+	layout := selectWindowLayout(len(entries), len(e.firstEntries))
 	if !e.computeScalars(entries, layout.computeBias()) || !e.loadPoints(entries, hints) {
 		return false
 	}
-	sum := e.buckets.sumTerms(layout,
-		termList{e.points, e.commitmentPoints, e.coefficients, coefficientBytes},
-		termList{e.points, e.keyPoints, e.keyScalars, scalarBytes})
+	e.terms.addTerms(e.keyScalars, e.points, e.keyPoints)
+	e.terms.addTerms(e.coefficients, e.points, e.commitmentPoints)
+	sum := e.terms.sumTerms(layout, len(e.keyScalars))
 	return sum.MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
@@ -51,17 +52,17 @@ func SetXSums(entries []Entry) bool {
 
 // equation holds the terms [z]R, and the terms [z k]A followed by -[sum z s]B.
 type equation struct {
+	terms termList
 	scalarSet
 	hintDecoder
 	encodings []pointEncodings
 	points    []affinePoint // Parallel to encodings, and followed by B.
 	// Lane indices into points, parallel to coefficients and to keyScalars.
 	commitmentPoints, keyPoints []int
-	buckets                     bucketTable
 }
 
 // equations recycles buffers. It carries no state from one use to the next.
-var equations = sync.Pool{New: func() any { return &equation{buckets: newBucketTable()} }}
+var equations = sync.Pool{New: func() any { return new(equation) }}
 
 // getBasePoint returns B in lane 0.
 var getBasePoint = sync.OnceValue(func() *affinePoint {

@@ -97,8 +97,8 @@ func TestVerifyAtLaneAndLayoutBoundaries(t *testing.T) {
 	entries := newValidEntries(2048)
 	require.True(t, verifyOnAllPaths(t, nil))
 	for _, size := range []int{
-		1, 7, 8, 9, minMediumWindowBatchSize - 1, minMediumWindowBatchSize,
-		minWideWindowBatchSize - 1, minWideWindowBatchSize, 2048,
+		1, 7, 8, 9, minMediumWindowTerms / 2, minMediumWindowTerms - 1, minMediumWindowTerms, minWideWindowTerms / 2,
+		minWideWindowTerms - 1, minWideWindowTerms, 2048,
 	} {
 		require.True(t, verifyOnAllPaths(t, entries[:size]), "size %d", size)
 		for index := size - 1; index >= 0; index -= 1 + size/16 {
@@ -126,7 +126,7 @@ func TestZIP215AcceptsSmallOrderMixedOrderAndNonCanonicalPoints(t *testing.T) {
 		}
 	}
 	require.True(t, verifyOnAllPaths(t, entries))
-	for batch := range slices.Chunk(entries, minMediumWindowBatchSize) {
+	for batch := range slices.Chunk(entries, minMediumWindowTerms) {
 		require.True(t, verifyOnAllPaths(t, batch))
 	}
 }
@@ -165,7 +165,7 @@ func TestVerifyRejectsErrorsThatCancelUnderEqualCoefficients(t *testing.T) {
 
 // FuzzVerifyMatchesLibrary XORs mutation into one valid entry, which may have points of mixed order.
 func FuzzVerifyMatchesLibrary(f *testing.F) {
-	validEntries := newValidEntries(minWideWindowBatchSize + 32)
+	validEntries := newValidEntries(minWideWindowTerms + 32)
 	f.Add(uint64(0), uint16(0), uint8(0), []byte{})
 	f.Add(uint64(1), uint16(64), uint8(31), []byte{0x80})
 	f.Add(uint64(2), uint16(300), uint8(127), []byte{0x10})

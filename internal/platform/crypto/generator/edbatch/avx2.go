@@ -260,6 +260,6 @@ func generateAVX2Kernels() {
 	k.generateSquarePair()
 	k.generateAddPoints()
 	k.generateLoadBuckets()
-	k.generateAddToBuckets()
+	k.generateAccumulateAddends()
 	k.generateClassifyLanes()
 }

@@ -25,13 +25,13 @@ func copyTransposed(destinations, sources [halfLaneCount]operand.Mem) {
 	}
 }
 
-// copyBuckets passes each 4 x 4 limbs of half a point and of 4 buckets to copyLimbs.
-func copyBuckets(point, buckets operand.Mem, copyLimbs func(inPoint, inBuckets [halfLaneCount]operand.Mem)) {
+// copyBuckets passes each 4 x 4 limbs of half a point and of 4 buckets or addends to copyLimbs, up to count limbs.
+func copyBuckets(point, buckets operand.Mem, count int, copyLimbs func(inPoint, inBuckets [halfLaneCount]operand.Mem)) {
 	var inPoint, inBuckets [halfLaneCount]operand.Mem
 	for index := range halfLaneCount {
 		inPoint[index], inBuckets[index] = point.Offset(index*vectorBytes), getLimbAddress(buckets, index, 0)
 	}
-	for range pointLimbCount / halfLaneCount {
+	for range count / halfLaneCount {
 		copyLimbs(inPoint, inBuckets)
 		for index := range halfLaneCount {
 			inPoint[index], inBuckets[index] = inPoint[index].Offset(halfLaneCount*vectorBytes), inBuckets[index].Offset(emit.YMMBytes)
@@ -42,23 +42,16 @@ func copyBuckets(point, buckets operand.Mem, copyLimbs func(inPoint, inBuckets [
 func (*avx2Kernel) generateLoadBuckets() {
 	emit.BeginFunction("loadBucketsAVX2", "result, buckets")
 	result, buckets := emit.LoadPointer("result"), emit.LoadPointer("buckets")
-	emitForHalves(func() { copyBuckets(result, buckets, copyTransposed) }, result, buckets)
+	emitForHalves(func() { copyBuckets(result, buckets, pointLimbCount, copyTransposed) }, result, buckets)
 }
 
-func (k *avx2Kernel) generateAddToBuckets() {
-	k.beginFunction("addToSelectedBucketsAVX2", "buckets, source, signs", 11)
-	buckets, source, signs := emit.LoadPointer("buckets"), emit.LoadPointer("source"), emit.LoadPointer("signs")
-	sum := emit.AllocateAligned(pointBytes)
+func (k *avx2Kernel) generateAccumulateAddends() {
+	k.beginFunction("accumulateAddendsAVX2", "sum, addends, buckets", 11)
+	sum, addends, buckets := emit.LoadPointer("sum"), emit.LoadPointer("addends"), emit.LoadPointer("buckets")
+	transposed := emit.AllocateAligned(addendBytes)
 	emitForHalves(func() {
-		copyBuckets(sum, buckets, copyTransposed)
-		emitAddition(k, sum, sum, newAffineAddend(func(offset, negatedOffset int) halfElement {
-			mask := emit.LoadYMM(signs)
-			return mapLimbs(func(limb int) operand.Op {
-				selected := emit.YMM(build.VPBROADCASTQ, source.Offset(offset+limb*vectorBytes))
-				build.VBLENDVPD(mask, emit.YMM(build.VPBROADCASTQ, source.Offset(negatedOffset+limb*vectorBytes)), selected, selected)
-				return selected
-			})
-		}))
-		copyBuckets(sum, buckets, func(inPoint, inBuckets [halfLaneCount]operand.Mem) { copyTransposed(inBuckets, inPoint) })
-	}, buckets, signs)
+		copyBuckets(transposed, addends, addendLimbCount, copyTransposed)
+		emitAddition(k, sum, sum, newAffineAddend(k, transposed))
+		copyBuckets(sum, buckets, pointLimbCount, func(inPoint, inBuckets [halfLaneCount]operand.Mem) { copyTransposed(inBuckets, inPoint) })
+	}, sum, addends, buckets)
 }

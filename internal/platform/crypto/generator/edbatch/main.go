@@ -15,7 +15,7 @@ func main() {
 	generateCopyLanes()
 	generateAddPoints()
 	generateLoadBuckets()
-	generateAddToBuckets()
+	generateAccumulateAddends()
 	generateAVX2Kernels()
 	build.Generate()
 }

@@ -15,12 +15,12 @@ const (
 	pointBytes
 )
 
-// Field offsets of edbatch.affinePoint.
+// Field offsets of 8 transposed values of edbatch.addend.
 const (
 	offsetYPlusX = iota * elementBytes
 	offsetYMinusX
 	offsetXY2D
-	offsetNegatedXY2D
+	addendBytes = iota*elementBytes + vectorBytes
 )
 
 // arithmetic emits field operations on elements of type E. Only carry returns a reduced element.
@@ -84,13 +84,12 @@ func newExtendedAddend[E any](k arithmetic[E], q operand.Mem, loadTwoD func() E)
 	}
 }
 
-// newAffineAddend reads an affine point, of which selectField negates some lanes. Negation swaps y + x with y - x
-// and negates 2dxy.
-func newAffineAddend[E any](selectField func(offset, negatedOffset int) E) addend[E] {
+// newAffineAddend reads transposed values of edbatch.addend.
+func newAffineAddend[E any](k arithmetic[E], q operand.Mem) addend[E] {
 	return addend[E]{
-		yPlusX:      func() E { return selectField(offsetYPlusX, offsetYMinusX) },
-		yMinusX:     func() E { return selectField(offsetYMinusX, offsetYPlusX) },
-		t2D:         func() E { return selectField(offsetXY2D, offsetNegatedXY2D) },
+		yPlusX:      func() E { return k.load(q.Offset(offsetYPlusX)) },
+		yMinusX:     func() E { return k.load(q.Offset(offsetYMinusX)) },
+		t2D:         func() E { return k.load(q.Offset(offsetXY2D)) },
 		multiplyByZ: func(z E) E { return z },
 	}
 }
