@@ -41,6 +41,7 @@ func NewBLS() BLS { return &pairingBLS{keys: make(map[BLSPublicKey]*bls12381.G2A
 type pairingBLS struct {
 	mutex sync.RWMutex
 	keys  map[BLSPublicKey]*bls12381.G2Affine
+	sums  keySumCache
 }
 
 func (*pairingBLS) Sign(key *BLSSecretKey, message []byte) BLSSignature { return key.Sign(message) }
@@ -67,7 +68,7 @@ func (b *pairingBLS) Verify(keys []BLSPublicKey, message []byte, signature BLSSi
 	if err != nil {
 		return err
 	}
-	return verifyEntry(blsbatch.Entry{Keys: points, Message: message, Signature: signature}, signatureTag)
+	return verifyEntry(blsbatch.Entry{Keys: b.sums.reduceKeys(points), Message: message, Signature: signature}, signatureTag)
 }
 
 func (b *pairingBLS) loadKeys(keys []BLSPublicKey) (points []*bls12381.G2Affine, err error) {

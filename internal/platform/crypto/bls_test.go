@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/cpu"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
@@ -169,6 +172,61 @@ func newCertificateCheck(b *testing.B, count, keyCount int) func(crypto.BLS) err
 			err = errors.Join(err, bls.Verify(keys, []byte{byte(index)}, signature))
 		}
 		return err
+	}
+}
+
+// newQuorums returns certificates of 400 seats. Each has about the 267 earliest votes, with delays that vary by jitter
+// times the spread between the seats. Seats 256 apart have one key.
+func newQuorums(tb testing.TB, count int, jitter float64) (keyLists [][]crypto.BLSPublicKey, aggregates []crypto.BLSSignature) {
+	bls, random := crypto.NewBLS(), rand.New(rand.NewPCG(1, 2))
+	keys, signatures := signWithKeys(bls, 400, nil)
+	for range count {
+		var quorumKeys []crypto.BLSPublicKey
+		var quorumSignatures []crypto.BLSSignature
+		for seat := range keys {
+			if float64(seat)/400+jitter*random.NormFloat64() < 2.0/3 {
+				quorumKeys, quorumSignatures = append(quorumKeys, keys[seat]), append(quorumSignatures, signatures[seat])
+			}
+		}
+		aggregate, err := bls.Aggregate(quorumSignatures)
+		require.NoError(tb, err)
+		keyLists, aggregates = append(keyLists, quorumKeys), append(aggregates, aggregate)
+	}
+	return keyLists, aggregates
+}
+
+func TestS2CertificateVerifiesOnlyForItsSignersAfterAnyOther(t *testing.T) {
+	defer func(hasIFMA bool) { cpu.X86.HasAVX512IFMA = hasIFMA }(cpu.X86.HasAVX512IFMA)
+	cpu.X86.HasAVX512IFMA = false // Only other processors cache key sums.
+	bls := crypto.NewBLS()
+	keyLists, aggregates := newQuorums(t, 4, 0.2)
+	for index, keys := range keyLists {
+		require.NoError(t, bls.Verify(keys, nil, aggregates[index]))
+		opposites := slices.Clone(keys)
+		for position := range opposites {
+			opposites[position][0] ^= 0x20 // The sign flag.
+		}
+		for _, other := range [][]crypto.BLSPublicKey{
+			keys[1:], slices.Concat(keys, keys[:1]), keyLists[(index+1)%len(keyLists)], opposites, slices.Concat(keys, opposites),
+		} {
+			require.ErrorIs(t, bls.Verify(other, nil, aggregates[index]), crypto.ErrInvalidBLSSignature)
+			require.NoError(t, bls.Verify(keys, nil, aggregates[index]))
+		}
+	}
+}
+
+func BenchmarkSuccessiveCertificates(b *testing.B) {
+	for _, jitter := range []float64{0.1, 0.3} {
+		b.Run(fmt.Sprintf("jitter=%.1f", jitter), func(b *testing.B) {
+			bls := crypto.NewBLS()
+			keyLists, aggregates := newQuorums(b, 4, jitter)
+			for index, keys := range keyLists { // Fills the key cache.
+				require.NoError(b, bls.Verify(keys, nil, aggregates[index]))
+			}
+			for index := 0; b.Loop(); index = (index + 1) % len(keyLists) {
+				require.NoError(b, bls.Verify(keyLists[index], nil, aggregates[index]))
+			}
+		})
 	}
 }
 

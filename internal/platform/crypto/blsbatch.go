@@ -46,7 +46,7 @@ type batchingBLS struct {
 func (b *batchingBLS) Verify(keys []BLSPublicKey, message []byte, signature BLSSignature) error {
 	points, err := b.loadKeys(keys)
 	if err == nil {
-		b.entries = append(b.entries, blsbatch.Entry{Keys: points, Message: slices.Clone(message), Signature: signature})
+		b.entries = append(b.entries, blsbatch.Entry{Keys: b.sums.reduceKeys(points), Message: slices.Clone(message), Signature: signature})
 	}
 	return err
 }
