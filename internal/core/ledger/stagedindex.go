@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -29,8 +30,8 @@ type stagedIndex struct {
 	sums        map[protocol.Address]protocol.Amount
 }
 
-// bucketBuffers recycles the buckets that newStagedIndex hashes. It carries no state from one use to the next.
-var bucketBuffers = sync.Pool{New: func() any { return new([]protocol.InboxBucket) }}
+// creditBuffers recycles the credits that newStagedIndex sorts. It carries no state from one use to the next.
+var creditBuffers = sync.Pool{New: func() any { return new([]protocol.StagedCredit) }}
 
 // newStagedIndex retains its arguments, which must not change afterwards.
 func newStagedIndex(cursors []protocol.Position, streams []inboundStream) *stagedIndex {
@@ -39,29 +40,36 @@ func newStagedIndex(cursors []protocol.Position, streams []inboundStream) *stage
 		creditCount += streams[source].countStaged()
 	}
 	index := &stagedIndex{cursors: cursors, streams: streams, bucketCount: creditCount/meanBucketCredits + 1}
-	buffer := bucketBuffers.Get().(*[]protocol.InboxBucket)
-	defer bucketBuffers.Put(buffer)
-	*buffer = append(*buffer, make([]protocol.InboxBucket, max(index.bucketCount-len(*buffer), 0))...)
-	buckets := (*buffer)[:index.bucketCount]
-	for bucket := range buckets {
-		buckets[bucket] = buckets[bucket][:0]
-		if cap(buckets[bucket]) > 4*meanBucketCredits { // Payers can fill each bucket in turn.
-			buckets[bucket] = nil
-		}
-	}
-	index.fillBuckets(buckets)
-	hashes := make([]protocol.Hash, len(buckets))
+	buffer := creditBuffers.Get().(*[]protocol.StagedCredit)
+	defer creditBuffers.Put(buffer)
+	buckets, hashes := index.fillBuckets(buffer), make([]protocol.Hash, index.bucketCount)
 	crypto.SumEncodings(crypto.DomainInboxBucket, hashes, func(c *codec.Codec, bucket int) { buckets[bucket].Code(c) })
 	index.tree = merkle.NewTree(hashes)
 	return index
 }
 
-// fillBuckets appends each credit to its element of buckets, which has bucketCount of them.
-func (i *stagedIndex) fillBuckets(buckets []protocol.InboxBucket) {
+// fillBuckets returns the buckets as parts of buffer, which it grows as needed.
+func (i *stagedIndex) fillBuckets(buffer *[]protocol.StagedCredit) []protocol.InboxBucket {
+	counts, buckets := make([]int, i.bucketCount), make([]protocol.InboxBucket, i.bucketCount)
+	for source := range i.streams { // This short loop overlaps the cache misses on the entries.
+		for _, entry := range i.streams[source].entries {
+			for index := range entry.credits {
+				counts[protocol.GetBucketIndex(&entry.credits[index].Payee, len(counts))]++
+			}
+		}
+	}
+	*buffer = slices.Grow((*buffer)[:0], i.bucketCount*meanBucketCredits)
+	storage := (*buffer)[:cap(*buffer)]
+	for bucket, count := range counts {
+		if count > 0 {
+			buckets[bucket], storage = storage[:0:count], storage[count:]
+		}
+	}
 	for credit := range i.iterateCredits() {
 		bucket := protocol.GetBucketIndex(&credit.Payee, len(buckets))
 		buckets[bucket] = append(buckets[bucket], credit)
 	}
+	return buckets
 }
 
 func (i *stagedIndex) iterateCredits() iter.Seq[protocol.StagedCredit] {

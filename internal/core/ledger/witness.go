@@ -17,8 +17,7 @@ func (s *State) ProvePayees(final *protocol.HeaderProof, payees []protocol.Addre
 		proof := &protocol.PayeeProof{Payee: payee, RootHeight: final.Root.Header.Height, Summary: s.summary}
 		if proof.Record, hasRecord = s.tables[protocol.TableAccounts].ProveMembership(key[:]); !hasRecord {
 			if buckets == nil {
-				buckets = make([]protocol.InboxBucket, s.staged.bucketCount)
-				s.staged.fillBuckets(buckets)
+				buckets = s.staged.fillBuckets(new([]protocol.StagedCredit))
 			}
 			bucket := protocol.GetBucketIndex(&payee, len(buckets))
 			proof.Inbox = &protocol.InboxProof{Bucket: buckets[bucket], Path: s.staged.tree.Prove(bucket)}
