@@ -80,6 +80,25 @@ func TestConnectionsShareTheLinkFairly(t *testing.T) {
 	})
 }
 
+func TestDelayedWritesTakeTurnsOnTheLinkWithoutWaitingForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, start := newTestLimiter(Limits{UploadMbps: 8, SendDelay: time.Second}), time.Now()
+		var remotes []net.Conn
+		for range 3 {
+			local, remote := openPipe(t, limiter)
+			_, err := local.Write(make([]byte, 5000))
+			require.NoError(t, err)
+			remotes = append(remotes, remote)
+		}
+		require.Zero(t, time.Since(start))
+		for index, remote := range remotes {
+			_, err := io.ReadFull(remote, make([]byte, 5000))
+			require.NoError(t, err)
+			require.Equal(t, time.Second+time.Duration(index+1)*5*time.Millisecond, time.Since(start))
+		}
+	})
+}
+
 func TestFirstWriteOfADialIncludesTheHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		local, remote := net.Pipe()

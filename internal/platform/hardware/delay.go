@@ -34,7 +34,7 @@ type delayedConn struct {
 
 	mutex         sync.Mutex
 	hasSpace      sync.Cond
-	queue         []delayedWrite // deliverQueue runs exactly while it is not empty
+	queue         []delayedWrite // deliverQueue runs or is scheduled exactly while it is not empty
 	queuedBytes   int
 	writeDeadline time.Time
 	err           error // fails all further writes
@@ -71,18 +71,26 @@ func (c *delayedConn) writeAfter(delay time.Duration, data []byte) (int, error) 
 	}
 	c.queue, c.queuedBytes = append(c.queue, write), c.queuedBytes+len(data)
 	if len(c.queue) == 1 {
-		go c.deliverQueue()
+		c.scheduleDelivery(delay)
 	}
 	return len(data), nil
 }
 
+func (c *delayedConn) scheduleDelivery(delay time.Duration) {
+	c.timers.AfterFunc(delay, func() { go c.deliverQueue() })
+}
+
+// deliverQueue writes what is due, and schedules itself for the rest.
 func (c *delayedConn) deliverQueue() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.queue) > 0 {
 		write := c.queue[0]
+		if delay := time.Until(write.dueAt); delay > 0 {
+			c.scheduleDelivery(delay)
+			return
+		}
 		c.mutex.Unlock()
-		<-c.timers.After(time.Until(write.dueAt))
 		err := c.Conn.SetWriteDeadline(write.deadline)
 		if err == nil {
 			_, err = c.Write(*write.data)

@@ -56,14 +56,6 @@ func (m *machine) waitForCPULead(canceled <-chan struct{}) {
 	}
 }
 
-// waitForLink returns when l would have carried size more bytes.
-func (m *machine) waitForLink(l *link, size int, canceled <-chan struct{}) {
-	if l.bytesPerSecond == 0 {
-		return
-	}
-	m.sleepUntil(l.reserve(time.Now(), time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second))), canceled)
-}
-
 func (m *machine) sleepUntil(end time.Time, canceled <-chan struct{}) {
 	if duration := time.Until(end); duration >= minSleep {
 		expired := make(chan struct{})
@@ -88,6 +80,14 @@ func (m *machine) getSendDelay(self, peer protocol.ValidatorID) time.Duration {
 type link struct {
 	pacer
 	bytesPerSecond float64 // 0 if unlimited
+}
+
+// reserveBytes returns when l would have carried size more bytes, or the zero time if it is unlimited.
+func (l *link) reserveBytes(size int) time.Time {
+	if l.bytesPerSecond == 0 {
+		return time.Time{}
+	}
+	return l.reserve(time.Now(), time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second)))
 }
 
 // getSegment returns the prefix of data that one system call may transfer.

@@ -56,13 +56,6 @@ func (q *Timers) AfterFunc(delay time.Duration, callback func()) (cancel func())
 	return func() { q.removeTimer(t) }
 }
 
-// After is time.After with the timers of AfterFunc.
-func (q *Timers) After(delay time.Duration) <-chan struct{} {
-	expired := make(chan struct{})
-	q.AfterFunc(delay, func() { close(expired) })
-	return expired
-}
-
 // findDeadline returns the number of timers with a later deadline.
 func (q *Timers) findDeadline(deadline time.Duration) int {
 	return sort.Search(len(q.timers), func(index int) bool { return q.timers[index].deadline <= deadline })
@@ -88,7 +81,8 @@ func (q *Timers) removeTimer(t *timer) {
 func (q *Timers) runDueTimers() {
 	q.mutex.Lock()
 	start := q.findDeadline(time.Since(q.startTime))
-	due := slices.Clone(q.timers[start:])
+	var buffer [16]*timer
+	due := append(buffer[:0], q.timers[start:]...)
 	q.timers = slices.Delete(q.timers, start, len(q.timers))
 	q.updateAlarm()
 	q.mutex.Unlock()

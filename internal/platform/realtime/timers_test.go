@@ -29,9 +29,15 @@ func TestTimersFireInOrderUnlessCanceled(t *testing.T) {
 			}
 		}
 		close(isScheduled)
-		<-timers.After(20 * time.Millisecond)
+		waitForTimer(timers, 20*time.Millisecond)
 		require.Equal(t, []int{1, 2, 4}, indices)
 	}
+}
+
+func waitForTimer(timers *Timers, delay time.Duration) {
+	expired := make(chan struct{})
+	timers.AfterFunc(delay, func() { close(expired) })
+	<-expired
 }
 
 func TestConcurrentTimersAreNeitherEarlyNorLost(t *testing.T) {
@@ -41,7 +47,7 @@ func TestConcurrentTimersAreNeitherEarlyNorLost(t *testing.T) {
 			for range 50 {
 				startTime, delay := time.Now(), time.Duration(index)*200*time.Microsecond
 				GetProcessTimers().AfterFunc(delay/2, func() {})()
-				<-GetProcessTimers().After(delay)
+				waitForTimer(GetProcessTimers(), delay)
 				assert.GreaterOrEqual(t, time.Since(startTime), delay)
 			}
 		})
