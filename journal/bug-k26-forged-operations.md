@@ -1,4 +1,4 @@
-# K26: forged operations delay key generation, and leaders hold back seeds (partly open)
+# K26: forged operations delay key generation, and leaders hold back seeds (fixed)
 
 **Known** from the journal.
 
@@ -42,7 +42,8 @@ in its next block, which verifies them again, so the results affect only the ord
 **Test.** `TestS13ForgedProofsDelayAValidOneByOneBlock` failed before. It replaces an expected failure that asked for the one valid proof of 121 in the first block, within 40
 checks, which no order can give. Its background checks take almost no simulated time, and the fix has not run on real processes with enough forgers to fill a block.
 
-**Limit.** Heartbeats, exits and address changes still wait for the reports, once. If they went first, attackers could keep themselves from being recorded. `TestS13ForgedProofsDelayNoAddressChange` is expected to fail.
+**Requests.** Heartbeats, exits and address changes still waited for the reports, because attackers could have kept themselves from being recorded if those went first. Now the background
+checks cover every operation, and four classes take turns: checked or not, and repeatable or not. `TestS13ForgeriesDelayNoAddressChange` failed before. A flood of valid requests halves the rate of proofs and joins.
 
 ## Withheld seeds
 

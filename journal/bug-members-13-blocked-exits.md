@@ -15,3 +15,13 @@
 **A second case.** A reachable fifth with a heartbeat in every third epoch is neither released nor counted as reachable. With 40% outbound-only seats, the exit of a reachable
 validator then waits for joiners. Counting silent seats as reachable would end that, but it is the mistake of members-4, and the network is known to work only while half of
 the running validators accept connections (L8). `TestS13SilentFifthBlocksNoExitAmongOutboundOnlyValidators` is expected to fail.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Omit non-voters from the root, up to 10% | It moves the limit from 14% to 20% slow seats, and only in a root of all seats. A sampled root would stall in half of its epochs there. |
+| Permit an exit that lowers the root's quorum | It is safe without any evidence, but the next exit waits at 3f+1 seats. |
+| Count a heartbeat that the root records within a few blocks | It excludes members-21. But a validator that dies after it counts for an epoch, so it trades a delayed exit for a halt. |
+| A deadline for the wait | If the root needs the leaver, nothing can restore its quorum. A leaver that stops its machine exits without a check, and can start it again if the root halts. |
+| Record the signers of root certificates | It is the real evidence, for the root's members only, at a signature check in each sample interval. |

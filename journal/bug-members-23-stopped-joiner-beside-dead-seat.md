@@ -1,4 +1,4 @@
-# members-23: a stopped joiner is seated beside a dead seat (partly fixed)
+# members-23: a stopped joiner is seated beside a dead seat (fixed)
 
 Found by an independent tester (a model) of membership, on real processes.
 
@@ -13,7 +13,7 @@ Found by an independent tester (a model) of membership, on real processes.
 No stop then halted the root in the test below, and the package's other S13 and S15 tests passed. But one of 5 validators that sends only heartbeats is never released,
 and blocked the admission of a running joiner. `TestS13FifthThatSendsOnlyHeartbeatsBlocksNoAdmission` fails with that rule.
 
-**Fix.** `checkPendingRelease` defers an admission that would raise the root quorum above the running validators, while a seated validator neither votes nor sends heartbeats
+**First fix, since replaced.** `checkPendingRelease` defers an admission that would raise the root quorum above the running validators, while a seated validator neither votes nor sends heartbeats
 and the limits allow a release. A recent release does not end the wait, because it stops counting after a window. A returner in the queue that exhausts the limit does, because only its admission permits the next release.
 
 Two faulty validators can alternate their heartbeats so that one always seems dead. The wait therefore ends a window and two cohort rotations, or 16 epochs, after the joiner entered the queue.
@@ -43,8 +43,21 @@ The joiner waited only for validators that had been silent ever since it entered
 But a validator that fails during the wait is then ignored, and the root lost its quorum in `TestS13JoinerWaitsForTheReleaseOfAValidatorThatDiedAfterItsJoin`, among other tests.
 Until its window ends, such a failure looks like a faulty validator's pause between heartbeats. So a rule that waits for every failure needs a bound, and the deadline stays.
 
-## Still open
+## The root omits surplus seats
 
-A joiner is seated on its heartbeat where returners exhaust the limit on releases, where the validator that does not vote has a heartbeat in the last epoch or is in a stalled committee,
-where fewer than a root quorum count as running, and after the 16 epochs. No release is certain to follow in those cases, so a longer wait could block every admission.
-`TestS13StoppedJoinerBesideAValidatorThatSendsOnlyHeartbeatsTakesNoRootQuorum` is expected to fail.
+That left a joiner beside a validator that sends only heartbeats, and three more cases. All the fixes above tried to predict whether a joiner will run. The real cause is that
+every seat was a root seat, although the fifth and sixth raise the quorum and tolerate no further failure.
+
+**Fix.** A root of all seats omits new and non-voting validators, down to 3f+1. Each omitted seat lowers the quorum by one, so the rule cannot cost a quorum, whoever it omits. A joiner never
+raises the quorum above what ran before it. The wait for a release, its deadline and the combined release and admission are deleted.
+
+| Option | Result |
+|---|---|
+| Omit up to 10%, as a sampled root does | Rejected on paper. Members of a stalled committee look like non-voters, and omitting three running ones lowers the quorum by two. |
+| Keep a joiner out until its first vote, without a limit | Rejected on paper. Light validators never vote in a shard, so they would raise the attackers' share of the root. |
+| Rank the non-voters only by heartbeat | Built first. A stopped joiner stalled the committee of a single founder, and the root then omitted the founder. An omitted validator now stays omitted until it votes. |
+
+**Cost.** A root of 6 with two non-voters has the safety margin of a root of 4. While it omits any of 3f+3 seats and under 2f+3 run, the next joiner waits for a release or a return.
+
+**Test.** `TestS13NoScheduleOfStoppedJoinersTakesTheRootQuorum` covers 1-9 founders with a bare quorum, and three joiners that never vote or one that stops later.
+Its first version also stopped a joiner that had voted after the next admission, and lost the quorum with 3 of 7 failed. That is an ordinary failure in a root without a spare vote.

@@ -374,3 +374,8 @@ Nobody else has checked these.
 | `kill-all-wide` and its small variant | The action `power-loss` only cleared that record, so they use `kill`. |
 | The script `duplicate` | The head poll confirms the process that the record had confirmed. |
 | `TestS6PollResultMustBeFreshAndSigned` | It checks `VerifyResult`, which is now apart from `ApplyResult`, and also a valid result. |
+- A root of all seats now omits up to two non-voters. `TestS15SlownessAndStallsCostNoSeat` counts seats instead of root members, `TestRootGrowsWhenValidatorsJoin` waits for the joiner's vote,
+  `TestS12StrataAreFixedBeforeTheStayersAreKnown` compares the shard committees, and `TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay` compares IDs instead of seats.
+- `TestS13FifthThatAlternatesHeartbeatsBlocksNoAdmission` expects the seat at once, instead of after 16 epochs. Three tests that named the wait for a release are renamed, with the same bodies.
+- The expected failures of members-23, members-36 and K26 are plain assertions. K26's is `TestS13ForgeriesDelayNoAddressChange`, and runs the leader's background checks.
+- `TestNewJoinerCompletesARootQuorumAtItsFirstStart` has 9 founders instead of 8, so that the joiner is a root member before its start.

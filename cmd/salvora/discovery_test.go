@@ -125,7 +125,7 @@ func TestRestoredRootResumesInTheEpochOfAJoin(t *testing.T) {
 // The joiner first starts when it is a root member, and when the other running members are one short of a quorum.
 func TestNewJoinerCompletesARootQuorumAtItsFirstStart(t *testing.T) {
 	t.Parallel()
-	n := startOpenNetwork(t, 8)
+	n := startOpenNetwork(t, 9) // The root would omit a ninth seat until it has voted.
 	joinerConfig, joinerURL, _ := n.joinValidator()
 	joinerID := protocol.ValidatorID(len(n.Validators))
 	state := n.awaitEpoch(func(state *rootchain.State) bool { return state.Assignment.Root.HasMember(joinerID) })

@@ -12,8 +12,9 @@
 //  2. The others are sorted by capacity band (the bit length of the capacity), work share tier, trust tier, capacity
 //     and ID, and cut into strata of M.
 //  3. Each stratum gives one validator to each committee, by its own seeded permutation.
+//  4. A committee without a peer address swaps a mover for one that has an address, from a committee with several.
 //
-// A validator's probability of joining a given committee is the same whatever its score.
+// Apart from step 4, a validator's probability of joining a given committee is the same whatever its score.
 //
 // Step 2 reads the stratum score: the score with which epoch e - CohortCount opened, when the cohort last moved.
 // Until epoch CohortCount opens, it follows the latest score, because genesis has no evidence. salvora assignment
@@ -34,5 +35,5 @@
 // For 34 or more in 40 committees of 100, at p = 20%, that is 2.95% of epochs. Attackers who behave perfectly reach
 // it. The argument does not cover joins and exits, a partial stratum, or the first seven epochs, whose stratum
 // scores are newer. Simulations found no gain from the first two, and 3.08% with the latest scores
-// (journal/assignment-attacks.md).
+// (journal/assignment-attacks.md). Step 4 adds at most its own probability, which is M * 2^-seats if half have an address.
 package assignment

@@ -243,7 +243,7 @@ func seatStoppedJoiner(t *testing.T, seatCount, deadCount int) (spareVoteCount i
 	return len(d.listOnlineMembers(root)) - protocol.RootQuorum(root.Size())
 }
 
-func TestS13ReleasePrecedesAnAdmissionWhoseVoteTheRootWouldNeed(t *testing.T) {
+func TestS13StoppedJoinerTakesNoRootQuorumBesideDeadFounders(t *testing.T) {
 	for seatCount, deadCount := range map[int]int{5: 1, 8: 2, 10: 3, 11: 3} {
 		require.GreaterOrEqual(t, seatStoppedJoiner(t, seatCount, deadCount), 0, "%d seats", seatCount)
 	}
@@ -256,7 +256,7 @@ func TestS13StoppedJoinerTakesNoRootQuorumFromFourOrSevenSeats(t *testing.T) {
 }
 
 // Each founder is in another cohort. The root has 4 seats in every epoch, and only a running joiner replaces the dead founder.
-func TestS13JoinerReplacesADeadFounderInOneClosingBlock(t *testing.T) {
+func TestS13OnlyARunningJoinerReplacesADeadFounder(t *testing.T) {
 	for dead := range protocol.ValidatorID(4) {
 		for _, isJoinerRunning := range []bool{true, false} {
 			d := newMembershipDriver(t, 4, 1)
@@ -278,7 +278,7 @@ func TestS13JoinerReplacesADeadFounderInOneClosingBlock(t *testing.T) {
 	}
 }
 
-// A validator that sends only heartbeats is never released, so the joiner is seated without a release.
+// A validator that sends only heartbeats is never released.
 func TestS13StoppedJoinerBesideAValidatorThatSendsOnlyHeartbeatsTakesNoRootQuorum(t *testing.T) {
 	const faulty = 1
 	d := newMembershipDriver(t, 5, 1)
@@ -293,9 +293,53 @@ func TestS13StoppedJoinerBesideAValidatorThatSendsOnlyHeartbeatsTakesNoRootQuoru
 		}
 	}
 	root := d.State.Assignment.Root
-	knownbug.Expect(t, "members-23", func(t testing.TB) {
-		require.GreaterOrEqual(t, len(d.listOnlineMembers(root)), protocol.RootQuorum(root.Size()))
-	})
+	require.True(t, d.hasSeat(joiner))
+	require.GreaterOrEqual(t, len(d.listOnlineMembers(root)), protocol.RootQuorum(root.Size()))
+}
+
+// The running founders are a bare quorum, and the others send heartbeats, so that no release helps. Three joiners send heartbeats
+// and never vote, or one joiner votes until it stops.
+func TestS13NoScheduleOfStoppedJoinersTakesTheRootQuorum(t *testing.T) {
+	t.Parallel()
+	for seatCount := 1; seatCount <= 9; seatCount++ {
+		for _, test := range []struct{ joinerCount, stopEpoch int }{{3, 1}, {3, 12}, {1, 1}, {1, 2}, {1, 3}, {1, 5}} {
+			d := newMembershipDriver(t, seatCount, 1)
+			var failed, joiners []protocol.ValidatorID
+			for id := range protocol.ValidatorID(seatCount - protocol.RootQuorum(seatCount)) {
+				d.IsDown[id], failed = true, append(failed, id)
+			}
+			d.runEpochs(3)
+			d.isSeedWithheld = true
+			for index := range test.joinerCount {
+				joiners = append(joiners, d.joinValidator())
+				d.IsDown[joiners[index]] = test.joinerCount > 1 || len(failed) == 0
+			}
+			for epoch := range 8 {
+				if epoch == test.stopEpoch {
+					d.IsDown[joiners[0]], joiners = true, nil
+				}
+				d.closeEpochWithHeartbeats(slices.Concat(failed, joiners)...)
+				root := d.State.Assignment.Root
+				require.GreaterOrEqual(t, len(d.listOnlineMembers(root)), protocol.RootQuorum(root.Size()), "%d seats, %+v, epoch %d", seatCount, test, epoch)
+			}
+			require.True(t, d.getMembership(protocol.ValidatorID(seatCount)).SeatEpoch > 0, "%d seats, %+v", seatCount, test)
+		}
+	}
+}
+
+func TestS15RootOmitsOnlyNonVotersWhoseSeatsRaiseItsQuorum(t *testing.T) {
+	for seatCount, expectedCount := range map[int]int{10: 10, 11: 10, 12: 10, 13: 13} {
+		d := newMembershipDriver(t, seatCount, 1)
+		d.IsDown[0], d.IsDown[1], d.IsDown[2] = true, true, true
+		for range 5 {
+			d.closeEpochWithHeartbeats(0, 1, 2)
+		}
+		require.Equal(t, expectedCount, d.State.Assignment.Root.Size(), "%d seats", seatCount)
+		require.Len(t, d.listOnlineMembers(d.State.Assignment.Root), seatCount-3)
+		clear(d.IsDown)
+		d.runEpochs(3)
+		require.Equal(t, seatCount, d.State.Assignment.Root.Size())
+	}
 }
 
 // Two of 11 validators alternate their heartbeats, so that one always seems dead and neither is released. A third one is slow.
@@ -307,16 +351,12 @@ func TestS13FifthThatAlternatesHeartbeatsBlocksNoAdmission(t *testing.T) {
 	d.isSeedWithheld = true
 	joiner := d.joinValidator()
 	d.commitAction(d.newHeartbeat(joiner))
-	require.ErrorContains(t, rootchain.CheckAdmission(d.State, joiner), "release of validator 0, until epoch 15 at the latest")
-	for d.State.Epoch < 15 {
-		require.Equal(t, rootchain.Waiting, d.getMembership(joiner).Status)
-		d.closeEpochWithHeartbeats(protocol.ValidatorID(d.State.Epoch%2), slow, joiner)
-	}
+	d.closeEpochWithHeartbeats(0, slow, joiner)
 	require.Equal(t, rootchain.Seated, d.getMembership(joiner).Status)
 }
 
 // The first joiner votes for an epoch and then dies, while the second is in the queue.
-func TestS13JoinerWaitsForTheReleaseOfAValidatorThatDiedAfterItsJoin(t *testing.T) {
+func TestS13JoinerTakesNoRootQuorumBesideAValidatorThatDiedAfterItsJoin(t *testing.T) {
 	d := newMembershipDriver(t, 4, 1)
 	d.runEpochs(3)
 	d.isSeedWithheld = true
@@ -332,7 +372,7 @@ func TestS13JoinerWaitsForTheReleaseOfAValidatorThatDiedAfterItsJoin(t *testing.
 	d.requireRootQuorum(3)
 }
 
-// A waiting returner counts against the limit on releases, so no release can precede its admission.
+// A waiting returner counts against the limit on releases.
 func TestS13ReturnerWaitsForNoReleaseThatItPrevents(t *testing.T) {
 	const returner, dead = 0, 1
 	d := newMembershipDriver(t, 6, 1)
@@ -407,5 +447,18 @@ func TestL8EveryCommitteeHasAPeerAddressWithHalfOutboundOnly(t *testing.T) {
 			}
 		}
 	}
-	knownbug.Expect(t, "members-36", func(t testing.TB) { require.Zero(t, unreachableCount) })
+	require.Zero(t, unreachableCount)
+}
+
+func TestS12AddressChangeAfterTheFreezeDoesNotChangeTheDeal(t *testing.T) {
+	d := newMembershipDriver(t, 18, 6)
+	for id := range protocol.ValidatorID(9) {
+		d.closeEpoch()
+		opening := d.State
+		d.isSeedWithheld = true
+		d.commitRequest(id, func(request *protocol.MembershipRequest) { request.Info.PeerAddress = "" })
+		d.isSeedWithheld = false
+		d.closeEpoch()
+		require.NoError(t, opening.VerifyNextAssignment(d.State.Assignment))
+	}
 }

@@ -1,6 +1,8 @@
 package rootchain
 
 import (
+	"slices"
+
 	"github.com/salvora/salvora/internal/core/assignment"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -64,6 +66,7 @@ func dealGenesisAssignment(s *State) *Assignment {
 	for cohort := range s.Parameters.CohortCount {
 		dealCohort(s, seed, cohort, make([]int, len(s.Shards)), shardByValidator)
 	}
+	spreadAddresses(s, shardByValidator, func(v *Validator) (isMover, hasAddress bool) { return true, v.PeerAddress != "" })
 	return newAssignment(s, 0, seed, shardByValidator)
 }
 
@@ -78,7 +81,27 @@ func dealNextAssignment(s *State, seed assignment.Seed) *Assignment {
 	epoch := s.Epoch + 1
 	cohort := assignment.GetMovingCohort(epoch, s.Parameters.CohortCount)
 	dealCohort(s, seed, cohort, countStayers(s, cohort), shardByValidator)
+	spreadAddresses(s, shardByValidator, func(v *Validator) (isMover, hasAddress bool) { return v.Cohort == cohort, !v.Membership.IsOutboundOnly })
 	return newAssignment(s, epoch, seed, shardByValidator)
+}
+
+// spreadAddresses applies assignment.SpreadAddresses to the entries of shardByValidator that belong to movers.
+func spreadAddresses(s *State, shardByValidator []protocol.ShardID, classify func(*Validator) (isMover, hasAddress bool)) {
+	var movers []protocol.ValidatorID
+	var shards []protocol.ShardID
+	var moverAddresses []bool
+	stayerAddressCounts := make([]int, len(s.Shards))
+	for _, id := range listSeated(s) {
+		if isMover, hasAddress := classify(&s.Validators[id]); isMover {
+			movers, shards, moverAddresses = append(movers, id), append(shards, shardByValidator[id]), append(moverAddresses, hasAddress)
+		} else if hasAddress {
+			stayerAddressCounts[shardByValidator[id]]++
+		}
+	}
+	assignment.SpreadAddresses(shards, moverAddresses, stayerAddressCounts)
+	for index, id := range movers {
+		shardByValidator[id] = shards[index]
+	}
 }
 
 // dealCohort overwrites the entries of shardByValidator that belong to cohort.
@@ -109,7 +132,8 @@ func newAssignment(s *State, epoch protocol.Epoch, seed assignment.Seed, shardBy
 		membersByShard[shard] = append(membersByShard[shard], id)
 	}
 	rootSize := s.Parameters.GetRootSize(len(registry))
-	rootMembers := assignment.SampleRoot(seed.Derive(LabelRoot), listCandidates(s, registry), rootSize, s.absenteeCount)
+	registry = slices.DeleteFunc(registry, func(id protocol.ValidatorID) bool { return s.Validators[id].Membership.SkipsRoot })
+	rootMembers := assignment.SampleRoot(seed.Derive(LabelRoot), listCandidates(s, registry), min(rootSize, len(registry)), s.absenteeCount)
 	result := &Assignment{Epoch: epoch, Seed: seed, Root: newCommittee(s.Validators, rootMembers)}
 	for _, members := range membersByShard {
 		result.Shards = append(result.Shards, newCommittee(s.Validators, members))

@@ -82,9 +82,9 @@
 //     excluded from the root total at most 10% of the registry. A development network also releases below 75%, one
 //     validator at a time, if that lowers the root's quorum.
 //  4. Admit waiting validators, joiners and returners alike in the order in which they began to wait: at most 1% of the
-//     seats, or one. One without a heartbeat in the last epoch waits if the root would need its vote. One with a heartbeat
-//     then waits for a silent validator's release, if the limits allow one, for at most a window and two cohort rotations.
-//     Where only the added seat permits that release, as with 4 or 7 seats, one block makes both changes.
+//     seats, or one. If the running validators would be under a root quorum of the seats, it needs a heartbeat in the last epoch,
+//     and must not raise the root's quorum above them.
+//  5. If the root holds all seats, omit as many new or non-voting validators from it as it has seats beyond 3f+1.
 //
 // A validator is absent if the root chain holds neither a vote nor a heartbeat from it for the whole window, while
 // its committee produced at least one sample block per epoch on average. A machine that is only too slow to vote

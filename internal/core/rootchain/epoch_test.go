@@ -86,7 +86,15 @@ func TestS12StrataAreFixedBeforeTheStayersAreKnown(t *testing.T) {
 	perturbed.getDelay = func(_, voter protocol.ValidatorID) uint16 { return 39 - uint16(voter) } // Too close to shorten an epoch.
 	perturbed.IsDown[28], perturbed.IsDown[29] = true, true
 	perturbed.runEpochs(5)
-	require.Equal(t, control.State.GetAssignmentHashes()[:9], perturbed.State.GetAssignmentHashes()[:9])
+	listDeals := func(d *driver) map[protocol.Epoch][]*protocol.Committee {
+		deals := map[protocol.Epoch][]*protocol.Committee{}
+		for _, update := range d.Updates {
+			deals[update.State.Epoch] = update.State.Assignment.Shards
+		}
+		delete(deals, 9)
+		return deals
+	}
+	require.Equal(t, listDeals(control), listDeals(perturbed))
 	require.NotEqual(t, control.State.Assignment.Shards, perturbed.State.Assignment.Shards)
 }
 

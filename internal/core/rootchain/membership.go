@@ -68,6 +68,10 @@ type Membership struct {
 	Signal protocol.RuleSet // The next rules that its executable runs, if any.
 	// IsOutdated is set from an activation that it has not signaled until it reports that version.
 	IsOutdated bool
+
+	// The next deal reads these, so they change only in a closing block (S12). SkipsRoot is set for a validator whose seat would
+	// only raise the root's quorum.
+	SkipsRoot, IsOutboundOnly bool
 }
 
 // Code implements codec.Value.
@@ -88,6 +92,8 @@ func (m *Membership) Code(c *codec.Codec) {
 	codec.Uint(c, &m.HeartbeatTime)
 	m.Signal.Code(c)
 	c.Bool(&m.IsOutdated)
+	c.Bool(&m.SkipsRoot)
+	c.Bool(&m.IsOutboundOnly)
 }
 
 // GetUnlockEpoch returns the first epoch at whose start an Exited validator can get its bond back. The lock

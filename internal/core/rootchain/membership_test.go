@@ -288,7 +288,7 @@ func TestS15SlownessAndStallsCostNoSeat(t *testing.T) {
 			d.commitAction(d.newHeartbeat(1))
 		}
 		d.closeEpoch()
-		require.Len(t, d.State.Assignment.Root.Members, 20)
+		require.Equal(t, 20, d.State.CountValidators(rootchain.Seated))
 	}
 }
 
@@ -354,7 +354,8 @@ func TestRootGrowsWhenValidatorsJoin(t *testing.T) {
 	d := newMembershipDriver(t, 8, 2)
 	id := d.joinValidator()
 	d.closeEpochsUntil(func() bool { return d.hasSeat(id) })
-	require.Len(t, d.State.Assignment.Root.Members, 9)
+	require.NotContains(t, d.State.Assignment.Root.Members, id)
+	d.closeEpochsUntil(func() bool { return d.State.Assignment.Root.Size() == 9 })
 }
 
 func TestS13ExitsWaitAtTheCommitteeBound(t *testing.T) {

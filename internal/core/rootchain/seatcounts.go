@@ -68,7 +68,7 @@ func addSeats(s *State, counts seatCounts) seatCounts {
 	}
 	for _, id := range listSeated(s) {
 		counts.addSeat(s, id, 1)
-		counts.hasNewSeat = counts.hasNewSeat || s.Validators[id].Membership.SeatEpoch >= max(s.Epoch, 1)
+		counts.hasNewSeat = counts.hasNewSeat || hasNewSeat(s, &s.Validators[id].Membership)
 	}
 	return counts
 }
@@ -83,7 +83,7 @@ func (c *seatCounts) checkRootQuorum() error {
 // CheckAdmission returns why the waiting validator id may not take the next seat.
 func CheckAdmission(s *State, id protocol.ValidatorID) error {
 	return explainWait(s, func(counts seatCounts) error {
-		return cmp.Or(checkAdmission(s, counts, &s.Validators[id]), checkAdmissionTime(s, &s.Validators[id]), checkPendingRelease(s, counts, &s.Validators[id]))
+		return cmp.Or(checkAdmission(s, counts, &s.Validators[id]), checkAdmissionTime(s, &s.Validators[id]))
 	})
 }
 
@@ -104,39 +104,8 @@ func (c *seatCounts) checkOutboundOnlyShare() error {
 	return err
 }
 
-// checkPendingRelease returns an error if validator must wait for a release, after which the root does not need its vote.
-func checkPendingRelease(s *State, counts seatCounts, validator *Validator) error {
-	// Faulty validators can seem dead in turns and never be released. So the wait ends when a dead one must have been
-	// released: after a rotation of the cohorts to seat an earlier joiner, a window, and a rotation to release it.
-	deadlineEpoch := validator.Membership.QueueEpoch + protocol.Epoch(s.Parameters.WindowEpochs+2*s.Parameters.CohortCount)
-	isReleaseNeeded := counts.running == protocol.RootQuorum(counts.total) && counts.running < protocol.RootQuorum(counts.total+1)
-	if !isReleaseNeeded || s.Epoch >= deadlineEpoch {
-		return nil
-	}
-	if id, found := findReleaseCandidate(s, &counts); found && countReleasable(s, counts.total+1, countReturners(s)) > 0 {
-		return fmt.Errorf("the root would need its vote, so it waits for the return or release of validator %d, until epoch %d at the latest", id, deadlineEpoch)
-	}
-	return nil
-}
-
-// findReleaseCandidate returns a seated validator that does not count as running and has no recent heartbeat.
-// It skips stalled committees, which produce none of the samples that a release requires.
-func findReleaseCandidate(s *State, counts *seatCounts) (id protocol.ValidatorID, found bool) {
-	for shard, committee := range s.Assignment.Shards {
-		if s.IsStalled(protocol.ShardID(shard)) {
-			continue
-		}
-		for _, id := range committee.Members {
-			if m := &s.Validators[id].Membership; m.Status == Seated && !counts.isRunning(s, id) && !hasRecentHeartbeat(s, m) {
-				return id, true
-			}
-		}
-	}
-	return 0, false
-}
-
-// checkAdmission takes a heartbeat of the last epoch as proof that validator runs, so that joiners can repair a network without a spare vote.
-// It does so for one joiner at a time, because each may have stopped since.
+// checkAdmission admits validator if the running ones remain a root quorum. Otherwise it takes a heartbeat of the last epoch as proof that
+// validator runs, so that joiners can repair a network. It does so for one joiner at a time, and only if the root's quorum does not rise.
 func checkAdmission(s *State, counts seatCounts, validator *Validator) error {
 	if validator.PeerAddress == "" {
 		counts.outboundOnly++
@@ -145,8 +114,20 @@ func checkAdmission(s *State, counts seatCounts, validator *Validator) error {
 		}
 	}
 	counts.total++
-	switch err := counts.checkRootQuorum(); {
-	case err == nil:
+	err := counts.checkRootQuorum()
+	if err == nil {
+		return nil
+	}
+	if s.Parameters.GetRootSize(counts.total) == counts.total {
+		nonVoterCount := len(listNonVoters(s))
+		getQuorum := func(seatCount, nonVoterCount int) int {
+			return protocol.RootQuorum(seatCount - min(nonVoterCount, countSurplusSeats(s, seatCount)))
+		}
+		if quorum := getQuorum(counts.total, nonVoterCount+1); quorum > max(counts.running, getQuorum(counts.total-1, nonVoterCount)) {
+			return fmt.Errorf("the root would need its vote: without it, %w", err)
+		}
+	}
+	switch {
 	case !hasRecentHeartbeat(s, &validator.Membership):
 		return fmt.Errorf("it must run and send a heartbeat first: without it, %w", err)
 	case counts.hasNewSeat:

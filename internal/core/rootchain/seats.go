@@ -53,6 +53,7 @@ func changeSeats(s *State) {
 	}
 	c.admitMembers()
 	s.absenteeCount = countAbsentees(s)
+	freezeDealInputs(s)
 }
 
 // countReleasable returns how many of seatCount validators may be released (S15). Where 10% is less than a seat, it is one
@@ -142,29 +143,13 @@ func (c *cohortChange) admitMembers() {
 	remainingCount := min(assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting)), freeSeatCount)
 	counts := countSeats(c.state)
 	for _, validator := range waiting {
-		if checkAdmission(c.state, counts, validator) != nil || checkAdmissionTime(c.state, validator) != nil {
-			continue
-		}
-		isAdmitted := remainingCount > 0
-		if checkPendingRelease(c.state, counts, validator) != nil {
-			// remainingCount does not apply: the cohort keeps its size, and checkAdmission refuses it after another admission.
-			isAdmitted = c.releaseReplacedMember(counts.total)
-		}
-		if isAdmitted {
+		if remainingCount > 0 && checkAdmission(c.state, counts, validator) == nil && checkAdmissionTime(c.state, validator) == nil {
 			recordAdmissionTime(c.state, validator)
 			validator.Cohort, validator.StratumScore = c.cohort, reputation.Score{}
 			validator.Membership.Status, validator.Membership.SeatEpoch = Seated, c.epoch
 			remainingCount, counts = remainingCount-1, countSeats(c.state)
 		}
 	}
-}
-
-// releaseReplacedMember releases one absent member if the limits allow that with one more than seatCount seats, and reports
-// whether it did. The caller must then admit a validator, so that the number of seats and the root quorum stay unchanged.
-func (c *cohortChange) releaseReplacedMember(seatCount int) bool {
-	previousCount, limit := c.removedCount, countReleasable(c.state, seatCount+1, countAbsentees(c.state))
-	c.removeMembers(Released, min(limit, 1), func(id protocol.ValidatorID) bool { return isAbsent(c.state, id) })
-	return c.removedCount > previousCount
 }
 
 // listSeated returns the validators that have a seat in the next deal.

@@ -1,6 +1,7 @@
 package rootchain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -172,7 +173,8 @@ func TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay(t *testing.T) {
 			}
 		}
 		if update.Block.Header.Kind == protocol.RootClosing {
-			require.Subset(t, state.Assignment.Root.Members[excludedCount:], state.Assignment.RootLeaders)
+			require.Subset(t, state.Assignment.Root.Members, state.Assignment.RootLeaders)
+			require.GreaterOrEqual(t, slices.Min(state.Assignment.RootLeaders), protocol.ValidatorID(excludedCount))
 		}
 	}
 }

@@ -96,22 +96,27 @@ func TestS13ForgedProofsDelayAValidOneByOneBlock(t *testing.T) {
 			f.submitAction(id, f.newConflict(id+2, true))
 		}
 		f.submitAction(honestSender, f.newConflict(honestSender+1, false))
-		world := hosttest.NewWorld(1)
-		loop := world.StartNode(1).NewLoop()
-		leader := &application{loop: loop, pool: f.pool, beacon: beacon.New(beacon.Config{Loop: loop})}
-		backgroundCount := 0
-		for range 2 {
-			leader.states, f.counter.VerifyCount = map[protocol.Hash]*rootchain.State{f.State.BlockHash: f.State}, 0
-			block := leader.BuildBlock(f.State.BlockHash, protocol.View(f.State.Height+1), protocol.View(f.State.Height))
-			require.LessOrEqual(t, f.counter.VerifyCount, maxForgeryChecks)
-			f.pool.observeFinal(f.Commit(&block.Body).State)
-			f.counter.VerifyCount = 0
-			world.RunFor(f.State.Parameters.RootInterval)
-			backgroundCount += f.counter.VerifyCount
-		}
+		backgroundCount := f.leadBlocks(t, 2)
 		require.NotZero(t, f.State.Validators[honestSender+1].Penalty)
 		require.LessOrEqual(t, backgroundCount, len(forgers))
 	}
+}
+
+// leadBlocks commits blockCount blocks of one leader, and returns the number of its background checks.
+func (f *poolFixture) leadBlocks(t *testing.T, blockCount int) (backgroundCount int) {
+	world := hosttest.NewWorld(1)
+	loop := world.StartNode(1).NewLoop()
+	leader := &application{loop: loop, pool: f.pool, beacon: beacon.New(beacon.Config{Loop: loop})}
+	for range blockCount {
+		leader.states, f.counter.VerifyCount = map[protocol.Hash]*rootchain.State{f.State.BlockHash: f.State}, 0
+		block := leader.BuildBlock(f.State.BlockHash, protocol.View(f.State.Height+1), protocol.View(f.State.Height))
+		require.LessOrEqual(t, f.counter.VerifyCount, maxForgeryChecks)
+		f.pool.observeFinal(f.Commit(&block.Body).State)
+		f.counter.VerifyCount = 0
+		world.RunFor(f.State.Parameters.RootInterval)
+		backgroundCount += f.counter.VerifyCount
+	}
+	return backgroundCount
 }
 
 // submitProofAmongForgeries returns the penalty of the offender after leaderCount leaders with blockCount blocks each.

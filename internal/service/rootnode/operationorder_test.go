@@ -6,9 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
+
+const movedAddress = "moved.invalid:1"
 
 func (f *poolFixture) signAction(sender protocol.ValidatorID, action rootchain.Action) *protocol.Operation {
 	return f.NewSigner(sender).SignOperation(f.State.NewOperation(action))
@@ -76,10 +77,7 @@ func TestS13OperationsThatNoLeaderCanReportDelayNoProof(t *testing.T) {
 			return f.signAction(id, &rootchain.InvalidOperation{Operation: *f.signAction(id, f.newConflict(id+1, false))})
 		},
 		"valid address change": func(f *poolFixture, id protocol.ValidatorID) *protocol.Operation {
-			request := protocol.MembershipRequest{Info: f.State.Validators[id].ValidatorInfo}
-			request.Info.PeerAddress, request.Info.Possession = "moved.invalid:1", f.VotingKeys[id].ProvePossession()
-			f.NewSigner(id).SignMembershipRequest(&request)
-			return f.signAction(id, &rootchain.MembershipAction{MembershipRequest: request})
+			return f.signAction(id, f.newAddressChange(id, false))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -96,37 +94,41 @@ func TestS13OperationsThatNoLeaderCanReportDelayNoProof(t *testing.T) {
 	}
 }
 
-func TestS13ForgedProofsDelayNoAddressChange(t *testing.T) {
-	const sender, address = 302, "moved.invalid:1"
+func (f *poolFixture) newAddressChange(id protocol.ValidatorID, isForged bool) rootchain.Action {
+	request := protocol.MembershipRequest{Info: f.State.Validators[id].ValidatorInfo}
+	request.Info.PeerAddress, request.Info.Possession = movedAddress, f.VotingKeys[id].ProvePossession()
+	if !isForged {
+		f.NewSigner(id).SignMembershipRequest(&request)
+	}
+	return &rootchain.MembershipAction{MembershipRequest: request}
+}
+
+func TestS13ForgeriesDelayNoAddressChange(t *testing.T) {
+	const sender = 302
+	for name, forge := range map[string]func(*poolFixture, protocol.ValidatorID) rootchain.Action{
+		"proofs":          func(f *poolFixture, id protocol.ValidatorID) rootchain.Action { return f.newConflict(id+1, true) },
+		"address changes": func(f *poolFixture, id protocol.ValidatorID) rootchain.Action { return f.newAddressChange(id, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, forgers := newForgeryFixture()
+			for _, id := range forgers {
+				f.submitAction(id, forge(f, id))
+			}
+			f.submitAction(sender, f.newAddressChange(sender, false))
+			f.leadBlocks(t, 2)
+			require.Equal(t, movedAddress, f.State.Validators[sender].PeerAddress)
+		})
+	}
+}
+
+func TestS13ValidRequestsKeepNoForgerUnrecorded(t *testing.T) {
 	f, forgers := newForgeryFixture()
 	for _, id := range forgers {
 		f.submitAction(id, f.newConflict(id+1, true))
+		f.submitAction(id+1, f.newAddressChange(id+1, false))
 	}
-	request := protocol.MembershipRequest{Info: f.State.Validators[sender].ValidatorInfo}
-	request.Info.PeerAddress, request.Info.Possession = address, f.VotingKeys[sender].ProvePossession()
-	f.NewSigner(sender).SignMembershipRequest(&request)
-	f.submitAction(sender, &rootchain.MembershipAction{MembershipRequest: request})
-	blockCount := 0
-	for ; f.State.Validators[sender].PeerAddress != address; blockCount++ {
-		require.LessOrEqual(t, blockCount, len(forgers)/protocol.MaxBlockOperations)
-		f.commitWithFewChecks(t)
+	f.leadBlocks(t, 2*len(forgers)/protocol.MaxBlockOperations+len(forgers)/protocol.MaxBlockOperations/2)
+	for _, id := range forgers {
+		require.True(t, f.State.Validators[id].HasSentInvalidOperation, "validator %d", id)
 	}
-	knownbug.Expect(t, "K26", func(t testing.TB) { require.LessOrEqual(t, blockCount, 2) })
-}
-
-func TestS13LeaderCannotReportAnHonestSender(t *testing.T) {
-	const leader, sender, offender = 0, 1, 2
-	f, _ := newForgeryFixture()
-	newReport := func(operation *protocol.Operation) *protocol.Operation {
-		return f.signAction(leader, &rootchain.InvalidOperation{Operation: *operation})
-	}
-	valid, misattributed := f.signAction(sender, f.newConflict(offender, false)), f.signAction(leader, f.newConflict(offender, true))
-	misattributed.Sender = sender
-	for cause, operation := range map[string]*protocol.Operation{
-		"is valid": valid, "signature": misattributed, "itself a report": newReport(valid), "not in the registry": {Sender: 1 << 15},
-	} {
-		require.ErrorContains(t, f.State.VerifySignatures(f.BLS, wrapOperation(newReport(operation))), cause)
-	}
-	f.Commit(wrapOperation(valid))
-	require.ErrorContains(t, f.State.VerifySignatures(f.BLS, wrapOperation(newReport(valid))), "already penalized")
 }

@@ -115,7 +115,7 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 	return append(reports, verified...)
 }
 
-// precheckOperations searches in the background for the valid proofs and joins among forged ones. It checks no
+// precheckOperations searches in the background for the valid operations among forged ones. It checks no
 // operation behind an invalid one of the same sender.
 func (p *operationPool) precheckOperations(loop host.Host, getFinal func() *rootchain.State) {
 	if p.precheckBudget <= 0 || p.isPrechecking {
@@ -125,8 +125,7 @@ func (p *operationPool) precheckOperations(loop host.Host, getFinal func() *root
 	final, isSkipped := getFinal(), make(map[protocol.ValidatorID]bool)
 	for _, operation := range p.pending {
 		isValid, isChecked := p.precheckResults[operation]
-		if isValid || isSkipped[operation.Sender] || final.Validators[operation.Sender].HasSentInvalidOperation ||
-			rootchain.IsKeyDealing(operation) || final.IsRepeatable(operation) {
+		if isValid || isSkipped[operation.Sender] || final.Validators[operation.Sender].HasSentInvalidOperation || rootchain.IsKeyDealing(operation) {
 			continue
 		}
 		if isSkipped[operation.Sender] = true; !isChecked && len(batch) < protocol.MaxBlockOperations {
@@ -153,12 +152,13 @@ func (p *operationPool) precheckOperations(loop host.Host, getFinal func() *root
 	})
 }
 
-// listByPriority gives half of a block's checks to key dealings, which have a deadline. Operations that faulty validators
-// can repeat come last. Each block starts at another sender, so that none can always be first.
+// listByPriority gives half of a block's checks to key dealings, which have a deadline. The other operations take turns by
+// class, so a flood delays only its own class. Each block starts at another sender, so that none can always be first.
 func (p *operationPool) listByPriority(parent *rootchain.State) []*protocol.Operation {
 	firstSender := protocol.ValidatorID(binary.BigEndian.Uint64(parent.BlockHash[:]) % uint64(len(parent.Validators)))
 	slices.SortStableFunc(p.pending, func(a, b *protocol.Operation) int { return cmp.Compare(a.Sender-firstSender, b.Sender-firstSender) })
-	var dealings, prechecked, others, repeatable, suspect []*protocol.Operation
+	var dealings, suspect []*protocol.Operation
+	classes := map[operationClass][]*protocol.Operation{}
 	for _, operation := range p.pending {
 		switch isFirstOfSender := len(dealings) == 0 || dealings[len(dealings)-1].Sender != operation.Sender; {
 		case len(dealings) < protocol.MaxBlockOperations/2 && rootchain.IsKeyDealing(operation) && isFirstOfSender &&
@@ -166,16 +166,24 @@ func (p *operationPool) listByPriority(parent *rootchain.State) []*protocol.Oper
 			dealings = append(dealings, operation)
 		case parent.Validators[operation.Sender].HasSentInvalidOperation:
 			suspect = append(suspect, operation)
-		case p.precheckResults[operation]:
-			prechecked = append(prechecked, operation)
-		case parent.IsRepeatable(operation):
-			repeatable = append(repeatable, operation)
 		default:
-			others = append(others, operation)
+			class := operationClass{p.precheckResults[operation], parent.IsRepeatable(operation)}
+			classes[class] = append(classes[class], operation)
 		}
 	}
-	return slices.Concat(dealings, prechecked, others, repeatable, suspect)
+	ordered := dealings
+	for index := range p.pending {
+		for _, class := range []operationClass{{true, false}, {true, true}, {false, false}, {false, true}} {
+			if index < len(classes[class]) {
+				ordered = append(ordered, classes[class][index])
+			}
+		}
+	}
+	return append(ordered, suspect...)
 }
+
+// operationClass tells whether a background check has found an operation valid, and whether faulty validators can repeat valid ones of its kind.
+type operationClass struct{ isPrechecked, isRepeatable bool }
 
 // getMaxLargeOperations returns the limit for one block, which spreads the dealings of a key generation over
 // about half of an epoch.
