@@ -64,6 +64,8 @@ func newSimulateScaleCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Behaviors, "behaviors", nil, "comma-separated adversary behaviors")
 	flags.IntVar(&searchPassCount, "search", 0, "`passes` of a search for the durations in --behaviors that maximize the worst committee's p99")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "round trip between all validators (default: the profile wan)")
+	flags.DurationVar(&options.AddedRoundTrip, "added-round-trip", 0, "time added to each round trip")
+	flags.Float64Var(&options.CPUFactor, "cpu-factor", 1, "multiplier of all CPU times")
 	flags.BoolVar(&options.HasCongestionControl, "cubic", false, "limit each connection by CUBIC, with slow start after idle")
 	flags.Float64Var(&options.LossPercent, "loss", 0, "`percent` of the packets that are lost and retransmitted; implies --cubic")
 	flags.BoolVar(&isInternet, "internet", false, "short for --round-trip 105ms --loss 0.5")

@@ -75,7 +75,7 @@ type machine struct {
 }
 
 func newMachine(id protocol.ValidatorID, options *Options, world *hosttest.World, limits hardware.Limits) *machine {
-	cpu := &processor{world: world, cores: limits.CPUCores}
+	cpu := &processor{world: world, cores: limits.CPUCores, costFactor: cmp.Or(options.CPUFactor, 1)}
 	return &machine{
 		id: id, class: limits.Class, options: options, world: world, node: world.StartNode(id), processor: cpu, disk: storagetest.NewMemoryFS(),
 		bls:    cryptotest.CountingBLS{BLS: &timedBLS{BLS: cryptotest.NewFastBLS(), processor: cpu}},

@@ -73,9 +73,9 @@ func newNetwork(options Options, limits []hardware.Limits) *network {
 
 func (n *network) getRoundTrip(from, to protocol.ValidatorID) time.Duration {
 	if n.options.RoundTrip != 0 {
-		return n.options.RoundTrip
+		return n.options.RoundTrip + n.options.AddedRoundTrip
 	}
-	return hardware.ComputeRoundTrip(n.options.Seed, from, to)
+	return hardware.ComputeRoundTrip(n.options.Seed, from, to) + n.options.AddedRoundTrip
 }
 
 // runAtPeer runs callback in the world of the machine to, after the propagation delay. Call it in the world of from.

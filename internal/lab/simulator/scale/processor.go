@@ -18,6 +18,7 @@ const timeSlice = 500 * time.Microsecond
 type processor struct {
 	world        *hosttest.World
 	cores        float64 // 0 means unlimited.
+	costFactor   float64
 	current      *thread // Whose callback is running, or nil.
 	readyThreads []*thread
 	busyCount    int // Of the cores.
@@ -50,6 +51,7 @@ func (p *processor) addWork(cost time.Duration) { p.runAfterWork(cost, nil) }
 
 // runAfterWork calls effect once the running callback's earlier work and cost are paid for.
 func (p *processor) runAfterWork(cost time.Duration, effect func()) {
+	cost = time.Duration(float64(cost) * p.costFactor)
 	p.usedTime += cost
 	t := p.current
 	if t == nil || p.cores == 0 || cost == 0 && len(t.steps) == 0 {

@@ -37,6 +37,8 @@ type Options struct {
 	AccountCount   uint64 // 0 selects a small default.
 	Hardware       string // The profile whose bandwidths and CPU limits apply, or empty for no limits.
 	Seed           uint64
+	// CPUFactor multiplies the CPU times of costs.go, unless it is 0. Busy virtual machines take over twice as long.
+	CPUFactor float64
 
 	Workload     string        // A bench.Workload name.
 	Rate         int           // Transfers per second.
@@ -46,7 +48,8 @@ type Options struct {
 	DrainTimeout time.Duration // For the transfers that are open when the load ends.
 
 	RoundTrip            time.Duration // 0 selects the profile wan.
-	HasCongestionControl bool          // Implied by a positive LossPercent.
+	AddedRoundTrip       time.Duration
+	HasCongestionControl bool // Implied by a positive LossPercent.
 	LossPercent          float64
 
 	Faults        []string // See FaultSyntax.
@@ -69,6 +72,10 @@ func (o *Options) validateRanges() error {
 		return fmt.Errorf("burst rate is %d, expected 0 to %d", o.BurstRate, maxBurstRate)
 	case o.RoundTrip != 0 && o.RoundTrip < hardware.MinRoundTrip:
 		return fmt.Errorf("round trip is %v, expected at least %v", o.RoundTrip, hardware.MinRoundTrip)
+	case o.AddedRoundTrip < 0:
+		return fmt.Errorf("added round trip is %v, expected at least 0", o.AddedRoundTrip)
+	case !(o.CPUFactor >= 0 && o.CPUFactor <= 100):
+		return fmt.Errorf("CPU factor is %v, expected 0 to 100", o.CPUFactor)
 	case !(o.LossPercent >= 0 && o.LossPercent <= 50):
 		return fmt.Errorf("loss is %v percent, expected 0 to 50", o.LossPercent)
 	case !(o.AttackerShare >= 0 && o.AttackerShare < 1):

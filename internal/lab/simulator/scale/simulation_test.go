@@ -95,7 +95,7 @@ func TestConnectionsShareTheBandwidthOfALink(t *testing.T) {
 }
 
 func TestThreadsShareTheProcessor(t *testing.T) {
-	p, endTimes := &processor{world: hosttest.NewWorld(1), cores: 0.5}, map[string]time.Duration{}
+	p, endTimes := &processor{world: hosttest.NewWorld(1), cores: 0.5, costFactor: 1}, map[string]time.Duration{}
 	runWork := func(owner *thread, name string, cost time.Duration) {
 		owner.runCallback(func() { p.runAfterWork(cost, func() { endTimes[name] = p.world.Elapsed() }) })
 	}
