@@ -20,6 +20,7 @@ type Risk struct {
 	OverThird      float64 `json:"over_third"`      // Attackers hold over a third of some shard committee.
 	CommitteeStall float64 `json:"committee_stall"` // They can deny some shard committee its quorum.
 	Forgery        float64 `json:"forgery"`         // They hold a quorum of some shard committee.
+	RootForgery    float64 `json:"root_forgery"`    // They hold the quorum of some check group of the root.
 	RootStall      float64 `json:"root_stall"`      // They can deny the root its quorum.
 	RootFork       float64 `json:"root_fork"`       // They fill the overlap of two root quorums.
 }
@@ -32,6 +33,7 @@ func (p Parameters) ComputeRisk(validatorCount int, attackerShare float64) Risk 
 		OverThird:      p.ComputeCommitteeRisk(validatorCount, attackerShare, CountOverThird),
 		CommitteeStall: p.ComputeCommitteeRisk(validatorCount, attackerShare, TimeoutQuorum),
 		Forgery:        p.ComputeCommitteeRisk(validatorCount, attackerShare, ShardQuorum),
+		RootForgery:    min(computeCheckGroupRisk(validatorCount, attackerCount, rootSize), 1),
 		RootStall:      computeRootTail(validatorCount, attackerCount, rootSize, CountRootStallSeats(rootSize)),
 		RootFork:       computeRootTail(validatorCount, attackerCount, rootSize, CountRootForkSeats(rootSize)),
 	}
@@ -40,7 +42,7 @@ func (p Parameters) ComputeRisk(validatorCount int, attackerShare float64) Risk 
 // ComputeEpochRisk bounds the probability of a forgery or a root fork in one epoch, at AssumedAttackerShare.
 func (p Parameters) ComputeEpochRisk(validatorCount int) float64 {
 	risk := p.ComputeRisk(validatorCount, AssumedAttackerShare)
-	return min(risk.Forgery+risk.RootFork, 1)
+	return min(risk.Forgery+risk.RootForgery+risk.RootFork, 1)
 }
 
 // computeBeaconRisk bounds the probability that attackers hold a threshold of one beacon key.
@@ -106,6 +108,11 @@ func computeCommitteeTail(validatorCount, seatCount int, attackerShare float64, 
 // computeRootTail returns the hypergeometric probability of at least threshold attackers in the root,
 // when every attacker is eligible for it.
 func computeRootTail(validatorCount, attackerCount, rootSize, threshold int) float64 {
+	return newRootSample(validatorCount, attackerCount, rootSize, rootSize).computeTail(threshold)
+}
+
+// newRootSample returns the distribution of the attackers among seatCount uniform seats of the root.
+func newRootSample(validatorCount, attackerCount, rootSize, seatCount int) distribution {
 	eligibleCount := max(validatorCount*RootEligiblePercent/100, rootSize, attackerCount)
-	return newHypergeometric(rootSize, attackerCount, eligibleCount-attackerCount).computeTail(threshold)
+	return newHypergeometric(seatCount, attackerCount, eligibleCount-attackerCount)
 }

@@ -91,6 +91,32 @@ func (b *RootBody) Code(c *codec.Codec) {
 // Hash returns the value of RootHeader.BodyHash.
 func (b *RootBody) Hash() Hash { return crypto.SumEncoding(crypto.DomainRootBody, b.Code) }
 
+// SelectPart deals the items of b to partCount bodies in turn, and returns the one at partIndex.
+func (b *RootBody) SelectPart(partIndex, partCount int) *RootBody {
+	itemIndex := -1
+	isSelected := func() bool {
+		itemIndex++
+		return itemIndex%partCount == partIndex
+	}
+	part := &RootBody{
+		Headers: selectItems(b.Headers, isSelected), Reports: selectItems(b.Reports, isSelected),
+		Ready: selectItems(b.Ready, isSelected), Operations: selectItems(b.Operations, isSelected),
+	}
+	if isSelected() {
+		part.Seed = b.Seed
+	}
+	return part
+}
+
+func selectItems[T any](items []T, isSelected func() bool) (selected []T) {
+	for _, item := range items {
+		if isSelected() {
+			selected = append(selected, item)
+		}
+	}
+	return selected
+}
+
 // RootBlock is a block of the root chain.
 type RootBlock struct {
 	Header RootHeader

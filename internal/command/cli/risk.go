@@ -73,6 +73,9 @@ func (r *riskResult) WriteText(output io.Writer) error {
 	writeRow("Some committee has over one third (harmless)", protocol.CountOverThird, committeeSize, r.OverThird)
 	writeRow("Some committee can be stalled", protocol.TimeoutQuorum, committeeSize, r.CommitteeStall)
 	writeRow("Some committee can forge a block", protocol.ShardQuorum, committeeSize, r.Forgery)
+	if groupCount := protocol.CountCheckGroups(r.RootSize); groupCount > 1 {
+		writeRow("Some check group can pass a forged header", protocol.CheckQuorum, r.RootSize/groupCount, r.RootForgery)
+	}
 	writeRow("The root can be stalled", protocol.CountRootStallSeats, r.RootSize, r.RootStall)
 	writeRow("The root can fork", protocol.CountRootForkSeats, r.RootSize, r.RootFork)
 	comparison, verdict := "exceeds", "only a development network may use this shape"

@@ -16,6 +16,7 @@ const (
 	LabelTerms
 	LabelRelays
 	labelBeacon
+	LabelCheckGroups
 )
 
 // Assignment names the committees of one epoch. Their members are sorted by ID.

@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/salvora/salvora/internal/core/assignment"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/protocol"
 )
@@ -30,8 +31,8 @@ type Application interface {
 	BuildBlock(parent protocol.Hash, view, parentView protocol.View) *protocol.RootBlock
 	// VerifyBlock validates all of block but the signatures in its body, with the same guarantee for its parent.
 	VerifyBlock(block *protocol.RootBlock) error
-	// VerifySignatures checks the signatures in the body of a verified block that is not final.
-	VerifySignatures(block *protocol.RootBlock) error
+	// VerifySignatures checks part of the signatures in the body of a verified block that is not final.
+	VerifySignatures(block *protocol.RootBlock, part Part) error
 	// Finalize applies a built or verified block, in height order. It may start the next epoch, and
 	// call ObserveFinal. Only committee members receive it.
 	Finalize(block *protocol.RootBlock, proof *protocol.RootProof)
@@ -74,7 +75,9 @@ type EpochConfig struct {
 	Leaders []protocol.ValidatorID
 	// SlowestFirst lists distinct members by ascending capacity. It may be incomplete.
 	SlowestFirst []protocol.ValidatorID
-	Anchor       Anchor
+	// GroupSeed draws the check groups. No validator may be able to choose it.
+	GroupSeed assignment.Seed
+	Anchor    Anchor
 }
 
 // GetLeader returns the leader of run, which counts from 1.
@@ -86,17 +89,14 @@ func (c *EpochConfig) GetLeader(run uint64) protocol.ValidatorID {
 func (c *EpochConfig) GetQuorum() int { return protocol.RootQuorum(c.Committee.Size()) }
 
 // Chain holds the valid blocks and certificates of one epoch. On a non-member it holds only certificates.
-//
-// The signatures in a block's body cost more than all else, so the slowest members do not check them. They are as many as a
-// quorum may lack. Each notarization therefore has as many signers that check as a fork needs, and one of them is honest (S3).
 type Chain struct {
 	*EpochConfig
 	*CertificateStore
 	IsMember bool
 
-	isExempt bool // From checking the signatures in a body.
-	config   *Config
-	blocks   *blockTree
+	groups *checkGroups
+	config *Config
+	blocks *blockTree
 	// firstProposals is sorted by view.
 	firstProposals []*firstProposal
 	// proposals holds the leader's first block of the last certified view, and of those for which IsOpen holds.
@@ -114,8 +114,7 @@ func NewInstance(config *Config, epoch *EpochConfig) (*Chain, *Voter) {
 		EpochConfig: epoch, CertificateStore: newCertificateStore(), IsMember: epoch.Committee.HasMember(config.Signer.ID()),
 		config: config, blocks: newBlockTree(config.Network, config.Application, epoch.Anchor), proposals: map[protocol.View]*treeNode{},
 	}
-	rank := slices.Index(epoch.SlowestFirst, config.Signer.ID())
-	chain.isExempt = rank >= 0 && rank < epoch.Committee.Size()-epoch.GetQuorum()
+	chain.groups = newCheckGroups(epoch, config.Signer.ID())
 	voter := &Voter{chain: chain, signer: config.Signer, log: config.Log}
 	config.Log.replayEpoch(epoch.Epoch, func(record *logRecord) {
 		switch {
@@ -135,6 +134,9 @@ func NewInstance(config *Config, epoch *EpochConfig) (*Chain, *Voter) {
 func (c *Chain) ImportCertificates(certificates []*Certificate) (hasNew bool, err error) {
 	certificates = slices.DeleteFunc(slices.Clone(certificates), func(known *Certificate) bool { return !c.isUseful(known) })
 	for _, certificate := range certificates {
+		if !c.groups.isCovered(certificate.Statement, certificate.Votes.Signers) {
+			return false, fmt.Errorf("%w: the notarization of view %d lacks the quorum of a check group", protocol.ErrInvalidCertificate, certificate.View)
+		}
 		if err := c.verifyQuorum(certificate.GetMessage(c.config.Network, c.Epoch), &certificate.Votes); err != nil {
 			return false, fmt.Errorf("root certificate of kind %d for view %d: %w", certificate.Kind, certificate.View, err)
 		}
@@ -265,8 +267,8 @@ func (c *Chain) checkProposal(parent, node *treeNode) bool {
 		return false
 	}
 	err := c.blocks.verifyBlock(parent, node)
-	if err == nil && !node.isAccepted && node.Header.Kind != protocol.RootFiller && !c.isExempt {
-		err = c.config.Application.VerifySignatures(node.RootBlock)
+	if part, mustCheck := c.groups.findPart(node.Header.View); mustCheck && err == nil && !node.isAccepted && node.Header.Kind != protocol.RootFiller {
+		err = c.config.Application.VerifySignatures(node.RootBlock, part)
 	}
 	if err != nil {
 		c.config.Logger.Warn("root proposal is invalid", "epoch", c.Epoch, "view", node.Header.View, "error", err)

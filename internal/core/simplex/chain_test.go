@@ -29,10 +29,10 @@ func newChainFixture(t *testing.T) *chainFixture {
 	return f
 }
 
-func (*chainFixture) GetPermission() Permission                    { return SignAll }
-func (*chainFixture) SyncFinalBlocks() bool                        { return false }
-func (f *chainFixture) VerifyBlock(*protocol.RootBlock) error      { return f.blockErr }
-func (f *chainFixture) VerifySignatures(*protocol.RootBlock) error { return f.signatureErr }
+func (*chainFixture) GetPermission() Permission                          { return SignAll }
+func (*chainFixture) SyncFinalBlocks() bool                              { return false }
+func (f *chainFixture) VerifyBlock(*protocol.RootBlock) error            { return f.blockErr }
+func (f *chainFixture) VerifySignatures(*protocol.RootBlock, Part) error { return f.signatureErr }
 
 func (f *chainFixture) BuildBlock(_ protocol.Hash, view, _ protocol.View) *protocol.RootBlock {
 	return f.buildChild(f.chain.GetProposal(), view)
@@ -181,7 +181,7 @@ func TestMemberThatIsBehindVerifiesNoCertificateThatItWouldDrop(t *testing.T) {
 }
 
 func TestS3EveryQuorumHasAsManyCheckersAsAForkNeeds(t *testing.T) {
-	for _, seatCount := range []int{1, 3, 4, 5, 6, 7, 400, 600} {
+	for _, seatCount := range []int{1, 3, 4, 5, 6, 7, 200, 260} {
 		f := newChainFixture(t)
 		f.signatureErr = protocol.ErrInvalidSignature
 		epoch := *f.chain.EpochConfig

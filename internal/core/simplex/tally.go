@@ -8,6 +8,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// minEarlyVerifiedVotes is the number of votes whose aggregation takes about as long as a pairing check.
+const minEarlyVerifiedVotes = 100
+
 // Tally turns votes into certificates, and adds those to its chain.
 type Tally struct {
 	chain      *Chain
@@ -53,7 +56,14 @@ func (t *Tally) AddVote(from protocol.ValidatorID, vote *Vote) (voteCount int, c
 	if !collector.Add(from, vote.Signature) {
 		return 0, nil, nil
 	}
-	if votes, isCertified := collector.Certify(chain.GetQuorum()); isCertified {
+	if count := collector.Count(); count > minEarlyVerifiedVotes && count == chain.GetQuorum()*7/8 {
+		collector.Certify(count) // Only the later votes then delay the certificate.
+	}
+	if collector.Count() < chain.GetQuorum() || !chain.groups.isCovered(statement, collector.GetVoters()) {
+		return collector.Count(), nil, nil
+	}
+	// Certify may discard invalid votes.
+	if votes, isCertified := collector.Certify(chain.GetQuorum()); isCertified && chain.groups.isCovered(statement, votes.Signers) {
 		certificate = &Certificate{statement, *votes}
 		chain.admitCertificate(certificate)
 	}

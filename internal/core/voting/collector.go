@@ -118,6 +118,15 @@ func (c *Collector) reinstateVoter(seat int, signature crypto.BLSSignature) bool
 // Count returns the number of votes that are not known to be invalid.
 func (c *Collector) Count() int { return c.verified.Count() + len(c.pendingSeats) }
 
+// GetVoters returns the seats that Count includes.
+func (c *Collector) GetVoters() protocol.Bitmap {
+	voters := slices.Clone(c.verified)
+	for _, seat := range c.pendingSeats {
+		voters.Set(seat)
+	}
+	return voters
+}
+
 // Has reports whether Count includes a vote from id.
 func (c *Collector) Has(id protocol.ValidatorID) bool {
 	seat, isMember := c.committee.FindSeat(id)

@@ -52,7 +52,9 @@ type cluster struct {
 	// pendingHeader waits for a block since pendingTime, or is nil.
 	pendingHeader *protocol.CertifiedHeader
 	pendingTime   time.Duration
-	isIdle        bool
+	// hasHeaderStream means that a header arrives right after each block is built.
+	hasHeaderStream bool
+	isIdle          bool
 	// isBlocked and getLink define the network.
 	isBlocked func(hosttest.Packet) bool
 	getLink   func(hosttest.Packet) hosttest.Link

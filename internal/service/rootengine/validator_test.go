@@ -32,6 +32,8 @@ type testValidator struct {
 	votes map[epochRun][]simplex.Statement
 	// isFaulty exempts the validator's messages from all checks.
 	isFaulty     bool
+	skipsChecks  bool
+	checkedPart  simplex.Part         // Of the latest block.
 	forgedSeed   *crypto.BLSSignature // Goes into each block that the validator builds.
 	isPenalized  bool
 	omitsHeaders bool
@@ -149,9 +151,9 @@ func (v *testValidator) VerifyBlock(block *protocol.RootBlock) error {
 func (*testValidator) ObserveNotarized(*protocol.RootBlock) {}
 
 // VerifySignatures treats any seed as forged.
-func (v *testValidator) VerifySignatures(block *protocol.RootBlock) error {
+func (v *testValidator) VerifySignatures(block *protocol.RootBlock, part simplex.Part) error {
 	v.getParent(block.Header.Parent)
-	if block.Body.Seed != nil {
+	if v.checkedPart = part; !v.skipsChecks && block.Body.SelectPart(part.Index, part.Count).Seed != nil {
 		return protocol.ErrInvalidSignature
 	}
 	return nil
@@ -182,7 +184,10 @@ func (v *testValidator) ReportConflict(signer protocol.ValidatorID, _ protocol.E
 	v.conflictSigners = append(v.conflictSigners, signer)
 }
 
-func (v *testValidator) CheckHeaders(_ *protocol.RootBlock, minAge time.Duration, _ []protocol.ValidatorID) bool {
+func (v *testValidator) CheckHeaders(block *protocol.RootBlock, minAge time.Duration, _ []protocol.ValidatorID) bool {
+	if v.cluster.hasHeaderStream {
+		return v.Now().Sub(block.Header.Timestamp) >= minAge
+	}
 	return v.cluster.pendingHeader != nil && v.cluster.Elapsed()-v.cluster.pendingTime >= minAge
 }
 

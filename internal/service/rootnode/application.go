@@ -72,9 +72,10 @@ func (a *application) VerifyBlock(block *protocol.RootBlock) error {
 }
 
 // VerifySignatures implements rootengine.Application.
-func (a *application) VerifySignatures(block *protocol.RootBlock) error {
+func (a *application) VerifySignatures(block *protocol.RootBlock, part simplex.Part) error {
 	defer a.recordStep(&block.Header, viewtrace.Checked)
-	return a.headers.verifyBody(a.getState(block.Header.Parent), a.getState(block.Header.Hash()).SelectSignedItems(block.Body))
+	items := a.getState(block.Header.Hash()).SelectSignedItems(block.Body)
+	return a.headers.verifyBody(a.getState(block.Header.Parent), items.SelectPart(part.Index, part.Count))
 }
 
 func (a *application) recordStep(header *protocol.RootHeader, step viewtrace.Step) {

@@ -1,6 +1,8 @@
 package rootnode
 
 import (
+	"context"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -52,10 +54,10 @@ func BenchmarkRound(b *testing.B) {
 	}
 }
 
-// selectRoles names the validators to measure. A checker and an exempt member have no other role.
+// selectRoles names the validators to measure. The plain member has no other role.
 func selectRoles(genesis *rootchain.State, run uint64) map[protocol.ValidatorID]string {
 	assignment := genesis.Assignment
-	plain := slices.DeleteFunc(rootchain.RankByCapacity(genesis, assignment.Root), func(id protocol.ValidatorID) bool {
+	plain := slices.DeleteFunc(slices.Clone(assignment.Root.Members), func(id protocol.ValidatorID) bool {
 		return slices.Contains(assignment.RootLeaders[:2*headerRecipientCount], id) || slices.Contains(listProposalRelays(assignment), id)
 	})
 	follower := protocol.ValidatorID(0)
@@ -64,19 +66,20 @@ func selectRoles(genesis *rootchain.State, run uint64) map[protocol.ValidatorID]
 	}
 	return map[protocol.ValidatorID]string{
 		assignment.GetRootLeader(run): "leader", assignment.GetRootLeader(run + rootengine.MonitorCount): "collector",
-		plain[0]: "checker", plain[len(plain)-1]: "exempt", follower: "follower",
+		plain[0]: "member", follower: "follower",
 	}
 }
 
-// timedHost adds up the time of its callbacks.
+// timedHost adds up the time of its callbacks, and labels them in a CPU profile.
 type timedHost struct {
 	host.Host
+	role     string
 	busyTime time.Duration
 }
 
 func (h *timedHost) runTimed(callback func()) {
 	start := time.Now()
-	callback()
+	pprof.Do(context.Background(), pprof.Labels("role", h.role), func(context.Context) { callback() })
 	h.busyTime += time.Since(start)
 }
 
@@ -110,7 +113,7 @@ type timedCluster struct {
 func startTimedCluster(b *testing.B, network *rootchaintest.Network, genesis *rootchain.State, roles map[protocol.ValidatorID]string) *timedCluster {
 	c := &timedCluster{network: network, world: hosttest.NewWorld(1), head: &rootchain.Update{State: genesis}}
 	for id := range protocol.ValidatorID(len(genesis.Validators)) {
-		loop, data, bls := &timedHost{Host: c.world.StartNode(id).NewLoop()}, storagetest.NewMemoryFS(), network.BLS
+		loop, data, bls := &timedHost{Host: c.world.StartNode(id).NewLoop(), role: roles[id]}, storagetest.NewMemoryFS(), network.BLS
 		if roles[id] == "" {
 			bls = trustingBLS{bls}
 		}

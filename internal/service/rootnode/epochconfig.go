@@ -20,6 +20,7 @@ func buildEpochConfig(opening *rootchain.State, self protocol.ValidatorID) roote
 		EpochConfig: simplex.EpochConfig{
 			Epoch: opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders, SlowestFirst: slowestFirst,
 			GetIdentity: func(id protocol.ValidatorID) protocol.Address { return opening.Validators[id].Identity },
+			GroupSeed:   opening.Assignment.Seed.Derive(rootchain.LabelCheckGroups),
 			Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
 		},
 		Relays:         listSourcePool(opening.Assignment),

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/protocol"
@@ -200,7 +201,7 @@ func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
 	verifyProposal := func(view protocol.View, certified *protocol.CertifiedHeader) error {
 		block, state := f.State.Build(view, 0, f.State.Timestamp+1, newHeaderBody(certified))
 		voter.states[state.BlockHash] = state
-		return voter.VerifySignatures(block)
+		return voter.VerifySignatures(block, simplex.Part{Count: 1})
 	}
 	valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
 	_, err := f.pool.headers.verifyHeader(f.State, valid)
