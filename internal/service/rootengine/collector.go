@@ -17,33 +17,29 @@ const (
 
 func (s *epochState) isLargeRoot() bool { return s.chain.Committee.Size() > maxSmallRootSeats }
 
-// selectCollectors returns the recipients of a notarize or finalize vote. Each primary broadcasts its certificate,
-// and members use the first. A backup does so once the primaries have failed.
+// selectCollectors returns the members that broadcast the certificate of a notarize or finalize vote. Members use the first
+// that arrives.
 //
-// In a large root, proposing takes most of a leader's CPU, and so does one certificate in each view. The most distant monitors
-// therefore take turns as primaries, and have worked off any backlog before they must collect nullify votes or lead. One pair
-// notarizes a whole run. Pairs alternate for finalizations, because the next one covers a missing one.
-//
-// The two fastest of the nearer monitors each collect one kind of vote too. Cheaters can claim that rank, and gain nothing by it.
-func (s *epochState) selectCollectors(statement simplex.Statement) (primaries, backups []protocol.ValidatorID) {
-	const distantCount = 6
-	view := statement.View
-	leaders := s.listLeaders(view.GetRun(), 1+MonitorCount)
+// In a large root, one certificate takes a slow machine most of a round, and so does a proposal. The leader and its successors
+// therefore collect nothing, and the other monitors take turns, so that none falls behind. Each certificate has one of the
+// fastest monitors, and two others. Cheaters can claim that rank, and then leave the other turns to honest members.
+func (s *epochState) selectCollectors(statement simplex.Statement) []protocol.ValidatorID {
+	const fastestCount = 4
+	leaders := s.listLeaders(statement.View.GetRun(), 1+MonitorCount)
 	if !s.isLargeRoot() || len(leaders) <= MonitorCount {
-		return s.listLeaders(view.GetRun(), 1+successorCount), nil
+		return s.listLeaders(statement.View.GetRun(), 1+successorCount)
 	}
-	fastest, distant := leaders[1+successorCount:len(leaders)-distantCount], leaders[len(leaders)-distantCount:]
-	slices.SortFunc(fastest, func(a, b protocol.ValidatorID) int {
+	monitors := leaders[1+successorCount:]
+	slices.SortFunc(monitors, func(a, b protocol.ValidatorID) int {
 		return slices.Index(s.chain.SlowestFirst, b) - slices.Index(s.chain.SlowestFirst, a)
 	})
-	switch {
-	case statement.Kind == protocol.RootFinalize:
-		return []protocol.ValidatorID{fastest[1], distant[view%2], distant[3+view%2]}, nil
-	case view == simplex.GetRunEnd(view): // The next leader waits for this notarization.
-		return []protocol.ValidatorID{fastest[0], distant[2], distant[5]}, leaders[:2]
-	default:
-		return []protocol.ValidatorID{fastest[0], distant[2], distant[5]}, leaders[:1]
+	turn := 2 * int(statement.View%protocol.RootRunLength)
+	if statement.Kind == protocol.RootFinalize {
+		turn++
 	}
+	// The others are an odd number, so each meets several partners.
+	others := monitors[fastestCount:]
+	return []protocol.ValidatorID{monitors[turn%fastestCount], others[2*turn%len(others)], others[(2*turn+1)%len(others)]}
 }
 
 // collector buffers the votes that overtake their proposal, and broadcasts this member's certificates.
@@ -51,10 +47,6 @@ type collector struct {
 	*epochState
 	earlyVotes []receivedVote
 	isBuffered map[voteSlot]bool
-	// announcedView is the latest view for which a primary has sent this member a notarization.
-	announcedView protocol.View
-	// takeoverRun is the latest run in which this backup has replaced the primaries.
-	takeoverRun uint64
 }
 
 type receivedVote struct {
@@ -98,41 +90,30 @@ func (c *collector) takeDueVotes() (due []receivedVote) {
 	return due
 }
 
-// observeCertificates takes a message whose certificates need not be verified: a primary can silence its backups anyway.
-func (c *collector) observeCertificates(from protocol.ValidatorID, certificates []*simplex.Certificate) {
-	if len(certificates) != 1 || certificates[0].Kind != protocol.RootNotarize {
+// publishCertificate broadcasts certificate, first to the leaders, whose next proposals wait for it. The next leader collects
+// a run's last notarization only for itself: its proposal carries that.
+func (c *collector) publishCertificate(certificate *simplex.Certificate) {
+	leaders := c.listLeaders(certificate.View.GetRun(), 2)
+	if certificate.Kind == protocol.RootNotarize && c.chain.GetLeader(certificate.View.GetRun()) != c.self && !c.isCollector(certificate.Statement) {
 		return
 	}
-	if statement := certificates[0].Statement; statement.View > c.announcedView && c.chain.HasCertificate(statement.View) {
-		if primaries, _ := c.selectCollectors(statement); slices.Contains(primaries, from) {
-			c.announcedView = statement.View
-		}
+	leaders = slices.DeleteFunc(leaders, func(id protocol.ValidatorID) bool { return id == c.self })
+	others := slices.DeleteFunc(slices.Clone(c.peers), func(id protocol.ValidatorID) bool { return slices.Contains(leaders, id) })
+	// Each collector starts at its own share of the list, so that their broadcasts together reach a quorum sooner.
+	if collectors := c.selectCollectors(certificate.Statement); c.isLargeRoot() {
+		start := max(slices.Index(collectors, c.self), 0) * len(others) * 2 / 3 / len(collectors)
+		others = slices.Concat(others[start:], others[:start])
 	}
+	c.loop.Send(&simplex.Certificates{Epoch: c.chain.Epoch, Certificates: []*simplex.Certificate{certificate}}, append(leaders, others...)...)
 }
 
-// publishCertificate broadcasts certificate. A backup does so only if no primary has sent it within half a round, or
-// if over a round passes without a later certificate: the primaries may have sent it to the backup alone. For the rest of
-// that run, the backup does not wait.
-func (c *collector) publishCertificate(certificate *simplex.Certificate) {
-	message, view := &simplex.Certificates{Epoch: c.chain.Epoch, Certificates: []*simplex.Certificate{certificate}}, certificate.View
-	if _, backups := c.selectCollectors(certificate.Statement); certificate.Kind != protocol.RootNotarize ||
-		!slices.Contains(backups, c.self) || c.takeoverRun == view.GetRun() {
-		c.loop.Send(message, c.peers...)
-		return
-	}
-	takeOver := func() {
-		c.takeoverRun = view.GetRun()
-		c.loop.Send(message, c.peers...)
-	}
-	c.startTimer(c.parameters.RootInterval/2, func() {
-		if c.announcedView < view {
-			takeOver()
-			return
-		}
-		c.startTimer(c.parameters.RootInterval*3/4, func() {
-			if c.chain.FinalizedView < view && c.chain.HasCertificate(view) && !c.chain.HasCertificate(view+1) {
-				takeOver()
-			}
-		})
-	})
+func (s *epochState) isCollector(statement simplex.Statement) bool {
+	return slices.Contains(s.selectCollectors(statement), s.self)
+}
+
+// isLateVoteForBackup reports whether statement is certified, and reached this member only because it is the leader. The
+// collectors may have sent the certificate to the leader alone.
+func (c *collector) isLateVoteForBackup(statement simplex.Statement) bool {
+	return statement.Kind == protocol.RootNotarize && statement.View > 0 && statement.View <= c.chain.CertifiedView &&
+		c.chain.GetLeader(statement.View.GetRun()) == c.self && !c.isCollector(statement)
 }

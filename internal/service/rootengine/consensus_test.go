@@ -32,8 +32,8 @@ func (c *cluster) countMessages() (count int) {
 
 func TestTrafficIsLinearAndPaced(t *testing.T) {
 	const blockCount = 12
-	// One proposal, and two votes and two certificates for each of three collectors. A large root adds up to two votes for backups.
-	for memberCount, messagesPerBlock := range map[int]int{4: 13, 25: 13, 150: 15} {
+	// One proposal, and two votes and two certificates for each of three collectors. The next leader of a large root collects one more.
+	for memberCount, messagesPerBlock := range map[int]int{4: 13, 25: 13, 150: 14} {
 		c := startCluster(t, clusterOptions{memberCount: memberCount, headerCount: 10})
 		c.requireProgress(2, time.Second)
 		messageCount, syncCount, start := c.countMessages(), c.validators[0].fs.GetUsage().SyncCount, c.Elapsed()

@@ -53,6 +53,65 @@ func TestL3LeaderThatOmitsHeadersIsReplaced(t *testing.T) {
 	require.True(t, c.RunUntil(func() bool { return c.pendingHeader == nil }, 600*time.Millisecond))
 }
 
+func TestL3LeaderThatHidesItsBlocksFromTheMonitorsIsStillReported(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 49})
+	leader, height := c.getLeader(1), c.getHeight()
+	leader.omitsHeaders = true
+	c.isBlocked = func(packet hosttest.Packet) bool {
+		return packet.From == leader.id && packet.Kind == simplex.KindProposal && c.validators[packet.To].engine.instance.omissions.isMonitor()
+	}
+	require.True(t, c.RunUntil(func() bool { return leader.getSignedView(protocol.RootPropose) > 0 }, 2*runDuration))
+	c.pendingHeader, c.pendingTime = new(protocol.CertifiedHeader), c.Elapsed()
+	require.True(t, c.RunUntil(func() bool { return c.pendingHeader == nil }, runDuration))
+	require.LessOrEqual(t, c.countBlocksBy(leader, height), 4)
+}
+
+func TestL4SlowMachinesCauseNoOmissionReport(t *testing.T) {
+	const delay = 450 * time.Millisecond
+	for name, slowDown := range map[string]func(c *cluster, monitors []*testValidator){
+		"paused monitors": func(c *cluster, monitors []*testValidator) {
+			for _, v := range monitors {
+				v.node.Pause()
+				c.After(delay, v.node.Resume)
+			}
+		},
+		"monitors that get the block after its notarization": func(c *cluster, monitors []*testValidator) {
+			c.getLink = func(packet hosttest.Packet) hosttest.Link {
+				if (packet.Kind == simplex.KindProposal || packet.Kind == simplex.KindBlockResponse) && slices.Contains(monitors, c.validators[packet.To]) {
+					return hosttest.Link{Delay: delay}
+				}
+				return hosttest.DefaultLink()
+			}
+		},
+		"a leader that is paused before it sends a block": func(c *cluster, _ []*testValidator) {
+			leader := c.getLeader(0)
+			leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+				if message.Kind() != simplex.KindProposal {
+					leader.Host.Send(message, peers...)
+					return
+				}
+				leader.interceptSend = nil
+				leader.node.Pause()
+				c.After(delay, func() {
+					leader.node.Resume()
+					leader.Host.Send(message, peers...)
+				})
+			}
+		},
+	} {
+		for offset := time.Duration(0); offset < testInterval; offset += testInterval / 5 {
+			c := startCluster(t, clusterOptions{memberCount: 28})
+			c.hasHeaderStream = true
+			c.RunFor(offset)
+			slowDown(c, c.validators[4:12])
+			c.RunFor(2 * time.Second)
+			for _, v := range c.validators {
+				require.Zero(t, c.GetTraffic(v.id, simplex.KindOmission).SentMessages, "%s, offset %v", name, offset)
+			}
+		}
+	}
+}
+
 func TestL3EachMissingOmissionReportDoublesARun(t *testing.T) {
 	for name, test := range map[string]struct {
 		firstRunOffset, senderCount uint64

@@ -34,6 +34,7 @@ func (i *instance) importCertificates(certificates []*simplex.Certificate) error
 	}
 	hasNew, err := i.chain.ImportCertificates(certificates)
 	if hasNew {
+		i.omissions.recordArrival(i.chain.GetHighestView())
 		i.checkHighestSigners()
 		i.postAdvance()
 	}
@@ -64,6 +65,9 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *simplex.Vote) err
 	}
 	if i.collector.bufferIfEarly(receivedVote{from, vote}) {
 		return nil
+	}
+	if i.collector.isLateVoteForBackup(vote.Statement) {
+		i.sendHighestCertificates(from)
 	}
 	voteCount, certificate, err := i.tally.AddVote(from, vote)
 	switch {
@@ -101,10 +105,8 @@ func (i *instance) postDueVotes() {
 	}
 }
 
-func (i *instance) handleCertificates(from protocol.ValidatorID, message *simplex.Certificates) error {
-	err := i.importCertificates(message.Certificates)
-	i.collector.observeCertificates(from, message.Certificates)
-	return err
+func (i *instance) handleCertificates(_ protocol.ValidatorID, message *simplex.Certificates) error {
+	return i.importCertificates(message.Certificates)
 }
 
 func (i *instance) handleStatus(from protocol.ValidatorID, status *simplex.Status) error {

@@ -173,9 +173,8 @@ func (i *instance) voteToNotarize() {
 		if isOrdinary {
 			i.rateLimiter.recordVote(&i.parameters, &proposal.Header, startTime)
 		}
-		i.votes.notarizeVote = vote
 		i.votes.sendFinalizeVotes()
-		i.votes.sendVote(vote)
+		i.votes.sendNotarizeVote(vote)
 		i.omissions.reportOmission(vote.Statement.View, vote.Statement.Hash)
 		i.overload.recordVote(i.loop.Elapsed()-startTime, i.loop.Elapsed())
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -36,7 +37,7 @@ func TestL5BusyQuorumCostsNoView(t *testing.T) {
 	require.Zero(t, c.countSkippedViews(height))
 }
 
-func TestNoMemberOfALargeRootCollectsBothVotesOfAView(t *testing.T) {
+func TestLargeRootSparesItsLeaderAndSharesTheCollectionOfVotes(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: largeRootSize})
 	voteCounts := map[protocol.ValidatorID]int{}
 	c.isBlocked = func(packet hosttest.Packet) bool {
@@ -47,8 +48,10 @@ func TestNoMemberOfALargeRootCollectsBothVotesOfAView(t *testing.T) {
 	}
 	for range 3 {
 		clear(voteCounts)
-		c.RunFor(protocol.RootRunLength * testInterval)
-		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(voteCounts))), (protocol.RootRunLength+1)*largeRootSize)
+		leader := c.getLeader(0)
+		require.True(t, c.RunUntil(func() bool { return c.getLeader(0) != leader }, runDuration+testInterval))
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(voteCounts))), (protocol.RootRunLength/2+1)*largeRootSize)
+		require.Less(t, voteCounts[leader.id], largeRootSize) // Late votes for its predecessor's last block.
 	}
 }
 
@@ -77,12 +80,22 @@ func TestL4LeaderOfALargeRootCannotIsolateItsSuccessors(t *testing.T) {
 	require.Zero(t, c.countSkippedViews(height))
 }
 
-func TestL4CollectorsThatInformOnlyTheLeaderCostNoView(t *testing.T) {
-	c := startCluster(t, clusterOptions{memberCount: largeRootSize})
-	leader, first, second, height := c.getLeader(0), c.getLeader(4), c.getLeader(7), c.getHeight()
-	c.isBlocked = func(packet hosttest.Packet) bool {
-		return packet.Kind == simplex.KindCertificates && (packet.From == first.id || packet.From == second.id) && packet.To != leader.id
+func TestL4FaultyCollectorsCostNoView(t *testing.T) {
+	for name, informsLeader := range map[string]bool{"silent": false, "informing only the leader": true} {
+		c := startCluster(t, clusterOptions{memberCount: largeRootSize})
+		leader, height := c.getLeader(0), c.getHeight()
+		for _, v := range c.validators {
+			v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+				certificates, isCertificates := message.(*simplex.Certificates)
+				switch {
+				case v == leader || !isCertificates || len(certificates.Certificates) != 1 || certificates.Certificates[0].Kind != protocol.RootNotarize:
+					v.Host.Send(message, peers...)
+				case informsLeader:
+					v.Host.Send(message, leader.id)
+				}
+			}
+		}
+		c.requireProgress(12, 4*time.Second)
+		require.Zero(t, c.countSkippedViews(height), name)
 	}
-	c.requireProgress(12, 4*time.Second)
-	require.Zero(t, c.countSkippedViews(height))
 }

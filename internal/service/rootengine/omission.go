@@ -19,27 +19,33 @@ type omissionDetector struct {
 	*epochState
 	// reports holds each monitor's latest report.
 	reports map[protocol.ValidatorID]*simplex.Omission
-	// arrivalTimes holds, by view, when the recent proposals first arrived.
+	// arrivalTimes holds, by view, when the recent proposals or their certificates first arrived.
 	arrivalTimes map[protocol.View]time.Duration
 }
 
-// recordArrival takes a proposal from the leader of view. A leader can be one view ahead of the open one.
+// recordArrival takes the leader's proposal for view, or a certificate that covers view. A leader can be one view ahead of the open one.
 func (d *omissionDetector) recordArrival(view protocol.View) {
-	maps.DeleteFunc(d.arrivalTimes, func(old protocol.View, _ time.Duration) bool { return old < d.chain.NotarizedView })
-	if _, hasArrived := d.arrivalTimes[view]; !hasArrived && view <= d.chain.GetHighestView()+2 {
+	if view > d.chain.GetHighestView()+2 {
+		return
+	}
+	maps.DeleteFunc(d.arrivalTimes, func(old protocol.View, _ time.Duration) bool { return old+1 < d.chain.NotarizedView })
+	if _, hasArrived := d.arrivalTimes[view]; !hasArrived {
 		d.arrivalTimes[view] = d.loop.Elapsed()
 	}
 }
 
-// getMinAge returns the age at which the block of view must hold an item. It excludes the time for which that
-// block has waited here, or a slow root would lose the runs of honest leaders too.
-func (d *omissionDetector) getMinAge(view protocol.View) time.Duration {
-	minAge := d.timeout.current * 3 / 4
-	if arrivalTime, hasArrived := d.arrivalTimes[view]; hasArrived {
-		minAge += d.loop.Elapsed() - arrivalTime
+// findUncountedTime returns the time that does not count toward the age of a header for the block of view. No slow machine may
+// make a header seem overdue, so the age stops once the block or its certificate has arrived. It also stops a round after the
+// previous block's arrival: the leader or this member may have been paused since then, and the view's timeout bounds that delay.
+func (d *omissionDetector) findUncountedTime(view protocol.View) (duration time.Duration, isFound bool) {
+	arrivalTime, hasArrived := d.arrivalTimes[view]
+	if previousTime, hasPrevious := d.arrivalTimes[view-1]; hasPrevious {
+		arrivalTime = min(arrivalTime, previousTime+d.parameters.RootInterval)
 	}
-	return minAge
+	return d.loop.Elapsed() - arrivalTime, hasArrived
 }
+
+func (d *omissionDetector) isMonitor() bool { return slices.Contains(d.listMonitors(), d.self) }
 
 func (d *omissionDetector) listMonitors() []protocol.ValidatorID {
 	return slices.DeleteFunc(d.listLeaders(d.getRun()+1, MonitorCount), func(id protocol.ValidatorID) bool { return id == d.getLeader() })
@@ -49,14 +55,15 @@ func (d *omissionDetector) listMonitors() []protocol.ValidatorID {
 // omission, because it delays every deadline.
 func (d *omissionDetector) reportOmission(view protocol.View, hash protocol.Hash) {
 	block := d.chain.FindBlock(hash)
-	if block == nil || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || !slices.Contains(d.listMonitors(), d.self) {
+	uncountedTime, hasArrived := d.findUncountedTime(view)
+	if block == nil || !hasArrived || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || !d.isMonitor() {
 		return
 	}
 	// What has ended the previous run may have delayed this leader too, and ending its run would only repeat that.
 	if own := d.reports[d.self]; own != nil && own.View.GetRun() == view.GetRun() || view != block.Header.ParentView+1 {
 		return
 	}
-	minAge := d.getMinAge(view)
+	minAge := d.timeout.current*3/4 + uncountedTime
 	report := &simplex.Omission{Epoch: d.chain.Epoch, View: view}
 	isOmitted := d.loop.Now().Sub(block.Header.Timestamp) > simplex.MaxTimestampLead+minAge ||
 		d.application.CheckHeaders(block, minAge, d.listLeaders(d.getRun(), 1+successorCount))

@@ -7,7 +7,6 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/service/viewtrace"
-	"github.com/salvora/salvora/protocol"
 )
 
 // voteSender sends this member's votes, and repeats them to more collectors while they stay uncertified.
@@ -25,19 +24,28 @@ type pendingVote struct {
 	sendTime time.Duration
 }
 
-func (s *voteSender) sendVote(vote *simplex.Vote) {
-	primaries, backups := s.selectCollectors(vote.Statement)
-	s.loop.Send(vote, append(primaries, backups...)...)
-	if vote.Statement.Kind == protocol.RootNotarize {
-		s.recordStep(vote.Statement.View, viewtrace.Voted)
-	} else {
-		s.recordStep(vote.Statement.View, viewtrace.FinalizeVoted)
+// sendNotarizeVote repeats vote to the leader if its notarization is late, so that faulty collectors cost an honest leader no view.
+func (s *voteSender) sendNotarizeVote(vote *simplex.Vote) {
+	view, recipients := vote.Statement.View, s.selectCollectors(vote.Statement)
+	if view == simplex.GetRunEnd(view) { // The next leader waits for this notarization.
+		recipients = appendDistinct(recipients, s.listLeaders(view.GetRun()+1, 1)...)
+	}
+	s.notarizeVote = vote
+	s.loop.Send(vote, recipients...)
+	s.recordStep(view, viewtrace.Voted)
+	if leader := s.chain.GetLeader(view.GetRun()); !slices.Contains(recipients, leader) {
+		s.startTimer(s.timeout.current/2, func() {
+			if !s.chain.HasCertificate(view) {
+				s.loop.Send(vote, leader)
+			}
+		})
 	}
 }
 
 func (s *voteSender) sendFinalizeVotes() {
 	for _, vote := range s.voter.TakeFinalizeVotes() {
-		s.sendVote(vote)
+		s.loop.Send(vote, s.selectCollectors(vote.Statement)...)
+		s.recordStep(vote.Statement.View, viewtrace.FinalizeVoted)
 		s.finalizeVotes = bounded.Append(s.finalizeVotes, pendingVote{vote, s.loop.Elapsed()}, simplex.MaxPendingFinalizeVotes)
 	}
 }
