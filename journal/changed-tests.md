@@ -379,3 +379,13 @@ Nobody else has checked these.
 - `TestS13FifthThatAlternatesHeartbeatsBlocksNoAdmission` expects the seat at once, instead of after 16 epochs. Three tests that named the wait for a release are renamed, with the same bodies.
 - The expected failures of members-23, members-36 and K26 are plain assertions. K26's is `TestS13ForgeriesDelayNoAddressChange`, and runs the leader's background checks.
 - `TestNewJoinerCompletesARootQuorumAtItsFirstStart` has 9 founders instead of 8, so that the joiner is a root member before its start.
+
+
+## Check groups and rotating collectors
+
+| Test | Change |
+|---|---|
+| `TestS3EveryQuorumHasAsManyCheckersAsAForkNeeds` | Its largest roots have 200 and 260 seats instead of 400 and 600, which now have check groups. `checkgroups_test.go` covers those. |
+| `TestL4CollectorsThatInformOnlyTheLeaderCostNoView` | Now `TestL4FaultyCollectorsCostNoView`, with the same limits. All collectors are faulty instead of two, and a second case silences them. |
+| `TestNoMemberOfALargeRootCollectsBothVotesOfAView` | Now `TestLargeRootSparesItsLeaderAndSharesTheCollectionOfVotes`, with half the limit. |
+| `TestTrafficIsLinearAndPaced` | A large root may send 14 messages per member and block instead of 15. |

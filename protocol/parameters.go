@@ -70,10 +70,7 @@ const MaxDefaultTermDuration = 20 * time.Second
 
 // DefaultParameters returns the parameters of a production network without fees or bonds.
 func DefaultParameters(validatorCount, shardCount int, epochDuration time.Duration) Parameters {
-	round := 250 * time.Millisecond
-	if validatorCount > 400 { // The slowest quorum of so large a root needs longer for a view (journal/root-pace.md).
-		round *= 2
-	}
+	const round = 250 * time.Millisecond
 	return Parameters{
 		ShardCount:         shardCount,
 		BeaconSize:         getDefaultBeaconSize(validatorCount, shardCount),

@@ -26,7 +26,7 @@ func (f *networkFlags) addFlags(command *cobra.Command) {
 	flags.IntVar(&f.MaxCommitteeCount, "max-committees", 0, fmt.Sprintf("highest number of committees with --committee-size (default %d)", genesis.DefaultMaxCommitteeCount))
 	flags.DurationVar(&f.EpochDuration, "epoch", 0, fmt.Sprintf("time between reshuffles (default %v; %v on a development network)", genesis.ProductionEpochDuration, genesis.DefaultEpochDuration))
 	flags.IntVar(&f.RootSize, "root-size", 0, "least seats of the root committee; exact on a development network (default 400, and more as safety needs)")
-	flags.DurationVar(&f.RootInterval, "round", 0, "time between root blocks; timeouts scale with it (default 250ms, or 500ms above 400 validators)")
+	flags.DurationVar(&f.RootInterval, "round", 0, "time between root blocks; timeouts scale with it (default 250ms)")
 	flags.DurationVar(&f.UpgradeNotice, "upgrade-notice", 0, fmt.Sprintf("least time from the scheduling of new rules to their activation (default %v)", protocol.DefaultUpgradeNotice))
 	flags.TextVar(&f.Fee, "fee", f.Fee, "`amount` charged for each payee, and paid to the validators")
 	flags.TextVar(&f.Bond, "bond", f.Bond, "`amount` that a seat costs; the first validators' bonds are added to the supply")
