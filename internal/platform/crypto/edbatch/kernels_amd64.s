@@ -2993,6 +2993,474 @@ TEXT ·accumulateAddendsIFMA(SB), $2624-24
 	VZEROUPPER
 	RET
 
+DATA sha512InitialWords<>+0(SB)/8, $0x6a09e667f3bcc908
+DATA sha512InitialWords<>+8(SB)/8, $0xbb67ae8584caa73b
+DATA sha512InitialWords<>+16(SB)/8, $0x3c6ef372fe94f82b
+DATA sha512InitialWords<>+24(SB)/8, $0xa54ff53a5f1d36f1
+DATA sha512InitialWords<>+32(SB)/8, $0x510e527fade682d1
+DATA sha512InitialWords<>+40(SB)/8, $0x9b05688c2b3e6c1f
+DATA sha512InitialWords<>+48(SB)/8, $0x1f83d9abfb41bd6b
+DATA sha512InitialWords<>+56(SB)/8, $0x5be0cd19137e2179
+GLOBL sha512InitialWords<>(SB), RODATA|NOPTR, $64
+
+DATA sha512Constants<>+0(SB)/8, $0x428a2f98d728ae22
+DATA sha512Constants<>+8(SB)/8, $0x7137449123ef65cd
+DATA sha512Constants<>+16(SB)/8, $0xb5c0fbcfec4d3b2f
+DATA sha512Constants<>+24(SB)/8, $0xe9b5dba58189dbbc
+DATA sha512Constants<>+32(SB)/8, $0x3956c25bf348b538
+DATA sha512Constants<>+40(SB)/8, $0x59f111f1b605d019
+DATA sha512Constants<>+48(SB)/8, $0x923f82a4af194f9b
+DATA sha512Constants<>+56(SB)/8, $0xab1c5ed5da6d8118
+DATA sha512Constants<>+64(SB)/8, $0xd807aa98a3030242
+DATA sha512Constants<>+72(SB)/8, $0x12835b0145706fbe
+DATA sha512Constants<>+80(SB)/8, $0x243185be4ee4b28c
+DATA sha512Constants<>+88(SB)/8, $0x550c7dc3d5ffb4e2
+DATA sha512Constants<>+96(SB)/8, $0x72be5d74f27b896f
+DATA sha512Constants<>+104(SB)/8, $0x80deb1fe3b1696b1
+DATA sha512Constants<>+112(SB)/8, $0x9bdc06a725c71235
+DATA sha512Constants<>+120(SB)/8, $0xc19bf174cf692694
+DATA sha512Constants<>+128(SB)/8, $0xe49b69c19ef14ad2
+DATA sha512Constants<>+136(SB)/8, $0xefbe4786384f25e3
+DATA sha512Constants<>+144(SB)/8, $0x0fc19dc68b8cd5b5
+DATA sha512Constants<>+152(SB)/8, $0x240ca1cc77ac9c65
+DATA sha512Constants<>+160(SB)/8, $0x2de92c6f592b0275
+DATA sha512Constants<>+168(SB)/8, $0x4a7484aa6ea6e483
+DATA sha512Constants<>+176(SB)/8, $0x5cb0a9dcbd41fbd4
+DATA sha512Constants<>+184(SB)/8, $0x76f988da831153b5
+DATA sha512Constants<>+192(SB)/8, $0x983e5152ee66dfab
+DATA sha512Constants<>+200(SB)/8, $0xa831c66d2db43210
+DATA sha512Constants<>+208(SB)/8, $0xb00327c898fb213f
+DATA sha512Constants<>+216(SB)/8, $0xbf597fc7beef0ee4
+DATA sha512Constants<>+224(SB)/8, $0xc6e00bf33da88fc2
+DATA sha512Constants<>+232(SB)/8, $0xd5a79147930aa725
+DATA sha512Constants<>+240(SB)/8, $0x06ca6351e003826f
+DATA sha512Constants<>+248(SB)/8, $0x142929670a0e6e70
+DATA sha512Constants<>+256(SB)/8, $0x27b70a8546d22ffc
+DATA sha512Constants<>+264(SB)/8, $0x2e1b21385c26c926
+DATA sha512Constants<>+272(SB)/8, $0x4d2c6dfc5ac42aed
+DATA sha512Constants<>+280(SB)/8, $0x53380d139d95b3df
+DATA sha512Constants<>+288(SB)/8, $0x650a73548baf63de
+DATA sha512Constants<>+296(SB)/8, $0x766a0abb3c77b2a8
+DATA sha512Constants<>+304(SB)/8, $0x81c2c92e47edaee6
+DATA sha512Constants<>+312(SB)/8, $0x92722c851482353b
+DATA sha512Constants<>+320(SB)/8, $0xa2bfe8a14cf10364
+DATA sha512Constants<>+328(SB)/8, $0xa81a664bbc423001
+DATA sha512Constants<>+336(SB)/8, $0xc24b8b70d0f89791
+DATA sha512Constants<>+344(SB)/8, $0xc76c51a30654be30
+DATA sha512Constants<>+352(SB)/8, $0xd192e819d6ef5218
+DATA sha512Constants<>+360(SB)/8, $0xd69906245565a910
+DATA sha512Constants<>+368(SB)/8, $0xf40e35855771202a
+DATA sha512Constants<>+376(SB)/8, $0x106aa07032bbd1b8
+DATA sha512Constants<>+384(SB)/8, $0x19a4c116b8d2d0c8
+DATA sha512Constants<>+392(SB)/8, $0x1e376c085141ab53
+DATA sha512Constants<>+400(SB)/8, $0x2748774cdf8eeb99
+DATA sha512Constants<>+408(SB)/8, $0x34b0bcb5e19b48a8
+DATA sha512Constants<>+416(SB)/8, $0x391c0cb3c5c95a63
+DATA sha512Constants<>+424(SB)/8, $0x4ed8aa4ae3418acb
+DATA sha512Constants<>+432(SB)/8, $0x5b9cca4f7763e373
+DATA sha512Constants<>+440(SB)/8, $0x682e6ff3d6b2b8a3
+DATA sha512Constants<>+448(SB)/8, $0x748f82ee5defb2fc
+DATA sha512Constants<>+456(SB)/8, $0x78a5636f43172f60
+DATA sha512Constants<>+464(SB)/8, $0x84c87814a1f0ab72
+DATA sha512Constants<>+472(SB)/8, $0x8cc702081a6439ec
+DATA sha512Constants<>+480(SB)/8, $0x90befffa23631e28
+DATA sha512Constants<>+488(SB)/8, $0xa4506cebde82bde9
+DATA sha512Constants<>+496(SB)/8, $0xbef9a3f7b2c67915
+DATA sha512Constants<>+504(SB)/8, $0xc67178f2e372532b
+DATA sha512Constants<>+512(SB)/8, $0xca273eceea26619c
+DATA sha512Constants<>+520(SB)/8, $0xd186b8c721c0c207
+DATA sha512Constants<>+528(SB)/8, $0xeada7dd6cde0eb1e
+DATA sha512Constants<>+536(SB)/8, $0xf57d4f7fee6ed178
+DATA sha512Constants<>+544(SB)/8, $0x06f067aa72176fba
+DATA sha512Constants<>+552(SB)/8, $0x0a637dc5a2c898a6
+DATA sha512Constants<>+560(SB)/8, $0x113f9804bef90dae
+DATA sha512Constants<>+568(SB)/8, $0x1b710b35131c471b
+DATA sha512Constants<>+576(SB)/8, $0x28db77f523047d84
+DATA sha512Constants<>+584(SB)/8, $0x32caab7b40c72493
+DATA sha512Constants<>+592(SB)/8, $0x3c9ebe0a15c9bebc
+DATA sha512Constants<>+600(SB)/8, $0x431d67c49c100d4c
+DATA sha512Constants<>+608(SB)/8, $0x4cc5d4becb3e42b6
+DATA sha512Constants<>+616(SB)/8, $0x597f299cfc657e2a
+DATA sha512Constants<>+624(SB)/8, $0x5fcb6fab3ad6faec
+DATA sha512Constants<>+632(SB)/8, $0x6c44198c4a475817
+GLOBL sha512Constants<>(SB), RODATA|NOPTR, $640
+
+// func hashBlocksAVX2(schedule uintptr)
+// Requires: AVX, AVX2
+TEXT ·hashBlocksAVX2(SB), $0-8
+	MOVQ schedule+0(FP), AX
+	MOVQ $0x00000040, CX
+
+words:
+	VMOVUPD      32(AX), Y0
+	VPSRLQ       $0x01, Y0, Y1
+	VPSLLQ       $0x3f, Y0, Y2
+	VPXOR        Y2, Y1, Y1
+	VPSRLQ       $0x08, Y0, Y2
+	VPXOR        Y2, Y1, Y1
+	VPSLLQ       $0x38, Y0, Y2
+	VPXOR        Y2, Y1, Y1
+	VPSRLQ       $0x07, Y0, Y0
+	VPXOR        Y0, Y1, Y1
+	VMOVUPD      288(AX), Y0
+	VPADDQ       (AX), Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVUPD      448(AX), Y1
+	VPSRLQ       $0x13, Y1, Y2
+	VPSLLQ       $0x2d, Y1, Y3
+	VPXOR        Y3, Y2, Y2
+	VPSRLQ       $0x3d, Y1, Y3
+	VPXOR        Y3, Y2, Y2
+	VPSLLQ       $0x03, Y1, Y3
+	VPXOR        Y3, Y2, Y2
+	VPSRLQ       $0x06, Y1, Y1
+	VPXOR        Y1, Y2, Y2
+	VPADDQ       Y0, Y2, Y0
+	VMOVDQU      Y0, 512(AX)
+	ADDQ         $0x20, AX
+	DECQ         CX
+	JG           words
+	VPBROADCASTQ sha512InitialWords<>+0(SB), Y0
+	VPBROADCASTQ sha512InitialWords<>+8(SB), Y1
+	VPBROADCASTQ sha512InitialWords<>+16(SB), Y2
+	VPBROADCASTQ sha512InitialWords<>+24(SB), Y3
+	VPBROADCASTQ sha512InitialWords<>+32(SB), Y4
+	VPBROADCASTQ sha512InitialWords<>+40(SB), Y5
+	VPBROADCASTQ sha512InitialWords<>+48(SB), Y6
+	VPBROADCASTQ sha512InitialWords<>+56(SB), Y7
+	LEAQ         sha512Constants<>+0(SB), AX
+	MOVQ         schedule+0(FP), CX
+	MOVQ         $0x0000000a, DX
+
+rounds:
+	VPBROADCASTQ (AX), Y8
+	VPADDQ       (CX), Y8, Y8
+	VPADDQ       Y7, Y8, Y7
+	VXORPD       Y5, Y6, Y8
+	VANDPD       Y4, Y8, Y8
+	VXORPD       Y6, Y8, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPSRLQ       $0x0e, Y4, Y8
+	VPSLLQ       $0x32, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPADDQ       Y7, Y3, Y3
+	VXORPD       Y1, Y2, Y8
+	VXORPD       Y0, Y1, Y9
+	VANDPD       Y8, Y9, Y8
+	VXORPD       Y1, Y8, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPSRLQ       $0x1c, Y0, Y8
+	VPSLLQ       $0x24, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPBROADCASTQ 8(AX), Y8
+	VPADDQ       32(CX), Y8, Y8
+	VPADDQ       Y6, Y8, Y6
+	VXORPD       Y4, Y5, Y8
+	VANDPD       Y3, Y8, Y8
+	VXORPD       Y5, Y8, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPSRLQ       $0x0e, Y3, Y8
+	VPSLLQ       $0x32, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y6, Y2, Y2
+	VXORPD       Y0, Y1, Y8
+	VXORPD       Y7, Y0, Y9
+	VANDPD       Y8, Y9, Y8
+	VXORPD       Y0, Y8, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPSRLQ       $0x1c, Y7, Y8
+	VPSLLQ       $0x24, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPBROADCASTQ 16(AX), Y8
+	VPADDQ       64(CX), Y8, Y8
+	VPADDQ       Y5, Y8, Y5
+	VXORPD       Y3, Y4, Y8
+	VANDPD       Y2, Y8, Y8
+	VXORPD       Y4, Y8, Y8
+	VPADDQ       Y5, Y8, Y5
+	VPSRLQ       $0x0e, Y2, Y8
+	VPSLLQ       $0x32, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y5, Y8, Y5
+	VPADDQ       Y5, Y1, Y1
+	VXORPD       Y7, Y0, Y8
+	VXORPD       Y6, Y7, Y9
+	VANDPD       Y8, Y9, Y8
+	VXORPD       Y7, Y8, Y8
+	VPADDQ       Y5, Y8, Y5
+	VPSRLQ       $0x1c, Y6, Y8
+	VPSLLQ       $0x24, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y5, Y8, Y5
+	VPBROADCASTQ 24(AX), Y8
+	VPADDQ       96(CX), Y8, Y8
+	VPADDQ       Y4, Y8, Y4
+	VXORPD       Y2, Y3, Y8
+	VANDPD       Y1, Y8, Y8
+	VXORPD       Y3, Y8, Y8
+	VPADDQ       Y4, Y8, Y4
+	VPSRLQ       $0x0e, Y1, Y8
+	VPSLLQ       $0x32, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y4, Y8, Y4
+	VPADDQ       Y4, Y0, Y0
+	VXORPD       Y6, Y7, Y8
+	VXORPD       Y5, Y6, Y9
+	VANDPD       Y8, Y9, Y8
+	VXORPD       Y6, Y8, Y8
+	VPADDQ       Y4, Y8, Y4
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSLLQ       $0x24, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y4, Y8, Y4
+	VPBROADCASTQ 32(AX), Y8
+	VPADDQ       128(CX), Y8, Y8
+	VPADDQ       Y3, Y8, Y3
+	VXORPD       Y1, Y2, Y8
+	VANDPD       Y0, Y8, Y8
+	VXORPD       Y2, Y8, Y8
+	VPADDQ       Y3, Y8, Y3
+	VPSRLQ       $0x0e, Y0, Y8
+	VPSLLQ       $0x32, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y0, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y3, Y8, Y3
+	VPADDQ       Y3, Y7, Y7
+	VXORPD       Y5, Y6, Y8
+	VXORPD       Y4, Y5, Y9
+	VANDPD       Y8, Y9, Y8
+	VXORPD       Y5, Y8, Y8
+	VPADDQ       Y3, Y8, Y3
+	VPSRLQ       $0x1c, Y4, Y8
+	VPSLLQ       $0x24, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y4, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y3, Y8, Y3
+	VPBROADCASTQ 40(AX), Y8
+	VPADDQ       160(CX), Y8, Y8
+	VPADDQ       Y2, Y8, Y2
+	VXORPD       Y0, Y1, Y8
+	VANDPD       Y7, Y8, Y8
+	VXORPD       Y1, Y8, Y8
+	VPADDQ       Y2, Y8, Y2
+	VPSRLQ       $0x0e, Y7, Y8
+	VPSLLQ       $0x32, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y7, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y2, Y8, Y2
+	VPADDQ       Y2, Y6, Y6
+	VXORPD       Y4, Y5, Y8
+	VXORPD       Y3, Y4, Y9
+	VANDPD       Y8, Y9, Y8
+	VXORPD       Y4, Y8, Y8
+	VPADDQ       Y2, Y8, Y2
+	VPSRLQ       $0x1c, Y3, Y8
+	VPSLLQ       $0x24, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y3, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y2, Y8, Y2
+	VPBROADCASTQ 48(AX), Y8
+	VPADDQ       192(CX), Y8, Y8
+	VPADDQ       Y1, Y8, Y1
+	VXORPD       Y7, Y0, Y8
+	VANDPD       Y6, Y8, Y8
+	VXORPD       Y0, Y8, Y8
+	VPADDQ       Y1, Y8, Y1
+	VPSRLQ       $0x0e, Y6, Y8
+	VPSLLQ       $0x32, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y6, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y1, Y8, Y1
+	VPADDQ       Y1, Y5, Y5
+	VXORPD       Y3, Y4, Y8
+	VXORPD       Y2, Y3, Y9
+	VANDPD       Y8, Y9, Y8
+	VXORPD       Y3, Y8, Y8
+	VPADDQ       Y1, Y8, Y1
+	VPSRLQ       $0x1c, Y2, Y8
+	VPSLLQ       $0x24, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y2, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y1, Y8, Y1
+	VPBROADCASTQ 56(AX), Y8
+	VPADDQ       224(CX), Y8, Y8
+	VPADDQ       Y0, Y8, Y0
+	VXORPD       Y6, Y7, Y8
+	VANDPD       Y5, Y8, Y8
+	VXORPD       Y7, Y8, Y8
+	VPADDQ       Y0, Y8, Y0
+	VPSRLQ       $0x0e, Y5, Y8
+	VPSLLQ       $0x32, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x12, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x2e, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x29, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x17, Y5, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y0, Y8, Y0
+	VPADDQ       Y0, Y4, Y4
+	VXORPD       Y2, Y3, Y8
+	VXORPD       Y1, Y2, Y9
+	VANDPD       Y8, Y9, Y8
+	VXORPD       Y2, Y8, Y8
+	VPADDQ       Y0, Y8, Y0
+	VPSRLQ       $0x1c, Y1, Y8
+	VPSLLQ       $0x24, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x22, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x1e, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSRLQ       $0x27, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPSLLQ       $0x19, Y1, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y0, Y8, Y0
+	ADDQ         $0x00000100, CX
+	ADDQ         $0x40, AX
+	DECQ         DX
+	JG           rounds
+	MOVQ         schedule+0(FP), AX
+	VPBROADCASTQ sha512InitialWords<>+0(SB), Y8
+	VPADDQ       Y0, Y8, Y0
+	VMOVDQU      Y0, (AX)
+	VPBROADCASTQ sha512InitialWords<>+8(SB), Y0
+	VPADDQ       Y1, Y0, Y0
+	VMOVDQU      Y0, 32(AX)
+	VPBROADCASTQ sha512InitialWords<>+16(SB), Y0
+	VPADDQ       Y2, Y0, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPBROADCASTQ sha512InitialWords<>+24(SB), Y0
+	VPADDQ       Y3, Y0, Y0
+	VMOVDQU      Y0, 96(AX)
+	VPBROADCASTQ sha512InitialWords<>+32(SB), Y0
+	VPADDQ       Y4, Y0, Y0
+	VMOVDQU      Y0, 128(AX)
+	VPBROADCASTQ sha512InitialWords<>+40(SB), Y0
+	VPADDQ       Y5, Y0, Y0
+	VMOVDQU      Y0, 160(AX)
+	VPBROADCASTQ sha512InitialWords<>+48(SB), Y0
+	VPADDQ       Y6, Y0, Y0
+	VMOVDQU      Y0, 192(AX)
+	VPBROADCASTQ sha512InitialWords<>+56(SB), Y0
+	VPADDQ       Y7, Y0, Y0
+	VMOVDQU      Y0, 224(AX)
+	VZEROUPPER
+	RET
+
 DATA avx2Constants<>+0(SB)/8, $0x0007ffffffffffff
 DATA avx2Constants<>+8(SB)/8, $0x0007ffffffffffff
 DATA avx2Constants<>+16(SB)/8, $0x0007ffffffffffff

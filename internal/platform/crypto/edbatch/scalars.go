@@ -38,6 +38,7 @@ type scalarSet struct {
 	firstEntries []int          // For each distinct encoding of A, the first entry that has it.
 	keyScalars   []biasedScalar // Parallel to firstEntries, and followed by the scalar of B.
 
+	challenges  []challenge
 	keySums     []residue
 	keyIndices  map[[32]byte]int
 	randomBytes []byte
@@ -74,6 +75,8 @@ func (e *scalarSet) computeScalars(entries []Entry, bias biasedScalar) bool {
 	resizeBuffer(&e.randomBytes, coefficientBytes*len(entries))
 	_, _ = rand.Read(e.randomBytes) // crypto/rand.Read never returns an error.
 
+	resizeBuffer(&e.challenges, len(entries))
+	computeChallenges(e.challenges, entries)
 	baseSum := &e.keySums[len(e.firstEntries)]
 	for index := range entries {
 		var response [scalarBytes / 8]uint64
@@ -84,8 +87,7 @@ func (e *scalarSet) computeScalars(entries []Entry, bias biasedScalar) bool {
 		// integers, some negative, and its signed digits never carry into a further window.
 		copy(e.coefficients[index][:coefficientBytes], e.randomBytes[index*coefficientBytes:])
 		magnitude, isNegative := decodeCoefficient(&e.coefficients[index], &bias)
-		challenge := computeChallenge(&entries[index])
-		keyTerm, baseTerm := multiplyByCoefficient(challenge[:], magnitude), multiplyByCoefficient(response[:], magnitude)
+		keyTerm, baseTerm := multiplyByCoefficient(e.challenges[index][:], magnitude), multiplyByCoefficient(response[:], magnitude)
 		if isNegative {
 			baseTerm = baseTerm.negate()
 		} else {
@@ -101,15 +103,23 @@ func (e *scalarSet) computeScalars(entries []Entry, bias biasedScalar) bool {
 	return true
 }
 
-// computeChallenge hashes R and A as they were encoded, canonical or not, as ZIP-215 requires.
-func computeChallenge(entry *Entry) (challenge [sha512.Size / 8]uint64) {
-	var input [96]byte
-	copy(input[:32], entry.Signature[:32])
-	copy(input[32:], entry.PublicKey[:])
-	copy(input[64:], entry.Message[:])
-	digest := sha512.Sum512(input[:])
-	decodeWords(challenge[:], digest[:])
-	return challenge
+// challenge is a SHA-512 digest as a little-endian integer.
+type challenge [sha512.Size / 8]uint64
+
+// encodeChallengeInput has R and A as they were encoded, canonical or not, as ZIP-215 requires.
+func (e *Entry) encodeChallengeInput() (input [96]byte) {
+	copy(input[:32], e.Signature[:32])
+	copy(input[32:], e.PublicKey[:])
+	copy(input[64:], e.Message[:])
+	return input
+}
+
+func computeChallengesPortably(challenges []challenge, entries []Entry) {
+	for index := range entries {
+		input := entries[index].encodeChallengeInput()
+		digest := sha512.Sum512(input[:])
+		decodeWords(challenges[index][:], digest[:])
+	}
 }
 
 // decodeCoefficient returns the integer that the first coefficientBytes of value represent.

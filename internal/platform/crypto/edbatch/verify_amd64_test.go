@@ -202,6 +202,23 @@ func TestVerifyChecksEachSignatureOfARepeatedKey(t *testing.T) {
 	}
 }
 
+func FuzzChallengesMatchStandardLibrary(f *testing.F) {
+	for count := range uint8(3 * hashLaneCount) {
+		f.Add(uint64(count), count)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, count uint8) {
+		random, entries := newRandom(seed), make([]Entry, count)
+		for index := range entries {
+			entries[index] = Entry{PublicKey: drawBytes(random), Message: drawBytes(random)}
+			*(*[32]byte)(entries[index].Signature[:]) = drawBytes(random)
+		}
+		expected, actual := make([]challenge, count), make([]challenge, count)
+		computeChallengesPortably(expected, entries)
+		computeChallenges(actual, entries)
+		require.Equal(t, expected, actual)
+	})
+}
+
 func BenchmarkVerify(b *testing.B) {
 	skipIfUnsupported(b)
 	for _, size := range []int{1, 2, 4, 8, 16, 32, 64, 190, 250, 375, 512, 2000} {

@@ -13,3 +13,7 @@ func Verify([]Entry, []Hint) bool { return false }
 
 // SetXSums reports false, like IsSupported.
 func SetXSums([]Entry) bool { return false }
+
+func computeChallenges(challenges []challenge, entries []Entry) {
+	computeChallengesPortably(challenges, entries)
+}

@@ -16,6 +16,7 @@ func main() {
 	generateAddPoints()
 	generateLoadBuckets()
 	generateAccumulateAddends()
+	generateHashBlocks()
 	generateAVX2Kernels()
 	build.Generate()
 }
