@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -35,7 +36,6 @@ func (c *Chain) startCatchUp() {
 	}
 	if d := c.download; d != nil && d.isStarted() && !d.hasChunks() && finalHeight >= getNewestServedHeader(c.service.root, c.store.shard).Height {
 		c.discardDownload() // It was of the head of a shard that has resumed.
-		c.requester.cancelRequests()
 	}
 	if c.download != nil || c.policy.needsSnapshot(c.loop.Elapsed(), c.service.root, c.store.shard, finalHeight, next != nil) {
 		c.continueDownload()
@@ -43,13 +43,15 @@ func (c *Chain) startCatchUp() {
 	if isWithinReach && c.imported == nil && (c.download == nil || c.download.isStalled) {
 		if c.download != nil && c.fetcher.requester == c.requester {
 			// A peer that refuses the snapshot may be the only one with the blocks, so it must not lose its rank for them.
-			c.fetcher.requester = c.newRequester()
+			c.fetcher.requester = newRequester(c.loop)
 		}
 		window := protocol.Height(fetchWindow)
 		if getReplayTime(c.service.root, c.service.self, c.state.Header()) > 0 {
-			window = maxRankedSources
+			window = maxBlockRequests
 		}
 		c.fetcher.requestBlocks(finalHeight, c.fetchHeight, window)
+	} else {
+		c.fetcher.cancelRequests(math.MaxUint64)
 	}
 }
 
@@ -131,7 +133,8 @@ func (c *Chain) loadQuarantined(header *protocol.ShardHeader) {
 }
 
 func (c *Chain) loadGenesis(header *protocol.ShardHeader) {
-	c.hasTriedGenesis, c.download = true, nil
+	c.hasTriedGenesis = true
+	c.replaceDownload(nil)
 	var state *ledger.State
 	c.runTask(func() (err error) {
 		if state, err = c.service.loadGenesis(header.Shard); err == nil && state.HeaderHash() != header.Hash() {
@@ -177,8 +180,8 @@ func (c *Chain) executeStoredBlock(entry *blockEntry) {
 
 // importState takes a state that was not downloaded.
 func (c *Chain) importState(state *ledger.State) {
-	c.imported, c.download = state, nil
-	c.requester.cancelRequests()
+	c.imported = state
+	c.replaceDownload(nil)
 	c.store.writer.saveSnapshot(state, 0)
 }
 
@@ -211,10 +214,10 @@ func (c *Chain) continueDownload() {
 }
 
 func (c *Chain) startDownload(checkpoint *protocol.ShardHeader) {
-	c.requester.cancelRequests()
-	started := &download{header: checkpoint, file: &c.store.partial, requester: c.requester, streamSizes: map[int]int{}}
+	started := &download{header: checkpoint, file: &c.store.partial, sources: &c.sources, requester: c.requester, calls: map[int]*peerCall{}}
 	started.isStalled = c.download != nil && c.download.isStalled
-	c.download, c.hasStartedDownload = started, true
+	c.hasStartedDownload = true
+	c.replaceDownload(started)
 	c.store.partial.openCheckpoint(c.service.config, checkpoint, func(importer *ledger.Importer) {
 		if c.download == started {
 			storedCount, _ := importer.CountChunks()
@@ -233,17 +236,26 @@ func (c *Chain) finishDownload() {
 		return
 	}
 	c.loop.Logger().Info(LogDownloadFinished, "shard", c.store.shard, "height", finished.header.Height,
-		"chunks", state.ChunkCount(), "invalid_chunks", finished.invalidCount, "lost_sources", c.requester.lostSources,
+		"chunks", state.ChunkCount(), "invalid_chunks", finished.invalidCount, "lost_sources", c.requester.LostPeers,
 		"duration", c.loop.Elapsed()-finished.startTime)
 	c.policy.recordDownload(c.loop.Elapsed() - finished.startTime)
-	c.imported, c.download = state, nil
-	c.requester.cancelRequests()
-	c.fetcher.requester.cancelRequests()
+	c.imported = state
+	c.replaceDownload(nil)
 	c.fetcher.requester = c.requester // The snapshot's sources hold a lease on the blocks after it.
 	c.store.partial.commitSnapshot(finished.header)
 }
 
 func (c *Chain) discardDownload() {
-	c.download = nil
+	c.replaceDownload(nil)
 	c.store.partial.removeFile()
+}
+
+// replaceDownload ends the requests of the current download. next may be nil.
+func (c *Chain) replaceDownload(next *download) {
+	if c.download != nil {
+		for _, call := range c.download.calls {
+			call.Abandon()
+		}
+	}
+	c.download = next
 }

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,7 +37,8 @@ type Chain struct {
 	imported *ledger.State
 	staged   []*ledger.Execution
 
-	requester  *requester
+	sources    sourceList
+	requester  *peerRequester
 	fetcher    fetcher
 	download   *download
 	policy     syncPolicy
@@ -77,17 +79,9 @@ func newChain(service *Service, opened *replica, onFinal func(*ledger.Execution)
 		lastSyncTime:       loop.Elapsed(),
 		checkpointDeadline: loop.Elapsed() + service.config.Parameters.LeaderTimeout,
 	}
-	c.requester = c.newRequester()
-	c.fetcher = fetcher{store: c.store, requester: c.requester}
+	c.sources, c.requester = sourceList{service: service, replica: opened}, newRequester(loop)
+	c.fetcher = fetcher{store: c.store, sources: &c.sources, requester: c.requester}
 	return c
-}
-
-func (c *Chain) newRequester() *requester {
-	return &requester{loop: c.loop, onExpiry: c.advanceState, sources: &sourceSelector{
-		random:       c.loop.Random(),
-		listHolders:  func() [][]protocol.ValidatorID { return listHolders(c.service.root, c.service.self, c.replica) },
-		listRegistry: func() [][]protocol.ValidatorID { return listRegistry(c.service.root, c.service.self) },
-	}}
 }
 
 // GetFinalState returns the state that onFinal last reported, or nil before the first report.
@@ -131,8 +125,7 @@ func (c *Chain) Close() {
 		c.isClosed, c.imported, c.staged = true, nil, nil
 		c.setLight(false)
 		c.discardDownload()
-		c.requester.cancelRequests()
-		c.fetcher.requester.cancelRequests()
+		c.fetcher.cancelRequests(math.MaxUint64)
 		c.replica.chain, c.replica.isRebuilding = nil, false
 		c.store.writer.removePace() // A closed shard keeps no state in memory.
 	}
@@ -170,7 +163,7 @@ func (c *Chain) observeHead() {
 	}
 	if term := c.getRecord().GetNewestTerm(); term.Number != c.term {
 		c.term = term.Number
-		c.requester.sources.removePeer(term.Leader) // Its proposals need its uplink.
+		c.requester.DemotePeer(term.Leader) // Its proposals need its uplink.
 	}
 	if c.download != nil {
 		c.download.pace.shortenDownload(c.service.root)
@@ -240,6 +233,7 @@ func (c *Chain) reportFinal(execution *ledger.Execution) {
 		c.store.writer.saveSnapshot(execution.State, drawWriteDuration(c.loop, c.service.root))
 	}
 	c.state = execution.State
+	c.fetcher.cancelRequests(header.Height)
 	c.store.blocks.markFinal(header.Height, c.state.HeaderHash())
 	c.staged = slices.DeleteFunc(c.staged, func(staged *ledger.Execution) bool {
 		return staged.Block.Header.Height <= header.Height

@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
@@ -19,12 +18,11 @@ const (
 	minWindowChunks = 3
 	// estimateWindows is the number of windows from which the remaining time is estimated.
 	estimateWindows = 3
-	// A download keeps one more request pending at each responsive peer for every chunksPerDepth chunks,
-	// up to maxPeerDepth, so that round trips do not limit the rate of a large one.
-	chunksPerDepth = 256
-	maxPeerDepth   = 6
-	// maxOrderedRefusals is the number of refusals without a new chunk after which a download requests in random order.
-	maxOrderedRefusals = 2 * maxActiveRequests
+	// A download asks maxChunkSources peers at once. It keeps one more request pending at each fast one for every
+	// chunksPerDepth chunks, up to maxPeerDepth, so that round trips do not limit the rate of a large one.
+	maxChunkSources = 6
+	chunksPerDepth  = 256
+	maxPeerDepth    = 6
 )
 
 // download rebuilds the state of one checkpoint from chunks, each verified on arrival.
@@ -32,16 +30,14 @@ type download struct {
 	header           *protocol.ShardHeader
 	file             *partialFile
 	importer         *ledger.Importer // nil until file is open
-	requester        *requester
+	sources          *sourceList
+	requester        *peerRequester
+	calls            map[int]*peerCall // By chunk index.
 	pace             chunkPace
 	startTime        time.Duration
 	invalidCount     int
 	firstMissing     int
 	largestChunkSize int
-	refusalCount     int // Since the latest new chunk, until it reaches maxOrderedRefusals.
-	// streamSizes holds the expected sizes of stream chunks, by index. One can reach several MiB, so its
-	// expected size, and with it the timeout, doubles on each attempt.
-	streamSizes map[int]int
 
 	windowEnd        time.Duration
 	windowChunkCount int
@@ -53,7 +49,7 @@ type download struct {
 }
 
 func (d *download) startImport(importer *ledger.Importer, pace chunkPace) {
-	d.importer, d.pace, d.startTime = importer, pace, d.requester.loop.Elapsed()
+	d.importer, d.pace, d.startTime = importer, pace, d.file.store.loop.Elapsed()
 	d.windowEnd = d.startTime + downloadWindow
 }
 
@@ -84,66 +80,39 @@ func (d *download) estimateDuration() time.Duration {
 	return downloadWindow*time.Duration(d.activeWindowCount) + d.estimateRemainingTime()
 }
 
-// listMissingChunks yields the missing indices below end. Sources with damaged snapshots each lack other chunks, and
-// in ascending order each could be asked for its own damaged one forever.
-func (d *download) listMissingChunks(end int) iter.Seq[int] {
+func (d *download) requestChunks() {
+	_, chunkCount := d.importer.CountChunks()
+	dueCount, depth := d.pace.countDueChunks(d.file.store.loop.Elapsed(), max(chunkCount, 1)), min(1+chunkCount/chunksPerDepth, maxPeerDepth)
 	for d.importer.Has(d.firstMissing) {
 		d.firstMissing++
 	}
-	ascending := func(yield func(int) bool) {
-		for index := d.firstMissing; index < end; index++ {
-			if !d.importer.Has(index) && !yield(index) {
-				return
-			}
-		}
-	}
-	if d.refusalCount < maxOrderedRefusals {
-		return ascending
-	}
-	indices := slices.Collect(ascending)
-	d.requester.loop.Random().Shuffle(len(indices), func(i, j int) { indices[i], indices[j] = indices[j], indices[i] })
-	return slices.Values(indices)
-}
-
-func (d *download) requestChunks() {
-	_, chunkCount := d.importer.CountChunks()
-	dueCount := d.pace.countDueChunks(d.requester.loop.Elapsed(), max(chunkCount, 1))
-	for index := range d.listMissingChunks(dueCount) {
-		if len(d.file.queue) >= maxQueuedOperations {
-			return
-		}
-		key := requestKey{d.header.Height, index}
-		if d.requester.isRequested(func(pending *request) bool { return pending.key == key }) {
+	for index := d.firstMissing; index < dueCount && len(d.file.queue) < maxQueuedOperations; index++ {
+		if d.importer.Has(index) || d.calls[index] != nil {
 			continue
 		}
-		expectedSize := max(cmp.Or(d.largestChunkSize, typicalChunkSize), d.streamSizes[index])
-		sent := &request{key: key, expectedSize: expectedSize, extraDepth: min(chunkCount/chunksPerDepth, maxPeerDepth-1)}
-		if !d.requester.sendRequest(&ChunkRequest{Shard: d.header.Shard, Height: d.header.Height, Index: index}, sent) {
+		call := d.sources.newCall(&ChunkRequest{Shard: d.header.Shard, Height: d.header.Height, Index: index}, cmp.Or(d.largestChunkSize, typicalChunkSize))
+		if chunkCount > 0 && index >= chunkCount-len(d.header.Sent) { // A stream's chunk can reach several MiB.
+			call.OnRetry = func() { call.Size = min(2*call.Size, protocol.MaxMessageSize) }
+		}
+		if !d.requester.TryStart(call, maxChunkSources*depth, depth) {
 			return
 		}
-		if streamCount := len(d.header.Sent); chunkCount > 0 && index >= chunkCount-streamCount {
-			d.streamSizes[index] = min(2*sent.expectedSize, protocol.MaxMessageSize)
-		}
+		d.calls[index] = call
 	}
 }
 
 func (d *download) handleResponse(from protocol.ValidatorID, response *ChunkResponse) (err error) {
-	key := requestKey{response.Request.Height, response.Request.Index}
-	if key.height != d.header.Height {
-		return nil
-	}
-	if len(response.Data) > 0 {
-		if !d.importer.Has(key.chunkIndex) {
-			err = d.addChunk(key.chunkIndex, response.Data)
-		}
-		if err == nil {
-			d.requester.recordSuccess(from, key, len(response.Data))
-			return nil
-		}
-	}
-	if d.requester.recordRefusal(from, key, response.Busy) && !response.Busy {
-		if d.windowHasRefusal = true; d.hasChunks() {
-			d.refusalCount++
+	index := response.Request.Index
+	switch call := d.calls[index]; {
+	case response.Request.Height != d.header.Height:
+	case len(response.Data) == 0:
+		d.windowHasRefusal = call.Refuse(from) && !response.Busy || d.windowHasRefusal
+	case !d.importer.Has(index):
+		if err = d.addChunk(index, response.Data); err != nil {
+			d.windowHasRefusal = call.Reject(from) || d.windowHasRefusal
+		} else {
+			call.Complete(from, len(response.Data))
+			delete(d.calls, index)
 		}
 	}
 	return err
@@ -156,9 +125,7 @@ func (d *download) addChunk(index int, data []byte) error {
 	}
 	d.file.appendChunk(index, data)
 	d.isStalled, d.largestChunkSize = false, max(d.largestChunkSize, len(data))
-	if d.windowChunkCount++; d.refusalCount < maxOrderedRefusals {
-		d.refusalCount = 0
-	}
+	d.windowChunkCount++
 	return nil
 }
 

@@ -2,21 +2,36 @@ package statesync
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
-// fetchWindow bounds how far above the final state a block request may start.
-const fetchWindow = maxActiveRequests * maxResponseBodies
+const (
+	// maxBlockRequests is high because, with packet loss, six connections carry less than a loaded shard produces (L9).
+	maxBlockRequests = 12
+	// fetchWindow bounds how far above the final state a block request may start.
+	fetchWindow = maxBlockRequests / 2 * maxResponseBodies
+)
 
 // fetcher copies missing final blocks from peers into the store. A request ends at a height whose hash
 // is known, so each response is verified alone. A short gap takes one request; a long one is first
 // resolved into headers, after which its bodies are fetched in parallel.
 type fetcher struct {
 	store     *store
-	requester *requester
+	sources   *sourceList
+	requester *peerRequester
+	requests  []*rangeRequest
 }
+
+// rangeRequest asks for the blocks from first to last.
+type rangeRequest struct {
+	*peerCall
+	first, last protocol.Height
+}
+
+func (r *rangeRequest) countBlocks() int { return int(min(r.last-r.first+1, maxResponseHeaders)) }
 
 // requestBlocks requests the missing blocks in (finalHeight, targetHeight], lowest first. No request
 // starts more than window above finalHeight.
@@ -27,20 +42,28 @@ func (f *fetcher) requestBlocks(finalHeight, targetHeight, window protocol.Heigh
 		}
 		last, size := f.extendRange(first, targetHeight)
 		hash, isKnown := f.store.blocks.findFinalHash(last)
-		sent := &request{key: requestKey{last, blockRequestIndex}, firstHeight: first}
-		sent.expectedSize = size + headerCost*sent.countBlocks()
-		message := &BlockRequest{Shard: f.store.shard, Height: last, Hash: hash, Count: sent.countBlocks()}
-		if !isKnown || !f.requester.sendRequest(message, sent) {
+		sent := &rangeRequest{first: first, last: last}
+		sent.peerCall = f.sources.newCall(&BlockRequest{Shard: f.store.shard, Height: last, Hash: hash, Count: sent.countBlocks()}, size+headerCost*sent.countBlocks())
+		if !isKnown || !f.requester.TryStart(sent.peerCall, maxBlockRequests, 1) {
 			return
 		}
-		first = last
+		f.requests, first = append(f.requests, sent), last
 	}
 }
 
-func (f *fetcher) needsRequest(height protocol.Height) bool {
-	return f.store.blocks.findFinalBlock(height) == nil && !f.requester.isRequested(func(pending *request) bool {
-		return pending.key.chunkIndex == blockRequestIndex && pending.firstHeight <= height && height <= pending.key.height
+// cancelRequests ends those that need no block above height.
+func (f *fetcher) cancelRequests(height protocol.Height) {
+	f.requests = slices.DeleteFunc(f.requests, func(sent *rangeRequest) bool {
+		if sent.last <= height {
+			sent.Abandon()
+		}
+		return !sent.IsOpen()
 	})
+}
+
+func (f *fetcher) needsRequest(height protocol.Height) bool {
+	return f.store.blocks.findFinalBlock(height) == nil &&
+		!slices.ContainsFunc(f.requests, func(sent *rangeRequest) bool { return sent.first <= height && height <= sent.last })
 }
 
 // extendRange returns the end of a request that starts at first, and the known size of its bodies. The
@@ -49,7 +72,7 @@ func (f *fetcher) extendRange(first, targetHeight protocol.Height) (last protoco
 	for last, size = first, f.getPayloadSize(first); last < targetHeight && f.needsRequest(last+1); last++ {
 		nextSize := size + f.getPayloadSize(last+1)
 		_, isKnown := f.store.blocks.findFinalHash(last)
-		if isKnown && (last-first+1 >= maxResponseBodies || nextSize > min(targetResponseSize, f.requester.window.getSize())) {
+		if isKnown && (last-first+1 >= maxResponseBodies || nextSize > min(targetResponseSize, f.requester.GetWindowSize())) {
 			break
 		}
 		size = nextSize
@@ -66,25 +89,28 @@ func (f *fetcher) getPayloadSize(height protocol.Height) int {
 }
 
 func (f *fetcher) handleResponse(from protocol.ValidatorID, response *BlockResponse, finalHeight protocol.Height) error {
-	key := requestKey{response.Height, blockRequestIndex}
 	err := f.storeResponse(response, finalHeight)
-	isStored := f.store.blocks.findFinalBlock(response.Height) != nil
-	if err == nil && (isStored || hasAllHeaders(f.requester.matchResponse(from, key), response)) {
+	index := slices.IndexFunc(f.requests, func(sent *rangeRequest) bool { return sent.last == response.Height })
+	if index < 0 {
+		return err
+	}
+	answered := f.requests[index]
+	// A part of the headers must not count as a success, or a fast peer could keep its rank without being useful.
+	hasAllHeaders := answered.countBlocks() > maxResponseBodies && len(response.Headers) >= answered.countBlocks()
+	switch {
+	case err != nil:
+		answered.Reject(from)
+	case hasAllHeaders || f.store.blocks.findFinalBlock(response.Height) != nil:
 		size := 0
 		for _, body := range response.Bodies {
 			size += len(body)
 		}
-		f.requester.recordSuccess(from, key, size)
-	} else {
-		f.requester.recordRefusal(from, key, response.Busy)
+		answered.Complete(from, size)
+		f.requests = slices.Delete(f.requests, index, index+1)
+	default:
+		answered.Refuse(from)
 	}
 	return err
-}
-
-// hasAllHeaders reports whether answered asked for headers only, and response holds them all. A shorter
-// response must not count as a success, or a fast peer could keep its rank without being useful.
-func hasAllHeaders(answered *request, response *BlockResponse) bool {
-	return answered != nil && answered.countBlocks() > maxResponseBodies && len(response.Headers) >= answered.countBlocks()
 }
 
 // storeResponse verifies and stores the headers and bodies above finalHeight.

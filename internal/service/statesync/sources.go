@@ -1,128 +1,70 @@
 package statesync
 
 import (
-	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/requester"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// maxRankedSources bounds the peers that are remembered for having answered.
-	maxRankedSources = 2 * maxActiveRequests
-	// slowLatency is the response time above which every second request probes for a faster peer, so
-	// peers that answer just before the timeout cannot hold all requests.
-	slowLatency = 400 * time.Millisecond
+	minRequestTimeout = 500 * time.Millisecond
+	// retryDelay bounds the request rate when no peer has the data.
+	retryDelay = 50 * time.Millisecond
 	// strongSourceDivisor selects the members that are asked first: the strongest fifth.
 	strongSourceDivisor = 5
 )
 
-type rankedSource struct {
-	peer    protocol.ValidatorID
-	latency time.Duration
+type (
+	peerRequester = requester.Requester[protocol.ValidatorID]
+	peerCall      = requester.Call[protocol.ValidatorID]
+)
+
+func newRequester(loop host.Host) *peerRequester {
+	return requester.New[protocol.ValidatorID](loop, requester.Policy{MinTimeout: minRequestTimeout, MaxTimeout: 10 * time.Second, RetryInterval: retryDelay, FallbackPeriod: 2})
 }
 
-// sourceSelector chooses the peer for each request of one shard: the fastest idle one that has
-// answered, or else the next of a shuffled pass over the committees, so every member gets a turn.
-type sourceSelector struct {
-	random *rand.Rand
-	// listHolders returns the validators that should hold the shard, in groups of descending preference.
-	listHolders   func() [][]protocol.ValidatorID
-	listRegistry  func() [][]protocol.ValidatorID
-	ranked        []rankedSource // by ascending latency
-	holderQueue   []protocol.ValidatorID
-	registryQueue []protocol.ValidatorID
-	// failedPassCount counts the passes over the holders that began since the last useful response.
-	failedPassCount int
-	selectionCount  int
+// sourceList holds the peers of one shard's requests, as of one root state.
+type sourceList struct {
+	service           *Service
+	replica           *replica
+	root              *rootchain.State
+	holders, registry []protocol.ValidatorID
 }
 
-// selectPeer returns a peer for which isIdle holds, if there is one. allowsProbe permits an unranked peer
-// although a ranked one is idle.
-func (s *sourceSelector) selectPeer(isIdle func(protocol.ValidatorID) bool, allowsProbe bool) (protocol.ValidatorID, bool) {
-	s.selectionCount++
-	fastest, hasRanked := s.findFastest(isIdle)
-	if !hasRanked || (allowsProbe && fastest.latency > slowLatency && s.selectionCount%2 == 0) {
-		if peer, found := s.selectCandidate(isIdle); found {
-			return peer, true
-		}
+// newCall falls back on all validators, because a restarted one does not know who served a long-stalled shard.
+func (s *sourceList) newCall(request host.Message, size int) *peerCall {
+	return &peerCall{ListPeers: s.getHolders, ListFallback: s.getRegistry, Size: size, Send: func(peer protocol.ValidatorID) { s.service.loop.Send(request, peer) }}
+}
+
+func (s *sourceList) getHolders() []protocol.ValidatorID {
+	if s.root != s.service.root {
+		s.root, s.registry = s.service.root, nil
+		s.holders = s.shuffleGroups(listHolders(s.root, s.service.self, s.replica)...)
 	}
-	return fastest.peer, hasRanked
+	return s.holders
 }
 
-func (s *sourceSelector) findFastest(matches func(protocol.ValidatorID) bool) (rankedSource, bool) {
-	for _, source := range s.ranked {
-		if matches(source.peer) {
-			return source, true
+func (s *sourceList) getRegistry() []protocol.ValidatorID {
+	if s.registry == nil {
+		for peer := range protocol.ValidatorID(len(s.service.root.Validators)) {
+			if peer != s.service.self {
+				s.registry = append(s.registry, peer)
+			}
 		}
+		s.registry = s.shuffleGroups(s.registry)
 	}
-	return rankedSource{}, false
+	return s.registry
 }
 
-// selectCandidate continues the pass over the holders. After one whole pass has failed, half of the
-// requests go to the registry: a restarted validator does not know who served a long-stalled shard.
-func (s *sourceSelector) selectCandidate(isIdle func(protocol.ValidatorID) bool) (protocol.ValidatorID, bool) {
-	if s.failedPassCount > 1 && s.random.IntN(2) == 0 {
-		if !slices.ContainsFunc(s.registryQueue, isIdle) {
-			s.registryQueue = s.shuffleGroups(s.listRegistry())
-		}
-		return popIdlePeer(&s.registryQueue, isIdle)
-	}
-	if !slices.ContainsFunc(s.holderQueue, isIdle) {
-		s.holderQueue = s.shuffleGroups(s.listHolders())
-		if len(s.holderQueue) == 0 || slices.ContainsFunc(s.holderQueue, isIdle) {
-			s.failedPassCount++
-		}
-	}
-	return popIdlePeer(&s.holderQueue, isIdle)
-}
-
-func (s *sourceSelector) shuffleGroups(groups [][]protocol.ValidatorID) []protocol.ValidatorID {
+func (s *sourceList) shuffleGroups(groups ...[]protocol.ValidatorID) []protocol.ValidatorID {
 	for _, group := range groups {
-		s.random.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
+		s.service.loop.Random().Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
 	}
 	return slices.Concat(groups...)
-}
-
-func popIdlePeer(queue *[]protocol.ValidatorID, isIdle func(protocol.ValidatorID) bool) (protocol.ValidatorID, bool) {
-	index := slices.IndexFunc(*queue, isIdle)
-	if index < 0 {
-		return 0, false
-	}
-	peer := (*queue)[index]
-	*queue = (*queue)[index+1:]
-	return peer, true
-}
-
-func (s *sourceSelector) recordSuccess(peer protocol.ValidatorID, latency time.Duration) {
-	s.failedPassCount = 0
-	s.rankPeer(peer, latency)
-}
-
-func (s *sourceSelector) rankPeer(peer protocol.ValidatorID, latency time.Duration) {
-	s.removePeer(peer)
-	s.ranked = append(s.ranked, rankedSource{peer: peer, latency: latency})
-	slices.SortStableFunc(s.ranked, func(left, right rankedSource) int { return cmp.Compare(left.latency, right.latency) })
-	s.ranked = s.ranked[:min(len(s.ranked), maxRankedSources)]
-}
-
-func (s *sourceSelector) findLatency(peer protocol.ValidatorID) (time.Duration, bool) {
-	source, isRanked := s.findFastest(func(candidate protocol.ValidatorID) bool { return candidate == peer })
-	return source.latency, isRanked
-}
-
-// demotePeer makes a ranked peer count as slow.
-func (s *sourceSelector) demotePeer(peer protocol.ValidatorID) {
-	if latency, isRanked := s.findLatency(peer); isRanked {
-		s.rankPeer(peer, min(latency+slowLatency, maxRequestTimeout))
-	}
-}
-
-func (s *sourceSelector) removePeer(peer protocol.ValidatorID) {
-	s.ranked = slices.DeleteFunc(s.ranked, func(source rankedSource) bool { return source.peer == peer })
 }
 
 // isExemptSource reports whether self needs its uplink for payments, and leaves snapshots to stronger
@@ -165,14 +107,4 @@ func listHolders(root *rootchain.State, self protocol.ValidatorID, source *repli
 		}
 	}
 	return [][]protocol.ValidatorID{strongestWriters, strongWriters, strongest, strong, current, others, last}
-}
-
-func listRegistry(root *rootchain.State, self protocol.ValidatorID) [][]protocol.ValidatorID {
-	var peers []protocol.ValidatorID
-	for peer := range protocol.ValidatorID(len(root.Validators)) {
-		if peer != self {
-			peers = append(peers, peer)
-		}
-	}
-	return [][]protocol.ValidatorID{peers}
 }

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"math"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -73,8 +74,8 @@ func (c *Chain) updateSuspension() bool {
 	}
 	if c.setLight(true); c.download != nil {
 		c.discardDownload()
-		c.requester.cancelRequests()
 	}
+	c.fetcher.cancelRequests(math.MaxUint64)
 	return true
 }
 

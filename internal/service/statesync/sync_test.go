@@ -119,7 +119,7 @@ func TestDownloadIsParallelWithoutDuplicates(t *testing.T) {
 	for _, member := range members {
 		sourceCount += min(1, member.countSent(KindChunkResponse))
 	}
-	require.Equal(t, maxActiveRequests, sourceCount)
+	require.Equal(t, maxChunkSources, sourceCount)
 	require.Zero(t, members[0].countSent(), "the leader served data")
 }
 

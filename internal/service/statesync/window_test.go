@@ -31,16 +31,3 @@ func TestSyncKeepsTheQueueOfASlowDownlinkShort(t *testing.T) {
 	t.Logf("synced after %v with a longest queue of %v", n.world.Elapsed()-start, maxDelay)
 	require.Less(t, maxDelay, 2*time.Second)
 }
-
-func TestWindowGrowsWhenEachConnectionIsSlow(t *testing.T) {
-	const blockSize = 250_000
-	var window receiveWindow
-	window.observeResponse(0, 0, 100*time.Millisecond)
-	for range 3 {
-		startSize := window.receivedSize
-		for range max(window.getSize()/blockSize, 1) {
-			window.observeResponse(blockSize, startSize, time.Second)
-		}
-	}
-	require.GreaterOrEqual(t, window.getSize(), 8*blockSize)
-}

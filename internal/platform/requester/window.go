@@ -1,4 +1,4 @@
-package statesync
+package requester
 
 import (
 	"cmp"
@@ -13,24 +13,24 @@ const (
 	initialCongestionWindow = 14_000
 	// maxWindowGrowth bounds a window by a multiple of the bytes that have arrived together.
 	maxWindowGrowth = 3
+	minWindowSize   = 128 << 10
 )
 
-// receiveWindow bounds the response bytes that a chain has asked for. On a slow downlink, more would time out
+// receiveWindow bounds the response bytes that a Requester has asked for. On a slow downlink, more would time out
 // and be requested again from other peers, until they leave no bandwidth for the root chain.
 type receiveWindow struct {
 	size         int
-	receivedSize int           // of all responses
-	latency      time.Duration // of the latest response
+	receivedSize int // of all responses
 	minLatency   time.Duration
 }
 
-// getSize fits at least one chunk. A single request may exceed any window.
-func (w *receiveWindow) getSize() int { return max(w.size, typicalChunkSize) }
+// getSize returns the limit. A single request may exceed any window.
+func (w *receiveWindow) getSize() int { return max(w.size, minWindowSize) }
 
 // observeResponse takes the size of a response, and receivedSize at the time of its request.
 func (w *receiveWindow) observeResponse(size, startSize int, latency time.Duration) {
 	w.receivedSize += size
-	w.latency, w.minLatency = latency, min(cmp.Or(w.minLatency, latency), latency)
+	w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
 	// A large response needs several round trips on any link. Only more connections hide those (L9).
 	transferTime := w.minLatency + min(w.minLatency, slowLatency/2)*time.Duration(bits.Len(uint(size/initialCongestionWindow)))
 	queueDelay := max(latency-transferTime, targetQueueDelay/maxWindowGrowth)
