@@ -1,6 +1,7 @@
 package ancestry
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -8,12 +9,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// LookupTimeout bounds FindAncestor, because the peers may not have the chain of its state.
-	LookupTimeout = 30 * time.Second
-	// lookupInterval is the time between two requests for one page.
-	lookupInterval = 500 * time.Millisecond
-)
+// LookupTimeout bounds FindAncestor, because the peers may not have the chain of its state.
+const LookupTimeout = 30 * time.Second
 
 // lookup descends from a page of state to the page that holds the hash at height.
 type lookup struct {
@@ -23,10 +20,9 @@ type lookup struct {
 	done     func(hash protocol.Hash, isFound bool)
 	deadline time.Duration
 
-	pageID       merkle.PageID // The requested page, whose top must be expectedTop.
-	expectedTop  protocol.Hash
-	requestCount int
-	cancelTimer  func()
+	pageID      merkle.PageID // The requested page, whose top must be expectedTop.
+	expectedTop protocol.Hash
+	call        *pageCall
 }
 
 // FindAncestor passes done the hash of the block at height in the chain of state, which this validator need not follow. height
@@ -40,14 +36,14 @@ func (s *Service) FindAncestor(state *rootchain.State, height protocol.RootHeigh
 	s.lookup = &lookup{state: state, height: height, source: source, done: done, deadline: s.config.Loop.Elapsed() + LookupTimeout}
 	for id := (merkle.PageID{Index: int(height / merkle.PageSize)}); ; id, _ = id.GetParent() {
 		if page, isFound := state.Ancestors.FindPage(id); isFound {
-			s.descendLookup(id.Tier, page, 0)
+			s.descendLookup(id.Tier, page)
 			return
 		}
 	}
 }
 
-// descendLookup takes the verified page of tier, and requests the next one after delay.
-func (s *Service) descendLookup(tier int, page []protocol.Hash, delay time.Duration) {
+// descendLookup takes the verified page of tier, and requests the next one.
+func (s *Service) descendLookup(tier int, page []protocol.Hash) {
 	l, index := s.lookup, int(s.lookup.height)
 	for range tier {
 		index /= merkle.PageSize
@@ -57,29 +53,25 @@ func (s *Service) descendLookup(tier int, page []protocol.Hash, delay time.Durat
 		l.done(page[index%merkle.PageSize], true)
 		return
 	}
-	l.pageID, l.expectedTop, l.requestCount = merkle.PageID{Tier: tier - 1, Index: index}, page[index%merkle.PageSize], 0
-	l.cancelTimer = s.config.Loop.After(delay, s.requestLookupPage)
+	l.pageID, l.expectedTop = merkle.PageID{Tier: tier - 1, Index: index}, page[index%merkle.PageSize]
+	l.call = s.newCall(l.pageID, slices.Insert(s.listPeers(l.state.Assignment.Root), 0, l.source), func() {
+		if s.config.Loop.Elapsed() >= l.deadline {
+			l.call.Cancel()
+			s.lookup = nil
+			l.done(protocol.Hash{}, false)
+		}
+	})
+	s.requester.StartAt(l.call, l.source)
 }
 
-// requestLookupPage asks the source, and one more validator with each repetition.
-func (s *Service) requestLookupPage() {
-	l, loop := s.lookup, s.config.Loop
-	if loop.Elapsed() >= l.deadline {
-		s.lookup = nil
-		l.done(protocol.Hash{}, false)
-		return
-	}
-	loop.Send(&PageRequest{ID: l.pageID}, l.source)
-	if l.requestCount++; l.requestCount > 1 {
-		members := l.state.Assignment.Root.Members
-		loop.Send(&PageRequest{ID: l.pageID}, members[(int(s.config.Self)+l.requestCount)%len(members)])
-	}
-	l.cancelTimer = loop.After(lookupInterval, s.requestLookupPage)
-}
-
-func (s *Service) importLookupPage(response *PageResponse) {
-	if l := s.lookup; l != nil && response.ID == l.pageID && merkle.ComputeTop(response.Hashes[:]) == l.expectedTop {
-		l.cancelTimer()
-		s.descendLookup(response.ID.Tier, response.Hashes[:], 2*pageInterval)
+func (s *Service) importLookupPage(from protocol.ValidatorID, response *PageResponse) {
+	switch l := s.lookup; {
+	case l == nil || response.ID != l.pageID:
+	case merkle.ComputeTop(response.Hashes[:]) != l.expectedTop:
+		l.call.Reject(from)
+	default:
+		l.call.Complete(from, 0)
+		l.source = from
+		s.descendLookup(response.ID.Tier, response.Hashes[:])
 	}
 }

@@ -9,21 +9,26 @@ package ancestry
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/merkle"
+	"github.com/salvora/salvora/internal/platform/requester"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// pageInterval is the shortest time between two pages that one peer gets.
+	// pageInterval is the mean time between two pages that one peer gets. A lookup fits in pageBurst.
 	pageInterval = 50 * time.Millisecond
-	// fetchTimeout is the wait for a page, after which another peer is asked.
-	fetchTimeout = 2 * time.Second
+	pageBurst    = 4 * pageInterval
+	fetchTimeout = 500 * time.Millisecond
 )
+
+type pageCall = requester.Call[protocol.ValidatorID]
 
 // ErrUnavailable reports a page that this validator lacks. Another one may have it.
 var ErrUnavailable = errors.New("unavailable")
@@ -43,22 +48,21 @@ type Service struct {
 	store  *store
 	root   *rootchain.State // Nil until the first ObserveRoot.
 
+	requester    *requester.Requester[protocol.ValidatorID]
+	pageLimiter  bounded.CostLimiter[protocol.ValidatorID]
 	isFilling    bool // A call of store.fillSegments runs.
 	isFillDue    bool
-	missing      *merkle.PageID // The page that has been requested from source.
-	source       protocol.ValidatorID
+	missing      merkle.PageID
+	call         *pageCall // For missing, or nil.
 	failureCount int
-	cancelFetch  func()
-	servedPeers  map[protocol.ValidatorID]bool // Within pageInterval.
-	lookup       *lookup                       // Nil unless FindAncestor runs.
+	lookup       *lookup // Nil unless FindAncestor runs.
 }
 
 // New returns a Service, and registers its message handlers on config.Loop. It reads no file.
 func New(config Config) *Service {
-	s := &Service{
-		config: config, store: newStore(config.FS, config.Horizon), source: config.Self,
-		cancelFetch: func() {}, servedPeers: make(map[protocol.ValidatorID]bool),
-	}
+	policy := requester.Policy{MinTimeout: fetchTimeout, MaxTimeout: 8 * fetchTimeout, RetryInterval: 2 * pageInterval}
+	s := &Service{config: config, store: newStore(config.FS, config.Horizon), requester: requester.New[protocol.ValidatorID](config.Loop, policy)}
+	s.pageLimiter.BurstCost = pageBurst
 	host.Handle(config.Loop, s.handleRequest)
 	host.Handle(config.Loop, s.handleResponse)
 	return s
@@ -68,7 +72,7 @@ func New(config Config) *Service {
 func (s *Service) ObserveRoot(root *rootchain.State) {
 	previous := s.root
 	if s.root = root; previous == nil || previous.Ancestors.CountClosedPages(0) != root.Ancestors.CountClosedPages(0) {
-		s.fillStore(nil)
+		s.fillStore(0, nil)
 	}
 }
 
@@ -88,15 +92,15 @@ func (s *Service) ProveAncestors(heights []protocol.RootHeight, rootHeight proto
 	reader := s.store.newReader(s.root.Ancestors)
 	s.config.Loop.RunBackground(func() { proofs, err = reader.proveAncestors(heights, rootHeight) }, func() {
 		if err != nil {
-			s.fillStore(nil)
+			s.fillStore(0, nil)
 			err = fmt.Errorf("%w: validator %d cannot prove ancestors of root height %d: %w", ErrUnavailable, s.config.Self, rootHeight, err)
 		}
 		done(proofs, err)
 	})
 }
 
-// fillStore stores fetched, if it is not nil, and the pages of the root state. It then requests a missing page.
-func (s *Service) fillStore(fetched *PageResponse) {
+// fillStore stores the page fetched from sender, if it is not nil, and the pages of the root state. It then requests a missing page.
+func (s *Service) fillStore(sender protocol.ValidatorID, fetched *PageResponse) {
 	if s.isFillDue = s.isFilling; s.isFilling || s.root.Ancestors.CountClosedPages(0) == 0 {
 		return
 	}
@@ -108,56 +112,63 @@ func (s *Service) fillStore(fetched *PageResponse) {
 		if s.isFilling = false; err != nil {
 			s.config.Loop.Logger().Warn("cannot store the hashes of past root blocks", "error", err)
 		}
-		if len(missing) > 0 && s.missing == nil {
-			// A page that no peer has must not block the others.
-			s.fetchPage(missing[s.failureCount%len(missing)], fetched != nil && missing[s.failureCount%len(missing)] == fetched.ID)
+		if fetched != nil && slices.Contains(missing, fetched.ID) {
+			s.call.Reject(sender)
+		} else if fetched != nil && fetched.ID == s.missing && s.call.IsOpen() {
+			s.call.Complete(sender, 0)
+			s.call = nil
+		}
+		if len(missing) > 0 && s.call == nil {
+			s.fetchPage(missing[s.failureCount%len(missing)])
 		}
 		if s.isFillDue {
-			s.fillStore(nil)
+			s.fillStore(0, nil)
 		}
 	})
 }
 
-// fetchPage keeps to one peer while it answers. isRepeated is set if that peer's answer for id was invalid.
-func (s *Service) fetchPage(id merkle.PageID, isRepeated bool) {
-	if isRepeated || s.source == s.config.Self {
-		random, committees := s.config.Loop.Random(), s.root.Assignment.Shards[:s.root.CountActiveShards()]
-		members := committees[random.IntN(len(committees))].Members
-		s.source = members[random.IntN(len(members))]
-	}
-	s.missing = &id
-	s.cancelFetch = s.config.Loop.After(2*pageInterval, func() {
-		s.config.Loop.Send(&PageRequest{ID: id}, s.source)
-		s.cancelFetch = s.config.Loop.After(fetchTimeout, func() {
-			s.missing, s.source = nil, s.config.Self
-			s.failureCount++
-			s.fillStore(nil)
-		})
+// fetchPage makes one attempt, so that a page that no peer has does not block the others.
+func (s *Service) fetchPage(id merkle.PageID) {
+	committee := s.root.Assignment.Shards[(int(s.config.Self)+s.failureCount)%s.root.CountActiveShards()]
+	s.missing, s.call = id, s.newCall(id, s.listPeers(committee), func() {
+		s.call.Cancel()
+		s.call, s.failureCount = nil, s.failureCount+1
+		s.fillStore(0, nil)
 	})
+	s.config.Loop.After(2*pageInterval, func() { s.requester.Start(s.call) })
+}
+
+func (s *Service) newCall(id merkle.PageID, peers []protocol.ValidatorID, onRetry func()) *pageCall {
+	return &pageCall{
+		ListPeers: func() []protocol.ValidatorID { return peers }, OnRetry: onRetry,
+		Send: func(peer protocol.ValidatorID) { s.config.Loop.Send(&PageRequest{ID: id}, peer) },
+	}
+}
+
+// listPeers returns the other members of committee, from an index that differs between validators.
+func (s *Service) listPeers(committee *protocol.Committee) []protocol.ValidatorID {
+	first := int(s.config.Self) % len(committee.Members)
+	return slices.DeleteFunc(slices.Concat(committee.Members[first:], committee.Members[:first]), func(id protocol.ValidatorID) bool { return id == s.config.Self })
 }
 
 func (s *Service) handleResponse(from protocol.ValidatorID, response *PageResponse) error {
-	s.importLookupPage(response)
-	if s.missing != nil && response.ID == *s.missing && from == s.source {
-		s.cancelFetch()
-		s.missing = nil
-		s.fillStore(response)
+	if s.importLookupPage(from, response); response.ID == s.missing && s.call.IsAwaiting(from) {
+		s.fillStore(from, response)
 	}
 	return nil
 }
 
 // handleRequest does not answer for a page that this validator lacks.
 func (s *Service) handleRequest(from protocol.ValidatorID, request *PageRequest) error {
-	id := request.ID
-	if s.root == nil || s.servedPeers[from] || id.Tier >= s.root.Ancestors.CountTiers() || id.Index >= s.root.Ancestors.CountClosedPages(id.Tier) {
+	id, now := request.ID, s.config.Loop.Elapsed()
+	if s.root == nil || s.pageLimiter.IsExceeded(from, now) || id.Tier >= s.root.Ancestors.CountTiers() || id.Index >= s.root.Ancestors.CountClosedPages(id.Tier) {
 		return nil
 	}
 	var page []protocol.Hash
 	var err error
 	reader := s.store.newReader(s.root.Ancestors)
-	s.servedPeers[from] = true
+	s.pageLimiter.AddCost(from, pageInterval, now)
 	s.config.Loop.RunBackground(func() { page, err = reader.readPage(id) }, func() {
-		s.config.Loop.After(pageInterval, func() { delete(s.servedPeers, from) })
 		if err == nil {
 			s.config.Loop.Send(&PageResponse{ID: id, Hashes: [merkle.PageSize]protocol.Hash(page)}, from)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/requester"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -38,8 +39,9 @@ type Caller struct {
 // fetcher finds segments for this validator's clients.
 type fetcher struct {
 	*environment
-	recorder *recorder
-	attempts map[Envelope]*attempt
+	recorder  *recorder
+	requester *requester.Requester[candidate]
+	attempts  map[Envelope]*attempt
 	// fetches holds those of each Caller in order of arrival. The first maxCallerFetches have started.
 	fetches map[string][]*fetch
 }
@@ -51,12 +53,12 @@ type fetch struct {
 	caller Caller
 	query  protocol.SegmentQuery
 	done   func([]byte, error)
-	// queues holds the candidates by who named them. The queues take turns, so a false referral delays little.
-	queues      [][]candidate
-	asked       map[candidate]bool
-	envelopes   []Envelope
-	deadline    time.Duration
-	cancelTimer func()
+	call   requester.Call[candidate]
+	// holders and referrals hold the candidates by who named them. The lists take turns, so a false referral delays little.
+	holders, referrals [][]candidate
+	asked              map[candidate]bool
+	envelopes          []Envelope
+	deadline           time.Duration
 
 	// isSilent holds the holders, and whether each has yet to answer.
 	isSilent map[protocol.ValidatorID]bool
@@ -86,14 +88,14 @@ func (f *fetch) getFailure() error {
 
 type attempt struct {
 	*fetch
-	candidate   candidate
-	answerTime  time.Duration // Until which an answer is expected.
-	isAnnounced bool
-	hasSegment  bool // It is being checked.
+	candidate  candidate
+	answerTime time.Duration // Until which an answer is expected.
+	hasSegment bool          // It is being checked.
 }
 
 func newFetcher(env *environment, recorder *recorder) *fetcher {
-	return &fetcher{environment: env, recorder: recorder, attempts: make(map[Envelope]*attempt), fetches: make(map[string][]*fetch)}
+	policy := requester.Policy{MinTimeout: hedgeDelay, MaxTimeout: 2 * hedgeDelay, RetryInterval: hedgeDelay / 16, FallbackPeriod: 2}
+	return &fetcher{environment: env, recorder: recorder, requester: requester.New[candidate](env.Loop, policy), attempts: make(map[Envelope]*attempt), fetches: make(map[string][]*fetch)}
 }
 
 func (r *fetcher) startFetch(caller Caller, query protocol.SegmentQuery, done func([]byte, error)) {
@@ -134,17 +136,30 @@ func (r *fetcher) enqueueFetch(f *fetch) {
 
 func (r *fetcher) requestFromPeers(f *fetch) {
 	f.asked, f.isSilent, f.possibleSources = make(map[candidate]bool), make(map[protocol.ValidatorID]bool), make(map[candidate]bool)
-	f.deadline, f.cancelTimer = r.Loop.Elapsed()+fetchTimeout, func() {}
+	f.deadline = r.Loop.Elapsed() + fetchTimeout
 	holders, referrers := r.directory.listHolders(f.query), drawPeers(r.root, r.Loop.Random(), referrerCount)
 	r.expectAnswers(f, holders)
 	if !r.directory.knowsHolders(f.query, r.retentionTime) {
 		r.expectAnswers(f, referrers)
 	}
-	r.addCandidates(f, holders)
-	r.addCandidates(f, referrers)
-	// Exited holders may have the only copies. With their own queue, seated cheaters cannot use up fetchTimeout first.
-	r.addCandidates(f, slices.DeleteFunc(holders, func(id protocol.ValidatorID) bool { return isSeated(r.root, id) }))
-	r.requestFromNextHolder(f)
+	// Exited holders may have the only copies. With their own list, seated cheaters cannot use up fetchTimeout first.
+	exited := slices.DeleteFunc(slices.Clone(holders), func(id protocol.ValidatorID) bool { return isSeated(r.root, id) })
+	f.holders, f.referrals = [][]candidate{r.listCandidates(holders), r.listCandidates(exited)}, [][]candidate{r.listCandidates(referrers)}
+	f.call = requester.Call[candidate]{
+		ListPeers:    func() []candidate { return f.listUnasked(f.holders) },
+		ListFallback: func() []candidate { return f.listUnasked(f.referrals) },
+		Send:         func(next candidate) { r.sendRequest(f, next) },
+		OnRetry: func() {
+			now := r.Loop.Elapsed()
+			isAwaited := func(envelope Envelope) bool {
+				return r.attempts[envelope] != nil && now < r.attempts[envelope].answerTime
+			}
+			if f.isAbandoned() || now >= f.deadline || len(f.listUnasked(slices.Concat(f.holders, f.referrals))) == 0 && !slices.ContainsFunc(f.envelopes, isAwaited) {
+				r.finishFetch(f, nil, f.getFailure())
+			}
+		},
+	}
+	r.requester.Start(&f.call)
 }
 
 // expectAnswers keeps f from ending with ErrNotFound while one of holders is silent, unless it has lost its seat.
@@ -156,8 +171,8 @@ func (r *fetcher) expectAnswers(f *fetch, holders []protocol.ValidatorID) {
 	}
 }
 
-// addCandidates queues one path to each holder before a second path to any.
-func (r *fetcher) addCandidates(f *fetch, holders []protocol.ValidatorID) {
+// listCandidates returns one path to each holder before a second path to any.
+func (r *fetcher) listCandidates(holders []protocol.ValidatorID) []candidate {
 	var byRank [relayCount][]candidate
 	for _, holder := range holders {
 		switch {
@@ -171,51 +186,29 @@ func (r *fetcher) addCandidates(f *fetch, holders []protocol.ValidatorID) {
 			}
 		}
 	}
-	f.queues = append(f.queues, slices.Concat(byRank[:]...))
+	return slices.Concat(byRank[:]...)
 }
 
-func (f *fetch) takeCandidate() (candidate, bool) {
-	for len(f.queues) > 0 {
-		queue := slices.DeleteFunc(f.queues[0], func(c candidate) bool { return f.asked[c] })
-		if f.queues = f.queues[1:]; len(queue) > 0 {
-			f.queues, f.asked[queue[0]] = append(f.queues, queue[1:]), true
-			return queue[0], true
+// listUnasked interleaves lists.
+func (f *fetch) listUnasked(lists [][]candidate) (unasked []candidate) {
+	for index := 0; slices.ContainsFunc(lists, func(list []candidate) bool { return index < len(list) }); index++ {
+		for _, list := range lists {
+			if index < len(list) && !f.asked[list[index]] {
+				unasked = append(unasked, list[index])
+			}
 		}
 	}
-	return candidate{}, false
+	return unasked
 }
 
-func (r *fetcher) requestFromNextHolder(f *fetch) {
-	now := r.Loop.Elapsed()
-	switch next, found := f.takeCandidate(); {
-	case f.isAbandoned() || now >= f.deadline || !found && now >= r.getAnswerTime(f):
-		r.finishFetch(f, nil, f.getFailure())
-		return
-	case found:
-		envelope := Envelope{ID: r.Loop.Random().Uint64(), Requester: r.Self, Holder: next.holder}
-		sent := &attempt{fetch: f, candidate: next, answerTime: now + hedgeDelay}
-		if f.isSilent[next.holder] {
-			sent.answerTime = now + holderTimeout
-		}
-		r.attempts[envelope], f.envelopes = sent, append(f.envelopes, envelope)
-		r.Loop.Send(&Request{Envelope: envelope, Query: f.query}, next.firstHop)
+func (r *fetcher) sendRequest(f *fetch, next candidate) {
+	envelope := Envelope{ID: r.Loop.Random().Uint64(), Requester: r.Self, Holder: next.holder}
+	sent := &attempt{fetch: f, candidate: next, answerTime: r.Loop.Elapsed() + hedgeDelay}
+	if f.isSilent[next.holder] {
+		sent.answerTime = r.Loop.Elapsed() + holderTimeout
 	}
-	r.scheduleNext(f, hedgeDelay)
-}
-
-// getAnswerTime returns the time until which an answer to an open attempt of f is expected.
-func (r *fetcher) getAnswerTime(f *fetch) (answerTime time.Duration) {
-	for _, envelope := range f.envelopes {
-		if open := r.attempts[envelope]; open != nil {
-			answerTime = max(answerTime, open.answerTime)
-		}
-	}
-	return answerTime
-}
-
-func (r *fetcher) scheduleNext(f *fetch, delay time.Duration) {
-	f.cancelTimer()
-	f.cancelTimer = r.Loop.After(delay, func() { r.requestFromNextHolder(f) })
+	r.attempts[envelope], f.envelopes, f.asked[next] = sent, append(f.envelopes, envelope), true
+	r.Loop.Send(&Request{Envelope: envelope, Query: f.query}, next.firstHop)
 }
 
 func (r *fetcher) handleResponse(response *Response) {
@@ -236,20 +229,19 @@ func (r *fetcher) handleResponse(response *Response) {
 	case ResultSegment:
 		r.checkSegment(a, response)
 	case ResultSending:
-		if !a.isAnnounced {
-			a.isAnnounced, a.answerTime = true, a.deadline
-			r.scheduleNext(a.fetch, sendingDelay)
-		}
-	case ResultBusy: // The running timer paces the retry.
+		a.answerTime = a.deadline
+		a.call.Accept(a.candidate, sendingDelay)
+	case ResultBusy:
 		delete(r.attempts, response.Envelope)
-		a.queues, a.asked[a.candidate] = append(a.queues, []candidate{a.candidate}), false
+		a.asked[a.candidate] = false
+		a.call.Refuse(a.candidate)
 	case ResultMissing, ResultPending:
 		delete(r.attempts, response.Envelope)
 		if !r.directory.knowsHolders(a.query, r.retentionTime) {
 			r.expectAnswers(a.fetch, response.Holders)
 		}
-		r.addCandidates(a.fetch, response.Holders)
-		r.requestFromNextHolder(a.fetch)
+		a.referrals = append(a.referrals, r.listCandidates(response.Holders))
+		a.call.Refuse(a.candidate)
 	}
 }
 
@@ -270,8 +262,10 @@ func (r *fetcher) checkSegment(a *attempt, response *Response) {
 		switch a.hasSegment = false; {
 		case r.attempts[response.Envelope] != a:
 		case result == ResultSegment:
+			a.call.Complete(a.candidate, len(response.Segment))
 			r.finishFetch(a.fetch, response.Segment, nil)
 		default:
+			a.call.Reject(a.candidate)
 			r.handleResponse(&Response{Envelope: response.Envelope, Result: result})
 		}
 	})
@@ -293,7 +287,7 @@ func decodeAnswer(query protocol.SegmentQuery, data []byte) (*protocol.Segment, 
 }
 
 func (r *fetcher) finishFetch(f *fetch, data []byte, err error) {
-	f.cancelTimer()
+	f.call.Cancel()
 	for _, envelope := range f.envelopes {
 		delete(r.attempts, envelope)
 	}

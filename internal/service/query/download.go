@@ -27,18 +27,20 @@ type download struct {
 	useTime time.Duration
 }
 
-// selectHolder returns the least recently used holder that isEligible. d may be nil.
-func (d *download) selectHolder(isEligible func(protocol.ValidatorID) bool) (holder protocol.ValidatorID, found bool) {
-	if d == nil {
+// findHolder returns the least recently used holder that isEligible. d may be nil.
+func (d *download) findHolder(isEligible func(protocol.ValidatorID) bool) (holder protocol.ValidatorID, found bool) {
+	if d == nil || !slices.ContainsFunc(d.holders, isEligible) {
 		return 0, false
 	}
-	index := slices.IndexFunc(d.holders, isEligible)
-	if index < 0 {
-		return 0, false
+	return d.holders[slices.IndexFunc(d.holders, isEligible)], true
+}
+
+// useHolder does nothing if d is nil, or member is no holder.
+func (d *download) useHolder(member protocol.ValidatorID) {
+	if d != nil && slices.Contains(d.holders, member) {
+		d.removeHolder(member, 0)
+		d.addHolder(member)
 	}
-	holder = d.holders[index]
-	d.holders = append(slices.Delete(d.holders, index, index+1), holder)
-	return holder, true
 }
 
 // addHolder does nothing if d is nil.

@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/requester"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
 // route is what the router remembers about one shard's members.
 type route struct {
-	// seat selects the member that gets new calls.
-	seat int
+	requester *requester.Requester[protocol.ValidatorID]
 	// members is the committee of epoch, in the order of rankMembers.
 	members []protocol.ValidatorID
 	epoch   protocol.Epoch
@@ -23,7 +23,9 @@ type route struct {
 func (r *router) getRoute(shard protocol.ShardID) *route {
 	state, known := r.roots.getState(), &r.routes[shard]
 	if term := &state.Shards[shard].Term; known.members == nil || known.epoch != term.Epoch {
-		known.members, known.epoch, known.seat = rankMembers(state, term.Committee, r.Loop.Random().Uint64()), term.Epoch, 0
+		timeout := acceptTimeoutRounds * r.Parameters.RootInterval
+		known.members, known.epoch = rankMembers(state, term.Committee, r.Loop.Random().Uint64()), term.Epoch
+		known.requester = requester.New[protocol.ValidatorID](r.Loop, requester.Policy{MinTimeout: timeout, MaxTimeout: 2 * timeout, RetryInterval: retryInterval})
 	}
 	return known
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/requester"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -24,9 +25,9 @@ const (
 	maxTimeoutDoublings = 2
 	// balanceTimeoutRounds replaces both for a balance or payees, which are cheap to request again.
 	balanceTimeoutRounds = 4
-	// maxRefusals is the number of members that must refuse a call before it fails. It is also the
-	// number of attempts that are made without delay.
-	maxRefusals = 4
+	// maxRefusals is the number of members that must refuse a call before it fails.
+	maxRefusals   = 4
+	retryInterval = 25 * time.Millisecond
 	// maxDeferredBytes bounds the answers that wait for their root block.
 	maxDeferredBytes = 16 << 20
 )
@@ -58,15 +59,16 @@ type call struct {
 	// onSlotChange, if set, moves the work for accounts that have left Shard to new calls.
 	onSlotChange func(*protocol.SlotMap)
 
-	release           func()
-	deadline, dueTime time.Duration
-	member            protocol.ValidatorID
-	seat              int
-	isAccepted        bool // By member.
-	isRefused         bool // By member. Only a result of this attempt still counts.
-	isDone            bool
-
-	attemptCount, acceptCount, refusalCount int
+	release  func()
+	deadline time.Duration
+	attempts requester.Call[protocol.ValidatorID]
+	member   protocol.ValidatorID // Of the latest attempt.
+	// seat selects the first member of a bulk read.
+	seat                          int
+	refusers                      []protocol.ValidatorID
+	acceptCount                   int
+	isSent, isAccepted, isRefused bool // Of the latest attempt.
+	isDone                        bool
 
 	download         *download              // Of OperationChunk, once its header is known.
 	verifyingMembers []protocol.ValidatorID // Those with a chunk in a background check.
@@ -103,7 +105,7 @@ func (r *router) startCall(c *call) {
 		c.onFailure(err)
 		return
 	}
-	c.ID, c.deadline, c.seat = r.Loop.Random().Uint64(), r.Loop.Elapsed()+min(c.Timeout, MaxTimeout), r.getRoute(c.Shard).seat
+	c.ID, c.deadline = r.Loop.Random().Uint64(), r.Loop.Elapsed()+min(c.Timeout, MaxTimeout)
 	if c.Operation.isBulkRead() {
 		// Only the client can verify blocks, so a repeated read must be able to reach another member. So must a new download.
 		c.seat = r.Loop.Random().IntN(protocol.MaxCommitteeSize)
@@ -114,13 +116,21 @@ func (r *router) startCall(c *call) {
 	}
 	r.calls, r.byID[c.ID] = append(r.calls, c), c
 	r.timer.Schedule()
-	r.sendCall(c)
+	c.attempts.ListPeers = func() []protocol.ValidatorID { return r.listMembers(c) }
+	c.attempts.Send = func(member protocol.ValidatorID) { r.sendCall(c, member) }
+	c.attempts.OnRetry = func() {
+		if !c.isRefused {
+			c.download.removeHolder(c.member, 1)
+		}
+	}
+	r.getRoute(c.Shard).requester.Start(&c.attempts)
 }
 
 func (r *router) finishCall(c *call) {
 	if !c.isDone {
 		c.isDone = true
 		c.release()
+		c.attempts.Cancel()
 		delete(r.byID, c.ID)
 	}
 }
@@ -132,54 +142,41 @@ func (r *router) failCall(c *call, err error) {
 
 func (r *router) getRemainingTime(c *call) time.Duration { return max(c.deadline-r.Loop.Elapsed(), 0) }
 
-func (r *router) sendCall(c *call) {
-	now := r.Loop.Elapsed()
+func (r *router) sendCall(c *call, member protocol.ValidatorID) {
 	request := c.Request
 	request.Timeout = r.getRemainingTime(c)
-	c.member, c.isAccepted, c.isRefused = r.selectMember(c), false, false
-	c.dueTime = now + acceptTimeoutRounds*r.Parameters.RootInterval
-	c.attemptCount++
-	if c.member != r.Self {
-		r.Loop.Send(&request, c.member)
+	c.member, c.isSent, c.isAccepted, c.isRefused = member, true, false, false
+	c.download.useHolder(member)
+	if member != r.Self {
+		r.Loop.Send(&request, member)
 	} else if err := r.server.handleRequest(r.Self, &request); err != nil {
 		panic(fmt.Sprintf("query: the caller did not validate its request: %v", err))
 	}
 }
 
-// selectMember falls back on this node, whose server refuses what it cannot serve.
-func (r *router) selectMember(c *call) protocol.ValidatorID {
+// listMembers returns the choices for the next attempt of c. It falls back on this node, whose server refuses what it cannot serve.
+func (r *router) listMembers(c *call) []protocol.ValidatorID {
 	members := r.getRoute(c.Shard).members
-	isUntried := func(id protocol.ValidatorID) bool { return c.attemptCount == 0 || c.member != id }
-	if holder, found := c.download.selectHolder(isUntried); found {
-		return holder
+	isUntried := func(id protocol.ValidatorID) bool { return !c.isSent || c.member != id }
+	if holder, found := c.download.findHolder(isUntried); found {
+		return []protocol.ValidatorID{holder}
 	}
-	if isUntried(r.Self) && c.refusalCount == 0 && r.server.canServe(&c.Request) &&
-		(c.Operation == OperationChunk || slices.Contains(members, r.Self)) {
-		return r.Self
+	isServed := isUntried(r.Self) && len(c.refusers) == 0 && r.server.canServe(&c.Request) && (c.Operation == OperationChunk || slices.Contains(members, r.Self))
+	if isServed || !slices.ContainsFunc(members, r.isDialable) {
+		return []protocol.ValidatorID{r.Self}
 	}
-	for range members {
-		if member := members[c.seat%len(members)]; r.isDialable(member) {
-			return member
-		}
-		c.seat++
+	members = slices.DeleteFunc(slices.Clone(members), func(id protocol.ValidatorID) bool { return !r.isDialable(id) })
+	if c.Operation.isBulkRead() && !c.isSent {
+		return members[c.seat%len(members):][:1]
 	}
-	return r.Self
+	if len(members) >= len(c.refusers)+maxRefusals { // In a smaller committee, the others may all be faulty.
+		return slices.DeleteFunc(members, func(id protocol.ValidatorID) bool { return slices.Contains(c.refusers, id) })
+	}
+	return members
 }
 
 func (r *router) isDialable(member protocol.ValidatorID) bool {
 	return member != r.Self && r.roots.getState().Validators[member].PeerAddress != ""
-}
-
-// retryCall sends c to the next member, and moves the shard's later calls away from the current one.
-func (r *router) retryCall(c *call) {
-	if c.member != r.Self {
-		c.seat++
-	}
-	if known := &r.routes[c.Shard]; !c.Operation.isBulkRead() {
-		known.seat = max(known.seat, c.seat)
-		c.seat = known.seat
-	}
-	r.sendCall(c)
 }
 
 func (r *router) scanCalls() (hasCalls bool) {
@@ -191,11 +188,6 @@ func (r *router) scanCalls() (hasCalls bool) {
 			r.failCall(c, context.Canceled)
 		case now >= c.deadline:
 			r.failCall(c, c.newTimeoutError())
-		case now >= c.dueTime:
-			if !c.isRefused {
-				c.download.removeHolder(c.member, 1)
-			}
-			r.retryCall(c)
 		}
 	}
 	r.calls = slices.DeleteFunc(r.calls, func(c *call) bool { return c.isDone })
@@ -229,10 +221,11 @@ func (r *router) handleResponse(from protocol.ValidatorID, response *Response) e
 	case response.Result != ResultAccepted:
 		r.handleRefusal(c, response.Result)
 	case !c.isAccepted:
-		c.isAccepted, c.dueTime = true, c.deadline // The local server is neither silent nor faulty.
-		if from != r.Self {
-			c.dueTime = r.Loop.Elapsed() + c.getResultTimeout(r.Parameters.RootInterval)
+		timeout := c.getResultTimeout(r.Parameters.RootInterval)
+		if c.isAccepted = true; from == r.Self { // The local server is neither silent nor faulty.
+			timeout = 2 * MaxTimeout
 		}
+		c.attempts.Accept(from, timeout)
 		c.acceptCount++
 	}
 	return nil
@@ -242,18 +235,14 @@ func (r *router) handleRefusal(c *call, result Result) {
 	if result == ResultNotServing {
 		c.download.removeHolder(c.member, 1)
 	} else {
-		c.refusalCount++
+		c.refusers = append(c.refusers, c.member)
 	}
 	if result == ResultPruned {
 		c.download.removeHolder(c.member, 0)
 	}
-	switch {
-	case c.refusalCount >= maxRefusals:
-		r.failCall(c, fmt.Errorf("%w: the committee of shard %d refused the request %d times", result.getError(), c.Shard, c.refusalCount))
-	case c.attemptCount < maxRefusals:
-		r.retryCall(c)
-	default:
-		c.isRefused, c.dueTime = true, 0
+	c.isRefused = true
+	if c.attempts.Refuse(c.member); len(c.refusers) >= maxRefusals {
+		r.failCall(c, fmt.Errorf("%w: the committee of shard %d refused the request %d times", result.getError(), c.Shard, len(c.refusers)))
 	}
 }
 
@@ -273,11 +262,13 @@ func (r *router) handleResult(from protocol.ValidatorID, c *call, response *Resp
 		if err := c.onResponse(response); err != nil {
 			return err
 		}
-		c.download.addHolder(from)
+		if c.download.addHolder(from); from != r.Self && !c.Operation.isBulkRead() { // Blocks are not verified here.
+			c.attempts.Complete(from, 0)
+		}
 		r.finishCall(c)
 		return nil
 	})
-	if err != nil && from == c.member {
+	if err != nil && c.attempts.Reject(from) && from == c.member {
 		r.handleRefusal(c, ResultNotServing)
 	}
 	return err
