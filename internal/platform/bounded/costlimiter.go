@@ -2,6 +2,7 @@ package bounded
 
 import (
 	"cmp"
+	"maps"
 	"time"
 )
 
@@ -11,19 +12,44 @@ const DefaultBurstCost = 4 * time.Second
 // ByteCost is the cost of serving one byte of stored blocks. It allows 1 MB/s, so that votes keep their uplink.
 const ByteCost = time.Microsecond
 
-// CostLimiter limits each owner to one second of cost per second of a monotonic clock. The caller bounds the
-// number of owners. The zero value is ready for use.
+// minScannedOwners is the number of owners below which AddCost removes none.
+const minScannedOwners = 64
+
+// CostLimiter limits each owner to one second of cost per second of a monotonic clock. It forgets the owners whose cost
+// has elapsed. The zero value is ready for use.
 type CostLimiter[Owner comparable] struct {
 	BurstCost time.Duration           // What an idle owner may cause at once; 0 selects 4 s.
 	endTimes  map[Owner]time.Duration // When each owner's cost has elapsed.
+	keptCount int                     // The size of endTimes after the last removeIdleOwners.
 }
 
 // AddCost charges owner at the time now.
 func (l *CostLimiter[Owner]) AddCost(owner Owner, cost, now time.Duration) {
 	if l.endTimes == nil {
 		l.endTimes = make(map[Owner]time.Duration)
+	} else if len(l.endTimes) > 2*l.keptCount+minScannedOwners {
+		l.removeIdleOwners(now)
 	}
 	l.endTimes[owner] = max(l.endTimes[owner], now) + cost
+}
+
+// AddSharedCost multiplies cost by the number of active owners, but charges at least minCost. All owners together then
+// cause about one second of cost per second, in equal shares, and a new one is never refused.
+func (l *CostLimiter[Owner]) AddSharedCost(owner Owner, cost, minCost, now time.Duration) (charged time.Duration) {
+	l.removeIdleOwners(now)
+	l.AddCost(owner, 0, now)
+	charged = max(cost*time.Duration(len(l.endTimes)), minCost)
+	l.AddCost(owner, charged, now)
+	return charged
+}
+
+// TryAddCost charges owner and returns true, unless it is over its limit at the time now.
+func (l *CostLimiter[Owner]) TryAddCost(owner Owner, cost, now time.Duration) bool {
+	isAdmitted := !l.IsExceeded(owner, now)
+	if isAdmitted {
+		l.AddCost(owner, cost, now)
+	}
+	return isAdmitted
 }
 
 // IsExceeded reports whether owner is over its limit at the time now.
@@ -36,14 +62,7 @@ func (l *CostLimiter[Owner]) GetRetryDelay(owner Owner, now time.Duration) time.
 	return max(l.endTimes[owner]-now-cmp.Or(l.BurstCost, DefaultBurstCost), 0)
 }
 
-// CountOtherOwners returns the number of owners besides excluded whose cost has not elapsed at the time now.
-func (l *CostLimiter[Owner]) CountOtherOwners(excluded Owner, now time.Duration) (count int) {
-	for owner, endTime := range l.endTimes {
-		if endTime <= now {
-			delete(l.endTimes, owner)
-		} else if owner != excluded {
-			count++
-		}
-	}
-	return count
+func (l *CostLimiter[Owner]) removeIdleOwners(now time.Duration) {
+	maps.DeleteFunc(l.endTimes, func(_ Owner, endTime time.Duration) bool { return endTime <= now })
+	l.keptCount = len(l.endTimes)
 }

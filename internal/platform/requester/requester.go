@@ -191,8 +191,7 @@ func (r *Requester[P]) hasAnsweringPeer() bool {
 // selectPeer takes the depth of TryStart, or 0 for none.
 func (r *Requester[P]) selectPeer(call *Call[P], depth int) (peer P, isFound bool) {
 	peer, isFound = r.selectFromClass(call, depth, classFast)
-	if now := r.loop.Elapsed(); isFound && r.getRecord(peer).class == classSlow && len(call.attempts) == 0 && !r.explorationLimiter.IsExceeded(struct{}{}, now) {
-		r.explorationLimiter.AddCost(struct{}{}, explorationInterval, now)
+	if isFound && r.getRecord(peer).class == classSlow && len(call.attempts) == 0 && r.explorationLimiter.TryAddCost(struct{}{}, explorationInterval, r.loop.Elapsed()) {
 		if other, hasOther := r.selectFromClass(call, depth, classUnknown); hasOther {
 			return other, true
 		}

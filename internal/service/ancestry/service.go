@@ -48,14 +48,14 @@ type Service struct {
 	store  *store
 	root   *rootchain.State // Nil until the first ObserveRoot.
 
-	requester    *requester.Requester[protocol.ValidatorID]
-	pageLimiter  bounded.CostLimiter[protocol.ValidatorID]
-	isFilling    bool // A call of store.fillSegments runs.
-	isFillDue    bool
-	missing      merkle.PageID
-	call         *pageCall // For missing, or nil.
-	failureCount int
-	lookup       *lookup // Nil unless FindAncestor runs.
+	requester   *requester.Requester[protocol.ValidatorID]
+	pageLimiter bounded.CostLimiter[protocol.ValidatorID]
+	isFilling   bool // A call of store.fillSegments runs.
+	isFillDue   bool
+	missing     merkle.PageID
+	call        *pageCall // For missing, or nil.
+	choice      int       // Selects the page and the committee. Each failure draws another.
+	lookup      *lookup   // Nil unless FindAncestor runs.
 }
 
 // New returns a Service, and registers its message handlers on config.Loop. It reads no file.
@@ -113,13 +113,13 @@ func (s *Service) fillStore(sender protocol.ValidatorID, fetched *PageResponse) 
 			s.config.Loop.Logger().Warn("cannot store the hashes of past root blocks", "error", err)
 		}
 		if fetched != nil && slices.Contains(missing, fetched.ID) {
-			s.call.Reject(sender)
+			s.call.Refuse(sender) // A valid page fails too while its parent is missing.
 		} else if fetched != nil && fetched.ID == s.missing && s.call.IsOpen() {
 			s.call.Complete(sender, 0)
 			s.call = nil
 		}
 		if len(missing) > 0 && s.call == nil {
-			s.fetchPage(missing[s.failureCount%len(missing)])
+			s.fetchPage(missing[s.choice%len(missing)])
 		}
 		if s.isFillDue {
 			s.fillStore(0, nil)
@@ -129,10 +129,10 @@ func (s *Service) fillStore(sender protocol.ValidatorID, fetched *PageResponse) 
 
 // fetchPage makes one attempt, so that a page that no peer has does not block the others.
 func (s *Service) fetchPage(id merkle.PageID) {
-	committee := s.root.Assignment.Shards[(int(s.config.Self)+s.failureCount)%s.root.CountActiveShards()]
+	committee := s.root.Assignment.Shards[(int(s.config.Self)+s.choice)%s.root.CountActiveShards()]
 	s.missing, s.call = id, s.newCall(id, s.listPeers(committee), func() {
 		s.call.Cancel()
-		s.call, s.failureCount = nil, s.failureCount+1
+		s.call, s.choice = nil, s.config.Loop.Random().IntN(1<<20)
 		s.fillStore(0, nil)
 	})
 	s.config.Loop.After(2*pageInterval, func() { s.requester.Start(s.call) })

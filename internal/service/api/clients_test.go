@@ -49,8 +49,7 @@ func TestInvalidTransfersSuspendOnlyTheirClient(t *testing.T) {
 		require.NoError(t, limiter.checkClient("a"))
 		chargeEvents(receipt.StatusInvalid)
 		require.ErrorContains(t, limiter.checkClient("a"), "retry in 1s")
-		// One of the other clients may share the bucket.
-		require.Contains(t, []error{limiter.checkClient("b"), limiter.checkClient("c"), limiter.checkClient("d")}, nil)
+		require.NoError(t, limiter.checkClient("b"))
 		time.Sleep(time.Second)
 		require.NoError(t, limiter.checkClient("a"))
 	})

@@ -124,7 +124,7 @@ func (f *fixture) findRemoteQuery() protocol.SegmentQuery {
 func TestBlockThatAHolderMayHaveIsNotPruned(t *testing.T) {
 	for name, injectFault := range map[string]func(*fixture, int){
 		"stopped": func(f *fixture, id int) { f.nodes[id].Crash() },
-		"busy":    func(f *fixture, id int) { f.nodes[id].service.server.reserveUpload(0, 1<<30) },
+		"busy":    func(f *fixture, id int) { f.nodes[id].service.server.reserveUpload(0, 0, 1<<30) },
 		"copying": func(f *fixture, id int) { f.replaceDisk(id) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -155,7 +155,7 @@ func TestOneCallerDoesNotStarveTheOthers(t *testing.T) {
 	query := f.findRemoteQuery()
 	for _, node := range f.nodes {
 		if file := node.service.env.store.findFile(query); file != nil { // Leaves 2% of the upload rate.
-			host.Repeat(node.loop, time.Second, func() { node.service.server.reserveUpload(0, 490_000) })
+			host.Repeat(node.loop, time.Second, func() { node.service.server.reserveUpload(0, 0, 490_000) })
 		}
 	}
 	node := f.nodes[0]
@@ -322,7 +322,7 @@ func TestFloodingValidatorsDoNotStarveAnotherRequester(t *testing.T) {
 	for _, node := range f.nodes {
 		host.Repeat(node.loop, time.Millisecond, func() {
 			for flooder := range protocol.ValidatorID(4) {
-				node.service.server.reserveUpload(1+flooder, 200_000)
+				node.service.server.reserveUpload(1+flooder, 1+flooder, 200_000)
 			}
 		})
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -20,7 +19,7 @@ func (f *fixture) requestExits(query protocol.SegmentQuery) []protocol.Validator
 	holders := f.nodes[0].service.env.directory.sets[query.Shard][0].holders
 	for _, id := range holders {
 		f.chain.State.Validators[id].Membership.IsExitRequested = true
-		f.nodes[id].service.server.reserveUpload(protocol.MaxValidators, 300<<20)
+		f.nodes[id].service.server.reserveUpload(protocol.MaxValidators, protocol.MaxValidators, 300<<20)
 	}
 	return holders
 }
@@ -205,6 +204,29 @@ func TestRelayedSegmentRequestsDoNotStarveConfirmations(t *testing.T) {
 }
 
 func TestRelayedSegmentRequestsDoNotStarveOtherRequesters(t *testing.T) {
-	segmentCount := countRelayedResults(t, 0, ResultSegment)
-	knownbug.Expect(t, "members-35", func(t testing.TB) { require.Positive(t, segmentCount) })
+	require.Positive(t, countRelayedResults(t, 0, ResultSegment))
+}
+
+func TestFetchPassesRelaysThatAFifthFloods(t *testing.T) {
+	f := newFixture(t, 20)
+	f.transferCount = 100
+	query := f.findRemoteQuery()
+	f.transferCount = 0
+	f.runRounds(200)
+	holders := f.listValidatorsWithFile(query)
+	holder := holders[slices.IndexFunc(holders, func(id protocol.ValidatorID) bool { return !isReachable(f.chain.State, id) })]
+	for _, id := range slices.DeleteFunc(holders, func(id protocol.ValidatorID) bool { return id == holder }) {
+		f.nodes[id].editMessage = func(message host.Message) {
+			if response, isResponse := message.(*Response); isResponse && response.Envelope.Holder == id {
+				*response = Response{Envelope: response.Envelope}
+			}
+		}
+	}
+	for _, cheater := range []protocol.ValidatorID{4, 8, 12, 16} {
+		f.floodRelays(cheater, holder, query)
+	}
+	for range 5 {
+		_, err := f.fetchOnce(query)
+		require.NoError(t, err)
+	}
 }

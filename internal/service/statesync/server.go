@@ -2,9 +2,9 @@ package statesync
 
 import (
 	"fmt"
-	"maps"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
@@ -26,13 +26,13 @@ type server struct {
 	loop        host.Host
 	stores      []*store // by shard
 	chunkBuffer []byte   // a larger chunk costs an allocation
-	// refillTimes holds, for each active peer, the monotonic time at which its allowance is full again.
-	refillTimes map[protocol.ValidatorID]time.Duration
+	limiter     bounded.CostLimiter[protocol.ValidatorID]
 }
 
 // startServer answers Busy to the chunk requests for each shard for which isExempt holds.
 func startServer(loop host.Host, stores []*store, isExempt func(protocol.ShardID) bool) {
-	s := &server{loop: loop, stores: stores, chunkBuffer: make([]byte, targetResponseSize), refillTimes: map[protocol.ValidatorID]time.Duration{}}
+	s := &server{loop: loop, stores: stores, chunkBuffer: make([]byte, targetResponseSize)}
+	s.limiter.BurstCost = burstDuration
 	host.Handle(loop, func(from protocol.ValidatorID, request *BlockRequest) error {
 		response := &BlockResponse{Shard: request.Shard, Height: request.Height, Busy: true}
 		return s.sendResponse(from, request.Shard, response, func(source *store) int {
@@ -57,13 +57,9 @@ func (s *server) sendResponse(peer protocol.ValidatorID, shard protocol.ShardID,
 	if int(shard) >= len(s.stores) {
 		return fmt.Errorf("request names shard %d of a network with %d shards", shard, len(s.stores))
 	}
-	if now := s.loop.Elapsed(); s.refillTimes[peer] <= now+burstDuration {
-		maps.DeleteFunc(s.refillTimes, func(_ protocol.ValidatorID, refillTime time.Duration) bool {
-			return refillTime+burstDuration < now
-		})
-		s.refillTimes[peer] = max(s.refillTimes[peer], now)
-		bytesPerSecond := min(peerBytesPerSecond, totalBytesPerSecond/len(s.refillTimes))
-		s.refillTimes[peer] += time.Duration(requestCost+fill(s.stores[shard])) * time.Second / time.Duration(bytesPerSecond)
+	if now := s.loop.Elapsed(); !s.limiter.IsExceeded(peer, now) {
+		cost := time.Duration(requestCost+fill(s.stores[shard])) * time.Second
+		s.limiter.AddSharedCost(peer, cost/totalBytesPerSecond, cost/peerBytesPerSecond, now)
 	}
 	s.loop.Send(response, peer)
 	return nil
