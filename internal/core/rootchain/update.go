@@ -20,6 +20,8 @@ type Update struct {
 	MayBeReplayed bool
 	// IsAbstaining is true while the node counts as offline for the root, because an earlier process may have voted (S6).
 	IsAbstaining bool
+	// IsCatchingUp is true if the peer that has delivered Block has later ones than its response could hold.
+	IsCatchingUp bool
 	// Openings are the states that opened the latest epochs, oldest first, even before the node started.
 	Openings []*State
 

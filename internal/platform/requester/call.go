@@ -27,10 +27,10 @@ type Call[P comparable] struct {
 // attempt sums up a call's requests to one peer.
 type attempt struct {
 	number, count int // number is Call.attemptCount after the latest request.
-	// startTime and startSize are of the first unanswered request. A response does not show which one it answers.
-	startTime          time.Duration
-	startSize          int
-	isOpen, isAccepted bool
+	// startTime and startSize are of the first unanswered request, and sendTime of the latest.
+	startTime, sendTime time.Duration
+	startSize           int
+	isOpen, isAccepted  bool
 }
 
 // IsOpen reports whether c has started and not ended.
@@ -52,16 +52,17 @@ func (c *Call[P]) Complete(peer P, size int) {
 	c.Cancel()
 }
 
-// Accept delays the next attempt by at least timeout, because peer has announced its response. It counts once for each request.
-func (c *Call[P]) Accept(peer P, timeout time.Duration) {
-	if !c.IsOpen() {
-		return
+// Accept delays the next attempt by at least timeout, because peer has announced its response. It reports whether peer had
+// an unanswered request that it had not accepted.
+func (c *Call[P]) Accept(peer P, timeout time.Duration) bool {
+	if !c.IsOpen() || !c.attempts[peer].isOpen || c.attempts[peer].isAccepted {
+		return false
 	}
-	if accepted := c.attempts[peer]; accepted.isOpen && !accepted.isAccepted {
-		accepted.isAccepted = true
-		c.attempts[peer] = accepted
-		c.awaitPeer(peer, max(timeout, c.requester.GetTimeout()))
-	}
+	accepted := c.attempts[peer]
+	accepted.isAccepted = true
+	c.attempts[peer] = accepted
+	c.awaitPeer(peer, max(timeout, c.requester.GetTimeout()))
+	return true
 }
 
 // Refuse notes that peer is busy or lacks the item. It reports whether peer had an unanswered request.
@@ -99,6 +100,7 @@ func (c *Call[P]) failAttempt(peer P, penalty time.Duration) bool {
 	}
 	r, failed := c.requester, c.attempts[peer]
 	failed.isOpen = false
+	r.recordLatency(r.loop.Elapsed() - failed.sendTime)
 	c.attempts[peer] = failed
 	r.recordFailure(peer, penalty)
 	if c.IsAwaiting(peer) {
@@ -124,6 +126,7 @@ func (c *Call[P]) sendAttempt(peer P) {
 		sent.startTime, sent.startSize = c.sendTime, r.window.receivedSize
 	}
 	sent.number, sent.count, sent.isOpen, sent.isAccepted = c.attemptCount, sent.count+1, true, false
+	sent.sendTime = c.sendTime
 	c.attempts[peer] = sent
 	if r.getRecord(peer).class == classFailed && r.hasAnsweringPeer() {
 		c.awaitPeer(peer, r.getBaseTimeout()) // The next attempt is more likely to succeed.

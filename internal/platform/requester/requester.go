@@ -13,7 +13,6 @@
 package requester
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -158,7 +157,6 @@ func (r *Requester[P]) recordFailure(peer P, penalty time.Duration) {
 	r.peers[peer] = record
 }
 
-// recordTimeout also lets the recent latency decay, because silent peers never lower it.
 func (r *Requester[P]) recordTimeout(peer P) {
 	if r.getRecord(peer).class < classUnknown {
 		r.window.observeTimeout()
@@ -168,7 +166,6 @@ func (r *Requester[P]) recordTimeout(peer P) {
 	record := r.peers[peer]
 	record.timeoutEnd = r.loop.Elapsed() + explorationInterval
 	r.peers[peer] = record
-	r.latencies[1] -= r.latencies[1] / 8
 }
 
 func (r *Requester[P]) recordSuccess(peer P, latency time.Duration) {
@@ -176,7 +173,12 @@ func (r *Requester[P]) recordSuccess(peer P, latency time.Duration) {
 	if latency >= slowLatency {
 		record.class = classSlow
 	}
-	r.peers[peer], r.latencies = record, [2]time.Duration{cmp.Or(r.latencies[1], latency), latency}
+	r.peers[peer] = record
+	r.recordLatency(latency)
+}
+
+func (r *Requester[P]) recordLatency(latency time.Duration) {
+	r.latencies = [2]time.Duration{r.latencies[1], latency}
 }
 
 func (r *Requester[P]) hasAnsweringPeer() bool {

@@ -46,6 +46,8 @@ type refiller struct {
 	directorySync *directorySync
 	retries       map[gap]gapRetry
 	isActive      bool
+	// isPaused leaves the link and the processor to the root chain, without which this validator serves nobody.
+	isPaused bool
 }
 
 // listGaps returns the gaps of each shard, newest first.
@@ -94,7 +96,7 @@ func (r *refiller) countDeniedBlocks() (blockCount protocol.Height, areAllDenied
 
 // startNextAttempt selects, of the gaps that are due, the one with the fewest failures.
 func (r *refiller) startNextAttempt() {
-	if r.isActive {
+	if r.isActive || r.isPaused {
 		return
 	}
 	gaps, retries := r.listGaps(), make(map[gap]gapRetry)

@@ -181,7 +181,7 @@ func (e *hintExchange) announceAddress() {
 	}
 }
 
-// requestHints takes a peer to which the follower is connecting anyway.
+// requestHints takes a peer to which the follower sends a request anyway.
 func (e *hintExchange) requestHints(peer protocol.ValidatorID) { e.sendQuery(peer, nil) }
 
 func (e *hintExchange) sendQuery(peer protocol.ValidatorID, own *addressHint) {

@@ -2,12 +2,10 @@ package rootnode
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/erasure"
 	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
@@ -123,28 +121,27 @@ func (a *assembler) assembleBlock(from protocol.ValidatorID, height protocol.Roo
 }
 
 // handleResponse also imports the blocks whose shares overtook the response.
-func (a *assembler) handleResponse(from protocol.ValidatorID, response *SyncResponse) error {
+func (a *assembler) handleResponse(from protocol.ValidatorID, payload []byte) error {
+	response := &SyncResponse{keepsBodiesEncoded: true}
+	if err := codec.Decode(payload, response); err != nil {
+		return err
+	}
 	if err := a.importer.handleResponse(from, response); err != nil {
 		return err
 	}
 	return a.importCandidates()
 }
 
-// verifyBlock authenticates body before it decodes it, because a forged one can decode to over 50 times its size.
-// It returns nil for another epoch than the head's, whose committee may differ. Subscriptions end with their epoch.
+// verifyBlock returns nil for another epoch than the head's, whose committee may differ. Subscriptions end with their epoch.
 func (a *assembler) verifyBlock(proof *protocol.RootProof, body []byte) (*FinalBlock, error) {
-	head, header := a.store.head.state, &proof.Header
-	if header.Epoch != head.Epoch {
+	head, block := a.store.head.state, &FinalBlock{Proof: proof, encodedBody: body}
+	if proof.Header.Epoch != head.Epoch {
 		return nil, nil
-	}
-	if hash := crypto.Sum(crypto.DomainRootBody, body); hash != header.BodyHash {
-		return nil, fmt.Errorf("the shares of root height %d have body hash %s, expected %s", header.Height, hash, header.BodyHash)
 	}
 	if err := proof.Verify(a.bls, head.Network, head.Assignment.Root); err != nil {
 		return nil, err
 	}
-	block := &FinalBlock{Proof: proof}
-	if err := codec.Decode(body, &block.Body); err != nil {
+	if err := block.decodeBody(); err != nil {
 		return nil, err
 	}
 	return block, nil

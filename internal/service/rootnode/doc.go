@@ -43,9 +43,10 @@
 //  3. Once the requester has those, a checkpoint: the state that opened the peer's epoch, verified against the
 //     closing block.
 //
-// The requester continues with a peer for as long as it delivers, while the rules above poll the others. One honest
-// peer is therefore enough. Starting from genesis assumes that no quorum of an old root committee has given away its
-// keys.
+// A requester that has been late for 16 rounds gets a checkpoint instead of over 32 blocks. It verifies one certificate for
+// 8 blocks, decodes a body only after its proof, and takes no pushes until a peer has nothing more. Package requester
+// chooses the peers, so one honest peer is enough. Starting from genesis assumes that no quorum of an old root committee
+// has given away its keys.
 //
 // Update.SyncedHeight is 0 until the start-up poll (S6) has finished and a later block is final. It then stays at a
 // height above every one that the validator can have seen before it started.

@@ -1,9 +1,11 @@
 package rootnode
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/requester"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -11,40 +13,54 @@ import (
 const (
 	// silenceRounds without a block start the polling of other peers, one in each round.
 	silenceRounds = 2
-	// slowResponseRounds is the age at which an arriving block is late, and the polling interval while responses may
-	// take long: blocks are late, any response may be a whole checkpoint, or the last one was overtaken. More polls
-	// would only put more copies on a slow link.
-	slowResponseRounds = 4
+	// lateRounds is the age at which the head is late, and the interval of the polls that this causes.
+	lateRounds = 4
+	// replayRounds is the time with a late head after which a checkpoint is preferred to blocks.
+	replayRounds     = 16
+	maxTimeoutRounds = 64
 )
 
-// pollsPerHandshake is the number of polls of which one goes to a peer without an open connection. While the
-// root stalls, all validators poll, and their handshakes would slow its members down further.
-const pollsPerHandshake = 4
+const (
+	// pollsPerHandshake is the number of polls of which one goes to a peer without an open connection. While the
+	// root stalls, all validators poll, and their handshakes would slow its members down further.
+	pollsPerHandshake = 4
+	// checkpointTimePerValidator is the transfer time of a registry entry on a slow link.
+	checkpointTimePerValidator = time.Millisecond
+)
 
-// follower decides whom to ask for final blocks. It trusts no claim: a peer becomes the first source
-// by being the first to deliver proved data, and other peers are polled in turn for as long as blocks
-// are missing or late. So one honest peer is enough.
+// follower requests final blocks while pushes are missing or late. It trusts no claim: a peer is asked again for as long
+// as it delivers proved data quickly, and the others are polled in turn. So one honest peer is enough.
 type follower struct {
 	loop  host.Host
 	self  protocol.ValidatorID
 	store *store
 	round time.Duration
-	// onWalk receives each peer that pollNextPeer takes from the list of all validators.
-	onWalk func(protocol.ValidatorID)
+	// onPoll receives each peer that the requester has chosen.
+	onPoll func(protocol.ValidatorID)
 
-	subscriber           *subscriber
-	laterSources         sourceList // From Node.ObserveLaterEpoch.
-	pollIndex, walkIndex int
-	pollHeight           protocol.RootHeight // The head's height at the last pollNextPeer.
+	subscriber   *subscriber
+	laterSources sourceList // From Node.ObserveLaterEpoch.
+	requester    *requester.Requester[protocol.ValidatorID]
+	call         *requester.Call[protocol.ValidatorID] // It lasts until the next block.
+	lastSource   []protocol.ValidatorID                // The sender of the latest useful response, if any.
+	pollCount    int
+	pollHeight   protocol.RootHeight // The head's height at the latest poll.
 
-	cancelTimeout               func()
-	nextHintTime, nextStaleTime time.Duration
-	fetchEndTime                time.Duration // slowResponseRounds after the last incomplete delivery.
-	wasResponseRedundant        bool
+	cancelTimeout              func()
+	nextHintTime, nextLateTime time.Duration
+	// replayStartTime is when the head was last timely, or a checkpoint arrived.
+	replayStartTime time.Duration
+	// isDownloading is set while a peer that has delivered a batch, or announced one, has not timed out.
+	isDownloading bool
 }
 
 func newFollower(loop host.Host, self protocol.ValidatorID, store *store) *follower {
-	return &follower{loop: loop, self: self, store: store, subscriber: &subscriber{loop: loop}, round: store.head.state.Parameters.RootInterval, cancelTimeout: func() {}}
+	round := store.head.state.Parameters.RootInterval
+	policy := requester.Policy{MinTimeout: round, MaxTimeout: maxTimeoutRounds * round, RetryInterval: round, FallbackPeriod: pollsPerHandshake}
+	return &follower{
+		loop: loop, self: self, store: store, round: round, subscriber: &subscriber{loop: loop}, cancelTimeout: func() {},
+		requester: requester.New[protocol.ValidatorID](loop, policy), replayStartTime: loop.Elapsed(),
+	}
 }
 
 // observeConsensusBlock notes a block that this validator finalized itself.
@@ -53,35 +69,80 @@ func (f *follower) observeConsensusBlock() {
 	f.observeProgress()
 }
 
-// observeDelivery notes that peer was the first to deliver some data.
-func (f *follower) observeDelivery(peer protocol.ValidatorID, hasMore bool) {
-	if hasMore {
-		f.fetchEndTime = f.loop.Elapsed() + slowResponseRounds*f.round
-		f.sendRequest(peer)
-		f.checkFreshness()
+// delivery describes a response that has extended the store.
+type delivery struct {
+	hasMore     bool // The sender's claim.
+	isBatch     bool // It added more than pushes could have.
+	isOvertaken bool // It starts below the head, so another response or a push was faster.
+}
+
+// observeDelivery notes that peer was the first to deliver some data. After a batch it asks again, and does without pushes,
+// which cost more per block. A machine that is too slow for them thus follows a few blocks behind.
+func (f *follower) observeDelivery(peer protocol.ValidatorID, d delivery) {
+	f.subscriber.updateCandidates(f.store.head.state, f.self)
+	f.lastSource = []protocol.ValidatorID{peer}
+	wasPolled := f.call.IsAwaiting(peer)
+	if d.isOvertaken { // It must start no further request, or the number in flight would never fall.
+		f.call.Refuse(peer)
+	} else {
+		f.call.Complete(peer, 0)
+	}
+	if d.isBatch {
+		f.subscriber.suspendSubscriptions()
+	} else if d.hasMore || f.isHeadLate() {
+		f.requester.DemotePeer(peer) // It may deliver too little on purpose.
+	}
+	if !d.isBatch && !d.hasMore {
+		f.subscribeAt(peer)
 		return
 	}
-	f.subscriber.updateCandidates(f.store.head.state, f.self)
-	if f.store.head.state.Assignment.Root.HasMember(peer) {
+	f.restartTimeout()
+	if f.isDownloading = d.isBatch; d.isBatch && !wasPolled && !f.call.IsOpen() {
+		f.requester.StartAt(f.newCall(), peer)
+	}
+	f.startPolls()
+}
+
+// subscribeAt takes a peer that has nothing beyond the head.
+func (f *follower) subscribeAt(peer protocol.ValidatorID) {
+	if f.isDownloading = false; f.store.head.state.Assignment.Root.HasMember(peer) {
 		f.subscriber.promoteSource(peer)
 	}
 	f.observeProgress()
 }
 
-// isFetching reports whether a peer is delivering more data, or a checkpoint is due.
-func (f *follower) isFetching() bool {
-	return f.loop.Elapsed() < f.fetchEndTime || f.store.transitions.getCount() > f.store.head.state.Epoch
+// handleNotice delays further polls while peer sends a large response, because they would put more copies on a slow link.
+func (f *follower) handleNotice(peer protocol.ValidatorID, notice *syncNotice) error {
+	timeout := lateRounds*f.round + time.Duration(len(f.store.head.state.Validators))*checkpointTimePerValidator
+	if notice.IsEmpty {
+		if f.call.Refuse(peer) && f.isDownloading {
+			f.subscribeAt(peer)
+		}
+	} else if f.isHeadLate() && f.call.Accept(peer, timeout) {
+		f.isDownloading = true
+	}
+	return nil
 }
 
-// observeLagHint polls a peer that seems to be ahead, at most once per round.
+// isFetching reports whether a peer is delivering more data, or a checkpoint is due.
+func (f *follower) isFetching() bool {
+	return f.isDownloading || f.store.transitions.getCount() > f.store.head.state.Epoch
+}
+
+// observeLagHint polls a peer that seems to be ahead, at most once per timeout. It does not delay the other polls.
 func (f *follower) observeLagHint(peer protocol.ValidatorID) {
-	if now := f.loop.Elapsed(); now >= f.nextHintTime {
-		f.nextHintTime = now + f.getPollInterval(1)
+	now := f.loop.Elapsed()
+	if now < f.nextHintTime || f.isDownloading {
+		return
+	}
+	if f.nextHintTime = now + f.requester.GetTimeout(); f.call.IsOpen() {
 		f.sendRequest(peer)
+	} else {
+		f.requester.StartAt(f.newCall(), peer)
 	}
 }
 
-// observeProgress maintains the subscription at start and after each new head.
+// observeProgress ends the polls and maintains the subscription, at start and after each new head.
 func (f *follower) observeProgress() {
 	state := f.store.head.state
 	f.subscriber.updateCandidates(state, f.self)
@@ -91,70 +152,81 @@ func (f *follower) observeProgress() {
 			f.sendRequest(f.subscriber.drawStandby())
 		}
 	}
-	f.checkFreshness()
-}
-
-// checkFreshness polls another peer if the head is late, so that a source cannot hold this validator
-// back by delivering slowly.
-func (f *follower) checkFreshness() {
-	state := f.store.head.state
-	isStale := f.loop.Now().Sub(state.Timestamp) > slowResponseRounds*f.round || f.store.transitions.getCount() < state.Epoch
-	if now := f.loop.Elapsed(); isStale && now >= f.nextStaleTime {
-		f.nextStaleTime = now + slowResponseRounds*f.round
-		f.pollNextPeer()
-	} else if !isStale && state.Height >= f.pollHeight+renewalBlocks {
-		f.pollIndex, f.wasResponseRedundant = 0, false
+	if f.isHeadLate() { // A source must not hold this validator back by delivering slowly.
+		f.setPollInterval(lateRounds)
+		if now := f.loop.Elapsed(); now >= f.nextLateTime {
+			f.nextLateTime = now + lateRounds*f.round
+			f.startPolls()
+		}
+	} else {
+		f.call.Abandon()
+		f.isDownloading = false
+		f.setPollInterval(1)
+		if f.replayStartTime = f.loop.Elapsed(); state.Height == f.pollHeight+renewalBlocks {
+			f.requester.ForgetFailures()
+		}
 	}
 	f.restartTimeout()
 }
 
+func (f *follower) setPollInterval(roundCount time.Duration) {
+	f.requester.MinTimeout, f.requester.RetryInterval = roundCount*f.round, roundCount*f.round
+}
+
+func (f *follower) isHeadLate() bool {
+	state := f.store.head.state
+	return f.loop.Now().Sub(state.Timestamp) > lateRounds*f.round || f.store.transitions.getCount() < state.Epoch
+}
+
 func (f *follower) restartTimeout() {
 	f.cancelTimeout()
-	f.cancelTimeout = f.loop.After(f.getPollInterval(silenceRounds), f.handleTimeout)
+	f.cancelTimeout = f.loop.After(silenceRounds*f.round, func() {
+		f.setPollInterval(1)
+		f.startPolls()
+	})
 }
 
-// handleTimeout also renews one subscription, which its source loses in a restart.
-func (f *follower) handleTimeout() {
-	f.pollNextPeer()
-	if count := len(f.subscriber.sources); count > 0 {
-		f.subscriber.sendSubscription(f.pollIndex % count)
-	}
-	f.cancelTimeout = f.loop.After(f.getPollInterval(1), f.handleTimeout)
-}
-
-func (f *follower) getPollInterval(roundCount time.Duration) time.Duration {
-	if f.wasResponseRedundant || f.store.transitions.getCount() > f.store.head.state.Epoch {
-		return slowResponseRounds * f.round
-	}
-	return roundCount * f.round
-}
-
-func (f *follower) pollNextPeer() {
-	f.pollHeight = f.store.head.state.Height
-	f.pollIndex++
-	list := f.subscriber.candidates
-	if f.laterSources.epoch > list.epoch {
-		list = &f.laterSources
-	}
-	switch {
-	case len(list.connected) > 0 && f.pollIndex%pollsPerHandshake != 0 && f.hasRecentHead():
-		// The last ones come first, because the first ones have just failed to push.
-		f.sendRequest(list.connected[len(list.connected)-1-(f.pollIndex-1)%len(list.connected)])
-	case len(list.peers) > 0:
-		peer := list.peers[f.walkIndex%len(list.peers)]
-		f.sendRequest(peer)
-		f.onWalk(peer)
-		f.walkIndex++
+func (f *follower) startPolls() {
+	if !f.call.IsOpen() {
+		f.requester.Start(f.newCall())
 	}
 }
 
-// hasRecentHead is false after a long absence, when the connected peers may have left the network.
-func (f *follower) hasRecentHead() bool {
-	state := f.store.head.state
-	return f.loop.Now().Sub(state.Timestamp) < state.Parameters.EpochDuration
+func (f *follower) newCall() *requester.Call[protocol.ValidatorID] {
+	f.call = &requester.Call[protocol.ValidatorID]{
+		ListPeers: f.listPeers, ListFallback: func() []protocol.ValidatorID { return f.getSourceList().peers },
+		Send: func(peer protocol.ValidatorID) {
+			f.pollHeight = f.store.head.state.Height
+			f.sendRequest(peer)
+			f.onPoll(peer)
+		},
+		OnRetry: func() { // A source loses its subscriptions in a restart.
+			if f.isDownloading, f.pollCount = false, f.pollCount+1; len(f.subscriber.sources) > 0 && !f.subscriber.isSuspended {
+				f.subscriber.sendSubscription(f.pollCount % len(f.subscriber.sources))
+			}
+		},
+	}
+	return f.call
+}
+
+func (f *follower) getSourceList() *sourceList {
+	if f.laterSources.epoch > f.subscriber.candidates.epoch {
+		return &f.laterSources
+	}
+	return f.subscriber.candidates
+}
+
+// listPeers returns the connected peers, unless they may have left the network during a long absence.
+func (f *follower) listPeers() []protocol.ValidatorID {
+	state, list := f.store.head.state, f.getSourceList()
+	if f.loop.Now().Sub(state.Timestamp) >= state.Parameters.EpochDuration || len(list.connected) == 0 {
+		return slices.Concat(f.lastSource, list.peers)
+	}
+	return slices.Concat(list.connected, f.lastSource)
 }
 
 func (f *follower) sendRequest(peer protocol.ValidatorID) {
 	request := f.store.getProgress()
+	request.PrefersCheckpoint = f.loop.Elapsed() > f.replayStartTime+replayRounds*f.round
 	f.loop.Send(&request, peer)
 }

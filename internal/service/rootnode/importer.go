@@ -9,6 +9,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// maxGroupBlocks bounds the blocks that share a certificate, and so the headers that this adds to a proof.
+const maxGroupBlocks = 8
+
 // importer verifies sync responses and commits what continues the local chain. Data that does not
 // continue it is skipped without an error, because honest responses race with each other.
 type importer struct {
@@ -30,6 +33,8 @@ type importer struct {
 	findAncestor       AncestorFinder       // May be nil.
 	sender             protocol.ValidatorID // Of the latest response.
 	isCheckingAncestry bool
+	hasMore            bool // Of the response that is being imported.
+	importedSize       int  // Of the bodies that it has added to the chain.
 }
 
 func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncResponse) error {
@@ -39,13 +44,18 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 	if proof := findLaterChainProof(response, i.store.head.state); proof != nil {
 		return i.proofs.checkLaterChain(from, proof)
 	}
-	i.sender = from
 	before := i.store.getProgress()
+	i.sender, i.hasMore, i.importedSize = from, response.HasMore, 0
 	err := i.importResponse(response)
-	i.follower.wasResponseRedundant = i.store.getProgress() == before
-	switch {
-	case i.store.getProgress() != before:
-		i.follower.observeDelivery(from, response.HasMore)
+	if i.hasMore = false; err != nil {
+		i.follower.call.Reject(from)
+	}
+	switch after := i.store.getProgress(); {
+	case after != before:
+		isBatch := after.Height > before.Height+maxPartialBlocks ||
+			response.HasMore && (after.TransitionCount > before.TransitionCount || i.importedSize >= targetResponseSize/2)
+		isOvertaken := len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height <= before.Height
+		i.follower.observeDelivery(from, delivery{hasMore: response.HasMore, isBatch: isBatch && err == nil, isOvertaken: isOvertaken})
 		i.onProgress()
 	case len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height > before.Height+1:
 		i.follower.observeLagHint(from) // An earlier push was lost.
@@ -98,7 +108,7 @@ func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
 		if header.Epoch != head.Epoch {
 			return nil
 		}
-		if err := verifyProofs(i.bls, head, []*FinalBlock{checkpoint.Block}); err != nil {
+		if err := checkpoint.Block.Proof.Verify(i.bls, head.Network, head.Assignment.Root); err != nil {
 			return err
 		}
 		i.checkSigners(head.Assignment.Root, checkpoint.Block.Proof)
@@ -120,6 +130,9 @@ func (i *importer) installCheckpoint(checkpoint *Checkpoint) error {
 	if i.isCheckingAncestry {
 		return nil
 	}
+	if err := checkpoint.Block.decodeBody(); err != nil {
+		return err
+	}
 	next, err := decodeCheckpoint(checkpoint)
 	if err != nil || !i.checkVersion(next.state.ProtocolVersion) {
 		return err
@@ -135,7 +148,7 @@ func (i *importer) installCheckpoint(checkpoint *Checkpoint) error {
 // checkAncestry installs next only if it provably descends from the head. Otherwise it could erase the only copy of a lost chain.
 func (i *importer) checkAncestry(next finalState) {
 	head, sender := i.store.head.state, i.sender
-	i.isCheckingAncestry = true
+	i.isCheckingAncestry, i.follower.replayStartTime = true, i.loop.Elapsed() // Blocks get a turn if it fails.
 	i.findAncestor(next.state, head.Height, sender, func(hash protocol.Hash, isFound bool) {
 		i.isCheckingAncestry = false
 		switch {
@@ -146,15 +159,14 @@ func (i *importer) checkAncestry(next finalState) {
 			i.proofs.reportLaterChain(&next.block.Proof.Header)
 		default:
 			i.commitCheckpoint(next)
-			i.follower.wasResponseRedundant = false
-			i.follower.observeDelivery(sender, true)
+			i.follower.observeDelivery(sender, delivery{hasMore: true, isBatch: true})
 			i.onProgress()
 		}
 	})
 }
 
-// importBlocks commits the blocks that continue the chain. It verifies each block's own proof, because
-// clients and other peers receive it unchanged, in one batch for each epoch.
+// importBlocks commits the blocks that continue the chain. It verifies one certificate for each group of them, so that a
+// slow machine catches up more cheaply than it follows.
 func (i *importer) importBlocks(blocks []*FinalBlock) error {
 	for {
 		head := i.store.head.state
@@ -162,10 +174,17 @@ func (i *importer) importBlocks(blocks []*FinalBlock) error {
 		if len(children) == 0 {
 			return nil
 		}
-		if err := crypto.BatchVerifications(i.bls, func(bls crypto.BLS) error { return verifyProofs(bls, head, children) }); err != nil {
+		if err := shareLastProof(children); err != nil {
+			return err
+		}
+		if err := children[len(children)-1].Proof.Verify(i.bls, head.Network, head.Assignment.Root); err != nil {
 			return err
 		}
 		for _, block := range children {
+			i.importedSize += len(block.encodedBody)
+			if err := block.decodeBody(); err != nil {
+				return err
+			}
 			if canContinue, err := i.importVerifiedBlock(block); !canContinue {
 				return err
 			}
@@ -180,12 +199,14 @@ func (i *importer) importVerifiedBlock(block *FinalBlock) (canContinue bool, err
 	return err == nil && i.commitBlock(next), err
 }
 
-// selectChildren returns the blocks with the heights that follow head, up to the first closing block.
+// selectChildren returns up to maxGroupBlocks blocks with the heights that follow head, up to the first closing block.
 func selectChildren(head *rootchain.State, blocks []*FinalBlock) (children []*FinalBlock) {
 	for _, block := range blocks {
 		if header := &block.Proof.Header; header.Height == head.Height+1+protocol.RootHeight(len(children)) {
-			children = append(children, block)
-			if header.Kind == protocol.RootClosing {
+			if len(children) > 0 && len(children)+len(block.Proof.Descendants) >= maxGroupBlocks {
+				break
+			}
+			if children = append(children, block); header.Kind == protocol.RootClosing {
 				break
 			}
 		}
@@ -193,11 +214,15 @@ func selectChildren(head *rootchain.State, blocks []*FinalBlock) (children []*Fi
 	return children
 }
 
-func verifyProofs(bls crypto.BLS, head *rootchain.State, blocks []*FinalBlock) error {
-	for _, block := range blocks {
-		if err := block.Proof.Verify(bls, head.Network, head.Assignment.Root); err != nil {
-			return err
+// shareLastProof replaces the proof of each block with one that is valid if the last block's is. Clients and peers get the
+// stored proofs, so no unverified one may remain.
+func shareLastProof(blocks []*FinalBlock) error {
+	for index := len(blocks) - 2; index >= 0; index-- {
+		header, child := blocks[index].Proof.Header, blocks[index+1].Proof
+		if child.Header.Parent != header.Hash() || child.Header.Epoch != header.Epoch || header.Kind == protocol.RootFiller {
+			return fmt.Errorf("%w: root height %d is not the parent of the next block", protocol.ErrInvalidProof, header.Height)
 		}
+		blocks[index].Proof = &protocol.RootProof{Header: header, Descendants: append([]protocol.RootHeader{child.Header}, child.Descendants...), Certificate: child.Certificate}
 	}
 	return nil
 }

@@ -1,7 +1,10 @@
 package rootnode
 
 import (
+	"fmt"
+
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/erasure"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/broadcast"
@@ -20,13 +23,14 @@ const (
 	kindHintQuery
 	kindHintResponse
 	kindBlockProof
+	kindSyncNotice
 )
 
 const (
 	// maxSenderItems bounds each list of a Submission, and of a sender's entries in the pool. A
 	// validator that changes shard can lead two terms in each of two shards.
 	maxSenderItems = 4 * protocol.MaxPipelineDepth
-	// maxResponseItems bounds each list of a SyncResponse, and so the pairing checks of one event.
+	// maxResponseItems bounds each list of a SyncResponse.
 	maxResponseItems = 32
 )
 
@@ -47,11 +51,13 @@ func (s *Submission) Code(c *codec.Codec) {
 	codec.PointerList(c, &s.Items.Operations, protocol.MaxBlockOperations)
 }
 
-// SyncRequest states what the sender has. The receiver answers only if it has more.
+// SyncRequest states what the sender has.
 type SyncRequest struct {
 	Height          protocol.RootHeight // Of the last applied block.
 	Epoch           protocol.Epoch      // Of the next block.
 	TransitionCount protocol.Epoch      // The first epoch whose transition the sender lacks.
+	// PrefersCheckpoint is set by a sender that blocks have not brought to the head.
+	PrefersCheckpoint bool
 }
 
 // Kind implements host.Message.
@@ -62,7 +68,17 @@ func (r *SyncRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Height)
 	codec.Uint(c, &r.Epoch)
 	codec.Uint(c, &r.TransitionCount)
+	c.Bool(&r.PrefersCheckpoint)
 }
+
+// syncNotice replaces an empty SyncResponse, and precedes a large one.
+type syncNotice struct{ IsEmpty bool }
+
+// Kind implements host.Message.
+func (*syncNotice) Kind() host.Kind { return kindSyncNotice }
+
+// Code implements codec.Value.
+func (n *syncNotice) Code(c *codec.Codec) { c.Bool(&n.IsEmpty) }
 
 // SyncResponse answers a SyncRequest. All but HasMore is proved.
 type SyncResponse struct {
@@ -70,6 +86,8 @@ type SyncResponse struct {
 	Checkpoint  *Checkpoint
 	Blocks      []*FinalBlock
 	HasMore     bool
+
+	keepsBodiesEncoded bool // Makes a decoding pass leave the bodies to FinalBlock.decodeBody.
 }
 
 // Kind implements host.Message.
@@ -78,21 +96,35 @@ func (*SyncResponse) Kind() host.Kind { return kindSyncResponse }
 // Code implements codec.Value.
 func (r *SyncResponse) Code(c *codec.Codec) {
 	codec.PointerList(c, &r.Transitions, maxResponseItems)
-	codec.Optional(c, &r.Checkpoint)
-	// A body can decode to over 50 times its size, so only the last block may be large, as in store.readBlocks.
-	var previous *FinalBlock
-	precedingSize := 0
-	codec.ListFunc(c, &r.Blocks, maxResponseItems, func(c *codec.Codec, block **FinalBlock) {
-		if previous != nil && c.IsDecoding() {
-			if precedingSize += codec.MeasureSize(previous); precedingSize >= targetResponseSize {
-				c.Failf("a block follows %d bytes of blocks, expected fewer than %d", precedingSize, targetResponseSize)
-				return
-			}
+	hasCheckpoint := r.Checkpoint != nil
+	if c.Bool(&hasCheckpoint); hasCheckpoint {
+		if c.IsDecoding() {
+			r.Checkpoint = new(Checkpoint)
 		}
-		codec.Required(c, block)
-		previous = *block
-	})
+		r.codeBlock(c, &r.Checkpoint.Block)
+		c.Bytes(&r.Checkpoint.State, protocol.MaxMessageSize)
+	}
+	codec.ListFunc(c, &r.Blocks, maxResponseItems, r.codeBlock)
 	c.Bool(&r.HasMore)
+}
+
+// codeBlock codes the body as a byte string.
+func (r *SyncResponse) codeBlock(c *codec.Codec, pointer **FinalBlock) {
+	if !c.IsDecoding() {
+		body := codec.Encode(&(*pointer).Body)
+		(*pointer).Proof.Code(c)
+		c.Bytes(&body, protocol.MaxMessageSize)
+		return
+	}
+	block := new(FinalBlock)
+	*pointer = block
+	codec.Required(c, &block.Proof)
+	if c.Bytes(&block.encodedBody, protocol.MaxMessageSize); c.IsValid() && !r.keepsBodiesEncoded {
+		if err := codec.Decode(block.encodedBody, &block.Body); err != nil {
+			c.Failf("root body: %v", err)
+		}
+		block.encodedBody = nil
+	}
 }
 
 // Subscribe asks for a BlockShare and a BlockProof of each of the next subscriptionBlocks final blocks of Epoch.
@@ -153,6 +185,20 @@ func (*Unsubscribe) Code(*codec.Codec) {}
 type FinalBlock struct {
 	Proof *protocol.RootProof
 	Body  protocol.RootBody
+
+	encodedBody []byte // Replaces Body until decodeBody.
+}
+
+// decodeBody must follow the verification of Proof, because a forged body can decode to over 50 times its size.
+func (b *FinalBlock) decodeBody() error {
+	body, header := b.encodedBody, &b.Proof.Header
+	if b.encodedBody = nil; body == nil {
+		return nil
+	}
+	if hash := crypto.Sum(crypto.DomainRootBody, body); hash != header.BodyHash {
+		return fmt.Errorf("root height %d has body hash %s, expected %s", header.Height, hash, header.BodyHash)
+	}
+	return codec.Decode(body, &b.Body)
 }
 
 // Code implements codec.Value.

@@ -47,12 +47,13 @@ func FuzzSyncResponse(f *testing.F) {
 	})
 }
 
-func TestOnlyTheLastBlockOfAResponseMayBeLarge(t *testing.T) {
-	small, large := newTestCheckpoint().Block, newTestCheckpoint().Block
-	large.Body.Operations = []*protocol.Operation{{Payload: make([]byte, targetResponseSize)}}
-	decodeBlocks := func(blocks ...*FinalBlock) error {
-		return codec.Decode(codec.Encode(&SyncResponse{Blocks: blocks}), new(SyncResponse))
+func TestResponseKeepsABodyEncodedUntilItsHashMatches(t *testing.T) {
+	forged := newTestCheckpoint()
+	forged.Block.Body.Operations = []*protocol.Operation{{Payload: make([]byte, targetResponseSize)}}
+	response := &SyncResponse{keepsBodiesEncoded: true}
+	require.NoError(t, codec.Decode(codec.Encode(&SyncResponse{Checkpoint: forged, Blocks: []*FinalBlock{forged.Block}}), response))
+	for _, block := range []*FinalBlock{response.Checkpoint.Block, response.Blocks[0]} {
+		require.ErrorContains(t, block.decodeBody(), "has body hash")
+		require.Zero(t, block.Body)
 	}
-	require.NoError(t, decodeBlocks(small, small, large))
-	require.ErrorContains(t, decodeBlocks(large, small), "a block follows")
 }

@@ -117,14 +117,15 @@ func New(config Config) (*Node, error) {
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
 	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, guard: n.guard, proofs: n.proofs, onWait: config.OnWait}
 	n.hints = newHintExchange(&config, store, n.guard.IsStalled)
-	n.follower.onWalk, n.server.onRequest = n.hints.requestHints, n.proofs.sendLiveProof
+	n.follower.onPoll, n.server.onRequest = n.hints.requestHints, n.proofs.sendLiveProof
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower, release: config.Release,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: n.proofs.notifySubscribers,
 		proofs: n.proofs, findAncestor: config.FindAncestor,
 	}
 	assembler := newAssembler(n.importer)
-	host.Handle(loop, assembler.handleResponse)
+	host.Handle(loop, n.follower.handleNotice)
+	loop.Register(kindSyncResponse, assembler.handleResponse)
 	host.HandleShared(loop, assembler.handleShare)
 	host.Handle(loop, func(from protocol.ValidatorID, message *BlockProof) error {
 		n.application.recordStep(&message.Proof.Header, viewtrace.ProofIn)
@@ -189,7 +190,8 @@ func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochT
 // ObserveLaterEpoch takes a verified final state from outside the peer network. Until the head reaches its epoch,
 // the node asks its validators for blocks, and does not resume the head after a loss of votes.
 func (n *Node) ObserveLaterEpoch(state *rootchain.State) {
-	n.follower.laterSources, n.follower.walkIndex = *newSourceList(state, n.self), 0
+	n.follower.laterSources = *newSourceList(state, n.self)
+	n.follower.requester.ForgetFailures()
 }
 
 // HasLostVotes reports whether the vote log may lack a vote that can still matter (S6).
@@ -251,10 +253,11 @@ func (n *Node) commitCheckpoint(next finalState) {
 func (n *Node) announceState(final finalState) {
 	if n.syncedHeight == 0 && n.engine.IsCaughtUp() {
 		n.syncedHeight = final.state.Height
-		n.follower.pollIndex = 0 // The polls of a halted root say nothing about its sources.
+		n.follower.requester.ForgetFailures() // The polls of a halted root say nothing about its sources.
 		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
 	}
 	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight, MayBeReplayed: final.state.Timestamp < n.engine.GetEarliestTimestamp()}
+	update.IsCatchingUp = n.importer.hasMore
 	update.IsAbstaining = n.syncedHeight == 0 || n.HasLostVotes() || !n.engine.HasPassedHorizon()
 	for _, opening := range n.store.listOpenings() {
 		update.Openings = append(update.Openings, opening.state)

@@ -24,6 +24,8 @@ const (
 	spareSubscriberCount = 16
 	// targetResponseSize is the size at which a response stops growing: about one round of a 5 Mbit/s link.
 	targetResponseSize = 128 << 10
+	// minSkippedBlocks is the number of blocks that cost more than a checkpoint.
+	minSkippedBlocks = 32
 	// bounded.ByteCost and peerBurst limit the responses to one peer. Requests over the limit are dropped.
 	peerBurst = 2 * time.Second
 )
@@ -127,7 +129,11 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) 
 	if err != nil {
 		s.loop.Logger().Warn("cannot serve stored root data", "peer", from, "error", err)
 	}
-	if len(response.Transitions) == 0 && response.Checkpoint == nil && len(response.Blocks) == 0 {
+	isEmpty := len(response.Transitions) == 0 && response.Checkpoint == nil && len(response.Blocks) == 0
+	if isEmpty || response.HasMore || response.Checkpoint != nil {
+		s.loop.Send(&syncNotice{IsEmpty: isEmpty}, from)
+	}
+	if isEmpty {
 		return nil
 	}
 	s.responseLimiter.AddCost(from, time.Duration(codec.MeasureSize(response))*bounded.ByteCost, now)
@@ -140,7 +146,8 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) 
 func (s *server) buildResponse(request *SyncRequest) (*SyncResponse, error) {
 	response := new(SyncResponse)
 	head, opening, snapshot := s.store.head.state, s.store.opening, s.store.snapshot
-	needsState := request.Height < s.store.getFirstHeight()-1 || request.Height+2*rootchain.SnapshotInterval < snapshot.state.Height
+	needsState := request.Height < s.store.getFirstHeight()-1 || request.Height+2*rootchain.SnapshotInterval < snapshot.state.Height ||
+		request.PrefersCheckpoint && request.Height+minSkippedBlocks < snapshot.state.Height
 	var transitionErr, blockErr error
 	if needsState || request.TransitionCount < request.Epoch {
 		transitionSize := head.Assignment.Root.Size() * len(crypto.BLSPublicKey{})

@@ -257,7 +257,7 @@ func TestS6ReplayedFillersCannotSkipTheHeadCheck(t *testing.T) {
 					c.world.RunFor(100 * time.Millisecond)
 					c.replayNotarizedBlock(block, faulty, quorum)
 				}
-				c.world.RunFor(time.Second) // Enough for a poll. After a few seconds, follower.pollNextPeer can reach the holder.
+				c.world.RunFor(time.Second) // Enough for a poll. After a few seconds, the follower can reach the holder.
 				for height := snapshotHeight + 1; height <= snapshotHeight+3; height++ {
 					c.world.RunFor(testRound)
 					c.replayBlock(height, faulty, quorum)

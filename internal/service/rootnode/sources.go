@@ -48,6 +48,7 @@ func newSourceList(state *rootchain.State, self protocol.ValidatorID) *sourceLis
 	}
 	list.memberCount = len(list.peers)
 	list.connected = slices.DeleteFunc(listConnectedRelays(assignment, self), func(id protocol.ValidatorID) bool { return id == self })
+	slices.Reverse(list.connected) // A poll follows a failure of the first ones to push.
 	for offset := range state.Validators {
 		addPeer(protocol.ValidatorID((int(self) + offset) % len(state.Validators)))
 	}

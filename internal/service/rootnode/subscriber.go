@@ -29,6 +29,7 @@ type subscriber struct {
 	nextCandidate int
 	sources       []source // By share index. Empty while consensus delivers the blocks.
 	renewalHeight protocol.RootHeight
+	isSuspended   bool
 }
 
 func (s *subscriber) findSource(peer protocol.ValidatorID) (index int) {
@@ -43,10 +44,18 @@ func (s *subscriber) updateCandidates(state *rootchain.State, self protocol.Vali
 }
 
 func (s *subscriber) cancelSubscriptions() {
-	for _, entry := range s.sources {
-		s.loop.Send(&Unsubscribe{}, entry.id)
-	}
+	s.suspendSubscriptions()
 	*s = subscriber{loop: s.loop, candidates: s.candidates}
+}
+
+// suspendSubscriptions keeps the sources for the next maintainSubscriptions.
+func (s *subscriber) suspendSubscriptions() {
+	if !s.isSuspended {
+		for _, entry := range s.sources {
+			s.loop.Send(&Unsubscribe{}, entry.id)
+		}
+	}
+	s.isSuspended, s.renewalHeight = true, 0
 }
 
 // promoteSource gives peer the share of the source that has missed the most.
@@ -108,7 +117,7 @@ func (s *subscriber) maintainSubscriptions(height protocol.RootHeight) (hasRenew
 	if height < s.renewalHeight || s.candidates.memberCount == 0 {
 		return false
 	}
-	s.renewalHeight = height + renewalBlocks
+	s.renewalHeight, s.isSuspended = height+renewalBlocks, false
 	for index := range s.sources {
 		s.sendSubscription(index)
 	}

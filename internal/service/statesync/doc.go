@@ -92,22 +92,14 @@
 // that checkpoint.
 //
 // Sources. A shard sends its first six chunk requests, or twelve block requests, to different peers. A download adds
-// six more for every 256 chunks of the snapshot, up to 36, but only to peers that answer within 400 ms. Peers that
-// have answered are ranked by latency, and the fastest available one gets the next request. Other peers are probed in
-// shuffled passes, in this order:
+// six more for every 256 chunks of the snapshot, up to 36. Package requester chooses the peers, and tries new ones in this order:
 //
 //  1. The term's committee by capacity: the snapshot writers of its stronger half, the rest of that half, and the
 //     others. In the first two groups, the strongest fifth goes first.
 //  2. The assigned committee, and the last two that certified a block.
 //  3. The leader and outbound-only members.
 //
-// After a pass without success, half of the probes go to any validator. While the fastest idle peer takes over 400
-// ms, every second request is a probe.
-//
-// A request times out after 500 ms plus the transfer time of all pending responses at 512 KiB/s, or after twice the
-// latency of its peer, or else of the fastest one, if that is longer, up to 10 s. Late responses are used. An idle
-// ranked peer repeats a probe that is overdue or that follows a failed one. Invalid data counts as misbehavior of
-// its sender.
+// Once all of them have failed, half of the attempts go to any validator. Invalid data counts as misbehavior of its sender.
 //
 // Serving is limited to 8 MiB/s for one peer and 32 MiB/s in total, shared equally between the active peers. A peer
 // over its share gets a Busy response. These messages have the lowest send priority.
