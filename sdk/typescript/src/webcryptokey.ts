@@ -37,11 +37,6 @@ export class WebCryptoKey implements Signer {
   }
 }
 
-export function importPublicKey(address: string): Promise<CryptoKey> {
+function importPublicKey(address: string): Promise<CryptoKey> {
   return crypto.subtle.importKey("raw", Uint8Array.from(parseAddress(address)), ALGORITHM, true, ["verify"]);
-}
-
-/** Is a faster isSignedBy. It can refuse a signature that the validators accept, but never the reverse. */
-export function verifyWithWebCrypto(publicKey: CryptoKey, message: Uint8Array, signature: Uint8Array): Promise<boolean> {
-  return crypto.subtle.verify(ALGORITHM, publicKey, Uint8Array.from(signature), Uint8Array.from(message));
 }

@@ -1,3 +1,6 @@
+/// <reference types="node" />
+import { setMaxListeners } from "node:events";
+
 import type { Client, HoldState } from "../client.js";
 import { getCaptureLimit, type Hold } from "../hold.js";
 import type { CaptureOptions } from "../holdbody.js";
@@ -39,7 +42,9 @@ export class Capturer {
     private readonly options: CapturerOptions,
     private readonly sessions: Map<string, VoucherSession>,
     private readonly store: SessionStore,
-  ) {}
+  ) {
+    setMaxListeners(0, this.shutdown.signal); // Each capture adds one.
+  }
 
   async stop(): Promise<void> {
     clearInterval(this.timer);

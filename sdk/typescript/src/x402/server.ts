@@ -2,14 +2,11 @@
 // The entry point "salvora/x402-server". Unlike the main one, it needs Node.js.
 import type { IncomingMessage, ServerResponse } from "node:http";
 
-import { hex } from "@scure/base";
-
 import { checkBigint, checkKeys, checkString } from "../arguments.js";
 import type { CallOptions, Client } from "../client.js";
-import { computeVoucherMessage, formatHold, formatVoucher, parseHold, parseVoucher, type Hold, type Voucher } from "../hold.js";
+import { formatHold, parseHold, parseVoucher, type Hold, type Voucher } from "../hold.js";
 import { normalizeAddress, type Signer } from "../keys.js";
 import { EXECUTION_WINDOW_MS } from "../transfer.js";
-import { verifyWithWebCrypto } from "../webcryptokey.js";
 import { Capturer, isExpiring, type CapturerOptions } from "./capturer.js";
 import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
 import type { PaymentPayload, Requirements } from "./messages.js";
@@ -124,7 +121,7 @@ export class PaymentServer {
     session.isClosing ||= isExpiring(session.terms, this.options.captureMarginMs);
     const reason = session.chargeRequest(payment.voucher, BigInt(offer.amount));
     if (reason) {
-      const state = reason === Reason.Amount && { charged: String(session.charged), lastVoucher: session.voucher && formatVoucher(session.voucher) };
+      const state = reason === Reason.Amount && { charged: String(session.charged), lastVoucher: session.voucherText };
       return writeRefusal(request, response, { ...offer, extra: { ...offer.extra, ...state } }, reason);
     }
     const { sequence } = payment.voucher;
@@ -142,7 +139,7 @@ export class PaymentServer {
   private async findSession(id: string, voucher: Voucher): Promise<VoucherSession | Reason> {
     const session = this.sessions.get(id) ?? this.createSession(id);
     if (!session) return Reason.Hold;
-    if (!(await verifyWithWebCrypto(await session.publicKey, computeVoucherMessage(session.hash, voucher), voucher.signature))) return Reason.Signature;
+    if (!session.hasValidSignature(voucher)) return Reason.Signature;
     const known = this.sessions.get(session.id);
     if (known) return known;
     if (this.holdReadCount >= MAX_HOLD_READS) throw new Error(`${MAX_HOLD_READS} reads of new holds are pending`);
@@ -178,7 +175,7 @@ export class PaymentServer {
     };
     const writeHead = response.writeHead.bind(response) as (status: number, ...rest: unknown[]) => ServerResponse;
     response.writeHead = (status: number, ...rest: unknown[]) => {
-      const result = status < 400 ? { success: true, transaction: `${hex.encode(session.hash)}:${sequence}`, amount } : { success: false, transaction: "", errorReason: Reason.NotServed };
+      const result = status < 400 ? { success: true, transaction: `${session.hash.toString("hex")}:${sequence}`, amount } : { success: false, transaction: "", errorReason: Reason.NotServed };
       if (!result.success) finishRequest(false);
       response.setHeader(HEADER_RESPONSE, encodeHeader({ ...result, network, payer: session.terms.payer }));
       return writeHead(status, ...rest);

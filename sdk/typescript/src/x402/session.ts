@@ -1,5 +1,8 @@
-import { computeHoldHash, formatVoucher, parseHold, parseVoucher, type Hold, type Voucher } from "../hold.js";
-import { importPublicKey } from "../webcryptokey.js";
+/// <reference types="node" />
+import { createPublicKey, verify, type KeyObject } from "node:crypto";
+
+import { computeHoldHash, computeVoucherMessage, formatVoucher, parseHold, parseVoucher, type Hold, type Voucher } from "../hold.js";
+import { parseAddress } from "../keys.js";
 import { Reason } from "./messages.js";
 
 /** Bounds the concurrent requests of one hold, and so the size of its record. */
@@ -18,10 +21,11 @@ export interface SessionRecord {
 export class VoucherSession {
   readonly id: string;
   readonly terms: Hold;
-  readonly hash: Uint8Array;
-  readonly publicKey: Promise<CryptoKey>;
+  readonly hash: Buffer;
+  private readonly publicKey: KeyObject;
   /** The last accepted one. It covers charged, the sum of the prices of the accepted requests. */
   voucher?: Voucher;
+  voucherText?: string;
   charged: bigint;
   /** By sequence, the price of each charged request whose response may not have been sent. */
   private readonly unfinished: Map<bigint, bigint>;
@@ -40,14 +44,20 @@ export class VoucherSession {
 
   constructor({ hold, voucher, charged, unfinished = {}, closed = false }: SessionRecord) {
     [this.id, this.terms, this.charged, this.isClosing, this.isClosed] = [hold, parseHold(hold), BigInt(charged), closed, closed];
-    [this.hash, this.publicKey] = [computeHoldHash(this.terms), importPublicKey(this.terms.voucherKey ?? "")];
-    if (voucher !== undefined) this.voucher = parseVoucher(voucher);
+    const jwk = { kty: "OKP", crv: "Ed25519", x: Buffer.from(parseAddress(this.terms.voucherKey ?? "")).toString("base64url") };
+    [this.hash, this.publicKey] = [Buffer.from(computeHoldHash(this.terms)), createPublicKey({ key: jwk, format: "jwk" })];
+    if (voucher !== undefined) [this.voucher, this.voucherText] = [parseVoucher(voucher), voucher];
     this.unfinished = new Map(Object.entries(unfinished).map(([sequence, price]) => [BigInt(sequence), BigInt(price)]));
   }
 
   toRecord(): SessionRecord {
     const unfinished = Object.fromEntries(Array.from(this.unfinished, ([sequence, price]) => [String(sequence), String(price)]));
-    return { hold: this.id, voucher: this.voucher && formatVoucher(this.voucher), charged: String(this.charged), unfinished, closed: this.isClosed };
+    return { hold: this.id, voucher: this.voucherText, charged: String(this.charged), unfinished, closed: this.isClosed };
+  }
+
+  /** It can refuse a signature that the validators accept, but never the reverse. WebCrypto's thread pool would cost a third more. */
+  hasValidSignature(voucher: Voucher): boolean {
+    return verify(null, computeVoucherMessage(this.hash, voucher), this.publicKey, voucher.signature);
   }
 
   /** Accepts a voucher with a valid signature for one request, or returns the reason why not. */
@@ -63,7 +73,7 @@ export class VoucherSession {
         // No client has come back for the interrupted ones.
         for (const other of this.unfinished.keys()) if (!this.inFlight.has(other)) this.unfinished.delete(other);
       }
-      [this.voucher, this.charged] = [voucher, this.charged + price];
+      [this.voucher, this.voucherText, this.charged] = [voucher, formatVoucher(voucher), this.charged + price];
       this.unfinished.set(sequence, price);
     }
     this.inFlight.add(sequence);
