@@ -20,12 +20,14 @@ var limitsAdmissions = flag.Bool("production-admissions", false, "grow at the ra
 
 // seatModel runs the root's rules for seats and committees with production parameters, one epoch at a time.
 type seatModel struct {
-	t     *testing.T
-	state *rootchain.State
+	t          *testing.T
+	state      *rootchain.State
+	joinerInfo protocol.ValidatorInfo
 	// The highest risks of any epoch, with attackers spread over the cohorts evenly, or at their best.
 	evenRisk, concentratedRisk float64
 	minSize                    int
 	tails                      map[forgeryCase]float64
+	checkEpoch                 func() // By default checkRisk.
 }
 
 // forgeryCase holds, by cohort, the members of one committee and the attackers' share.
@@ -39,23 +41,29 @@ func newSeatModel(t *testing.T, admissionInterval time.Duration) *seatModel {
 	network := rootchaintest.NewNetwork(1, protocol.MinProductionValidators, shape.GetParameters(protocol.MinProductionValidators))
 	state := network.NewGenesisState()
 	state.Parameters.Development, state.Parameters.AdmissionInterval = false, admissionInterval
-	return &seatModel{t: t, state: state, minSize: math.MaxInt, tails: map[forgeryCase]float64{}}
+	m := &seatModel{t: t, state: state, joinerInfo: state.Validators[0].ValidatorInfo, minSize: math.MaxInt, tails: map[forgeryCase]float64{}}
+	m.checkEpoch = m.checkRisk
+	return m
 }
 
 func (m *seatModel) addJoiners(count int) {
 	s := m.state
 	for range count {
 		s.Validators = append(s.Validators, rootchain.Validator{
-			ValidatorInfo: s.Validators[0].ValidatorInfo, ProbationEpochs: s.Parameters.WindowEpochs,
+			ValidatorInfo: m.joinerInfo, ProbationEpochs: s.Parameters.WindowEpochs,
 			Membership: rootchain.Membership{Status: rootchain.Waiting, JoinHeight: s.Height + 1, QueueEpoch: s.Epoch},
 		})
 	}
 }
 
-// advanceEpoch lets each retirement take two epochs, and requires the risk bound.
+// advanceEpoch lets each retirement take two epochs.
 func (m *seatModel) advanceEpoch() {
+	rootchain.SkipEpoch(m.state, m.state.Parameters.EpochDuration, m.state.Epoch%2 == 0)
+	m.checkEpoch()
+}
+
+func (m *seatModel) checkRisk() {
 	s := m.state
-	rootchain.SkipEpoch(s, s.Parameters.EpochDuration, s.Epoch%2 == 0)
 	var sizes []int
 	var cohortSizes [4]int
 	seatCounts := make([][4]int, len(s.Shards))
@@ -110,7 +118,16 @@ func (m *seatModel) computeWorstTail(seatCounts, cohortSizes [4]int, attackerCou
 }
 
 // computeTail returns the probability that the attackers have a quorum.
-func (c forgeryCase) computeTail(attackerCount int) (tail float64) {
+func (c forgeryCase) computeTail(attackerCount int) float64 {
+	quorum := protocol.ShardQuorum(c.seatCounts[0] + c.seatCounts[1] + c.seatCounts[2] + c.seatCounts[3])
+	if attackerCount < quorum {
+		return 0
+	}
+	return c.sumTail(quorum)
+}
+
+// sumTail returns the probability of at least minCount attackers.
+func (c forgeryCase) sumTail(minCount int) (tail float64) {
 	probabilities := []float64{1} // By the number of attackers.
 	for cohort, share := range c.shares {
 		for range c.seatCounts[cohort] {
@@ -121,11 +138,7 @@ func (c forgeryCase) computeTail(attackerCount int) (tail float64) {
 			probabilities[0] *= 1 - share
 		}
 	}
-	quorum := protocol.ShardQuorum(len(probabilities) - 1)
-	if attackerCount < quorum {
-		return 0
-	}
-	for _, probability := range probabilities[quorum:] {
+	for _, probability := range probabilities[minCount:] {
 		tail += probability
 	}
 	return tail
@@ -137,8 +150,10 @@ func (m *seatModel) advanceUntil(seatCount, shardCount int, beforeEpoch func()) 
 		require.Less(m.t, s.Epoch, end, "%d seats and %d committees", s.CountValidators(rootchain.Seated), s.CountActiveShards())
 		beforeEpoch()
 	}
-	m.t.Logf("%d seats and %d committees after %v; smallest committee %d; highest risk %.2g, or %.2g with concentrated attackers",
-		seatCount, shardCount, s.Timestamp.Sub(startTime), m.minSize, m.evenRisk, m.concentratedRisk)
+	m.t.Logf("%d seats and %d committees after %v", seatCount, shardCount, s.Timestamp.Sub(startTime))
+	if m.evenRisk > 0 {
+		m.t.Logf("smallest committee %d; highest risk %.2g, or %.2g with concentrated attackers", m.minSize, m.evenRisk, m.concentratedRisk)
+	}
 }
 
 func TestS27EveryEpochKeepsTheRiskBoundFrom64To4000To2000Seats(t *testing.T) {
