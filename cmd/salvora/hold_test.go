@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -26,6 +29,8 @@ import (
 )
 
 const holdAccountPrice = 1000
+
+var holdRaceRound = flag.String("hold-race-round", "100ms", "root interval of the race of captures; a longer one lets the audits reach every height")
 
 func newHoldFixture(t *testing.T, clusterFlags ...string) *gatewayFixture {
 	return newGatewayFixture(t, append([]string{"--fee", "1", "--account-price", fmt.Sprint(holdAccountPrice), "--round", "100ms"}, clusterFlags...)...)
@@ -199,7 +204,7 @@ func (r *holdRace) raceExpiry(ctx context.Context, payer, merchant *protocol.Sig
 
 func TestS30RacingCapturesNeverExceedTheirHolds(t *testing.T) {
 	t.Parallel()
-	r := &holdRace{gatewayFixture: newHoldFixture(t, "--epoch", "5s"), indices: map[protocol.Address]uint64{}}
+	r := &holdRace{gatewayFixture: newHoldFixture(t, "--epoch", "5s", "--round", *holdRaceRound), indices: map[protocol.Address]uint64{}}
 	c, err := cluster.Open(r.directory)
 	require.NoError(t, err)
 	for index := range c.Genesis.DevelopmentAccountCount {
@@ -234,18 +239,21 @@ func TestS30RacingCapturesNeverExceedTheirHolds(t *testing.T) {
 			}
 		}
 	})
-	addAudit := func(ctx context.Context) *audit.Report {
-		report, err := audit.Run(ctx, r.ledger, c.Genesis, nil)
-		if ctx.Err() == nil && assert.NoError(t, err) {
+	addAudit := func(ctx context.Context, heads *client.Heads) {
+		report, err := audit.RunAt(ctx, r.ledger, c.Genesis, nil, heads)
+		if ctx.Err() == nil && !errors.Is(err, client.ErrPruned) && assert.NoError(t, err) {
 			r.addRecord(checker.Record{
 				Type: checker.TypeAudit, RootHeight: uint64(report.RootHeight), Heights: blockrecord.ConvertIntegers[uint64](report.Heights), BalanceSum: uint64(report.BalanceSum),
 			})
 		}
-		return report
 	}
-	load.Go(func() {
-		for realtime.Sleep(ctx, 50*time.Millisecond) {
-			addAudit(ctx)
+	var firstHeight, lastHeight protocol.RootHeight
+	load.Go(func() { // A node proves only its newest heads, so a delayed poll can miss a height.
+		for ; ctx.Err() == nil; realtime.Sleep(ctx, 10*time.Millisecond) {
+			if heads, err := r.ledger.PollHeads(ctx); err == nil && heads.RootHeight > lastHeight {
+				firstHeight, lastHeight = cmp.Or(firstHeight, heads.RootHeight), heads.RootHeight
+				load.Go(func() { addAudit(ctx, heads) })
+			}
 		}
 	})
 	r.waitUntil("a slot move and two reshuffles", func() bool { return hasMoved() && r.ledger.GetCheckpoint().Epoch >= firstEpoch+2 })
@@ -255,8 +263,12 @@ func TestS30RacingCapturesNeverExceedTheirHolds(t *testing.T) {
 	r.pending.Wait()
 
 	var input checker.Input
-	for shard, height := range addAudit(r.ctx).Heights {
-		require.NoError(t, followers[shard].FetchBlocks(r.ctx, height))
+	t.Logf("the audits ran from root height %d to %d", firstHeight, lastHeight)
+	heads, err := r.ledger.GetHeads(r.ctx)
+	require.NoError(t, err)
+	addAudit(r.ctx, heads)
+	for shard, header := range heads.Headers {
+		require.NoError(t, followers[shard].FetchBlocks(r.ctx, header.Height))
 	}
 	for _, follower := range slices.Concat(followers, followers) { // The second pass fetches the sources of the newest credits.
 		require.NoError(t, follower.FetchBlocks(r.ctx, follower.Height+1))
