@@ -91,6 +91,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
 		compareField("blocks captures", block.Body.BlocksCaptures, s.blocksCaptures(view)),
+		checkDepositCapacity(view, s.header.Shard, block.Body.Transfers...),
 		newInbox(s).applyCredits(view, &block.Body),
 		s.validateSlotFields(view.GetSlotMap(), block),
 	); err != nil {

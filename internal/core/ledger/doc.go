@@ -54,7 +54,7 @@
 //   - The payer has no account in this shard: ErrUnknownPayer.
 //   - The balance is below the fee: ErrFeeNotCovered.
 //   - A payment to the bond address is part of a batch, or is not exactly the bond: ErrInvalidDeposit.
-//   - A payee's shard is stalled or backlogged, or its outbox is full: ErrDestinationBusy.
+//   - A payee's shard is stalled or backlogged, its outbox is full, or a retiring shard has too many deposits: ErrDestinationBusy.
 //   - The payer or a payee is in a frozen slot: ErrSlotFrozen; the leader holds the transfer until the move ends.
 //   - The block or the shard's MaxTransferRate has no capacity left, or the block has 4 deposits: ErrBlockFull.
 //   - No other reason applies, but a proof is of a later root block: ErrWitnessAhead.

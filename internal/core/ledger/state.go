@@ -58,6 +58,8 @@ type RootView interface {
 	GetSettledPosition(destination, source protocol.ShardID) protocol.Position
 	// GetPayouts returns the treasury's queued payouts to the accounts of shard, from position start.
 	GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment
+	// IsAcceptingDeposits reports whether the blocks of shard may hold bond deposits.
+	IsAcceptingDeposits(shard protocol.ShardID) bool
 	// GetSlotMap returns the owners of the slots and the moves in progress.
 	GetSlotMap() *protocol.SlotMap
 }

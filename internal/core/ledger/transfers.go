@@ -232,7 +232,7 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 func (t *transferSet) checkPayees(view RootView, transfer *loadedTransfer) error {
 	for index, payment := range transfer.Payments {
 		if payment.IsDeposit() {
-			return t.checkDeposit(transfer.Transfer) // A valid deposit is the only payment, and credits no shard.
+			return t.checkDeposit(view, transfer.Transfer) // A valid deposit is the only payment, and credits no shard.
 		}
 		if err := t.parent.checkDestinationCapacity(view, transfer.payees[index].owner); err != nil {
 			return err

@@ -41,6 +41,13 @@ func TestS13DepositMovesTheBondToTheTreasury(t *testing.T) {
 	}
 }
 
+func TestS27RefusedDepositEntersNoBlock(t *testing.T) {
+	n := newBondedNetwork()
+	deposit := n.NewTransfer(n.Accounts[0][0], protocol.GetBondAddress(), testBond)
+	n.Root.RefusesDeposits = true
+	requireInadmissible(t, n, deposit, ledger.ErrDestinationBusy)
+}
+
 func TestS13MistakenDepositCostsNothing(t *testing.T) {
 	n, bondAddress := newBondedNetwork(), protocol.GetBondAddress()
 	payer, half := n.Accounts[0][0], protocol.Payment{Payee: bondAddress, Amount: testBond / 2}

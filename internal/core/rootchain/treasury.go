@@ -62,6 +62,12 @@ func (f *shardFunds) refundOldestDeposit() {
 	f.removeDeposit(0)
 }
 
+// IsAcceptingDeposits implements ledger.RootView. A retiring shard refuses them well before its table overflows: each early
+// refund pins its slot, so a payer that deposits the refunds again could prevent the retirement.
+func (s *State) IsAcceptingDeposits(shard protocol.ShardID) bool {
+	return int(shard) < s.CountDestinations() || len(s.Shards[shard].funds.deposits) < maxShardDeposits/2
+}
+
 // checkTreasuryFlow requires that header applies a prefix of the queued payouts, so each applies once.
 func checkTreasuryFlow(record *ShardRecord, header *protocol.ShardHeader) error {
 	flow, parent, queued := &header.Treasury, &record.Head.Treasury, record.funds.payouts

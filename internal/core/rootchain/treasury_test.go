@@ -46,6 +46,22 @@ func TestUnclaimedDepositsAreRefunded(t *testing.T) {
 	require.Equal(t, (1+depositCount)*testBond, d.State.GetHead(shard).Treasury.PaidOut)
 }
 
+func TestS27RetiringShardRefusesDepositsBeforeARefundPinsASlot(t *testing.T) {
+	d := newMembershipDriver(t, 8, 2)
+	var payer protocol.Address
+	for index := uint64(0); index == 0 || d.State.Slots.GetOwner(payer) != 1; index++ {
+		payer = protocol.DeriveDevelopmentKey(index).Public()
+	}
+	for range 200 {
+		d.commitDeposit(payer)
+	}
+	require.True(t, d.State.IsAcceptingDeposits(1))
+	retiring := *d.State
+	retiring.ShardPlan.Phase = rootchain.PhaseEmptying
+	require.Equal(t, []bool{true, false}, []bool{retiring.IsAcceptingDeposits(0), retiring.IsAcceptingDeposits(1)})
+	require.Empty(t, retiring.ListPayoutSlots(1))
+}
+
 func TestS9PayoutsApplyExactlyOnce(t *testing.T) {
 	d := newMembershipDriver(t, 8, 1)
 	d.banValidator(1)

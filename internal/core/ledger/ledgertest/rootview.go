@@ -12,9 +12,10 @@ type RootView struct {
 	Rules, ScheduledRules protocol.RuleSet
 	Height                protocol.RootHeight
 	Timestamp             protocol.Timestamp
-	Headers               [][]*protocol.ShardHeader               // by shard, then by height
-	Busy                  map[protocol.ShardID]bool               // shards that accept no credits
-	Slow                  map[protocol.ShardID]bool               // shards with a credit window
+	Headers               [][]*protocol.ShardHeader // by shard, then by height
+	Busy                  map[protocol.ShardID]bool // shards that accept no credits
+	Slow                  map[protocol.ShardID]bool // shards with a credit window
+	RefusesDeposits       bool
 	Payouts               map[protocol.ShardID][]protocol.Payment // since genesis
 	Slots                 protocol.SlotMap
 	Term                  protocol.TermNumber // of every shard
@@ -37,6 +38,9 @@ func NewRootView(genesis *protocol.Genesis) *RootView {
 	}
 	return view
 }
+
+// IsAcceptingDeposits implements ledger.RootView.
+func (v *RootView) IsAcceptingDeposits(protocol.ShardID) bool { return !v.RefusesDeposits }
 
 // AddBlock advances the view by one root block, interval later, that makes headers final.
 func (v *RootView) AddBlock(interval time.Duration, headers ...*protocol.ShardHeader) {
