@@ -36,15 +36,20 @@ type BLS interface {
 }
 
 // NewBLS returns the BLS12-381 scheme. Share one instance: it caches decompressed public keys.
-func NewBLS() BLS { return &pairingBLS{keys: make(map[BLSPublicKey]*bls12381.G2Affine)} }
-
-type pairingBLS struct {
-	mutex sync.RWMutex
-	keys  map[BLSPublicKey]*bls12381.G2Affine
-	sums  keySumCache
+func NewBLS() BLS {
+	return &pairingBLS{keys: make(map[BLSPublicKey]*bls12381.G2Affine), hashes: hashCache{points: make(map[string]bls12381.G1Affine)}}
 }
 
-func (*pairingBLS) Sign(key *BLSSecretKey, message []byte) BLSSignature { return key.Sign(message) }
+type pairingBLS struct {
+	mutex  sync.RWMutex
+	keys   map[BLSPublicKey]*bls12381.G2Affine
+	sums   keySumCache
+	hashes hashCache
+}
+
+func (b *pairingBLS) Sign(key *BLSSecretKey, message []byte) BLSSignature {
+	return key.signHash(b.hashes.hashMessage(message))
+}
 
 func (*pairingBLS) Aggregate(signatures []BLSSignature) (BLSSignature, error) {
 	if len(signatures) >= minVectorAggregateSize && blsbatch.IsFaster(len(signatures)) {
@@ -68,7 +73,7 @@ func (b *pairingBLS) Verify(keys []BLSPublicKey, message []byte, signature BLSSi
 	if err != nil {
 		return err
 	}
-	return verifyEntry(blsbatch.Entry{Keys: b.sums.reduceKeys(points), Message: message, Signature: signature}, signatureTag)
+	return verifyEntry(blsbatch.Entry{Keys: b.sums.reduceKeys(points), Message: message, Signature: signature}, signatureTag, b.hashes.hashMessage)
 }
 
 func (b *pairingBLS) loadKeys(keys []BLSPublicKey) (points []*bls12381.G2Affine, err error) {
@@ -148,7 +153,7 @@ type pairingEquation struct {
 
 // newPairingEquation rejects the identity signature, which is the only one that satisfies the equation
 // for an empty or cancelling key set.
-func newPairingEquation(entry blsbatch.Entry, tag string) (*pairingEquation, error) {
+func newPairingEquation(entry blsbatch.Entry, hash bls12381.G1Affine) (*pairingEquation, error) {
 	point, err := decompressSignature(entry.Signature)
 	if err != nil {
 		return nil, err
@@ -156,21 +161,23 @@ func newPairingEquation(entry blsbatch.Entry, tag string) (*pairingEquation, err
 	if point.IsInfinity() || !point.IsInSubGroup() {
 		return nil, fmt.Errorf("%w: identity element or point outside the subgroup", ErrInvalidBLSSignature)
 	}
-	var keySum bls12381.G2Jac
-	for _, key := range entry.Keys {
-		keySum.AddMixed(key)
-	}
-	equation := &pairingEquation{signature: *point, hash: hashToCurve(entry.Message, tag)}
-	equation.key.FromJacobian(&keySum)
-	return equation, nil
+	return &pairingEquation{signature: *point, hash: hash, key: sumKeys(entry.Keys)}, nil
 }
 
-// verifyEntry fails only if the library rejects entry: blsbatch can only accept.
-func verifyEntry(entry blsbatch.Entry, tag string) error {
+func sumKeys(keys []*bls12381.G2Affine) bls12381.G2Affine {
+	var sum bls12381.G2Jac
+	for _, key := range keys {
+		sum.AddMixed(key)
+	}
+	return *new(bls12381.G2Affine).FromJacobian(&sum)
+}
+
+// verifyEntry fails only if the library rejects entry: blsbatch can only accept. hashMessage is hashToCurve with tag.
+func verifyEntry(entry blsbatch.Entry, tag string, hashMessage func([]byte) bls12381.G1Affine) error {
 	if blsbatch.IsFaster(1) && blsbatch.Verify([]blsbatch.Entry{entry}, tag) {
 		return nil
 	}
-	equation, err := newPairingEquation(entry, tag)
+	equation, err := newPairingEquation(entry, hashMessage(entry.Message))
 	if err == nil && !checkEquations([]*pairingEquation{equation}) {
 		return fmt.Errorf("%w: does not match the message and public keys", ErrInvalidBLSSignature)
 	}
@@ -178,5 +185,6 @@ func verifyEntry(entry blsbatch.Entry, tag string) error {
 }
 
 func verifyPairing(key *bls12381.G2Affine, message []byte, tag string, signature BLSSignature) error {
-	return verifyEntry(blsbatch.Entry{Keys: []*bls12381.G2Affine{key}, Message: message, Signature: signature}, tag)
+	entry := blsbatch.Entry{Keys: []*bls12381.G2Affine{key}, Message: message, Signature: signature}
+	return verifyEntry(entry, tag, func(message []byte) bls12381.G1Affine { return hashToCurve(message, tag) })
 }

@@ -19,12 +19,7 @@ func BatchVerifications(bls BLS, check func(BLS) error) error {
 // SumVerifications is BatchVerifications at three quarters of the cost. If it succeeds, the keys of each Verify call have signed
 // its message. But it may accept invalid signatures with a valid sum, so the caller must not pass any of them on as verified.
 func SumVerifications(bls BLS, check func(BLS) error) error {
-	return deferVerifications(bls, check, func(entries []blsbatch.Entry) bool {
-		if blsbatch.IsFaster(len(entries)) && len(entries) > 1 {
-			return blsbatch.VerifySum(entries, signatureTag)
-		}
-		return checkEntries(entries)
-	})
+	return deferVerifications(bls, check, checkSum)
 }
 
 func deferVerifications(bls BLS, check func(BLS) error, areValid func([]blsbatch.Entry) bool) error {
@@ -66,7 +61,7 @@ func checkEntriesWithLibrary(entries []blsbatch.Entry) bool {
 	equations := make([]*pairingEquation, len(entries))
 	for index, entry := range entries {
 		var err error
-		if equations[index], err = newPairingEquation(entry, signatureTag); err != nil {
+		if equations[index], err = newPairingEquation(entry, hashToCurve(entry.Message, signatureTag)); err != nil {
 			return false
 		}
 	}

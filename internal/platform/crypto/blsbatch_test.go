@@ -2,9 +2,14 @@ package crypto
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/cpu"
+
+	"github.com/salvora/salvora/internal/platform/crypto/blsbatch"
 )
 
 // newSignatureCheck returns count signatures of distinct messages, and a check of their current values.
@@ -58,7 +63,28 @@ func TestValidBatchNeedsOnePass(t *testing.T) {
 	}
 }
 
+func TestLibrarySumRefusesAnEntryWithoutEffectiveSigners(t *testing.T) {
+	_, check := newSignatureCheck(3)
+	batch := &batchingBLS{pairingBLS: NewBLS().(*pairingBLS)}
+	require.NoError(t, check(batch))
+	require.True(t, checkSumWithLibrary(batch.entries))
+	key, signature := batch.entries[0].Keys[0], batch.entries[0].Signature
+	opposite := signature
+	opposite[0] ^= 0x20 // The sign flag.
+	for _, keys := range [][]*bls12381.G2Affine{nil, {key, new(bls12381.G2Affine).Neg(key)}} {
+		cancelling := []blsbatch.Entry{{Keys: keys, Signature: signature}, {Keys: keys, Signature: opposite}}
+		require.False(t, checkSumWithLibrary(slices.Concat(batch.entries, cancelling)))
+	}
+}
+
 func TestSumOfSignaturesProvesEverySigner(t *testing.T) {
+	testSumOfSignatures(t)
+	defer func(hasIFMA bool) { cpu.X86.HasAVX512IFMA = hasIFMA }(cpu.X86.HasAVX512IFMA)
+	cpu.X86.HasAVX512IFMA = false
+	testSumOfSignatures(t)
+}
+
+func testSumOfSignatures(t *testing.T) {
 	for _, count := range []int{1, 2, 7, 8, 9, 16, 21} {
 		signatures, check := newSignatureCheck(count)
 		passCount := 0

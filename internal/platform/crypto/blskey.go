@@ -88,15 +88,16 @@ func (k *BLSSecretKey) Bytes() []byte { return k.scalar.FillBytes(make([]byte, f
 func (k *BLSSecretKey) Public() BLSPublicKey { return k.public }
 
 // Sign returns the unique signature of message.
-func (k *BLSSecretKey) Sign(message []byte) BLSSignature { return k.signWithTag(message, signatureTag) }
+func (k *BLSSecretKey) Sign(message []byte) BLSSignature {
+	return k.signHash(hashToCurve(message, signatureTag))
+}
 
 // ProvePossession signs the key's own public key, which a rogue key's owner cannot do (S2).
 func (k *BLSSecretKey) ProvePossession() BLSSignature {
-	return k.signWithTag(k.public[:], possessionTag)
+	return k.signHash(hashToCurve(k.public[:], possessionTag))
 }
 
-func (k *BLSSecretKey) signWithTag(message []byte, tag string) BLSSignature {
-	point := hashToCurve(message, tag)
+func (k *BLSSecretKey) signHash(point bls12381.G1Affine) BLSSignature {
 	return multiplyBySecret(&point, k.scalar).Bytes()
 }
 

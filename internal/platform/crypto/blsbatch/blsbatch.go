@@ -4,7 +4,13 @@
 // It runs in variable time and must never process a private key.
 package blsbatch
 
-import bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+import (
+	"math/big"
+	"sync"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+)
 
 //go:generate go run -C ../generator ./blsbatch -out ../blsbatch/kernels_amd64.s -pkg blsbatch
 
@@ -21,3 +27,12 @@ type Entry struct {
 	Message   []byte
 	Signature Signature
 }
+
+// seedMagnitude is -u, where u is the parameter that generates BLS12-381.
+const seedMagnitude = uint64(0xd201000000010000)
+
+// GetScaledGenerator returns [-1/h]G, for the generator G of G2 and the cofactor multiplier h = 1 - u. The caller must not modify it.
+var GetScaledGenerator = sync.OnceValue(func() *bls12381.G2Affine {
+	scalar := fr.NewElement(seedMagnitude + 1)
+	return new(bls12381.G2Affine).ScalarMultiplicationBase(scalar.Inverse(&scalar).Neg(&scalar).BigInt(new(big.Int)))
+})

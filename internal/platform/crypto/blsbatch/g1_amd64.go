@@ -12,9 +12,8 @@ import (
 const (
 	// curveB is b in the curve equation y^2 = x^3 + b. The twist has b * (1 + i).
 	curveB = 4
-	// seedMagnitude is -u, where u is the parameter that generates BLS12-381.
-	seedMagnitude = uint64(0xd201000000010000)
-	seedBits      = 64
+	// seedBits is the length of seedMagnitude.
+	seedBits = 64
 
 	// Flags in the first byte of a compressed point.
 	compressedFlag = 0x80

@@ -5,20 +5,12 @@ package blsbatch
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"math/big"
 	"slices"
 	"sync"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"golang.org/x/sys/cpu"
 )
-
-// getScaledGenerator returns [-1/h]G, for the generator G of G2 and the cofactor multiplier h = 1 - u.
-var getScaledGenerator = sync.OnceValue(func() *bls12381.G2Affine {
-	scalar := fr.NewElement(seedMagnitude + 1)
-	return new(bls12381.G2Affine).ScalarMultiplicationBase(scalar.Inverse(&scalar).Neg(&scalar).BigInt(new(big.Int)))
-})
 
 // IsSupported reports whether the processor and the operating system can run the kernels.
 func IsSupported() bool { return cpu.X86.HasAVX2 && cpu.X86.HasFMA }
@@ -129,7 +121,7 @@ func (e *equation) loadKeys() bool {
 		}
 	}
 	vector, lane := e.locatePair(len(e.entries))
-	vector.q.setLane(lane, getScaledGenerator())
+	vector.q.setLane(lane, GetScaledGenerator())
 	return true
 }
 

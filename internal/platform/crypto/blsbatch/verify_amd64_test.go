@@ -92,7 +92,7 @@ func TestVerifySumsExactlyTheKeysOfEntriesWithUnequalKeyCounts(t *testing.T) {
 	}
 	require.True(t, Verify(valid, testTag))
 	for index, entry := range valid {
-		for _, keys := range [][]*bls12381.G2Affine{entry.Keys[:len(entry.Keys)-1], append(slices.Clone(entry.Keys), getScaledGenerator())} {
+		for _, keys := range [][]*bls12381.G2Affine{entry.Keys[:len(entry.Keys)-1], append(slices.Clone(entry.Keys), GetScaledGenerator())} {
 			entries := slices.Clone(valid)
 			entries[index].Keys = keys
 			require.False(t, Verify(entries, testTag), "entry %d with %d keys", index, len(keys))
