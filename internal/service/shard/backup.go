@@ -15,13 +15,12 @@ import (
 )
 
 const (
-	// backupCount is the number of successors that receive the votes on a term's blocks too.
+	// backupCount is the highest number of successors that receive the votes on a term's blocks too.
 	backupCount = 4
 	// maxOpenedTallies bounds the blocks for which one member's vote is the first.
 	maxOpenedTallies = maxAttempts * protocol.MaxPipelineDepth
-	// overdueRootBlocks is the number of root blocks without a certified header after which a backup submits it. One
-	// block may be full after a root stall. Backups without open connections to the root leaders wait twice as long.
-	overdueRootBlocks = 2
+	// overdueRounds is the lag behind most other shards from which members send their votes to as many backups.
+	overdueRounds = 2
 )
 
 // listBackups returns the leaders of the terms after index that collect its votes.
@@ -33,24 +32,62 @@ func listBackups(record *rootchain.ShardRecord, index protocol.TermIndex) (ids [
 	return ids
 }
 
-// backupCollector holds the votes on the blocks of earlier leaders, and verifies them only when it needs a certificate:
-// to submit a header that the root lacks, or to take over. So a leader can neither hide nor delay a certificate.
+// countRoundsBehind returns by how many rounds the final heads of most other shards are newer than blockTime. It is 0 while the root
+// has no room for the shard's headers, because copies would only slow it further.
+func (p *pipeline) countRoundsBehind(blockTime protocol.Timestamp) int {
+	var times []protocol.Timestamp
+	for _, other := range p.root.ListOpenShards() {
+		if other.Head.Shard != p.shard {
+			times = append(times, other.Head.Timestamp)
+		}
+	}
+	if len(p.root.Recorded) >= schedule.GetRootHeaderLimit(p.root) {
+		return 0
+	}
+	if len(times) == 0 {
+		return int(p.root.Timestamp.Sub(blockTime)/p.parameters.RootInterval) - overdueRounds
+	}
+	slices.Sort(times)
+	return int((times[len(times)/2].Sub(blockTime) + p.getTickInterval()) / p.parameters.RootInterval)
+}
+
+// shareOverdueVotes runs after each root block. One further backup gets the votes in each round, until one submits the header.
+func (p *pipeline) shareOverdueVotes() {
+	for _, e := range p.entries {
+		if header := &e.signed.Block.Header; header.Parent == p.getRecord().HeadHash {
+			if count := p.countRoundsBehind(header.Timestamp); count >= overdueRounds {
+				p.shareVotes(e.term.GetIndex(), min(count, backupCount))
+			}
+		}
+	}
+}
+
+// shareVotes sends the first count backups of term this member's votes on non-final blocks, and those that it casts later in term.
+func (p *pipeline) shareVotes(term protocol.TermIndex, count int) {
+	v := p.voter
+	if term < v.sharedTerm || term == v.sharedTerm && count <= v.sharedCount {
+		return
+	}
+	v.sharedTerm, v.sharedCount = term, count
+	for _, e := range p.entries {
+		v.resendVote(e.reference, e.term.Leader)
+	}
+}
+
+// backupCollector certifies the blocks of earlier leaders, whose members turn to it when a header is overdue or the term
+// times out. So a leader can neither hide nor delay a certificate.
 type backupCollector struct {
 	*pipeline
 	tallies       map[protocol.BlockReference]*backupTally
 	openedCounts  map[protocol.ValidatorID]int
 	invalidVoters voting.InvalidVoters
-	// overdueTerm is the latest term with an overdue header. Its later headers are submitted at once.
-	overdueTerm protocol.TermIndex
 }
 
 type backupTally struct {
-	block       protocol.BlockReference
-	committee   *protocol.Committee
-	votes       *voting.Collector
-	opener      protocol.ValidatorID
-	quorumTime  protocol.Timestamp // Of the unverified votes; 0 before.
-	passedCount int                // Of the root blocks since quorumTime.
+	block     protocol.BlockReference
+	committee *protocol.Committee
+	votes     *voting.Collector
+	opener    protocol.ValidatorID
 }
 
 func newBackupCollector(p *pipeline) *backupCollector {
@@ -69,21 +106,13 @@ func (b *backupCollector) addVote(from protocol.ValidatorID, vote *Vote) {
 		b.tallies[vote.Block] = t
 		b.openedCounts[from]++
 	}
-	if !t.votes.Add(from, vote.Signature) || !t.hasQuorum() {
-		return
-	}
-	t.quorumTime = cmp.Or(t.quorumTime, b.Loop.Now())
-	if t.block.Term.GetIndex() == b.overdueTerm {
+	if t.votes.Add(from, vote.Signature) && t.hasQuorum() {
 		b.certifyEntry(b.findEntry(t.block.Hash))
 	}
 }
 
 func (t *backupTally) hasQuorum() bool {
 	return t.votes.Count() >= protocol.ShardQuorum(t.committee.Size())
-}
-
-func (b *backupCollector) isConnected() bool {
-	return slices.Contains(b.getRecord().ListPossibleLeaders(), b.self)
 }
 
 // listQuorums returns the tallies with a quorum of unverified votes, by height and then by term.
@@ -104,38 +133,18 @@ func (b *backupCollector) observeRoot() {
 		}
 		return isObsolete
 	})
-	isPassedOver := b.isPassedOver()
+	b.submitQuorums()
+}
+
+// submitQuorums asks a voter for each block with a quorum that its leader has withheld from this validator, and certifies the others.
+func (b *backupCollector) submitQuorums() {
 	for _, t := range b.listQuorums() {
-		if isPassedOver && b.root.Timestamp.Sub(t.quorumTime) >= b.getTickInterval() {
-			t.passedCount++
+		if e := b.findEntry(t.block.Hash); e != nil {
+			b.certifyEntry(e)
+		} else if b.hasRecentState() {
+			voters := slices.DeleteFunc(slices.Clone(t.committee.Members), func(id protocol.ValidatorID) bool { return !t.votes.Has(id) })
+			b.Loop.Send(&ProposalRequest{t.block}, voters[b.Loop.Random().IntN(len(voters))])
 		}
-		if t.passedCount >= 2*overdueRootBlocks || t.passedCount >= overdueRootBlocks && b.isConnected() {
-			b.overdueTerm = max(b.overdueTerm, t.block.Term.GetIndex())
-		}
-		if t.block.Term.GetIndex() == b.overdueTerm {
-			b.requestIfMissing(t)
-			b.certifyEntry(b.findEntry(t.block.Hash))
-		}
-	}
-}
-
-// isPassedOver reports whether the root has room for the shard's headers, and has much newer ones of most other shards.
-// Otherwise the root is the cause, and copies would only slow it further.
-func (b *backupCollector) isPassedOver() bool {
-	shards, newerCount := b.root.ListOpenShards(), 0
-	for _, other := range shards {
-		if other.Head.Timestamp.Sub(b.getRecord().Head.Timestamp) >= 2*b.parameters.RootInterval {
-			newerCount++
-		}
-	}
-	return 2*newerCount >= len(shards)-1 && len(b.root.Recorded) < schedule.GetRootHeaderLimit(b.root)
-}
-
-// requestIfMissing asks a voter for a block that its leader has withheld from this validator.
-func (b *backupCollector) requestIfMissing(t *backupTally) {
-	if b.findEntry(t.block.Hash) == nil && b.hasRecentState() {
-		voters := slices.DeleteFunc(slices.Clone(t.committee.Members), func(id protocol.ValidatorID) bool { return !t.votes.Has(id) })
-		b.Loop.Send(&ProposalRequest{t.block}, voters[b.Loop.Random().IntN(len(voters))])
 	}
 }
 
@@ -153,8 +162,8 @@ func (b *backupCollector) certifyEntry(e *entry) bool {
 }
 
 // findCertifiedState returns the state after the highest chain of certified blocks above the head, or nil without the
-// head's state. isGrowing reports that a further block is likely to join that chain soon.
-func (b *backupCollector) findCertifiedState() (state *ledger.State, isGrowing bool) {
+// head's state. waitTicks, from the start of the term, is the time in which a further block may join that chain.
+func (b *backupCollector) findCertifiedState() (state *ledger.State, waitTicks int) {
 	for state = b.findState(b.getRecord().HeadHash); state != nil; {
 		var next *entry
 		for _, e := range b.entries {
@@ -162,20 +171,27 @@ func (b *backupCollector) findCertifiedState() (state *ledger.State, isGrowing b
 				continue
 			}
 			if !b.certifyEntry(e) {
-				isGrowing = isGrowing || b.Loop.Elapsed()-e.arrivalTime < 2*b.getTickInterval()
+				waitTicks = responseTicks / 2 // Some members send their votes only when they get the Takeover.
 			} else if next == nil || e.reference.Term > next.reference.Term {
 				next = e
 			}
 		}
-		if next == nil || next.state == nil {
-			height := state.Header().Height
-			return state, isGrowing || next != nil || slices.ContainsFunc(b.listQuorums(), func(t *backupTally) bool {
-				return t.block.Height > height && b.findEntry(t.block.Hash) == nil
-			})
+		if next == nil {
+			break
 		}
-		state, isGrowing = next.state, false
+		if next.state == nil {
+			return state, responseTicks
+		}
+		state, waitTicks = next.state, 0
 	}
-	return nil, false
+	for block, t := range b.tallies {
+		if state != nil && block.Height > state.Header().Height && b.findEntry(block.Hash) == nil {
+			if waitTicks = responseTicks / 2; t.hasQuorum() {
+				return state, responseTicks
+			}
+		}
+	}
+	return state, waitTicks
 }
 
 // showOverdueHeaders sends the committee the certificates for which its members are about to time this leader out, so
@@ -205,7 +221,7 @@ func (r *replica) handleOmittedHeader(from protocol.ValidatorID, message *Omitte
 	if e == nil || e.certified != nil || !slices.Contains(listBackups(record, e.term.GetIndex()), r.self) {
 		return nil
 	}
-	if t := r.backup.tallies[e.reference]; t != nil && t.hasQuorum() || !r.backup.isPassedOver() {
+	if t := r.backup.tallies[e.reference]; t != nil && t.hasQuorum() || r.pipeline.countRoundsBehind(record.Head.Timestamp) < overdueRounds {
 		return nil
 	}
 	if err := r.verifyHeader(certified); err != nil {

@@ -10,8 +10,8 @@
 //     leaders, which stage them. Package broadcast carries the block to the members.
 //  2. A member checks every payer signature and credit proof, executes the block, fsyncs it and then votes (S1). It
 //     votes once for each term and height, and at most 12 heights above the final head.
-//  3. The leader aggregates the votes and sends the certified header to the root. Its next four successors get the votes
-//     too, and submit a header that two root blocks have lacked (backup.go).
+//  3. The leader aggregates the votes and sends the certified header to the root. If the root passes over it, or the
+//     term times out, members send their votes to up to four successors too, which then submit the headers (backup.go).
 //  4. A leader that lacks final credits pulls them from several members of the source. It pulls again after each block
 //     that leaves some unapplied, and answers need no buffer quota, so forged pushes cannot block a stream. If a
 //     source's credits miss staging, one of its backups pushes them for the rest of its term (staging.go).

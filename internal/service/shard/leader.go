@@ -41,9 +41,9 @@ type leader struct {
 
 	firstParent protocol.Hash // The parent of the attempt's first block.
 	tip         *ledger.State // After the attempt's newest block; nil before its first.
-	// baseDeadline ends the wait for further certified blocks before an attempt. It is 0 without such a wait.
-	baseDeadline time.Duration
-	uncertified  []*ownBlock
+	// baseTime starts the wait for further certified blocks before an attempt. It is 0 without such a wait.
+	baseTime    time.Duration
+	uncertified []*ownBlock
 }
 
 // ownBlock is a proposal that awaits its certificate.
@@ -91,10 +91,8 @@ func (l *leader) getRecord() *rootchain.ShardRecord { return l.root.Shards[l.pip
 
 func (l *leader) observeTick() {
 	l.backup.showOverdueHeaders(l.term)
-	if l.baseDeadline != 0 {
-		for _, t := range l.backup.listQuorums() {
-			l.backup.requestIfMissing(t)
-		}
+	if l.baseTime != 0 {
+		l.backup.submitQuorums()
 	}
 }
 
@@ -129,8 +127,8 @@ func (l *leader) findParent() *ledger.State {
 	if active := l.getActiveTerm(p.shard); active.GetIndex() != l.term.GetIndex() {
 		return findClosingState(p, active.GetIndex())
 	}
-	state, isGrowing := l.backup.findCertifiedState()
-	if l.baseDeadline = cmp.Or(l.baseDeadline, l.Loop.Elapsed()+l.convertTicks(responseTicks)); isGrowing && l.Loop.Elapsed() < l.baseDeadline {
+	state, waitTicks := l.backup.findCertifiedState()
+	if l.baseTime = cmp.Or(l.baseTime, l.Loop.Elapsed()); l.Loop.Elapsed() < l.baseTime+l.convertTicks(waitTicks) {
 		return nil
 	}
 	return state
@@ -149,7 +147,7 @@ func (l *leader) proposeIfDue() {
 	isDue := l.tip == nil || isClosing || l.controller.IsBlockDue(now, hasWork, l.queue.CountWaiting(), previous.Height-l.getRecord().Head.Height)
 	if isDue && l.controller.CanPropose() && shardvote.IsWithinPipeline(l.root, previous.Shard, previous.Height+1) {
 		if l.tip == nil {
-			l.term, l.firstParent, l.baseDeadline = l.term.NewAttempt(l.root.Height), parent.HeaderHash(), 0
+			l.term, l.firstParent, l.baseTime = l.term.NewAttempt(l.root.Height), parent.HeaderHash(), 0
 			l.Loop.Logger().Info("leading a term", "shard", previous.Shard, "term", l.term.GetIndex(), "height", previous.Height+1)
 		}
 		l.scheduleProposal()

@@ -67,6 +67,7 @@ func (r *replica) observeRoot() {
 	r.followTerm()
 	r.watchdog.voteIfLate(r.watchdog.progress.observeRoot())
 	r.backup.observeRoot()
+	r.pipeline.shareOverdueVotes()
 	if r.barrier.IsSynced() {
 		r.reportReadiness()
 	}
@@ -87,6 +88,7 @@ func (r *replica) followTerm() {
 func (r *replica) observeTakeover(timeout protocol.Timeout) {
 	if timeout.Shard == r.shard {
 		r.OnTakeover(timeout)
+		r.pipeline.shareVotes(timeout.Term, backupCount)
 		r.watchdog.observeTakeover()
 		r.followTerm()
 	}

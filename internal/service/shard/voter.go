@@ -24,6 +24,9 @@ type voter struct {
 	reported    []protocol.BlockReference // The open samples that reportOmittedVotes has handled.
 	missedCount int                       // Of consecutive blocks of missedTerm that became final before this member's vote.
 	missedTerm  protocol.TermIndex
+	// The votes of the terms up to sharedTerm also go to its first sharedCount backups.
+	sharedTerm  protocol.TermIndex
+	sharedCount int
 }
 
 func newVoter(env *environment) *voter {
@@ -34,8 +37,9 @@ func newVoter(env *environment) *voter {
 
 func (v *voter) sendVote(vote shardvote.Vote, leader protocol.ValidatorID) {
 	collectors := []protocol.ValidatorID{leader}
-	if record := v.root.Shards[vote.Block.Shard]; vote.Block.Height > record.Head.Height {
-		collectors = append(collectors, listBackups(record, vote.Block.Term.GetIndex())...)
+	if record := v.root.Shards[vote.Block.Shard]; vote.Block.Height > record.Head.Height && vote.Block.Term.GetIndex() <= v.sharedTerm {
+		backups := listBackups(record, v.sharedTerm)
+		collectors = append(collectors, backups[:min(len(backups), v.sharedCount)]...)
 	}
 	v.Loop.Send(new(Vote(vote)), collectors...)
 }

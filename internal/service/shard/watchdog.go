@@ -158,6 +158,7 @@ func (w *watchdog) castVotes(cause string, last protocol.TermIndex) {
 		w.Loop.Logger().Info("voted to end a term", "shard", w.shard, "term", w.term.GetIndex(), "leader", w.term.Leader, "cause", cause)
 	}
 	w.nextVoteTime = now + w.convertTicks(responseTicks)
+	w.shareVotes(last, backupCount)
 	for term, later := &record.Term, record.Successors; len(later) > 0 && term.GetIndex() <= last; term, later = &later[0], later[1:] {
 		if !term.Committee.HasMember(w.self) || term.Leader == w.self && term.GetIndex() == w.term.GetIndex() {
 			continue
