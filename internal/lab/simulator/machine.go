@@ -109,7 +109,7 @@ func (m *machine) newValidatorConfig() validator.Config {
 	s := m.simulation
 	newLoop := func() host.Host { return &routedHost{Host: m.process.NewLoop(), machine: m} }
 	config := validatortest.NewConfig(s.genesis, m.id, m.disk)
-	config.Machine.Markers, config.Machine.IsPeerConnected = m.keyDisk, m.process.IsConnected
+	config.Machine.Markers, config.Machine.IsPeerConnected, config.HasConnection = m.keyDisk, m.process.IsConnected, m.process.IsConnected
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	config.BLS, config.Release = observedBLS{config.BLS, m}, m.release
 	// A suspended validator may crash before it announces a block.

@@ -95,14 +95,20 @@ func (t *Transport) dialAddress(p *peer, address string) error {
 	return err
 }
 
-// IsConnected reports whether validator id has a connection, or has accepted the latest dial. The kernel accepts dials for
-// a paused or overloaded process, but not for a stopped one.
-func (t *Transport) IsConnected(id protocol.ValidatorID) bool {
+// HasConnection reports whether a connection to validator id is open. The end of its process closes that at once.
+func (t *Transport) HasConnection(id protocol.ValidatorID) bool {
 	p := t.getPeer(id)
 	if p == nil {
 		return false
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.getActiveLocked() != nil || p.isAccepting.Load() && p.getEndpoint().Address != ""
+	return p.getActiveLocked() != nil
+}
+
+// IsConnected reports whether validator id has a connection, or has accepted the latest dial. The kernel accepts dials for
+// a paused or overloaded process, but not for a stopped one.
+func (t *Transport) IsConnected(id protocol.ValidatorID) bool {
+	p := t.getPeer(id)
+	return t.HasConnection(id) || p != nil && p.isAccepting.Load() && p.getEndpoint().Address != ""
 }

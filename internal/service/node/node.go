@@ -298,6 +298,8 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 			Data: newIdentifyingDirectory(n.config.DataDirectory), Markers: newMarkerDirectory(n.config),
 			LockID: directory.GetLockID(), IsNewNetwork: n.options.IsNewNetwork, IsPeerConnected: n.transport.IsConnected,
 		},
+		HasConnection: n.transport.HasConnection,
+
 		Release:   n.options.Release,
 		Genesis:   n.identity.Genesis,
 		ID:        n.identity.ID,

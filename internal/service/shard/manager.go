@@ -26,6 +26,8 @@ type Config struct {
 	OnLight       func(protocol.ShardID, bool) // statesync.Service.OnLight
 	LoadGenesis   func(protocol.ShardID) (*ledger.State, error)
 	SubmitToRoot  func(*protocol.RootBody)
+	// HasConnection, if set, reports whether a connection to a validator is open.
+	HasConnection func(protocol.ValidatorID) bool
 	// FetchProbeDelays calls done on Loop, with the Delays of a leader's VoteReport.
 	FetchProbeDelays func(committee *protocol.Committee, done func([]uint16))
 	// SubmitAction takes an unverified proof of misbehavior.

@@ -37,6 +37,8 @@ type network struct {
 	nodes []*hosttest.Node
 	disks []*storagetest.MemoryFS
 	cores [validatorCount]*validator.Validator
+	// isDisconnected is what all peers know of a validator's connections.
+	isDisconnected [validatorCount]bool
 
 	root           *rootchain.State // The newest at any validator, like final.
 	final          []*ledger.State
@@ -86,6 +88,7 @@ func (n *network) startValidator(id protocol.ValidatorID) {
 	n.disks[id].Crash(nil)
 	config := validatortest.NewConfig(n.Network, id, n.disks[id])
 	config.RootLoop, config.ShardLoop, config.QueryLoop = node.NewLoop(), node.NewLoop(), node.NewLoop()
+	config.HasConnection = func(peer protocol.ValidatorID) bool { return !n.isDisconnected[peer] }
 	config.OnUpdate = func(update *rootchain.Update) {
 		if update.State.Height > n.root.Height {
 			n.root = update.State

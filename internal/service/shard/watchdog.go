@@ -114,7 +114,11 @@ func (w *watchdog) observeTick() {
 	if !w.hasRecentState() || !w.barrier.IsSynced() {
 		return
 	}
-	if w.silence.tickCount++; w.silence.tickCount > max(w.silence.limit, w.rootMeter.intervalTicks) {
+	limit := max(w.silence.limit, w.rootMeter.intervalTicks)
+	if w.HasConnection != nil && w.term.Leader != w.self && !w.HasConnection(w.term.Leader) {
+		limit = w.silence.limit - responseTicks // No message can be on its way.
+	}
+	if w.silence.tickCount++; w.silence.tickCount > limit {
 		w.castVotes("the leader is silent", w.term.GetIndex())
 	}
 	// A successor must first execute the blocks of its predecessor, as this member does.

@@ -32,6 +32,20 @@ func TestL3DeadLeaderIsReplacedWithinOneSecond(t *testing.T) {
 	}
 }
 
+func TestL3LeaderWithoutAConnectionIsReplacedAtOnce(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, successors, hasTakenOver := n.getTerm(), n.root.Shards[0].Successors, false
+	for _, id := range []protocol.ValidatorID{term.Leader, successors[0].Leader} {
+		n.nodes[id].Crash()
+		n.isDisconnected[id] = true
+	}
+	filterMessages(n, func(packet hosttest.Packet, _ *shard.Proposal) bool {
+		hasTakenOver = hasTakenOver || packet.From == successors[1].Leader
+		return false
+	})
+	n.runUntil(func() bool { return hasTakenOver }, 2*n.root.Parameters.RootInterval)
+}
+
 func TestL4DeadSuccessorIsWithdrawnBeforeItsTerm(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	term, dead := n.getTerm(), n.root.Shards[0].Successors[0].Leader

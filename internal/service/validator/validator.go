@@ -57,6 +57,8 @@ type Config struct {
 	OnProbes func(requests map[host.Kind]host.Message)
 	// OnFinal, if set, receives each final shard state on ShardLoop.
 	OnFinal func(*ledger.Execution)
+	// HasConnection is that of shard.Config.
+	HasConnection func(protocol.ValidatorID) bool
 	// OnStage is that of shard.Config.
 	OnStage func(shard.Stage, time.Duration)
 }
@@ -197,6 +199,7 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 		FS:            config.FS,
 		Ledger:        ledgerConfig,
 		Signer:        signer,
+		HasConnection: config.HasConnection,
 		LoadGenesis: func(id protocol.ShardID) (*ledger.State, error) {
 			state, err := config.LoadGenesis(id)
 			if err != nil {

@@ -97,6 +97,9 @@ func drawValidators(random *rand.Rand, ids []protocol.ValidatorID, validatorCoun
 	return ids
 }
 
+// resetDelay is the time in which the end of a killed process's connections reaches distant peers.
+const resetDelay = 100 * time.Millisecond
+
 func (f *fault) applyFault(n *network) {
 	for _, id := range f.selectTargets(n) {
 		m := n.machines[id]
@@ -106,7 +109,7 @@ func (f *fault) applyFault(n *network) {
 		switch f.action {
 		case "kill":
 			m.node.Crash()
-			m.reconnectionTime = math.MaxInt64
+			m.reconnectionTime, m.resetTime = math.MaxInt64, n.elapsed+resetDelay
 		case "reboot":
 			m.rebootMachine(f.duration + time.Duration(m.world.Random().Int64N(int64(maxStartDelay))))
 			continue

@@ -64,6 +64,8 @@ type machine struct {
 	disk   *storagetest.MemoryFS
 	// reconnectionTime is when the machine accepts connections again. It changes only between steps, so other groups may read it.
 	reconnectionTime time.Duration
+	// resetTime, if positive, is when peers learn that the process has been killed. The same holds for it.
+	resetTime time.Duration
 
 	isAttacker, isSilent bool
 	api                  apiServer
@@ -109,6 +111,10 @@ func (m *machine) startValidator(inputs *sharedInputs) error {
 	config := validatortest.NewConfig(inputs.genesis, m.id, deduplicatedFS{m.disk, inputs.blobs})
 	config.Machine.IsPeerConnected = func(id protocol.ValidatorID) bool {
 		return m.world.Elapsed() >= m.sessions.network.machines[id].reconnectionTime
+	}
+	config.HasConnection = func(id protocol.ValidatorID) bool {
+		resetTime := m.sessions.network.machines[id].resetTime
+		return resetTime == 0 || m.world.Elapsed() < resetTime
 	}
 	config.BLS, config.RootGenesis, config.OnUpdate = &m.bls, inputs.root, m.observeRoot
 	m.root, m.isAttacker = &rootchain.Update{State: inputs.root}, slices.Contains(inputs.attackers, m.id)
