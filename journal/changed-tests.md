@@ -389,3 +389,11 @@ Nobody else has checked these.
 | `TestL4CollectorsThatInformOnlyTheLeaderCostNoView` | Now `TestL4FaultyCollectorsCostNoView`, with the same limits. All collectors are faulty instead of two, and a second case silences them. |
 | `TestNoMemberOfALargeRootCollectsBothVotesOfAView` | Now `TestLargeRootSparesItsLeaderAndSharesTheCollectionOfVotes`, with half the limit. |
 | `TestTrafficIsLinearAndPaced` | A large root may send 14 messages per member and block instead of 15. |
+
+## Slow committees under load
+
+| Test | Change |
+|---|---|
+| `TestExtraBlockIntervalFollowsOnlyASustainedSlowdown`, `TestExtraIntervalKeepsTheRateWithFewerBlocks` | Deleted with their mechanism. |
+| `TestL3RefusalsForAnIntermittentlyBusyShardCauseNoVoteAgainstTheLeader` | Its backlog limits are 2, 5 and 10 instead of 10, 20 and 24, which staged credits no longer reach. It still requires refusals. |
+| `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | One run of 28 terms exceeded 45% by chance after a redraw. Each run now checks L2 itself, 40% of the candidates, in every second. The limit of 38% for all terms stays. |

@@ -16,7 +16,7 @@ import (
 // Each time a shard exceeds its credit backlog, the other one's leader refuses the payments that are on their way to it.
 // They are admissible again when the members check them.
 func TestL3RefusalsForAnIntermittentlyBusyShardCauseNoVoteAgainstTheLeader(t *testing.T) {
-	for _, maxCreditBacklog := range []protocol.Position{10, 20, 24} {
+	for _, maxCreditBacklog := range []protocol.Position{2, 5, 10} {
 		t.Run(strconv.Itoa(int(maxCreditBacklog)), func(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t, options{validatorCount: 14, accountCount: 6000, epochDuration: time.Minute, maxCreditBacklog: maxCreditBacklog})

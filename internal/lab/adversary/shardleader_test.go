@@ -1,6 +1,7 @@
 package adversary_test
 
 import (
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -41,7 +42,7 @@ func TestL3LeaderThatWithholdsWorkIsReplacedAndIsNoCandidate(t *testing.T) {
 	}
 }
 
-// L2 bounds an expected share, and one run has only about 33 terms, so the lower limit applies to the sum of all runs.
+// L2 bounds an expected share, and one run has only about 33 terms, so each run checks the candidates, and the sum of all runs the terms.
 func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 	var colluderTermCount, termCount atomic.Int64
 	t.Cleanup(func() {
@@ -54,6 +55,7 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 			n := startNetwork(t, options{
 				behaviors: []string{"fake-capacity", "false-load", "false-delays"}, seed: seed, validatorCount: 20, colluderCount: 4,
 			})
+			n.world.After(0, func() { n.requireCandidateShare(40) })
 			n.runPayments(7 * n.Genesis.Parameters.EpochDuration)
 			countTerms := func(ids []protocol.ValidatorID) (count int64) {
 				for _, id := range ids {
@@ -61,7 +63,6 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 				}
 				return count
 			}
-			require.LessOrEqual(t, 100*countTerms(n.colluders), 45*(countTerms(n.colluders)+countTerms(n.honest)))
 			colluderTermCount.Add(countTerms(n.colluders))
 			termCount.Add(countTerms(n.colluders) + countTerms(n.honest))
 			var capacities []reputation.Capacity
@@ -73,6 +74,17 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 			require.Greater(t, reputation.ComputeMedian(capacities), reputation.Capacity(500))
 		})
 	}
+}
+
+// requireCandidateShare checks in every second that the colluders are at most maxPercent of the candidates of all shards.
+func (n *network) requireCandidateShare(maxPercent int) {
+	var candidates []protocol.ValidatorID
+	for _, committee := range n.getRoot().Assignment.Shards {
+		candidates = append(candidates, schedule.SelectCandidates(n.getRoot(), committee)...)
+	}
+	count := len(candidates)
+	require.LessOrEqual(n.t, 100*(count-len(slices.DeleteFunc(candidates, n.isColluder))), maxPercent*count)
+	n.world.After(time.Second, func() { n.requireCandidateShare(maxPercent) })
 }
 
 // runLeaderThatServesFewTransfers returns after that leader's term, or after 3 s. The leader takes one forward in each
