@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/ancestry"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -74,6 +75,21 @@ func TestHolderOfALostEpochReportsItAndLeavesTheSecondChainRunning(t *testing.T)
 			c.startValidators(holder)
 			c.waitUntilSynced(30 * time.Second)
 		})
+	}
+}
+
+// The holder answers the head poll with a later position, whose blocks nobody can import.
+func TestSecondChainRestartsBesideAHolderOfALongerLostChain(t *testing.T) {
+	t.Parallel()
+	for _, epochDuration := range []time.Duration{time.Hour, testEpochDuration} {
+		c, holder := startSecondChain(t, 1, epochDuration, time.Minute)
+		c.restartHolder(holder)
+		c.world.RunFor(10 * time.Second)
+		c.crashValidators(c.listOthers(holder)...)
+		c.world.RunFor(time.Second)
+		height := c.head.Height
+		c.startValidators(c.listOthers(holder)...)
+		c.waitUntil("the second chain resumes", restart.AnswerTimeout+10*time.Second, func() bool { return c.head.Height > height+4 })
 	}
 }
 
