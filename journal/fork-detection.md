@@ -80,7 +80,7 @@ An independent tester (a model) started the holder after the live chain had pass
 | A newer final block at the next height with another parent is evidence too | It covers a holder that gets blocks. If that block is of a later epoch, the holder requests the closing block of its own epoch. |
 | A checkpoint waits until its state's tree yields the hash at the head's height | The state holds at least the last 128 hashes. Each older page costs a round trip, with the existing page messages. |
 | Without the page, no checkpoint is installed | My first version installed it after 30 s, so that a page that every peer has lost keeps nobody out. That overwrote the lost chain silently, and a cheater with a lost checkpoint could do the same to a live validator. Now the lookup repeats, and readiness names the cause. |
-| The holder stays up and is not ready | It used to exit after 10 s without a new head. After a revert of the clocks, a cheater could thereby stop a live validator in a halt (K32). The exit had protected the live chain from the holder's certificates, which members now hold back anyway. Counting the peers that confirm the other chain would have kept the exit, for a new message pair. The cost: a holder of a longer chain is a connected peer whose head vote never counts, so a restart of the live root beside it took 33 s (simulated). |
+| The holder stays up and is not ready | It used to exit after 10 s without a new head. After a revert of the clocks, a cheater could thereby stop a live validator in a halt (K32). The exit had protected the live chain from the holder's certificates, which members now hold back anyway. Counting the peers that confirm the other chain would have kept the exit, for a new message pair. The cost: a holder of a longer chain is a connected peer whose head vote never counts, so a restart of the live root beside it took 33 s (simulated). At first it took over 70 s: the holder collected a poll for its own last view, which members signed on the strength of a held certificate. They now count only connected ones. |
 
 The holder may append the live chain's transitions to its log before the checkpoint arrives. Its blocks and states stay.
 

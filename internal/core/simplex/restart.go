@@ -111,10 +111,11 @@ func (r *Restart) LowerHorizon() {
 }
 
 // SignPoll attests that the member has accepted no certificate above the view of subject. With isBlocked, it also
-// attests that the member abstains or sees no progress.
+// attests that the member abstains or sees no progress. A held certificate does not count, because that of a lost chain would put
+// the horizon of each requester at the end of that chain.
 func (v *Voter) SignPoll(subject PollSubject, isBlocked bool) *PollVote {
 	if v.getPermission() != SignAll || v.chain.Epoch < v.log.recoveredEpoch || subject.Epoch != v.chain.Epoch ||
-		subject.View < v.chain.CertifiedView || subject.View > v.chain.GetHighestView()+PollViews {
+		subject.View < v.chain.CertifiedView || subject.View > v.chain.CertifiedView+PollViews {
 		return nil
 	}
 	return &PollVote{Subject: subject, IsBlocked: isBlocked, Signature: v.signer.SignRootPoll(subject.Epoch, subject.View, subject.NonceRoot, isBlocked)}
