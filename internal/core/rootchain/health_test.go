@@ -162,6 +162,47 @@ func TestL6ReplacedLeaderCausesNoBackpressure(t *testing.T) {
 	}
 }
 
+// The destination stages every credit in time, and applies it over 4 s later.
+func TestSlowRootCausesNoBackpressure(t *testing.T) {
+	const rootInterval, delayCount = 900 * time.Millisecond, 5
+	d := newDriver(t, newNetwork(12, 3))
+	roots := []*rootchain.State{d.State}
+	for range 25 {
+		old := roots[max(len(roots)-delayCount, 0)]
+		destination, source, other := d.newNextHeader(0), d.newNextHeader(1), d.newNextHeader(2)
+		source.Sent[0] += 100
+		destination.Cursors[1] = old.GetHead(1).Sent[0]
+		claims := []protocol.CreditClaim{{Source: 1, Term: source.Term, Height: source.Height, OutboxRoot: source.OutboxRoot}}
+		destination.ClaimsHash = protocol.HashClaims(claims)
+		body := new(protocol.RootBody)
+		for _, header := range []*protocol.ShardHeader{destination, source, other} {
+			header.Closing = d.State.Shards[header.Shard].IsHandoverDue
+			body.Headers = append(body.Headers, d.Certify(header))
+		}
+		body.Headers[0].Claims.Listed = claims
+		require.Len(t, d.CommitAt(d.State.Timestamp.Add(rootInterval), body).Block.Body.Headers, 3)
+		roots = append(roots, d.State)
+		require.True(t, d.State.IsAcceptingCredits(0))
+		require.False(t, d.State.IsSlow(0))
+	}
+	require.Positive(t, d.State.GetCreditBacklog(0))
+}
+
+// The root records each header 4 s after the root block on which it was built.
+func TestSlowRootMakesNoShardSlow(t *testing.T) {
+	d := newDriver(t, newNetwork(12, 3))
+	for range 8 {
+		body := new(protocol.RootBody)
+		for shard := range protocol.ShardID(3) {
+			header := d.newNextHeader(shard)
+			header.Closing = d.State.Shards[shard].IsHandoverDue
+			body.Headers = append(body.Headers, d.Certify(header))
+		}
+		require.Len(t, d.CommitAt(d.State.Timestamp.Add(4*time.Second), body).Block.Body.Headers, 3)
+		require.False(t, d.State.IsSlow(0))
+	}
+}
+
 func TestFastCommitteeAcceptsALargeBacklog(t *testing.T) {
 	d := newDriver(t, newNetwork(12, 3))
 	for range 40 {

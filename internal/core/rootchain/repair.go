@@ -50,10 +50,11 @@ func updateExcessShortEpochs(s *State) {
 }
 
 // isLagging reports whether the head of shard or its oldest credit is older than 1.5 LeaderTimeouts,
-// not counting a root stall since.
+// not counting a root stall since. The head's age counts at most a round for each root block, or a slow root would make every shard slow.
 func isLagging(s *State, shard protocol.ShardID) bool {
 	record := s.Shards[shard]
 	headAge := record.ProgressTime.Sub(record.Head.Timestamp) + s.getElapsed(record.progressed)
+	headAge = s.Parameters.MeasureChainTime(s.Height-record.Head.RootHeight, headAge)
 	return max(headAge, s.getCreditAge(shard)) > s.Parameters.LeaderTimeout*3/2
 }
 
