@@ -29,6 +29,7 @@ type fixture struct {
 
 	blockLimit    int
 	finalityDelay time.Duration
+	maxProofDelay time.Duration // Differs by node.
 	// getBusyReason is the committee's admission rule, and intercept lets a node answer a batch in its own way.
 	getBusyReason func(*Transfer) salvorav1.BusyReason
 	intercept     func(NodeID, []*Transfer) bool
@@ -36,6 +37,7 @@ type fixture struct {
 	term     protocol.TermNumber
 	height   protocol.RootHeight
 	queue    []*Transfer
+	load     protocol.ShardLoad // Of the latest final block.
 	watchers map[*Transfer][]NodeID
 	isFinal  map[*Transfer]bool
 
@@ -111,7 +113,7 @@ func (f *fixture) sendClaim(node NodeID, transfer *Transfer, status receipt.Stat
 
 func (f *fixture) sendProof(node NodeID, transfer *Transfer) {
 	final := new(protocol.HeaderProof)
-	final.Root.Header.Height, final.Header.Term = f.height, f.term
+	final.Root.Header.Height, final.Header.Term, final.Header.Load = f.height, f.term, f.load
 	proof := &receipt.TransferProof{Outcome: protocol.Outcome{BodyHash: transfer.BodyHash, Result: protocol.ResultCommitted}}
 	require.NoError(f.t, f.HandleReport(node, final, []Event{{BodyHash: transfer.BodyHash, Proof: proof, IsPathVerified: true}}, f.Elapsed()))
 }
@@ -142,12 +144,18 @@ func (f *fixture) admitBatch(node NodeID, batch []*Transfer) {
 func (f *fixture) buildBlock() {
 	block := f.queue[:min(len(f.queue), f.blockLimit)]
 	f.queue = f.queue[len(block):]
+	queueAge := time.Duration(len(f.queue)) * round / time.Duration(max(f.blockLimit, 1))
+	load := protocol.ShardLoad{QueuedPayments: uint32(len(f.queue)), QueueAgeMillis: uint32(queueAge.Milliseconds())}
 	f.After(f.finalityDelay, func() {
-		f.height++
+		f.height, f.load = f.height+1, load
 		for _, transfer := range block {
 			f.isFinal[transfer] = true
 			for _, node := range f.watchers[transfer] {
-				f.sendProof(node, transfer)
+				if f.maxProofDelay == 0 {
+					f.sendProof(node, transfer)
+				} else {
+					f.After(f.maxProofDelay*time.Duration(node)/memberCount, func() { f.sendProof(node, transfer) })
+				}
 			}
 		}
 	})

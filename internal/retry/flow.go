@@ -13,17 +13,14 @@ const (
 	MaxTimeoutDoublings = 3
 	// commitTimeout is the wait for a proof, in hedge delays, when no later transfer has one either.
 	commitTimeout = 3
-	// stallTimeout is the gap between proofs, in hedge delays, after which earlier refusals show no overload (L6).
-	stallTimeout = 2
 	// minRemainingValidity covers the age of a loaded shard's head, and the way from the client into a block.
 	minRemainingValidity = 4 * time.Second
 )
 
 // flow is the transfers that share a queue and a window: those of one shard, or of one busy payer.
 type flow struct {
-	payer        protocol.Address
-	isOfOnePayer bool
-	hedgeDelay   time.Duration
+	payer      protocol.Address // If window.isOfOnePayer.
+	hedgeDelay time.Duration
 	// The queues by priority, each about in order of submission. The oldest transfers of a long backlog would expire on their way,
 	// so they yield to the rest.
 	recent, backlog, expiring queue
@@ -102,10 +99,9 @@ func (f *flow) demoteTransfers(head *protocol.ShardHeader, now time.Duration) {
 	}
 }
 
-// canSend reports whether the window allows the next queued transfer after batchSize others. One payer's backlog can
-// delay only that payer.
+// canSend reports whether the window allows the next queued transfer after batchSize others.
 func (f *flow) canSend(batchSize int) bool {
-	return f.countQueued() > 0 && batchSize < f.window.countFree(len(f.recent) == 0 && !f.isOfOnePayer)
+	return f.countQueued() > 0 && batchSize < f.window.countFree(len(f.recent) == 0)
 }
 
 func (f *flow) recordFailure(now time.Duration) { f.isSilent = now-f.answerTime >= f.hedgeDelay }
@@ -208,18 +204,20 @@ func (a *attempt) recordAnswer(now time.Duration) {
 	}
 }
 
-func (a *attempt) recordProof(now time.Duration) {
+func (a *attempt) recordProof(transfer *Transfer, now time.Duration) {
 	a.recordAnswer(now)
 	f := a.flow
 	if now-f.proofTime >= f.hedgeDelay {
 		f.proofStartTime = now
 	}
-	if now-f.proofTime >= stallTimeout*f.hedgeDelay {
-		f.window.waitingRefusalCount = 0
-	}
 	f.proofTime = now
 	// A transfer that had already committed gets its proof at once, which says nothing about recent attempts.
-	f.provedSendTime = max(f.provedSendTime, min(a.sendTime, now-commitTimeout*f.hedgeDelay/2))
+	// That of a hedged one may come from its first attempt, and would make every attempt in flight look overtaken.
+	minLatency := commitTimeout * f.hedgeDelay / 2
+	if transfer.timeoutCount > 0 {
+		minLatency = max(minLatency, f.window.latency)
+	}
+	f.provedSendTime = max(f.provedSendTime, min(a.sendTime, now-minLatency))
 }
 
 func (t *Transfer) leaveAttempt() {

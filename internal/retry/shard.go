@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -91,7 +92,7 @@ func (s *shard) recordHead(head *protocol.ShardHeader) {
 		s.term = head.Term
 		for _, f := range s.flows {
 			if f != s.blocked {
-				f.window.recordNewTerm()
+				f.window.outdateRefusals()
 			}
 		}
 	}
@@ -117,7 +118,7 @@ func (s *shard) recordRefusal(transfer *Transfer, event *Event, now time.Duratio
 
 func (s *shard) addPayerFlow(payer protocol.Address) {
 	own := newFlow(s.route.hedgeDelay)
-	own.payer, own.isOfOnePayer, s.payerFlows[payer], s.flows = payer, true, own, append(s.flows, own)
+	own.payer, own.window.isOfOnePayer, s.payerFlows[payer], s.flows = payer, true, own, append(s.flows, own)
 	for transfer := range s.flows[0].iterateTransfers(nil) {
 		if transfer.Payer == payer {
 			transfer.flow.window.addInFlight(transfer, -1)
@@ -125,6 +126,7 @@ func (s *shard) addPayerFlow(payer protocol.Address) {
 			own.window.addInFlight(transfer, 1)
 		}
 	}
+	own.window.size = float64(own.window.inFlightCount) + restartRate*cmp.Or(s.flows[0].window.latency, 2*own.hedgeDelay).Seconds()
 }
 
 // flushTransfers reports whether a transfer is overdue or has to wait.
@@ -157,7 +159,7 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 	}
 	isBacklogged = s.sendFlows(load, now) || isBacklogged
 	s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
-		isIdle := f.isOfOnePayer && f.window.inFlightCount+f.countQueued() == 0 && now-f.answerTime > maxRetryDelay
+		isIdle := f.window.isOfOnePayer && f.window.inFlightCount+f.countQueued() == 0 && now-f.answerTime > maxRetryDelay
 		if isIdle {
 			delete(s.payerFlows, f.payer)
 		}

@@ -266,10 +266,10 @@ func (t *Tracker) applyProof(transfer *Transfer, source *node, event *Event, fin
 	}
 	source.proofTime, t.shards[transfer.Shard].route.prover = now, source
 	if a := transfer.attempt; a != nil && a.node == source {
-		a.recordProof(now)
+		a.recordProof(transfer, now)
 	}
 	if transfer.flow != nil {
-		transfer.flow.window.recordProof(transfer, now)
+		transfer.flow.window.recordProof(transfer, &final.Header.Load, now)
 	}
 	t.ApplyResult(transfer, result, final)
 	return nil

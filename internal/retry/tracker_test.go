@@ -337,3 +337,38 @@ func TestLatencyAndStallsOfTheRootCloseNoWindow(t *testing.T) {
 	f.runUntilDone()
 	require.Less(t, f.maxLatencies["payer"], 5*time.Second+4*minHedgeDelay)
 }
+
+func TestSlowRootDoesNotProlongAnOverload(t *testing.T) {
+	f := newFixture(t)
+	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
+		if f.Elapsed() > 3*time.Second && f.Elapsed() < 8*time.Second && f.sentCount%4 != 0 {
+			return salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE
+		}
+		return 0
+	}
+	f.After(4*time.Second, func() { f.finalityDelay = 2500 * time.Millisecond })
+	f.addLoad("payer", 3000, 0, 30*time.Second)
+	f.RunFor(25 * time.Second)
+	for _, flow := range f.shards[0].flows {
+		require.Zero(t, flow.getWaitDuration(f.Elapsed())/time.Second, "the leader's queue has long been empty")
+	}
+	f.runUntilDone()
+}
+
+func TestFloodOfOnePayerWaitsInItsClient(t *testing.T) {
+	f := newFixture(t)
+	f.blockLimit = 500
+	f.addLoad("flood", 8000, 0, 20*time.Second)
+	f.RunFor(15 * time.Second)
+	require.Less(t, len(f.queue), 6*f.blockLimit)
+	require.Greater(t, len(f.isFinal), 14*2000*95/100)
+}
+
+// The nodes learn of each block at different times.
+func TestHedgesCauseNoFurtherHedgesAtAHighLatency(t *testing.T) {
+	f := newFixture(t)
+	f.finalityDelay, f.maxProofDelay = 2500*time.Millisecond, round
+	f.addLoad("payer", 1200, 0, 30*time.Second)
+	f.runUntilDone()
+	require.Less(t, f.sentCount, f.addedCount*110/100)
+}

@@ -3,26 +3,30 @@ package retry
 import (
 	"cmp"
 	"time"
+
+	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// A window is fully open until the first refusal, so that neither a step of the load nor the backlog of a
+	// The shared window is fully open until the first refusal, so that neither a step of the load nor the backlog of a
 	// stall waits for it to grow (L6). maxWindow exceeds what a leader queues.
 	minWindow, maxWindow = 1 << 10, 1 << 17
 	// minBacklogWindow is the least size, to which only late proofs lead. New transfers always get minWindow.
 	minBacklogWindow = 1 << 8
-	// restartRate, in transfers per second, sizes the window after a pause.
+	// restartRate, in transfers per second, sizes the window after a pause, and the first one of a busy payer.
 	restartRate = 8000
 	// windowGrowth is added for each proof, and 1 is subtracted for each refusal.
 	windowGrowth = 0.5
+	// maxDecrease bounds what one late proof subtracts. Those after a stall would otherwise close the window.
+	maxDecrease = 0.75
 	// An overload is lasting once minOverloadRefusals have been refused since the flow's queue was empty, and a transfer
 	// has waited for minOverloadDuration. Latency alone shows none, because the root's delay is part of it.
 	minOverloadRefusals, minOverloadDuration = minWindow, 4 * time.Second
-	// In a lasting overload the window settles at a latency of targetFactor times the base latency, which counts as at
+	// While window.isLimitedBy holds, the window settles at a latency of targetFactor times the base latency, which counts as at
 	// least minBaseLatency.
 	minBaseLatency, targetFactor = time.Second, 1.25
-	// New transfers may always have probeGain times the proven rate in flight, in a lasting overload up to a latency of
-	// probeFactor times the base. So the leader's queue stays filled, and refuses only that probe.
+	// New transfers may always have probeGain times the proven rate in flight, in a lasting overload or of one payer up to a latency
+	// of probeFactor times the base. So the leader's queue stays filled, and refuses only that probe.
 	probeGain, probeFactor = 1.05, 2
 	// refusalDuration is the time constant of window.refusedCount.
 	refusalDuration = 250 * time.Millisecond
@@ -36,8 +40,8 @@ type window struct {
 	size                                float64
 	inFlightCount, backlogInFlightCount int
 	flushedCount                        int // In flight after the latest flush.
-	waitingRefusalCount                 int // Since the flow's queue was last empty, or its proofs last stalled.
-	isOverloaded                        bool
+	waitingRefusalCount                 int // Since the flow's queue was last empty.
+	isOverloaded, isOfOnePayer          bool
 
 	// refusedCount keeps refused transfers in the window for a while. Their successors would be refused at once.
 	refusedCount float64
@@ -52,11 +56,11 @@ type window struct {
 // the capacity at which the latency stays at its target.
 func (w *window) countFree(isBacklog bool) int {
 	probeLatency := w.latency
-	if w.isOverloaded {
+	if w.isOverloaded || w.isOfOnePayer {
 		probeLatency = min(probeLatency, probeFactor*max(w.baseLatency, minBaseLatency))
 	}
 	freeCount := int(max(w.size, minWindow, probeGain*w.proofRate*probeLatency.Seconds())-w.refusedCount) - w.inFlightCount
-	if isBacklog && w.isOverloaded {
+	if isBacklog && w.isOverloaded && !w.isOfOnePayer { // One payer's backlog can delay only that payer.
 		return min(freeCount, int(w.size)-w.backlogInFlightCount)
 	}
 	return freeCount
@@ -71,9 +75,25 @@ func (w *window) addInFlight(transfer *Transfer, delta int) {
 	}
 }
 
-// recordProof takes a proof from whichever node. After a timeout, it may answer any attempt and so measures no latency.
-func (w *window) recordProof(transfer *Transfer, now time.Duration) {
-	if !w.isOverloaded {
+// isLimitedBy reports whether load shows that the shard, and not the root, causes the latency. A false report does no more
+// than false refusals do. One payer's backlog belongs in its client even without a refusal: a leader would have to
+// receive it again in each term.
+func (w *window) isLimitedBy(load *protocol.ShardLoad, hedgeDelay time.Duration) bool {
+	delay := (time.Duration(load.QueueAgeMillis) + time.Duration(load.CertifyMillis)) * time.Millisecond
+	if w.isOfOnePayer {
+		return delay > hedgeDelay && load.QueuedPayments > 0
+	}
+	return delay > hedgeDelay/2 && w.isOverloaded // The excess of many payers also waits at members, which report nothing.
+}
+
+// recordProof takes a proof from whichever node, and the load report of its block. After a timeout, it may answer any
+// attempt and so measures no latency.
+func (w *window) recordProof(transfer *Transfer, load *protocol.ShardLoad, now time.Duration) {
+	isLimited := w.isLimitedBy(load, transfer.flow.hedgeDelay)
+	if w.isOfOnePayer && load.QueuedPayments == 0 && time.Duration(load.CertifyMillis)*time.Millisecond <= transfer.flow.hedgeDelay {
+		w.outdateRefusals()
+	}
+	if !isLimited {
 		w.size = min(w.size+windowGrowth, maxWindow)
 	}
 	if w.proofRate += 1 / rateDuration.Seconds(); transfer.timeoutCount > 0 {
@@ -85,8 +105,8 @@ func (w *window) recordProof(transfer *Transfer, now time.Duration) {
 	if w.baseLatency == 0 || w.latency < w.baseLatency {
 		w.baseLatency = w.latency
 	}
-	if w.isOverloaded { // In one round trip, the size then changes in proportion to the distance from the target.
-		change := 1 - float64(latency)/(targetFactor*float64(max(w.baseLatency, minBaseLatency)))
+	if isLimited { // In one round trip, the size then changes in proportion to the distance from the target.
+		change := max(1-float64(latency)/(targetFactor*float64(max(w.baseLatency, minBaseLatency))), -maxDecrease)
 		w.size = min(max(min(w.size, float64(2*w.flushedCount))+change, minBacklogWindow), maxWindow)
 		w.isUnproven = w.isUnproven && change >= 0
 	}
@@ -109,9 +129,9 @@ func (w *window) recordSilence() {
 	}
 }
 
-// recordNewTerm outdates the refusals of the earlier leader, which may have been false (L6). Late proofs still count,
-// because a handover is the worst time for a burst.
-func (w *window) recordNewTerm() {
+// outdateRefusals follows a new term, because the earlier leader's may have been false (L6), or a report of spare capacity.
+// Late proofs still count, because a handover is the worst time for a burst.
+func (w *window) outdateRefusals() {
 	if w.isUnproven {
 		w.isUnproven = false
 		w.recordPause(time.Second)
