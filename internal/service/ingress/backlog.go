@@ -4,12 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
-
-// minShareDivisor gives the part of a block that a payer may always take, so that many payers together fill it.
-const minShareDivisor = 8
 
 // backlog holds transfers in one arrival-ordered list for each sender. It keeps no index by payer: it ranks the
 // transfers only if it must choose among them, so a leader that keeps up spends nothing on fairness.
@@ -140,30 +136,25 @@ func (b *backlog) sumFlows(source *senderQueue) {
 // selection describes the transfers to take from a backlog.
 type selection struct {
 	maxWeight int // The last transfer may exceed it.
-	// limitsPayers makes a payer take no more of maxWeight than remains free, beside other payers.
-	limitsPayers bool
 	skipped      map[requester]bool
 }
 
 // takeTransfers removes the transfers of the lowest ranks, and appends them to taken. Senders take turns within the
-// last rank. isLimited reports that selection.limitsPayers has left a part of maxWeight unused.
-func (b *backlog) takeTransfers(taken []queuedTransfer, s selection) (_ []queuedTransfer, isLimited bool) {
+// last rank.
+func (b *backlog) takeTransfers(taken []queuedTransfer, s selection) []queuedTransfer {
 	b.senders = slices.DeleteFunc(b.senders, func(source *senderQueue) bool { return source.weight == 0 })
 	senders := slices.DeleteFunc(slices.Clone(b.senders), func(source *senderQueue) bool { return s.skipped[source.owner] })
-	weight := sumWeights(senders)
-	if 2*weight <= s.maxWeight || weight <= s.maxWeight && !s.limitsPayers {
+	if sumWeights(senders) <= s.maxWeight {
 		for _, source := range senders {
 			taken = append(taken, source.items...)
 			source.items, source.weight = slices.Delete(source.items, 0, len(source.items)), 0
 		}
-		return taken, false
+		return taken
 	}
 	flowCount := b.rankTransfers(senders)
-	level, freeWeight, isLimited := findLevel(senders, s.maxWeight, s.limitsPayers && len(b.payers) > 1)
-	if !isLimited {
-		takeTies(senders, level+1, freeWeight)
-		b.senders = append(b.senders[1:], b.senders[0])
-	}
+	level, freeWeight := findLevel(senders, s.maxWeight)
+	takeTies(senders, level+1, freeWeight)
+	b.senders = append(b.senders[1:], b.senders[0])
 	deficit := int32(max(s.maxWeight/flowCount, 1))
 	for _, source := range senders {
 		source.deleteFunc(func(item *queuedTransfer) bool {
@@ -175,12 +166,12 @@ func (b *backlog) takeTransfers(taken []queuedTransfer, s selection) (_ []queued
 			return item.rank <= level
 		})
 	}
-	return taken, isLimited && sumWeights(senders) > 0
+	return taken
 }
 
 // findLevel returns the highest rank up to which all transfers of senders fit in maxWeight, and the weight that they leave
 // free. It first lowers the ranks above maxWeight to maxWeight+1.
-func findLevel(senders []*senderQueue, maxWeight int, limitsPayers bool) (level int32, freeWeight int, isLimited bool) {
+func findLevel(senders []*senderQueue, maxWeight int) (level int32, freeWeight int) {
 	weights := make([]int32, maxWeight+2) // By rank.
 	for _, source := range senders {
 		for index := range source.items {
@@ -189,12 +180,11 @@ func findLevel(senders []*senderQueue, maxWeight int, limitsPayers bool) (level 
 			weights[item.rank] += item.weight
 		}
 	}
-	for freeWeight = maxWeight; int(level) < maxWeight && int(weights[level+1]) <= freeWeight && !isLimited; {
+	for freeWeight = maxWeight; int(level) < maxWeight && int(weights[level+1]) <= freeWeight; {
 		level++
 		freeWeight -= int(weights[level])
-		isLimited = limitsPayers && int(level) >= max(freeWeight, maxWeight/minShareDivisor) && maxWeight-freeWeight >= proposer.FullBlockPayments
 	}
-	return level, freeWeight, isLimited
+	return level, freeWeight
 }
 
 // takeTies gives the rank 0 to transfers of rank, one of each sender in turn, until they use up freeWeight.
@@ -258,7 +248,7 @@ func (s *senderQueue) trimToWeight(maxWeight int, onRemoved func(*queuedTransfer
 	for index := range s.items {
 		s.items[index].rank = s.items[index].flowWeight
 	}
-	level, freeWeight, _ := findLevel([]*senderQueue{s}, maxWeight, false)
+	level, freeWeight := findLevel([]*senderQueue{s}, maxWeight)
 	s.deleteFunc(func(item *queuedTransfer) bool {
 		switch {
 		case item.rank <= level:

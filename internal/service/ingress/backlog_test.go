@@ -50,8 +50,8 @@ func TestBacklogKeepsItsLimitsAndTheOrderOfEachFlow(t *testing.T) {
 				}
 			},
 			"take": func(t *rapid.T) {
-				s := selection{maxWeight: rapid.IntRange(1, 2000).Draw(t, "maxWeight"), limitsPayers: rapid.Bool().Draw(t, "limitsPayers")}
-				taken, isLimited := queue.takeTransfers(nil, s)
+				s := selection{maxWeight: rapid.IntRange(1, 2000).Draw(t, "maxWeight")}
+				taken := queue.takeTransfers(nil, s)
 				for _, item := range taken {
 					key := flow{item.sender, item.Payer}
 					require.Same(t, flows[key][0], item.Transfer)
@@ -59,7 +59,7 @@ func TestBacklogKeepsItsLimitsAndTheOrderOfEachFlow(t *testing.T) {
 				}
 				weight := proposer.CountPayments(listQueuedTransfers(taken))
 				require.Less(t, weight, s.maxWeight+protocol.MaxPayees)
-				require.True(t, weight >= s.maxWeight || queue.getWeight() == 0 || isLimited && weight >= proposer.FullBlockPayments)
+				require.True(t, weight >= s.maxWeight || queue.getWeight() == 0)
 			},
 			"trim": func(t *rapid.T) {
 				maxFlows, maxWeight := rapid.IntRange(1, 30).Draw(t, "maxFlows"), rapid.IntRange(1, 5000).Draw(t, "maxWeight")

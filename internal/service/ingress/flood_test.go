@@ -116,13 +116,13 @@ func TestUnverifiedBacklogOfOnePayerNeitherDelaysNorRefusesOthers(t *testing.T) 
 	}
 }
 
-func TestFloodTakesHalfOfWhatOtherPayersLeave(t *testing.T) {
+func TestL6BusyPayerTakesWhatOtherPayersLeave(t *testing.T) {
 	f := newQueueFixture(t)
 	payers := f.listPayers(101)
 	flood := f.forwardTransfers(slices.Repeat(payers[:1], f.capacity)...)
 	others := f.forwardTransfers(payers[1:]...)
-	require.ElementsMatch(t, slices.Concat(others, flood[:450]), f.buildBlock(1000))
-	require.Equal(t, flood[450:1450], f.buildBlock(1000))
+	require.ElementsMatch(t, slices.Concat(others, flood[:900]), f.buildBlock(1000))
+	require.Equal(t, flood[900:1900], f.buildBlock(1000))
 }
 
 func TestFloodThroughManySendersNeitherDelaysNorRefusesOtherPayers(t *testing.T) {
@@ -138,19 +138,6 @@ func TestFloodThroughManySendersNeitherDelaysNorRefusesOtherPayers(t *testing.T)
 	others := f.forwardTransfers(append(slices.Repeat(payers[1:2], 100), payers[2:]...)...)
 	require.Empty(t, f.refusals)
 	require.Subset(t, f.buildBlock(1000), others)
-}
-
-func TestL6OnePayerFillsBlocksAfterAStall(t *testing.T) {
-	f := newQueueFixture(t)
-	payers := f.listPayers(2)
-	f.World.RunFor(3 * time.Second)
-	f.history.AddBlock(new(protocol.ShardBlock), f.Elapsed())
-	f.forwardTransfers(append(slices.Repeat(payers[:1], f.capacity), payers[1])...)
-	require.Len(t, f.buildBlock(1001), 1001)
-
-	f.World.RunFor(9 * time.Second)
-	f.forwardTransfers(payers[1])
-	require.Len(t, f.buildBlock(1001), 501)
 }
 
 func TestQueueKeepsSomeOfManyBatchesThatEachExceedTheirShare(t *testing.T) {

@@ -158,14 +158,11 @@ func (q *Queue) CountWaiting() int { return q.waiting.getWeight() }
 
 // TakeTransfers returns the transfers for the block after parent: up to maxPayments from the payers' queues, and
 // up to as many of the held ones. ReturnExclusions must follow.
-//
-// Beside other payers, a payer takes no more of a block than remains free. maxPayments is the size at which the committee
-// saturates, and that would delay every other payer for as long as one payer's backlog lasts. The backlog of a stall is exempt.
 func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) []*protocol.Transfer {
 	q.sendReplies() // The block's work would delay them.
-	q.taken, _ = q.held.takeTransfers(q.taken, selection{maxWeight: maxPayments})
+	q.taken = q.held.takeTransfers(q.taken, selection{maxWeight: maxPayments})
 	q.heldCount = len(q.taken)
-	q.replacements = &selection{maxWeight: maxPayments, limitsPayers: !q.config.Controller.IsDraining(q.config.Loop.Elapsed())}
+	q.replacements = &selection{maxWeight: maxPayments}
 	transfers := q.takeVerified(*q.replacements)
 	q.load.observeBlock(parent.Header().Height+1, q.taken)
 	for _, item := range q.taken[:q.heldCount] {
@@ -176,10 +173,8 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) []*protocol
 
 // takeVerified moves waiting transfers to taken and returns them. It drops all transfers of a sender that has forged one.
 func (q *Queue) takeVerified(s selection) []*protocol.Transfer {
-	startIndex, isLimited := len(q.taken), false
-	if q.taken, isLimited = q.waiting.takeTransfers(q.taken, s); isLimited {
-		q.config.Controller.MarkFull()
-	}
+	startIndex := len(q.taken)
+	q.taken = q.waiting.takeTransfers(q.taken, s)
 	items := q.taken[startIndex:]
 	if len(items) == 0 {
 		return nil

@@ -12,9 +12,8 @@
 // The table and a member's verification are fair among requesters, with a separate share for each sizeClass.
 //
 // The leader's Queue is fair among payers. It admits as many payers as one delay target serves at the rate that package
-// proposer measures, and a longer backlog behind their first transfers. Beside other payers, one payer takes at most
-// half of what they leave of a block, except after a stall (L6). After a refusal, a member refuses for the leader
-// during one BlockInterval.
+// proposer measures, and a longer backlog behind their first transfers. A busy payer gets all that the others leave of a
+// block. After a refusal, a member refuses for the leader during one BlockInterval.
 package ingress
 
 import (

@@ -14,6 +14,7 @@
 package proposer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	// targetRounds, plus a BlockInterval, is the target latency of a certificate. A block passes four stages in series:
 	// its building, two uploads and its execution. A lower target cuts the rate before any of them is saturated.
 	targetRounds = 3
+	// stallRounds is the step from one certificate's latency to the next that shows a stall. An overload raises it gradually.
+	stallRounds = 2
 	// largeBlockPayments fill one fragment for each relay of a committee of 25 (L9).
 	largeBlockPayments = 2 * FullBlockPayments
 	// peakCertificateCount is the number of certificates over which the peak of the limit decays.
@@ -50,9 +53,7 @@ type Controller struct {
 	peakLimit   int // The highest recent limit.
 	uncertified []uncertifiedBlock
 	// isProbing limits the first block after a term without any, whose first block may have been too large.
-	isProbing    bool
-	isMarkedFull bool
-	isThrottled  bool
+	isProbing, isThrottled bool
 
 	lastStart, stallEndTime time.Duration
 	latency                 time.Duration // 0 before the first certificate.
@@ -64,7 +65,7 @@ type uncertifiedBlock struct {
 	size      int
 	// flightSize adds the blocks that were uncertified when this one started.
 	flightSize int
-	isFull     bool // It has at least three quarters of its limit, or see MarkFull.
+	isFull     bool // It has at least three quarters of its limit.
 }
 
 // NewController returns the Controller of a term that follows the final blocks in history, and then
@@ -165,15 +166,6 @@ func (c *Controller) CountProvenPayments(duration time.Duration) int {
 // GetLatency returns the time from the start of the latest certified block to its certificate.
 func (c *Controller) GetLatency() time.Duration { return c.latency }
 
-// IsDraining reports whether the shard may still have the backlog of a stall, which must not be taken for a flood (L6).
-func (c *Controller) IsDraining(now time.Duration) bool {
-	return c.history.pauseDuration > c.parameters.LeaderTimeout && now < c.history.getDrainEndTime()
-}
-
-// MarkFull makes the next proposal count as full, because a payer has reached its share of the limit. The limit then
-// falls until the latency is that share of the target.
-func (c *Controller) MarkFull() { c.isMarkedFull = true }
-
 // ObserveProposal takes a block that the leader started to build at startTime.
 func (c *Controller) ObserveProposal(block *protocol.ShardBlock, startTime time.Duration) {
 	size := MeasureSize(block)
@@ -181,12 +173,12 @@ func (c *Controller) ObserveProposal(block *protocol.ShardBlock, startTime time.
 	for _, earlier := range c.uncertified {
 		flightSize += earlier.size
 	}
-	isFull := c.isMarkedFull || size >= c.getFullSize(startTime)*3/4
+	isFull := size >= c.getFullSize(startTime)*3/4
 	c.uncertified = append(c.uncertified, uncertifiedBlock{block.Header.Height, startTime, size, flightSize, isFull})
 	if !c.isProbing { // A full block follows a probe at once.
 		c.lastStart = startTime
 	}
-	c.isProbing, c.isMarkedFull = false, false
+	c.isProbing = false
 }
 
 // DiscardUncertified forgets the proposals that await a certificate.
@@ -198,14 +190,14 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	block := c.uncertified[index]
 	c.uncertified = slices.Delete(c.uncertified, index, index+1)
 	latency := max(now-block.startTime, time.Millisecond)
-	if timeout := c.parameters.LeaderTimeout; latency > timeout && c.latency <= timeout {
+	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval, GetShortInterval(c.parameters)
+	if previous := cmp.Or(c.latency, target); latency-previous > stallRounds*c.parameters.RootInterval && previous <= target+interval {
 		c.stallEndTime = now
 	}
 	// A stall delays only the blocks that were in flight, and says nothing about the rate (L6).
 	if c.latency = latency; block.startTime < c.stallEndTime {
 		return
 	}
-	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval, GetShortInterval(c.parameters)
 	size := min(int(time.Duration(block.flightSize)*interval/latency*target/latency), maxGrowth*block.size)
 	minSize := c.limit * 3 / 4 // One certificate may be noise.
 	if latency <= target && !block.isFull {

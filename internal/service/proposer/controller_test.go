@@ -88,6 +88,17 @@ func TestL6StallsDoNotLowerTheRate(t *testing.T) {
 	}
 }
 
+func TestL6ShortPauseDoesNotLowerTheLimit(t *testing.T) {
+	m := newQuorumModel()
+	m.measureRate(5*time.Second, 20_000)
+	limit := m.controller.GetSizeLimit()
+	m.busyUntil += time.Second
+	for range 300 {
+		m.measureRate(10*time.Millisecond, 20_000)
+		require.Greater(t, m.controller.GetSizeLimit(), limit*2/3)
+	}
+}
+
 func TestL6NewLeaderResumesAtTheProvenRate(t *testing.T) {
 	for failedTermCount := range 3 {
 		m := newQuorumModel()
@@ -139,14 +150,13 @@ func TestOnlyAHighRateShortensTheBlockInterval(t *testing.T) {
 	}
 }
 
-func TestL6LateCertificatesAfterAPauseKeepTheQueueCapacity(t *testing.T) {
+func TestL6LateCertificatesKeepTheQueueCapacity(t *testing.T) {
 	m := newQuorumModel()
 	m.measureRate(5*time.Second, 20_000)
 	limit := m.controller.GetSizeLimit()
-	m.busyUntil += time.Second
 	for m.controller.GetSizeLimit() > limit/2 {
 		require.Less(t, m.now, 10*time.Second, "the limit did not fall")
-		m.measureRate(time.Millisecond, 20_000)
+		m.measureRate(time.Millisecond, 8000)
 	}
 	require.Greater(t, m.controller.EstimateCapacity(m.now+time.Second), 16_000)
 }

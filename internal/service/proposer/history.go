@@ -12,20 +12,11 @@ import (
 // proposed before the first is final, so a leader cannot inflate the rate with a burst.
 const rateBlockCount = protocol.MaxPipelineDepth
 
-const (
-	// drainFactor is the time in which a committee at three quarters of its peak drains the backlog of a pause, in pauses.
-	drainFactor = 3
-	// maxPause is the default validity of a transfer, so a longer pause leaves no more backlog.
-	maxPause = 30 * time.Second
-)
-
 // History holds the sizes of a shard's latest final blocks, from at most two terms. Those stay the same through a
 // stall, however long. The zero value is empty.
 type History struct {
 	blocks       []finalBlock
 	progressTime time.Duration // When the newest block became final.
-	// The pause between final blocks whose backlog lasts longest, and its end.
-	pauseDuration, pauseEndTime time.Duration
 }
 
 type finalBlock struct {
@@ -36,9 +27,6 @@ type finalBlock struct {
 
 // AddBlock takes each final block, in order.
 func (h *History) AddBlock(block *protocol.ShardBlock, now time.Duration) {
-	if pause := min(now-h.progressTime, maxPause); len(h.blocks) > 0 && now+drainFactor*pause >= h.getDrainEndTime() {
-		h.pauseDuration, h.pauseEndTime = pause, now
-	}
 	h.progressTime = now
 	// A rate that the committee has lost makes terms end after a few blocks, and must not outlive many of them.
 	if count := len(h.blocks); count > 0 && h.blocks[count-1].term != block.Header.Term {
@@ -46,10 +34,6 @@ func (h *History) AddBlock(block *protocol.ShardBlock, now time.Duration) {
 		h.blocks = slices.DeleteFunc(h.blocks, func(old finalBlock) bool { return old.term != previousTerm })
 	}
 	h.blocks = bounded.Append(h.blocks, finalBlock{block.Header.Term, block.Header.Timestamp, MeasureSize(block)}, 4*rateBlockCount)
-}
-
-func (h *History) getDrainEndTime() time.Duration {
-	return h.pauseEndTime + drainFactor*h.pauseDuration
 }
 
 // getProvenRate returns the highest rate, in payments per interval, of any rateBlockCount consecutive blocks.
