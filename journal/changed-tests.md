@@ -397,3 +397,10 @@ Nobody else has checked these.
 | `TestExtraBlockIntervalFollowsOnlyASustainedSlowdown`, `TestExtraIntervalKeepsTheRateWithFewerBlocks` | Deleted with their mechanism. |
 | `TestL3RefusalsForAnIntermittentlyBusyShardCauseNoVoteAgainstTheLeader` | Its backlog limits are 2, 5 and 10 instead of 10, 20 and 24, which staged credits no longer reach. It still requires refusals. |
 | `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | One run of 28 terms exceeded 45% by chance after a redraw. Each run now checks L2 itself, 40% of the candidates, in every second. The limit of 38% for all terms stays. |
+
+## No half share for a busy payer
+
+| Test | Change |
+|---|---|
+| `TestFloodTakesHalfOfWhatOtherPayersLeave`, `TestL6OnePayerFillsBlocksAfterAStall` | [The rule is gone](hot-payer.md). `TestL6BusyPayerTakesWhatOtherPayersLeave` requires a full block with all other payers, and `TestFloodOfOnePayerWaitsInItsClient` a short queue. |
+| `TestL6LateCertificatesAfterAPauseKeepTheQueueCapacity` | A pause no longer lowers the limit, so a slower quorum does that in `TestL6LateCertificatesKeepTheQueueCapacity`. |

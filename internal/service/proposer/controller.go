@@ -24,9 +24,10 @@ import (
 const (
 	// MaxUncertifiedBlocks keeps a leader from running far ahead of its quorum.
 	MaxUncertifiedBlocks = 5
-	// targetRounds, plus a BlockInterval, is the target latency of a certificate. A block passes four stages in series:
-	// its building, two uploads and its execution. A lower target cuts the rate before any of them is saturated.
-	targetRounds = 3
+	// queueRounds, plus the term's lowest latency, is the target latency of a certificate, up to maxTargetRounds. A block passes
+	// four stages in series: its building, two uploads and its execution. A lower target cuts the rate before any of them is
+	// saturated, and a higher one comes near the members' timeout.
+	queueRounds, maxTargetRounds = 2, 5
 	// stallRounds is the step from one certificate's latency to the next that shows a stall. An overload raises it gradually.
 	stallRounds = 2
 	// largeBlockPayments fill one fragment for each relay of a committee of 25 (L9).
@@ -56,7 +57,7 @@ type Controller struct {
 	isProbing, isThrottled bool
 
 	lastStart, stallEndTime time.Duration
-	latency                 time.Duration // 0 before the first certificate.
+	latency, baseLatency    time.Duration // 0 before the first certificate.
 }
 
 type uncertifiedBlock struct {
@@ -190,8 +191,10 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	block := c.uncertified[index]
 	c.uncertified = slices.Delete(c.uncertified, index, index+1)
 	latency := max(now-block.startTime, time.Millisecond)
-	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval, GetShortInterval(c.parameters)
-	if previous := cmp.Or(c.latency, target); latency-previous > stallRounds*c.parameters.RootInterval && previous <= target+interval {
+	c.baseLatency = min(cmp.Or(c.baseLatency, latency), latency)
+	round, interval := c.parameters.RootInterval, GetShortInterval(c.parameters)
+	target := min(c.baseLatency+queueRounds*round, maxTargetRounds*round)
+	if previous := cmp.Or(c.latency, target); latency-previous > stallRounds*round && previous <= target+interval {
 		c.stallEndTime = now
 	}
 	// A stall delays only the blocks that were in flight, and says nothing about the rate (L6).

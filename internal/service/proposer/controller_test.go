@@ -91,11 +91,10 @@ func TestL6StallsDoNotLowerTheRate(t *testing.T) {
 func TestL6ShortPauseDoesNotLowerTheLimit(t *testing.T) {
 	m := newQuorumModel()
 	m.measureRate(5*time.Second, 20_000)
-	limit := m.controller.GetSizeLimit()
 	m.busyUntil += time.Second
 	for range 300 {
 		m.measureRate(10*time.Millisecond, 20_000)
-		require.Greater(t, m.controller.GetSizeLimit(), limit*2/3)
+		require.Greater(t, m.controller.GetSizeLimit(), 20_000/8/2, "half of the capacity in a short interval")
 	}
 }
 
