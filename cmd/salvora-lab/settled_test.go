@@ -12,11 +12,12 @@ import (
 func TestSettledCreditsAreReadAndSpentWithoutTokens(t *testing.T) {
 	t.Parallel()
 	arguments, _ := writeScenario(t, `
-workload = { rate = 20, duration = "10s", spend_chains = 16 }
+workload = { rate = 20, duration = "10s", spend_chains = 16, hold_chains = 4 }
 attackers = { count = 2, behaviors = ["push-false-credits", "stage-false-credits", "stale-root-height"] }`)
 	report := clitest.RunJSONCommand[scenario.Report](t, arguments...)
 	require.Empty(t, report.Violations)
 	require.Positive(t, report.Checker.SpendCount)
 	require.Positive(t, report.Checker.SettledReadCount)
 	require.Positive(t, report.Checker.BatchCount)
+	require.Positive(t, report.Checker.HoldTransferCount)
 }

@@ -73,6 +73,7 @@
 //
 //   - time_us: The run is complete.
 //
-// No reader is the client that sends the transfers. Reads overlap in time. The transfers of --spend-chains have the
-// rows after the workload's, and use accounts from index account_count on, which start empty.
+// No reader is the client that sends the transfers. Reads overlap in time. The transfers of --spend-chains and --hold-chains
+// have the rows after the workload's, and use accounts from index account_count on, which start empty. The send record of a
+// hold's transfer has kind, and capture_key if that key signs it.
 package bench

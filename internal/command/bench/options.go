@@ -55,7 +55,9 @@ type Options struct {
 	ReadRate float64
 	// SpendChainCount is the number of chains of transfers, outside Schedule, that each spend a credit as soon as it is settled.
 	SpendChainCount int
-	OnSettled       SettlementHook
+	// HoldChainCount is the number of payers, outside Schedule, that each race captures against one hold after the other.
+	HoldChainCount int
+	OnSettled      SettlementHook
 
 	// SelectStartTime is called after the first audit, and returns the time of offset 0 of the schedule. The default
 	// and the zero time mean as soon as possible.
@@ -92,8 +94,10 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("read rate is %v, expected 0 to %d", o.ReadRate, maxReadRate)
 	case o.SpendChainCount < 0 || o.SpendChainCount > MaxSpendChains:
 		return fmt.Errorf("spend chain count is %d, expected 0 to %d", o.SpendChainCount, MaxSpendChains)
-	case o.SpendChainCount > 0 && computeChainCost(&o.Cluster.Genesis.Parameters) >= chainFunds/4:
-		return fmt.Errorf("the fee and the account price are too high for spend chains, which start with %d units", chainFunds)
+	case o.HoldChainCount < 0 || o.HoldChainCount > MaxSpendChains:
+		return fmt.Errorf("hold chain count is %d, expected 0 to %d", o.HoldChainCount, MaxSpendChains)
+	case o.SpendChainCount+o.HoldChainCount > 0 && computeChainCost(&o.Cluster.Genesis.Parameters) >= chainFunds/4:
+		return fmt.Errorf("the fee and the account price are too high for spend chains and hold chains, which start with %d units", chainFunds)
 	}
 	return o.Schedule.validate(o.Cluster.Genesis.DevelopmentAccountCount)
 }

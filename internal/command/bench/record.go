@@ -65,6 +65,8 @@ type Record struct {
 	To              uint64              `json:"to,omitzero"`
 	ToShard         protocol.ShardID    `json:"to_shard,omitzero"`
 	MorePayments    []RecordPayment     `json:"more_payments,omitempty"`
+	Kind            string              `json:"kind,omitzero"`
+	CaptureKey      *protocol.Address   `json:"capture_key,omitzero"`
 	SpendsCredit    bool                `json:"spends_credit,omitzero"`
 
 	Status      string              `json:"status,omitzero"`

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// MaxSpendChains bounds Options.SpendChainCount.
+	// MaxSpendChains bounds Options.SpendChainCount and Options.HoldChainCount.
 	MaxSpendChains = 4096
 	// chainFunds is what a chain takes from a genesis account. It starts again when fees have consumed half.
 	chainFunds = protocol.DevelopmentBalance / 10
@@ -69,11 +69,15 @@ func computeChainCost(parameters *protocol.Parameters) protocol.Amount {
 
 // startChains sends transfers until endTime. ctx bounds the wait for their outcomes.
 func (c *spendChains) startChains(ctx context.Context, endTime time.Time) {
-	for range c.options.SpendChainCount {
+	for index := range c.options.SpendChainCount + c.options.HoldChainCount {
+		runChain := c.runChain
+		if index >= c.options.SpendChainCount {
+			runChain = c.runHoldChain
+		}
 		c.tasks.Go(func() {
 			var err error
 			for err == nil && time.Now().Before(endTime) {
-				err = c.runChain(ctx, endTime)
+				err = runChain(ctx, endTime)
 			}
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
@@ -143,30 +147,45 @@ func (c *spendChains) drawPayments(payer chainPayer, firstAccount uint64) []Reco
 
 // sendPayments returns nil once the transfer is settled.
 func (c *spendChains) sendPayments(ctx context.Context, payer chainPayer, recorded []RecordPayment) (receipt client.Receipt, row int, err error) {
-	payments := make([]protocol.Payment, len(recorded))
-	for index, payment := range recorded {
-		payments[index] = protocol.Payment{Payee: protocol.DeriveDevelopmentKey(payment.To).Public(), Amount: payment.Amount}
-	}
 	key := protocol.DeriveDevelopmentKey(payer.index)
+	transfer := c.newTransfer(key.Public(), recorded, c.options.Validity)
+	receipt, row, err = c.sendTransfer(ctx, transfer, key, &Record{From: payer.index, SpendsCredit: payer.credit != nil}, recorded)
+	if payer.credit == nil {
+		c.recordFunding(payer, receipt.Status)
+	}
+	return receipt, row, err
+}
+
+func (c *spendChains) newTransfer(payer protocol.Address, recorded []RecordPayment, validity time.Duration) *protocol.Transfer {
 	transfer := &protocol.Transfer{
-		Network: c.client.GetNetworkID(), Payer: key.Public(), ID: newRandomID(), Payments: payments,
-		AnchorTime: protocol.GetAnchorTime(protocol.NewTimestamp(time.Now()).Add(c.options.Validity)),
+		Network: c.client.GetNetworkID(), Payer: payer, ID: newRandomID(),
+		AnchorTime: protocol.GetAnchorTime(protocol.NewTimestamp(time.Now()).Add(validity)),
 		MaxCharge:  protocol.MaxAmount, // A chain creates accounts.
 	}
+	for _, payment := range recorded {
+		transfer.Payments = append(transfer.Payments, protocol.Payment{Payee: protocol.DeriveDevelopmentKey(payment.To).Public(), Amount: payment.Amount})
+	}
+	return transfer
+}
+
+// sendTransfer signs transfer, completes its record, and returns nil once it is settled.
+func (c *spendChains) sendTransfer(
+	ctx context.Context, transfer *protocol.Transfer, key *protocol.SigningKey, record *Record, recorded []RecordPayment,
+) (receipt client.Receipt, row int, err error) {
 	transfer.Sign(key)
 	c.mutex.Lock()
 	row, c.nextRow = c.nextRow, c.nextRow+1
 	c.mutex.Unlock()
-	c.history.writeRecord(&Record{
-		Type: RecordSend, Row: row, ID: transfer.ID, ValidUntil: transfer.GetValidUntil(), SpendsCredit: payer.credit != nil,
-		From: payer.index, FromShard: c.client.GetShard(transfer.Payer),
-		To: recorded[0].To, ToShard: c.client.GetShard(payments[0].Payee), Amount: recorded[0].Amount, MorePayments: recorded[1:],
-	})
+	record.Type, record.Row, record.ID, record.ValidUntil, record.FromShard = RecordSend, row, transfer.ID, transfer.GetValidUntil(), c.client.GetShard(transfer.Payer)
+	if len(recorded) > 0 {
+		record.To, record.ToShard, record.Amount, record.MorePayments = recorded[0].To, c.client.GetShard(transfer.Payments[0].Payee), recorded[0].Amount, recorded[1:]
+	}
+	if transfer.Hold != nil {
+		record.Kind = transfer.GetKind().String()
+	}
+	c.history.writeRecord(record)
 	receipt, err = c.client.SubmitAndWait(ctx, transfer, client.StatusSettled)
 	c.history.writeRecord(newStatusRecord(row, receipt))
-	if payer.credit == nil {
-		c.recordFunding(payer, receipt.Status)
-	}
 	return receipt, row, err
 }
 

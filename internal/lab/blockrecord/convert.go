@@ -50,7 +50,7 @@ func FormatID(transfer *protocol.Transfer) string {
 	if transfer.IsSignedByPayer() {
 		return transfer.ID.String()
 	}
-	return transfer.ID.String() + "/" + transfer.GetSigner().String()
+	return checker.JoinID(transfer.ID.String(), transfer.GetSigner().String())
 }
 
 func convertHoldAction(action *protocol.HoldAction) *checker.HoldAction {

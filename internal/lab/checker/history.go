@@ -95,7 +95,7 @@ func (h *history) addRecord(record *Record) error {
 			return fmt.Errorf("row %d has a second send record", record.Row)
 		}
 		sent := &submission{
-			Row: record.Row, TimeMicros: record.TimeMicros, ID: record.ID, Kind: record.Kind,
+			Row: record.Row, TimeMicros: record.TimeMicros, ID: JoinID(record.ID, record.CaptureKey), Kind: record.Kind,
 			ValidUntilMillis: record.ValidUntilMillis, Amount: record.Amount, From: record.From, To: record.To,
 			MorePayments: record.MorePayments, SpendsCredit: record.SpendsCredit,
 		}

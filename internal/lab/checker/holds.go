@@ -25,6 +25,14 @@ type HoldAction struct {
 	IsFinal                    bool
 }
 
+// JoinID returns the Transfer.ID of a transfer that captureKey has signed, which has ids of its own, or else id.
+func JoinID(id, captureKey string) string {
+	if captureKey == "" {
+		return id
+	}
+	return id + "/" + captureKey
+}
+
 // openHold is a hold that no capture or void has closed. Blocks do not show when an expired one is released.
 type openHold struct {
 	*HoldAction       // Of its open.

@@ -63,7 +63,8 @@ type Record struct {
 	To               uint64 `json:"to,omitzero"`
 
 	MorePayments      []RecordPayment `json:"more_payments,omitempty"`
-	Kind              string          `json:"kind,omitzero"` // Of a HoldAction. An open and a void have no payee.
+	Kind              string          `json:"kind,omitzero"`        // Of a HoldAction. An open and a void have no payee.
+	CaptureKey        string          `json:"capture_key,omitzero"` // If it signs the transfer.
 	SpendsCredit      bool            `json:"spends_credit,omitzero"`
 	SettledRootHeight uint64          `json:"settled_root_height,omitzero"`
 	WithoutTokens     bool            `json:"without_tokens,omitzero"`

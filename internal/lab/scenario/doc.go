@@ -17,6 +17,7 @@
 //   - cluster.fee, .account_price, .outbound_only: The flags of salvora cluster up (default: 0).
 //   - cluster.committee_size, .max_committees, .bond, .upgrade_notice: The flags of salvora cluster up (default: as there).
 //   - cluster.joiners: Validators that the fault join adds (default: 0).
+//   - workload.hold_chains: Payers that race split captures and a void against one hold after the other (default: 0).
 //   - workload.spend_chains: Chains of batches that read and spend each credit once it is settled (default: 0).
 //   - attackers.flood_rate: Messages per second of each flooding behavior (default: 100).
 //   - client_flood.validators, .rate: The number of flooded APIs, from index 0, and the calls of each kind per

@@ -234,6 +234,7 @@ func (r *runner) runLoad(ctx context.Context, observer *client.Client, history i
 		Progress:          r.cluster.Progress,
 		Validity:          r.scenario.Workload.Validity.Duration,
 		ReadRate:          float64(r.scenario.Workload.ReadRate),
+		HoldChainCount:    r.scenario.Workload.HoldChainCount,
 		SpendChainCount:   r.scenario.Workload.SpendChainCount,
 		OnSettled:         r.settlements.reportSettlement,
 		SelectStartTime:   r.selectLoadTime,

@@ -76,6 +76,7 @@ type Workload struct {
 	Flows      []Flow `toml:"flows"`
 
 	SpendChainCount int `toml:"spend_chains"`
+	HoldChainCount  int `toml:"hold_chains"`
 }
 
 // Duration is a time.Duration written as text, such as "2.5s".
@@ -151,6 +152,7 @@ func (w *Workload) validate() error {
 		checkRange("workload.rate", w.Rate, 1, maxRate),
 		checkRange("workload.duration", w.Duration.Duration, time.Second, maxDuration),
 		checkRange("workload.read_rate", w.ReadRate, 0, maxRate),
+		checkRange("workload.hold_chains", w.HoldChainCount, 0, bench.MaxSpendChains),
 		checkRange("workload.spend_chains", w.SpendChainCount, 0, bench.MaxSpendChains),
 		checkRange("workload.start_epoch", w.StartEpoch, 0, maxStartEpoch),
 		checkRange("workload.validity", w.Validity.Duration, 0, protocol.ExecutionWindow),
