@@ -56,7 +56,20 @@ and 8 more allocations a block. Medians of 3 alternating runs, in µs a transfer
 | Before | 4.02 | 4.21 | 3.38 | 4.51 |
 | With holds | 3.95 | 3.95 | 3.58 | 4.21 |
 
+On a cluster of 8 validators with 5,000 `retail` transfers/s for 8 s, the commit that added holds (dcd9d83f) and its parent ran alternately, 8 times each, on 3 cores with AVX-512:
+
+| | Validators' CPU, s | Settlement p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 5.82-6.60, median 6.27 | 263-303 | 469-540 |
+| With holds | 6.14-6.98, median 6.53 | 263-296 | 456-562 |
+
+The ranges overlap. The medians of the CPU time differ by 4%, which these runs cannot tell from noise; the first three pairs alone had suggested 7%.
+
 ## Tests
 
-`TestS30RacingCapturesNeverExceedTheirHolds` races splits, voids and expiries through reshuffles and a slot move on real processes. One run had 1,070 hold transfers and 298 audits, and the history checker
-replays every block. It finds each of 12 planted errors. The seeded simulator and `bench` send no holds yet, so adversaries have not met them.
+`TestS30RacingCapturesNeverExceedTheirHolds` races splits, voids and expiries through reshuffles and a slot move on real processes. The history checker replays every block, and finds each of 12 planted errors.
+With `-hold-race-round 300ms`, one run had 779 hold transfers, and an audit at each of its 72 root heights.
+
+The simulator sends holds in one seed of five. Its model compares each hold's record and held sum after every block, and the supply at every root height.
+200 such seeds, and 100 of `TestS30HoldsKeepTheirLimitsUnderFaults`, found no fault of the product. They found that the adversary `stage-false-credits` assumed a payment in every transfer.
+`bench --hold-chains` sends holds to real processes, in the scenarios of upgrades, growth and retirement under faults.

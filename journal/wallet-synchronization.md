@@ -27,4 +27,9 @@ Measured in Node.js 20 with `@noble/curves`, in ms of CPU on a busy machine:
 | Check a certificate | 31 | About 13 in a batch. The messages differ, so the sum of the signatures needs no random factors. |
 
 Chromium needs 2.9 s with the cache, and 4.3 s without (one run each). **The aim of a second is missed.** The rest is linear in the epochs.
-Skipping epochs by overlap does not work: two random roots share 90 members, and a safe skip needs 201. A committee that signs only once a day would cut the work 48 times, but is a new duty for validators. WebAssembly was not tried.
+Skipping epochs by overlap does not work: two random roots share 90 members, and a safe skip needs 201. A committee that signs only once a day would cut the work 48 times, but is a new duty for validators. 
+A later run took 3.2 s and 5.1 s, with the same bytes. Of the cached case in Node.js, the key sums take 30%, the pairings with their subgroup checks 35%, hashing to the curve 14%,
+expanding the bitmaps 7% and parsing the signatures 6%, so no single step gives a factor of 3.
+
+WebAssembly does not reach the aim either. `mcl-wasm` 2.4.1 took 3.4 ms for a sum of 400 keys, 1.4 ms for a Miller loop and 0.9 ms for the other steps: about 1.9 s for 336 epochs
+(extrapolated), and 600 kB more code. It was not adopted.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/trie"
 	"github.com/salvora/salvora/protocol"
@@ -277,10 +278,10 @@ func TestCopyOfChangesNeedsTheSameOldestRun(t *testing.T) {
 	require.ErrorIs(t, err, trie.ErrUnknownBase)
 }
 
-func TestOversizedSlotIsNotCopied(t *testing.T) {
+func TestOversizedSlotCanLeaveARetiringShard(t *testing.T) {
 	f := startLargeMove(t, protocol.MaxMoveSize)
 	_, fits := f.States[0].CopySlots(f.move.Slots)
-	require.False(t, fits)
+	knownbug.Expect(t, "oversized-slot", func(t testing.TB) { require.True(t, fits) })
 }
 
 func TestHeadersReportEachTransferOnceDespitePruning(t *testing.T) {
