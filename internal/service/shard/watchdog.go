@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -126,6 +127,12 @@ func (w *watchdog) observeTick() {
 		w.progress.expectBlock()
 	}
 	w.voteIfLate(w.progress.observeTick())
+	// Abstaining members end the term exactly if the others are no quorum, and the next one is fresh for them (S6).
+	if slices.ContainsFunc(w.entries, func(e *entry) bool {
+		return e.term.GetIndex() == w.term.GetIndex() && !w.barrier.IsFreshBlock(w.shard, e.term, e.reference.Height)
+	}) {
+		w.voteIfLate("this member has restarted and abstains")
+	}
 }
 
 func (w *watchdog) observeHeartbeat(from protocol.ValidatorID, index protocol.TermIndex) {
@@ -141,10 +148,6 @@ func (w *watchdog) observeProposal(e *entry) {
 	}
 	w.silence.observeLeader()
 	w.voteIfLate(w.progress.observeProposal(e.signed.Block))
-	// Abstaining members end the term exactly if the others are no quorum, and the next one is fresh for them (S6).
-	if !w.barrier.IsFreshBlock(w.shard, e.term, e.reference.Height) {
-		w.voteIfLate("this member has restarted and abstains")
-	}
 }
 
 // voteIfLate does nothing without a cause. Until the root has the closing block of the previous term, it blames only that
