@@ -35,6 +35,10 @@ type forwarder struct {
 	timedOut        *protocol.TermIndex // The latest term with a timeout certificate.
 	monitor         inclusionMonitor
 	nextWitnessTime time.Duration
+	// helpers get the late transfers for as long as blocks take sample, which they got at sampleTime, in time.
+	helpers    []protocol.ValidatorID
+	sample     *protocol.Transfer
+	sampleTime time.Duration
 
 	// Until these times the member refuses for the leader, so that excess load costs no signature check.
 	overloadEndTime time.Duration
@@ -55,7 +59,7 @@ func (f *forwarder) followTerm() {
 	}
 	f.monitor.startTerm(term.Committee, f.term != nil && f.term.GetIndex() <= *f.timedOut)
 	f.term, f.refused, f.refusalEnd, f.overloadEndTime, f.payerEndTimes = term, nil, 0, 0, make(map[protocol.Address]time.Duration)
-	f.route = newRoute(f.environment, f.listPeers())
+	f.sample, f.route = nil, newRoute(f.environment, f.listPeers())
 	f.route.paths[0].isDirect = len(f.route.paths) > 1
 	f.route.isNeeded, f.route.sendMessage = f.isNeeded, f.sendForward
 	f.resendEntries(func(*entry) bool { return true })
@@ -155,9 +159,14 @@ func (f *forwarder) shareTransfers(late []*protocol.Transfer) {
 	}
 	members := slices.DeleteFunc(slices.Clone(f.term.Committee.Members), func(id protocol.ValidatorID) bool { return id == f.Self || id == f.term.Leader })
 	f.Loop.Random().Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	helpers := f.listCandidates(f.term.Committee, f.term.Leader)
-	f.sendCopies(late, helpers[:min(len(helpers), helperCount)])
-	if now := f.Loop.Elapsed(); now >= f.nextWitnessTime {
+	now, isServed := f.Loop.Elapsed(), f.sample != nil && f.proposed.IsDecided(f.sample, f.sample.Key())
+	if isServed || f.sample == nil || now-f.sampleTime >= f.monitor.getBaseLimit() {
+		if f.sample, f.sampleTime = late[len(late)-1], now; !isServed {
+			f.helpers = f.listCandidates(f.term.Committee, f.term.Leader)
+		}
+	}
+	f.sendCopies(late, f.helpers[:min(len(f.helpers), helperCount)])
+	if now >= f.nextWitnessTime {
 		f.nextWitnessTime = now + f.Parameters.LeaderTimeout/2
 		f.sendCopies(late[:1], members[:min(len(members), f.term.Committee.Size()/witnessDivisor)])
 	}
