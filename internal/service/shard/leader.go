@@ -19,7 +19,7 @@ import (
 const ticksPerBlock = 2
 
 // startupRootBlocks is the wait of a leader after it has caught up. Its attempt is then fresh for the members that
-// started with it and caught up a little later (S6).
+// started with it and caught up a little later (S6). It does not apply if a predecessor has proposed meanwhile.
 const startupRootBlocks = 3
 
 // leader proposes the blocks of one term.
@@ -121,7 +121,7 @@ func (l *leader) findParent() *ledger.State {
 		return l.tip
 	}
 	// Height 0 is below every earlier proposal, so the attempt must be a new one.
-	if l.barrier.CountSyncedBlocks(l.root.Height) < startupRootBlocks || !p.voter.CanPropose(l.term.NewAttempt(l.root.Height), 0) {
+	if len(p.entries) == 0 && l.barrier.CountSyncedBlocks(l.root.Height) < startupRootBlocks || !p.voter.CanPropose(l.term.NewAttempt(l.root.Height), 0) {
 		return nil
 	}
 	if active := l.getActiveTerm(p.shard); active.GetIndex() != l.term.GetIndex() {
