@@ -136,7 +136,7 @@ func (b *backlog) sumFlows(source *senderQueue) {
 // selection describes the transfers to take from a backlog.
 type selection struct {
 	maxWeight int // The last transfer may exceed it.
-	skipped      map[requester]bool
+	skipped   map[requester]bool
 }
 
 // takeTransfers removes the transfers of the lowest ranks, and appends them to taken. Senders take turns within the
