@@ -128,10 +128,13 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 	m.env.observeRoot(update)
 	m.observeQuorums(update)
 	m.store.ObserveRoot(update.State)
+	// A halted root may wait for a weak machine's head vote, which a shard's recovery and handshakes would delay by seconds.
+	isDeferred := func(id protocol.ValidatorID) bool { return update.SyncedHeight == 0 && update.State.HasWeakCapacity(id) }
 	var peers []protocol.ValidatorID
 	for index, r := range m.replicas {
 		shard := protocol.ShardID(index)
 		switch {
+		case r == nil && isDeferred(m.env.self):
 		case update.State.IsAssigned(m.env.self, shard):
 			if r == nil {
 				r = openReplica(m, shard)
@@ -145,12 +148,7 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 		}
 		m.voters[shard].reportOmittedVotes(update.State.Shards[shard])
 	}
-	if update.SyncedHeight == 0 { // A halted root may wait for a weak machine's head vote, which these handshakes would delay by seconds.
-		peers = slices.DeleteFunc(peers, func(id protocol.ValidatorID) bool {
-			return update.State.HasWeakCapacity(id) || update.State.HasWeakCapacity(m.env.self)
-		})
-	}
-	if !slices.Equal(peers, m.peers) {
+	if peers = slices.DeleteFunc(peers, isDeferred); !slices.Equal(peers, m.peers) {
 		m.peers = peers
 		m.env.Loop.KeepConnected("shard", peers)
 	}
