@@ -36,6 +36,8 @@ type Machine struct {
 type Chain interface {
 	GetHead() *rootchain.State
 	GetHeadPosition() simplex.Position
+	// GetBlockPosition differs from GetHeadPosition for a closing block, whose own epoch and view it returns.
+	GetBlockPosition() simplex.Position
 	// GetOpening returns the state that opened the head's epoch.
 	GetOpening() *rootchain.State
 	// GetProvedPosition returns the latest position of which a proof has arrived without its block.

@@ -130,7 +130,7 @@ func (p *headPoller) endRecheck() (hasEnded bool) {
 // hasMissedBlock reports whether the head follows the confirmed position, but is older than the poll. Its holder may have more.
 func (p *headPoller) hasMissedBlock() bool {
 	return p.poll != nil && p.poll.confirmedPosition != nil &&
-		p.poll.confirmedPosition.IsBefore(p.chain.GetHeadPosition()) && p.chain.GetHead().Timestamp < p.poll.openTimestamp
+		p.poll.confirmedPosition.IsBefore(p.chain.GetBlockPosition()) && p.chain.GetHead().Timestamp < p.poll.openTimestamp
 }
 
 func (p *headPoller) importResult(from protocol.ValidatorID, result *HeadResult) error {

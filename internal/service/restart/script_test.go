@@ -76,6 +76,7 @@ func (n *scriptNode) GetOpening() *rootchain.State { return n.state }
 func (n *scriptNode) GetHeadPosition() simplex.Position {
 	return simplex.Position{Epoch: n.state.Epoch}
 }
+func (n *scriptNode) GetBlockPosition() simplex.Position                   { return n.GetHeadPosition() }
 func (n *scriptNode) GetNotarizedPosition() simplex.Position               { return n.GetHeadPosition() }
 func (n *scriptNode) GetProvedPosition() simplex.Position                  { return n.provedPosition }
 func (n *scriptNode) ListRelays() []protocol.ValidatorID                   { return []protocol.ValidatorID{1} }

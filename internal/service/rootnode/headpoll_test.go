@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
@@ -176,6 +178,35 @@ func TestAbsentMemberAddsLittleToTheRestartOfAQuorum(t *testing.T) {
 	haltDuration := measureHalt(true)
 	require.Less(t, haltDuration, restart.DialTimeout+3*testRound)
 	knownbug.Expect(t, "operator-9", func(t testing.TB) { require.Less(t, haltDuration, 2*time.Second) })
+}
+
+// The closing block becomes final after the restart, so the next root needs a root poll of its own, but no second head poll.
+func TestRestartWithANotarizedClosingBlockWaitsForOneHeadCheck(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		parameters := protocol.DefaultParameters(testValidatorCount, 2, testEpochDuration)
+		parameters.RootSize = testRootSize
+		c := startClusterOf(t, seed, rootchaintest.NewNetwork(seed, testValidatorCount, parameters))
+		c.blockPackets(func(packet hosttest.Packet) bool {
+			proposal := new(simplex.Proposal)
+			if packet.Kind == simplex.KindProposal && codec.Decode(packet.Payload, proposal) == nil && proposal.Block.Header.Kind == protocol.RootClosing {
+				c.isFinalizationWithheld = true
+			}
+			return false
+		})
+		c.waitUntil("a closing block is proposed", 3*testEpochDuration, func() bool { return c.isFinalizationWithheld })
+		c.world.RunFor(testRound)
+		absent := c.findValidator(false)
+		c.crashValidators(c.validators...)
+		c.world.SetLinkHook(nil)
+		c.world.RunFor(4 * time.Second)
+		c.isFinalizationWithheld = false
+		c.startValidators(c.listOthers(absent)...)
+		startTime, startTimestamp := c.world.Elapsed(), c.world.Now()
+		require.Zero(t, c.head.Epoch)
+		c.waitUntil("a new block is final", 30*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
+		require.Less(t, c.world.Elapsed()-startTime, 2*restart.DialTimeout, "seed %d", seed)
+	}
 }
 
 // A restarted member catches up before its abstention ends, so readiness must wait for both.

@@ -36,6 +36,13 @@ func (t *proofTracker) GetOpening() *rootchain.State        { return t.store.ope
 func (t *proofTracker) SyncFinalBlocks() bool               { return checkDisk(t.loop, t.store.blocks.Sync()) }
 func (t *proofTracker) ReportLag(peer protocol.ValidatorID) { t.follower.observeLagHint(peer) }
 
+func (t *proofTracker) GetBlockPosition() simplex.Position {
+	if block := t.store.head.block; block != nil {
+		return simplex.Position{Epoch: block.Proof.Header.Epoch, View: block.Proof.Header.View}
+	}
+	return simplex.Position{}
+}
+
 func (t *proofTracker) ListRelays() []protocol.ValidatorID {
 	return listConnectedRelays(t.store.head.state.Assignment, t.self)
 }
