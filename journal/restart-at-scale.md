@@ -62,3 +62,14 @@ Seconds from the last start until every shard commits, for 21 simulated validato
 | 100-200 ms | 2.5, 3.5 | 4.5, 5.75 | 4.25 |
 
 I did not separate which change costs the power loss its 0.25-0.5 s.
+
+## Real processes with unequal machines
+
+40 validators on 4 shared cores without AVX-512, `mixed`, `wan`, two shards of 750,000 accounts, 1,000 transfers/s, all killed for 8 s, and 8% staying down. One run each, measured.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A `weak` machine loaded its shard first, and answered no handshake meanwhile | The members were confirmed after 12.3 s | A validator whose capacity is measured as weak opens its shard once it has caught up: 4.6 s, in a later epoch. |
+| A closing block was notarized before the kill, and became final after it. It counted as a block that the head poll had missed. | Every member ran a second head poll, from 5.4 to 7.6 s | The comparison uses the block's own position, not the epoch that it opens. Simulated, 4 seeds: 2.3-2.9 s to a new block instead of 4.3-4.6 s. |
+
+The simulated restarts of 21 validators with round trips of 100-200 ms now take 4.75 s at the median and at most 5.75 s, and 5 of 60 miss 5 s. Of that, 2 s are the wait for dials and 0.75 s the leaders' wait for members that catch up later.
