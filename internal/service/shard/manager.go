@@ -134,8 +134,10 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 	for index, r := range m.replicas {
 		shard := protocol.ShardID(index)
 		switch {
-		case r == nil && isDeferred(m.env.self):
 		case update.State.IsAssigned(m.env.self, shard):
+			if r == nil && isDeferred(m.env.self) {
+				break
+			}
 			if r == nil {
 				r = openReplica(m, shard)
 				m.replicas[shard] = r
