@@ -120,18 +120,21 @@ func (l *leader) findParent() *ledger.State {
 	if l.tip != nil && p.voter.CanPropose(l.term, l.tip.Header().Height+1) { // This validator may also lead the next term.
 		return l.tip
 	}
+	active := l.getActiveTerm(p.shard).GetIndex()
+	if active == l.term.GetIndex() {
+		l.baseTime = cmp.Or(l.baseTime, l.Loop.Elapsed())
+	}
 	// Height 0 is below every earlier proposal, so the attempt must be a new one.
 	if len(p.entries) == 0 && l.barrier.CountSyncedBlocks(l.root.Height) < startupRootBlocks || !p.voter.CanPropose(l.term.NewAttempt(l.root.Height), 0) {
 		return nil
 	}
-	if active := l.getActiveTerm(p.shard); active.GetIndex() != l.term.GetIndex() {
-		return findClosingState(p, active.GetIndex())
+	if active != l.term.GetIndex() {
+		return findClosingState(p, active)
 	}
-	state, waitTicks := l.backup.findCertifiedState()
-	if l.baseTime = cmp.Or(l.baseTime, l.Loop.Elapsed()); l.Loop.Elapsed() < l.baseTime+l.convertTicks(waitTicks) {
-		return nil
+	if state, waitTicks := l.backup.findCertifiedState(); l.Loop.Elapsed() >= l.baseTime+l.convertTicks(waitTicks) {
+		return state
 	}
-	return state
+	return nil
 }
 
 func (l *leader) proposeIfDue() {
