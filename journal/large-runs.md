@@ -177,3 +177,9 @@ The second question needs all 1,000 processes, which need 192 cores.
 
 On one machine (4 x 25, `mixed`, `wan`, 12,000/s, AVX-512 off, three alternating runs), eb550a5 had a p50 of 1,165, 1,087 and 1,093 ms, a worst p99 of 3,849, 1,723 and 2,209 ms, and 61.0, 55.8 and 57.2 µs
 of CPU time per transfer and member. 3fb24e1b had 1,025, 1,042 and 1,074 ms; 1,378, 1,418 and 1,410 ms; and 50.9, 51.5 and 54.4 µs.
+
+## Check groups, signature hints and restarts at scale
+
+**Question for many machines.** Since 850d7266, root members check a quarter of the certificates, members need no square roots, the root leader gets no votes, and two causes of false refusals are gone.
+Each was measured alone on one machine or simulated, and both have mispredicted the contended hosts before. Do 1,000 processes now keep rounds of 250 ms at 60,000/s, and what sets the p99 then?
+Do payments resume within 10 s after a power loss under load, and do `weak` machines stay with the root? Each depends on a root of 400 among 1,000 throttled processes.
