@@ -404,3 +404,10 @@ Nobody else has checked these.
 |---|---|
 | `TestFloodTakesHalfOfWhatOtherPayersLeave`, `TestL6OnePayerFillsBlocksAfterAStall` | [The rule is gone](hot-payer.md). `TestL6BusyPayerTakesWhatOtherPayersLeave` requires a full block with all other payers, and `TestFloodOfOnePayerWaitsInItsClient` a short queue. |
 | `TestL6LateCertificatesAfterAPauseKeepTheQueueCapacity` | A pause no longer lowers the limit, so a slower quorum does that in `TestL6LateCertificatesKeepTheQueueCapacity`. |
+
+## Root logs without compression
+
+| Test | Change |
+|---|---|
+| `TestDeltaCoderDecodesExactlyTheRecordsWhoseGroupIsIntact` | Deleted with the encoder. The tests of package `migrate` cover the decoder. |
+| `TestUnboundedGrowthBlocksArePruned`, `TestLongEpochBoundsTheLogTheReplayAndTheDownload` | They expect the log to start right after the saved state, instead of at the start of its group of 32 blocks. |

@@ -27,8 +27,8 @@ type rootStore struct {
 	directory      string                   // The one that is being read.
 	directoryIndex int
 	finalRoots     export.FinalRoots
-	decoder        storage.DeltaCoder // Of the log that is being read.
-	readErr        error              // As in shardStore.
+	decoder        deltaDecoder // Of the log that is being read.
+	readErr        error        // As in shardStore.
 }
 
 func newRootStore(genesis *Genesis) *rootStore {
@@ -70,13 +70,13 @@ func readRootState(genesis *Genesis, dataDirectories []string) (*rootState, erro
 }
 
 func (s *rootStore) scanBlocks(filesystem storage.FS, name string, addRecord func(uint64, []byte) error) error {
-	s.decoder = storage.DeltaCoder{}
+	s.decoder = deltaDecoder{}
 	return storage.ScanLog(filesystem, name, addRecord)
 }
 
 // readCompressedBlock reads a block that is compressed against the earlier ones of its log.
 func (s *rootStore) readCompressedBlock(r *reader, read func(*reader) *rootBlock) (block *rootBlock) {
-	if data, isDecoded := s.decoder.Decode(r.readBytes()); isDecoded && r.err == nil {
+	if data, isDecoded := s.decoder.decodeRecord(r.readBytes()); isDecoded && r.err == nil {
 		block, r.err = decodeAll(r.format, slices.Clone(data), read)
 	}
 	return block

@@ -70,5 +70,5 @@ func FuzzProposalSignature(f *testing.F) {
 }
 
 func FuzzLogRecord(f *testing.F) {
-	codectest.Fuzz(f, &logRecord{Vote: &newSampleVote().Statement, Certificate: newSampleCertificates()[1], BlockDelta: []byte{1}})
+	codectest.Fuzz(f, &logRecord{Vote: &newSampleVote().Statement, Certificate: newSampleCertificates()[1], Block: new(protocol.RootBlock)})
 }

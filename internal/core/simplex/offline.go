@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -8,9 +9,9 @@ import (
 // ScanVoteLog visits the blocks in a stopped member's vote log, and the unverified certificates for blocks.
 // It writes nothing.
 func ScanVoteLog(fs storage.FS, visitBlock func(*protocol.RootBlock), visitCertificate func(protocol.Epoch, *Certificate)) error {
-	var blocks storage.DeltaCoder
 	return storage.ScanLog(fs, logDirectory, func(key uint64, data []byte) error {
-		record, err := decodeRecord(data, &blocks)
+		var record logRecord
+		err := codec.Decode(data, &record)
 		switch {
 		case err != nil:
 		case record.Block != nil:

@@ -10,7 +10,7 @@ import (
 
 const (
 	logDirectory     = "simplex"
-	logRecordVersion = 3
+	logRecordVersion = 4
 	// A log key is the epoch followed by logViewBits bits of the view.
 	logViewBits = 32
 )
@@ -19,8 +19,7 @@ const (
 type logRecord struct {
 	Vote        *Statement
 	Certificate *Certificate
-	Block       *protocol.RootBlock // Stored as BlockDelta.
-	BlockDelta  []byte
+	Block       *protocol.RootBlock
 }
 
 // Code implements codec.Value.
@@ -28,27 +27,13 @@ func (r *logRecord) Code(c *codec.Codec) {
 	c.Version("vote log record", logRecordVersion)
 	codec.Optional(c, &r.Vote)
 	codec.Optional(c, &r.Certificate)
-	c.Bytes(&r.BlockDelta, 2*protocol.MaxMessageSize)
-}
-
-// decodeRecord takes the records of a log in order. It leaves Block nil if the block's group is partly pruned.
-func decodeRecord(data []byte, blocks *storage.DeltaCoder) (*logRecord, error) {
-	record := new(logRecord)
-	if err := codec.Decode(data, record); err != nil {
-		return nil, err
-	}
-	if encoding, isDecoded := blocks.Decode(record.BlockDelta); isDecoded {
-		record.Block = new(protocol.RootBlock)
-		return record, codec.Decode(encoding, record.Block)
-	}
-	return record, nil
+	codec.Optional(c, &r.Block)
 }
 
 // VoteLog is the write-ahead log. The fsync of a vote also covers the certificates and the block
 // that led to it, so the logs of a certificate's signers suffice to continue from it.
 type VoteLog struct {
-	log    *storage.Log
-	blocks storage.DeltaCoder
+	log *storage.Log
 	// recoveredEpoch is the highest epoch that the log held when it was opened.
 	recoveredEpoch protocol.Epoch
 	// highestKey is that of any record, and syncedKey that of a durable one.
@@ -96,12 +81,12 @@ func (l *VoteLog) replayEpoch(epoch protocol.Epoch, visit func(*logRecord)) {
 	if epoch != l.recoveredEpoch {
 		return
 	}
-	var blocks storage.DeltaCoder
 	l.checkError(l.log.Replay(func(key uint64, _ storage.Location, data []byte) error {
 		if protocol.Epoch(key>>logViewBits) != epoch {
 			return nil
 		}
-		record, err := decodeRecord(data, &blocks)
+		record := new(logRecord)
+		err := codec.Decode(data, record)
 		if err == nil {
 			visit(record)
 		}
@@ -115,11 +100,10 @@ func (l *VoteLog) appendRecord(epoch protocol.Epoch, view protocol.View, record 
 	if record.Vote != nil {
 		l.voteKey = max(l.voteKey, key)
 	}
-	if record.Block != nil {
-		record.BlockDelta = l.blocks.Encode(key, codec.Encode(record.Block))
-	}
-	_, err := l.log.Append(key, codec.Encode(record))
-	l.checkError(err)
+	codec.WithEncoding(record.Code, func(data []byte) {
+		_, err := l.log.Append(key, data)
+		l.checkError(err)
+	})
 }
 
 // Sync reports whether every record appended so far is durable.
@@ -132,7 +116,7 @@ func (l *VoteLog) Sync() bool {
 
 // pruneBelow releases the records of earlier epochs and views.
 func (l *VoteLog) pruneBelow(epoch protocol.Epoch, view protocol.View) {
-	l.checkError(l.log.Prune(storage.GetDeltaGroupStart(getLogKey(epoch, view))))
+	l.checkError(l.log.Prune(getLogKey(epoch, view)))
 }
 
 func (l *VoteLog) checkError(err error) {

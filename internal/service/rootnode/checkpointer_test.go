@@ -26,7 +26,7 @@ func TestLongEpochBoundsTheLogTheReplayAndTheDownload(t *testing.T) {
 		c.world.RunFor(testEpochDuration)
 	}
 	restarted, wiped := c.findValidator(false), c.findValidator(true)
-	require.EqualValues(t, rootchain.SnapshotInterval, restarted.node.store.getFirstHeight())
+	require.EqualValues(t, rootchain.SnapshotInterval+1, restarted.node.store.getFirstHeight())
 
 	c.crashValidators(restarted, wiped)
 	wiped.fs, wiped.lags = storagetest.NewMemoryFS(), nil

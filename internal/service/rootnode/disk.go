@@ -5,12 +5,11 @@ import (
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
-	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	blockDirectory      = "root/blocks"      // blockRecord records by height.
+	blockDirectory      = "root/blocks"      // FinalBlock records by height.
 	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
 	checkpointFile      = "root/checkpoint"  // The Checkpoints of the latest epochs, oldest first.
 	snapshotFile        = "root/snapshot"    // One Checkpoint from within an epoch.
@@ -27,18 +26,10 @@ func (r diskRecord) Code(c *codec.Codec) {
 	r.value.Code(c)
 }
 
-// blockRecord is a FinalBlock, compressed against the blocks before it. Idle shards repeat most of each header.
-type blockRecord []byte
-
-// Code implements codec.Value.
-func (r *blockRecord) Code(c *codec.Codec) { c.Bytes((*[]byte)(r), 2*protocol.MaxMessageSize) }
-
-// expandBlock returns the encoded FinalBlock of the next record of the block log, or nil if its group is partly pruned.
-func expandBlock(data []byte, blocks *storage.DeltaCoder) ([]byte, error) {
-	var record blockRecord
-	err := codec.Decode(data, diskRecord{&record})
-	encoding, _ := blocks.Decode(record)
-	return encoding, err
+// decodeBlockRecord decodes a record of the block log.
+func decodeBlockRecord(data []byte) (*FinalBlock, error) {
+	block := new(FinalBlock)
+	return block, codec.Decode(data, diskRecord{block})
 }
 
 // checkNetwork refuses the data directory of another network, which recovery would discard as damaged.

@@ -29,8 +29,7 @@ type OfflineChain struct {
 	keys           *keyHistory                 // Of transitions.
 	blocks         map[protocol.Hash]*protocol.RootBlock
 	states         map[protocol.Hash]*rootchain.State // By block hash.
-	decoder        storage.DeltaCoder
-	directoryIndex int // Of the one that is being read.
+	directoryIndex int                                // Of the one that is being read.
 
 	highestEpoch       protocol.Epoch
 	highestCertificate *simplex.Certificate // Unverified.
@@ -134,15 +133,11 @@ func (c *OfflineChain) addBlock(block *protocol.RootBlock) {
 }
 
 func (c *OfflineChain) addFinalBlock(_ uint64, data []byte) error {
-	encoding, err := expandBlock(data, &c.decoder)
-	if err != nil || encoding == nil {
+	block, err := decodeBlockRecord(data)
+	if err != nil {
 		return err
 	}
-	var block FinalBlock
-	if err := codec.Decode(encoding, &block); err != nil {
-		return err
-	}
-	c.addProvedBlock(&block)
+	c.addProvedBlock(block)
 	return nil
 }
 

@@ -25,7 +25,6 @@ type store struct {
 	previous    []finalState // Up to rootchain.MinVerifiableEpochs earlier ones, oldest first.
 	snapshot    finalState   // The newest state whose header has a StateHash, or genesis.
 	blocks      *storage.Log
-	encoder     storage.DeltaCoder
 	locations   []storage.Location // Of consecutive blocks, the last of which is head's.
 	replaySize  int                // Of the blocks since the last save.
 	// The position of the newest state that was loaded from a file.
@@ -117,12 +116,7 @@ func (s *store) setOpening(next finalState) {
 
 func (s *store) replayBlocks() error {
 	var lastHeight protocol.RootHeight
-	var decoder storage.DeltaCoder
-	err := s.blocks.Replay(func(key uint64, location storage.Location, record []byte) error {
-		data, err := expandBlock(record, &decoder)
-		if err != nil || data == nil {
-			return err
-		}
+	err := s.blocks.Replay(func(key uint64, location storage.Location, data []byte) error {
 		height := protocol.RootHeight(key)
 		if height != lastHeight+1 {
 			s.locations = nil
@@ -142,8 +136,8 @@ func (s *store) replayBlocks() error {
 }
 
 func (s *store) replayBlock(data []byte) error {
-	block := new(FinalBlock)
-	if err := codec.Decode(data, block); err != nil {
+	block, err := decodeBlockRecord(data)
+	if err != nil {
 		return err
 	}
 	if err := checkNetwork(block.Proof, s.head.state.Network); err != nil {
@@ -170,9 +164,12 @@ func (s *store) advanceHead(next finalState) error {
 
 // appendBlock makes head's child the new head. Without mustSync a crash may lose it.
 func (s *store) appendBlock(next finalState, mustSync bool) error {
-	key, data := uint64(next.state.Height), codec.Encode(next.block)
-	s.replaySize += len(data)
-	location, err := s.blocks.Append(key, codec.Encode(diskRecord{new(blockRecord(s.encoder.Encode(key, data)))}))
+	var location storage.Location
+	var err error
+	codec.WithEncoding(diskRecord{next.block}.Code, func(data []byte) {
+		s.replaySize += len(data)
+		location, err = s.blocks.Append(uint64(next.state.Height), data)
+	})
 	if err == nil && mustSync {
 		err = s.blocks.Sync()
 	}
@@ -188,15 +185,15 @@ func (s *store) replaceHead(next finalState) {
 	if next.state.Epoch != s.head.state.Epoch {
 		s.setOpening(next)
 	}
-	s.head, s.snapshot, s.locations, s.encoder = next, next, nil, storage.DeltaCoder{}
+	s.head, s.snapshot, s.locations = next, next, nil
 }
 
 // discardBlocks empties the block log, once the state from replaceHead is durable.
 func (s *store) discardBlocks() error { return s.blocks.Reset() }
 
-// pruneBlocks releases the blocks that those after height do not depend on.
+// pruneBlocks releases the blocks up to height.
 func (s *store) pruneBlocks(height protocol.RootHeight) error {
-	firstKey := storage.GetDeltaGroupStart(uint64(height) + 1)
+	firstKey := uint64(height) + 1
 	if keptCount := int(uint64(s.head.state.Height) + 1 - firstKey); keptCount < len(s.locations) {
 		s.locations = slices.Clone(s.locations[len(s.locations)-keptCount:])
 	}
@@ -211,21 +208,16 @@ func (s *store) getFirstHeight() protocol.RootHeight {
 // readBlocks returns one response's worth of blocks, from a height of at least getFirstHeight. With
 // an error it returns the blocks before it.
 func (s *store) readBlocks(from protocol.RootHeight) (blocks []*FinalBlock, err error) {
-	var decoder storage.DeltaCoder
-	totalSize, start := 0, max(protocol.RootHeight(storage.GetDeltaGroupStart(uint64(from))), s.getFirstHeight())
-	for height := start; height <= s.head.state.Height && len(blocks) < maxResponseItems && totalSize < targetResponseSize; height++ {
+	for height, totalSize := from, 0; height <= s.head.state.Height && len(blocks) < maxResponseItems && totalSize < targetResponseSize; height++ {
+		var block *FinalBlock
 		data, err := s.blocks.Read(s.locations[height-s.getFirstHeight()])
 		if err == nil {
-			data, err = expandBlock(data, &decoder)
-		}
-		if block := new(FinalBlock); err == nil && height >= from {
-			if err = codec.Decode(data, block); err == nil {
-				blocks, totalSize = append(blocks, block), totalSize+len(data)
-			}
+			block, err = decodeBlockRecord(data)
 		}
 		if err != nil {
 			return blocks, fmt.Errorf("read root block %d: %w", height, err)
 		}
+		blocks, totalSize = append(blocks, block), totalSize+len(data)
 	}
 	return blocks, nil
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/codec"
-	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
@@ -93,7 +92,7 @@ func TestUnboundedGrowthBlocksArePruned(t *testing.T) {
 	require.Len(t, s.previous, rootchain.MinVerifiableEpochs)
 	previous := s.previous[len(s.previous)-1]
 	require.Equal(t, protocol.Epoch(epochCount-1), previous.state.Epoch)
-	require.EqualValues(t, storage.GetDeltaGroupStart(uint64(previous.state.Height)+1), s.getFirstHeight())
+	require.Equal(t, previous.state.Height+1, s.getFirstHeight())
 
 	s = openTestStore(t, fs, chain)
 	require.Equal(t, chain.State.Hash(), s.head.state.Hash())
