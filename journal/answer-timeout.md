@@ -54,6 +54,13 @@ salvora-lab simulate-scale --validators 1000 --committees 40 --hardware mixed --
 | The members are confirmed | 32.9 | 4.9 |
 | The validators have a new final block | 34.3 | 6.0 |
 
+## One wait for all members
+
+Without [the record in shared memory](restart-recheck.md), seed 200121 of `simulate` missed its 60 s. Armed I/O errors restarted members until 37 s after the healing, and each waited its own 30 s for the silent attacker.
+A collector now keeps one deadline for each silent connection, across all requests, and lists the validators that have missed it. A member stops waiting for one that over a third of the root lists, because an honest collector is among those.
+That needs a root of at most 50, which is where the timeout is long. A majority of the 17 collectors would work at any size, but cheaters get one far more often than all 17.
+A cheater that answers or reconnects every 29 s still costs each start the whole timeout.
+
 ## Slow collectors
 
 In the first epochs, `home` and `weak` machines can be collectors. Among 1,000 real processes, such a collector dialed everybody at its start, and missed the first blocks. Every validator then answered each of its queries with a proof,

@@ -30,7 +30,9 @@ type headCollector struct {
 	invalidVoters voting.InvalidVoters
 	requests      map[protocol.ValidatorID]*collectedRequest
 	batches       []*headBatch
-	isTicking     bool
+	// answerDeadlines holds one for each validator that has been connected since its last vote, and is missing in a batch.
+	answerDeadlines map[protocol.ValidatorID]time.Duration
+	isTicking       bool
 	// dialTime is the time since which some batch has been open.
 	dialTime, nextBatchTime time.Duration
 }
@@ -46,8 +48,6 @@ type headBatch struct {
 	tree                     *merkle.Tree
 	wait                     peerWait
 	queryTime, answerTimeout time.Duration
-	// answerDeadlines holds one for each connected validator in missing, which replaces that of wait.
-	answerDeadlines map[protocol.ValidatorID]time.Duration
 	// pushTime is the earliest for the next unrequested result, and pushedCount the length of the latest one's Awaited.
 	pushTime    time.Duration
 	pushedCount int
@@ -60,7 +60,7 @@ type headBatch struct {
 }
 
 func registerHeadCollector(tracker *headTracker) {
-	c := &headCollector{headTracker: tracker, requests: map[protocol.ValidatorID]*collectedRequest{}}
+	c := &headCollector{headTracker: tracker, requests: map[protocol.ValidatorID]*collectedRequest{}, answerDeadlines: map[protocol.ValidatorID]time.Duration{}}
 	host.Handle(c.loop, c.handleRequest)
 	host.Handle(c.loop, c.handleVote)
 }
@@ -110,6 +110,7 @@ func (c *headCollector) runTick() {
 	}
 	if c.batches = slices.DeleteFunc(c.batches, func(batch *headBatch) bool { return !isRequested[batch] }); len(c.batches) == 0 {
 		c.dialTime, c.nextBatchTime = now, now
+		clear(c.answerDeadlines)
 	}
 	// Each query of a collector that lags is answered with a proof, and a slow one would never get past those.
 	isLagging := c.engine.GetNotarizedPosition().IsBefore(c.chain.GetProvedPosition())
@@ -133,7 +134,7 @@ func (c *headCollector) openBatch(requests []*collectedRequest) {
 	batch := &headBatch{
 		wait:          newPeerWait(dialTime, c.loop.Elapsed(), math.MaxInt64-c.loop.Elapsed(), c.getRound(), c.isFirstStart()),
 		answerTimeout: c.getAnswerTimeout(),
-		received:      map[protocol.ValidatorID]*HeadVote{}, answerDeadlines: map[protocol.ValidatorID]time.Duration{},
+		received:      map[protocol.ValidatorID]*HeadVote{},
 	}
 	var nonces []protocol.Hash
 	for index, request := range requests {
@@ -180,6 +181,7 @@ func (c *headCollector) aggregateVotes(batch *headBatch) {
 			batch.collectors[position] = c.invalidVoters.NewCollector(c.signer.BLS(), batch.registry, message)
 		}
 		batch.collectors[position].Add(id, vote.Signature)
+		delete(c.answerDeadlines, id)
 		delete(batch.received, id)
 	}
 	voters := map[protocol.ValidatorID]bool{}
@@ -204,17 +206,20 @@ func addVoters(voters map[protocol.ValidatorID]bool, signers protocol.Bitmap) {
 	}
 }
 
-// updateAwaited gives each validator answerTimeout from the start of its connection.
+// updateAwaited gives each validator one answerTimeout, however many batches lack its vote. One that has sent a proof is not silent.
 func (c *headCollector) updateAwaited(batch *headBatch) (isKnown bool) {
-	now := c.loop.Elapsed()
+	now, expired := c.loop.Elapsed(), []protocol.ValidatorID(nil)
 	batch.result.Awaited, isKnown = batch.wait.listAwaited(now, batch.missing, func(id protocol.ValidatorID) bool {
 		if !c.isConnected(id) {
-			delete(batch.answerDeadlines, id)
-		} else if batch.answerDeadlines[id] == 0 {
-			batch.answerDeadlines[id] = now + batch.answerTimeout
+			delete(c.answerDeadlines, id)
+		} else if deadline, isSet := c.answerDeadlines[id]; !isSet || c.LacksBlocks() {
+			c.answerDeadlines[id] = now + batch.answerTimeout
+		} else if now >= deadline {
+			expired = append(expired, id)
 		}
-		return now < batch.answerDeadlines[id]
+		return now < c.answerDeadlines[id]
 	})
+	batch.result.Expired = expired
 	batch.pushedCount = max(batch.pushedCount, len(batch.result.Awaited))
 	return isKnown
 }

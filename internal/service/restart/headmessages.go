@@ -95,8 +95,8 @@ type HeadResult struct {
 	Certificates []HeadCertificate
 	// Position is nil until the collector knows which validators are connected, and then its known position at that time.
 	Position *simplex.Position
-	// Awaited lists the connected validators whose vote the collector still waits for.
-	Awaited []protocol.ValidatorID
+	// Awaited lists the connected validators whose vote the collector still waits for, and Expired those for which it has timed out.
+	Awaited, Expired []protocol.ValidatorID
 	// Ahead lists some validators that claim a later block. It is unproved, and serves only the operator.
 	Ahead []protocol.ValidatorID
 }
@@ -111,5 +111,6 @@ func (r *HeadResult) Code(c *codec.Codec) {
 	codec.List(c, &r.Certificates, maxHeadCertificates)
 	codec.Optional(c, &r.Position)
 	codec.UintList(c, &r.Awaited, protocol.MaxValidators)
+	codec.UintList(c, &r.Expired, protocol.MaxValidators)
 	codec.UintList(c, &r.Ahead, maxListedValidators)
 }

@@ -20,6 +20,6 @@ func FuzzHeadVote(f *testing.F) {
 
 func FuzzHeadResult(f *testing.F) {
 	codectest.Fuzz(f, &HeadResult{
-		Certificates: []HeadCertificate{{Votes: protocol.Certificate{Signers: protocol.Bitmap{5}}}}, Position: new(simplex.Position), Awaited: []protocol.ValidatorID{2}, Ahead: []protocol.ValidatorID{1},
+		Certificates: []HeadCertificate{{Votes: protocol.Certificate{Signers: protocol.Bitmap{5}}}}, Position: new(simplex.Position), Awaited: []protocol.ValidatorID{2}, Expired: []protocol.ValidatorID{3}, Ahead: []protocol.ValidatorID{1},
 	})
 }

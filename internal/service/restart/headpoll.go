@@ -54,8 +54,8 @@ type headPoll struct {
 	hadQuorum             bool
 	// answerTimeout never falls, so a replay of later blocks does not shorten it.
 	answerTimeout time.Duration
-	// awaited holds HeadResult.Awaited of each collector's latest result.
-	awaited map[protocol.ValidatorID][]protocol.ValidatorID
+	// awaited and expired hold those lists of each collector's latest result.
+	awaited, expired map[protocol.ValidatorID][]protocol.ValidatorID
 	// pending holds the collectors without a result, or with one that awaits a validator outside voters. A later epoch does not replace them, so no replay restarts the wait.
 	pending []protocol.ValidatorID
 	// voters holds the validators whose vote a result has proved, and ahead those that claim a later block according to some collector.
@@ -69,6 +69,7 @@ func (p *headPoller) advancePoll() event {
 		p.poll = &headPoll{
 			openTimestamp: p.loop.Now(), nonce: host.DrawNonce(p.loop), startTime: now, quorumTime: now, requestTime: now,
 			pending: slices.Clone(p.collectors), awaited: map[protocol.ValidatorID][]protocol.ValidatorID{}, ahead: map[protocol.ValidatorID]bool{},
+			expired: map[protocol.ValidatorID][]protocol.ValidatorID{},
 		}
 	}
 	poll := p.poll
@@ -113,6 +114,7 @@ func (p *headPoller) recheckHead() (isCurrent bool) {
 	if !poll.isRepeated && now-poll.confirmationTime > DialTimeout {
 		poll.isRepeated, poll.pending, poll.quorumTime, poll.requestTime = true, poll.recheckCollectors, now, now
 		clear(poll.awaited)
+		clear(poll.expired)
 		p.advancePoll()
 	}
 	p.endRecheck()
@@ -148,14 +150,27 @@ func (p *headPoller) importResult(from protocol.ValidatorID, result *HeadResult)
 			poll.ahead[id] = true
 		}
 	}
-	if result.Position != nil && !p.engine.GetNotarizedPosition().IsBefore(*result.Position) && slices.Contains(poll.pending, from) {
-		poll.awaited[from] = result.Awaited
+	isCollector := slices.Contains(poll.pending, from) || slices.Contains(p.collectors, from)
+	if isCollector && result.Position != nil && !p.engine.GetNotarizedPosition().IsBefore(*result.Position) {
+		poll.awaited[from], poll.expired[from] = result.Awaited, result.Expired
 	}
 	poll.pending = slices.DeleteFunc(poll.pending, func(collector protocol.ValidatorID) bool {
 		awaited, hasAnswered := poll.awaited[collector]
-		return hasAnswered && !slices.ContainsFunc(awaited, func(id protocol.ValidatorID) bool { return !poll.voters[id] })
+		return p.hasTimedOut(collector) ||
+			hasAnswered && !slices.ContainsFunc(awaited, func(id protocol.ValidatorID) bool { return !poll.voters[id] && !p.hasTimedOut(id) })
 	})
 	return nil
+}
+
+// hasTimedOut reports whether an honest collector has waited for validator id in vain. So the members of a small root share one wait, whenever they start.
+func (p *headPoller) hasTimedOut(id protocol.ValidatorID) bool {
+	count := 0
+	for _, collector := range p.collectors {
+		if slices.Contains(p.poll.expired[collector], id) {
+			count++
+		}
+	}
+	return count >= protocol.CountRootStallSeats(p.chain.GetHead().Assignment.Root.Size())
 }
 
 // importVotes verifies only a certificate that adds a voter.

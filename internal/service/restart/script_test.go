@@ -132,6 +132,9 @@ func (n *scriptNode) sendResult(voters []protocol.ValidatorID, flags []string) {
 	}
 	result.Certificates = []HeadCertificate{{position, votes}}
 	for id := range protocol.ValidatorID(len(n.state.Validators)) {
+		if result.Expired = nil; slices.Contains(flags, fmt.Sprint("3-expired-at-", id)) {
+			result.Expired = []protocol.ValidatorID{3}
+		}
 		n.world.DeliverPacket(hosttest.Packet{From: id, To: 0, Kind: result.Kind(), Payload: codec.Encode(result)})
 	}
 }

@@ -50,6 +50,20 @@ func TestSilentFifthDelaysTheRestartOfASmallNetwork(t *testing.T) {
 	knownbug.Expect(t, "K30", func(t testing.TB) { require.Less(t, duration, 10*time.Second) })
 }
 
+// The root needs the member that starts last.
+func TestMembersOfASmallRootShareTheWaitForASilentValidator(t *testing.T) {
+	t.Parallel()
+	c, followers := startClusterWithRootOf10(t, 0, 20)
+	members := c.listOthers(followers...)
+	c.crashValidators(c.validators...)
+	c.startValidators(c.listOthers(members[1:4]...)...)
+	members[0].process.Pause()
+	c.world.RunFor(restart.AnswerTimeout + 5*time.Second)
+	c.startValidators(members[1])
+	startTimestamp := c.world.Now()
+	c.waitUntil("a new block is final", 5*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
+}
+
 // A connected validator among largeValidatorCount has 6 s to answer after a brief halt.
 const largeValidatorCount = 320
 
