@@ -15,3 +15,6 @@ holder. Resuming after a timeout would reverse its payments.
 The simulator has its original fault budget. If a validator without its votes still waits after 60 s, it runs that command with only the
 adversaries excluded, and counts the run as `operator-resume`. `TestPromisesHoldUnderEveryFaultKind` allows no such run.
 Of 10,000 new seeds from 9400000, at 1409584, two needed that step, and none broke an invariant.
+
+**No size helps.** Let a root of n have the quorum q and up to f liars, and let k members with intact logs deny a later block. Its signers can be the other n - k and f of those k, so it is ruled out only if
+k > n - q + f. With f just under a third, that is k >= q, give or take the rounding, and such a quorum already resumes by itself. Followers add nothing, because a block can be final before any of them has it.

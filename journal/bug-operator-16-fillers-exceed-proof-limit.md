@@ -22,3 +22,17 @@
 `TestUnfinalizedBlocksFitInAProofAfterALongHalt` replaces that part, and also requires the root to resume. Before the second fix it counted 720 blocks in minutes 3 to 6; it allows 255.
 Its expected failure shows the remaining cost: after 6 minutes, all honest members have new final blocks within 16 and 30 s, against a limit of 12 s. After halts of under 20 s they need 4-8 s.
 Without the wait they needed 30-34 s, so removing it would not fix this (all simulated).
+
+## Tried and rejected: skip the runs of abstention
+
+In `bug-operator-16-skip-abstention.patch`, each wait ends with two nullified runs, so that a member that started meanwhile can finalize the next block. That leaves one wait of three.
+Seconds until every honest member has new final blocks, simulated, one run each:
+
+| Halt | Fillers: without, with | Ordinary blocks: without, with |
+|---|---|---|
+| 6 minutes | 24, 26 | 12, 21 |
+| 10 minutes | 40, 36 | 35, 44 |
+| 1 hour | 98, 50 | 181, 117 |
+
+It helps only after long halts. The rest is probably the restarted members' fetch of 500-1,100 unfinalized blocks, one by one. Fewer blocks need longer waits, unless a member's return ends the wait.
+Every sign of a return that I found can be faked, or needs a budget for each member on which a quorum agrees.
