@@ -129,7 +129,9 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 	m.observeQuorums(update)
 	m.store.ObserveRoot(update.State)
 	// A halted root may wait for a weak machine's head vote, which a shard's recovery and handshakes would delay by seconds.
-	isDeferred := func(id protocol.ValidatorID) bool { return update.SyncedHeight == 0 && update.State.HasWeakCapacity(id) }
+	isDeferred := func(id protocol.ValidatorID) bool {
+		return update.SyncedHeight == 0 && update.State.HasWeakCapacity(id)
+	}
 	var peers []protocol.ValidatorID
 	for index, r := range m.replicas {
 		shard := protocol.ShardID(index)
