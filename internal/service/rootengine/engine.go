@@ -5,6 +5,7 @@
 // A member votes to nullify the rest of a run when one of these holds (L3). Times are for rounds of 250 ms.
 //
 //   - The proposal is 500 ms late. It is due one round after the previous view began, so any two views take at most 1 s.
+//     After a leader that sent none, the next gets twice the usual time of a view, from 190 ms.
 //   - The notarization has not arrived 750 ms after the proposal was due.
 //   - Four notarized blocks of the run are not final, and none has become final for 750 ms. Late finalizations only slow the run.
 //   - The leader has owed a heartbeat for 250 ms. The next two leaders owe one when a run starts or nears its

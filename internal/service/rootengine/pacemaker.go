@@ -45,6 +45,8 @@ type viewTiming struct {
 	// isSkipped means that the view timed out without a wait for its proposal or notarization.
 	isSkipped          bool
 	hasSentResignation bool
+	// followsSilentLeader means that the previous view has waited the whole timeout for its proposal.
+	followsSilentLeader bool
 }
 
 // scheduleRoundAfter sets nextRoundTime to the first multiple of RootInterval after timestamp, so that
@@ -79,6 +81,7 @@ func (p *pacemaker) enterView() {
 		}
 	} else {
 		p.runEntryTime = now
+		p.followsSilentLeader = previous.isTimedOut && !previous.isSkipped && !previous.hasProposal
 		maps.DeleteFunc(p.resignedRuns, func(old uint64, _ bool) bool { return old < run })
 		p.loop.KeepConnected(leaderConnectionGroup, p.listConnectedLeaders())
 		p.heartbeats.exchangeHeartbeats()
@@ -159,6 +162,11 @@ func (p *pacemaker) checkTimeout() bool {
 		if p.timer.hasPassed(heartbeatDeadline) {
 			p.isTimedOut, p.isSkipped = true, true
 			p.logTimeout("no heartbeat")
+		}
+	case p.followsSilentLeader:
+		if p.timer.hasPassed(p.dueTime + p.timeout.getSuccessorTimeout()) {
+			p.expireView("no proposal after a silent leader")
+			p.isSkipped = true
 		}
 	case p.timer.hasPassed(p.dueTime + p.timeout.current):
 		p.expireView("no proposal")

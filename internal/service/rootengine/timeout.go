@@ -89,6 +89,16 @@ func (e *timeoutEstimator) updateTimeout(run simplex.Position) {
 	e.current = min(timeout, maxTimeoutFactor*e.minimum, max(maxViewFactor*slices.Max(e.viewDurations[:]), e.minimum))
 }
 
+// getSuccessorTimeout returns the time for the first proposal after a leader that sent none. The regular timeout also covers
+// a pause, and two such waits in a row would take most of a payment's time. A whole view takes far longer than its proposal.
+func (e *timeoutEstimator) getSuccessorTimeout() time.Duration {
+	samples := slices.DeleteFunc(slices.Sorted(slices.Values(e.durations[1:])), func(sample time.Duration) bool { return sample == 0 })
+	if len(samples) == 0 {
+		return e.current
+	}
+	return min(max(2*samples[(len(samples)-1)/3], e.minimum*3/8), e.current)
+}
+
 // overloadDetector lets a member whose votes take most of its time only follow the final chain, at a quarter
 // of the cost, for as long as that chain advances without it.
 type overloadDetector struct {
