@@ -206,7 +206,7 @@ func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submissio
 		n.isVerificationScheduled = true
 		n.loop.After(n.store.head.state.Parameters.RootInterval/verificationsPerRound, func() {
 			n.isVerificationScheduled = false
-			n.application.pool.prepareProposal()
+			n.application.prepareProposal()
 		})
 	}
 	return nil

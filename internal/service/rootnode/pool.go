@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
@@ -156,6 +157,14 @@ func (p *pool) listSenders() []protocol.ValidatorID {
 }
 
 func getAllHeaders(held *inbox) []*protocol.CertifiedHeader { return held.items.Headers }
+
+// findNewestHeader returns the last header, if it has arrived since minArrivalTime.
+func (held *inbox) findNewestHeader(minArrivalTime time.Duration) []*protocol.CertifiedHeader {
+	if last := len(held.items.Headers) - 1; last >= 0 && held.arrivals[held.items.Headers[last]].time >= minArrivalTime {
+		return held.items.Headers[last:]
+	}
+	return nil
+}
 
 // listOwnHeaders returns those results of selectHeaders that are unverified, and whose senders led their terms. Only those
 // share a batch, so that no other validator can make it fail.

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -56,6 +57,26 @@ func (f *poolFixture) commitCandidates(t *testing.T) protocol.RootBody {
 		body.Headers = f.State.ListRecordedHeaders(&body)
 	}
 	return body
+}
+
+func TestLeaderVerifiesOnlyTheHeadersOfTheLastBlockIntervalAhead(t *testing.T) {
+	f, world := newPoolFixture(), hosttest.NewWorld(1)
+	leader := &application{loop: world.StartNode(1).NewLoop(), pool: f.pool}
+	leader.predictNextBuild(1)
+	header := f.State.GetHead(0)
+	for _, expectedCount := range []int{0, 1} {
+		world.RunFor(f.State.Parameters.BlockInterval / 2)
+		header = f.NewHeader(header)
+		f.pool.addItems(f.leader, newHeaderBody(f.Certify(header)))
+		f.pool.recordArrivals(f.leader, leader.loop.Elapsed())
+		for range 2 {
+			world.RunFor(f.State.Parameters.BlockInterval / 5)
+			leader.prepareProposal()
+		}
+		require.Equal(t, expectedCount, f.counter.VerifyCount)
+	}
+	require.Len(t, f.commitCandidates(t).Headers, 2)
+	require.Equal(t, 1, f.counter.VerifyCount)
 }
 
 func TestPoolVerifiesAHeaderOnceAndOnlyForAProposal(t *testing.T) {
