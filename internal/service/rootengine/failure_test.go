@@ -43,6 +43,25 @@ func TestL3LeadersThatDieTogetherCostOneTimeout(t *testing.T) {
 	})
 }
 
+func TestL3SecondSilentLeaderCostsLessAndAnHonestSuccessorKeepsItsRun(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		var gaps []time.Duration
+		for _, silentCount := range []uint64{1, 2} {
+			c := startCluster(t, clusterOptions{seed: seed, memberCount: 10})
+			c.useWideAreaNetwork()
+			c.requireProgress(2*protocol.RootRunLength, 3*runDuration)
+			for offset := range silentCount {
+				c.getLeader(1 + offset).dropMessages(func(message host.Message) bool { return message.Kind() == simplex.KindProposal })
+			}
+			successor, height := c.getLeader(1+silentCount), c.getHeight()
+			c.requireProgress(2*protocol.RootRunLength+2, 3*runDuration)
+			require.Equal(t, protocol.RootRunLength, c.countBlocksBy(successor, height))
+			gaps = append(gaps, c.getLongestGap(height))
+		}
+		require.Less(t, gaps[1]-gaps[0], testTimeout/2+20*time.Millisecond) // Less than a timeout and two messages.
+	})
+}
+
 func TestL3LeaderThatOmitsHeadersIsReplaced(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 10})
 	leader := c.getLeader(1)
