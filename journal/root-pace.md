@@ -138,12 +138,11 @@ These are the worst p99, in seconds, of 300 validators with 6 shards, a root of 
 | Never propose, and withhold certificates | 2.22 | 2.54 |
 | Propose late, censor headers and isolate their successors | 2.34 | 2.53 |
 
+[The hops of a view](root-hops.md) has what followed: check groups, and rounds of 250 ms at every size.
+
 ## Not done
 
 - The probes are noisy on busy hosts: 7 of 15 sampled `home` members ranked above the slowest third there, and so checked certificates.
-- A leader still receives every notarize vote as a backup. Members could send it theirs only when a notarization is late.
 - Load reports still travel in every header, about 50 of its 375 bytes. `claims_hash` (32 bytes) could be derived too.
 - The block and vote logs still compress each block against the earlier ones, for 0.25 ms. Differences have taken most of that gain.
-- Two consecutive leaders that never propose still cost two timeouts (K29). The second could propose before the nullification arrives, but a restarted member's horizon assumes that it does not.
-- Real runs often ended after 8 views, which takes five reports. A third of the hosts were slow, so monitors that get the proposal late are the first suspect.
 - The monitors' doubling rule is unchanged. Without it, 8 cheaters among 15 monitors could keep a colluder's run.
