@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -78,7 +79,13 @@ func (c *Cached) ComputeHints(execution *ledger.Execution) protocol.SignatureHin
 		}
 	}
 	c.mutex.Unlock()
-	return batch.ComputeHints()
+	hints := runInParallel(len(batch.Transfers), func(start, end int) []crypto.SignatureHint {
+		return protocol.SignatureBatch{Transfers: batch.Transfers[start:end], XSums: batch.XSums[start:end]}.ComputeHints()
+	})
+	if len(hints) < (len(batch.Transfers)+1)/2 {
+		return nil // A part has none, so the others would be at the wrong indices.
+	}
+	return hints
 }
 
 // selectUncached returns the transfers that need a verification, and their indices in batch. It does not separate the two of a hint.
@@ -114,23 +121,30 @@ func selectElements[T any](elements []T, indices []int) (selected []T) {
 	return selected
 }
 
-// verifyInParallel is batch.Verify on as many cores as get a minParallelBatch.
 func verifyInParallel(batch protocol.SignatureBatch) []int {
-	transferCount := len(batch.Transfers)
+	return runInParallel(len(batch.Transfers), func(start, end int) []int {
+		invalidIndices := batch.Slice(start, end).Verify()
+		for position := range invalidIndices {
+			invalidIndices[position] += start
+		}
+		return invalidIndices
+	})
+}
+
+// runInParallel divides transferCount transfers among as many cores as get a minParallelBatch, at even indices, and
+// concatenates the results of processRange.
+func runInParallel[T any](transferCount int, processRange func(start, end int) []T) []T {
 	partCount := min(transferCount/minParallelBatch, runtime.GOMAXPROCS(0))
 	if partCount < 2 {
-		return batch.Verify()
+		return processRange(0, transferCount)
 	}
-	invalidIndices, pairCount := make([][]int, partCount), (transferCount+1)/2
+	results, pairCount := make([][]T, partCount), (transferCount+1)/2
 	var workers sync.WaitGroup
 	for part := range partCount {
 		workers.Go(func() {
-			start, end := part*pairCount/partCount*2, min((part+1)*pairCount/partCount*2, transferCount)
-			for _, index := range batch.Slice(start, end).Verify() {
-				invalidIndices[part] = append(invalidIndices[part], start+index)
-			}
+			results[part] = processRange(part*pairCount/partCount*2, min((part+1)*pairCount/partCount*2, transferCount))
 		})
 	}
 	workers.Wait()
-	return slices.Concat(invalidIndices...)
+	return slices.Concat(results...)
 }

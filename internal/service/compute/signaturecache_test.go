@@ -104,3 +104,11 @@ func TestS1EachPartOfAParallelVerificationReportsItsForgeries(t *testing.T) {
 	}
 	require.Equal(t, expected, new(Cached).VerifyTransfers(transfers))
 }
+
+func TestHintsOfALargeBlockDoNotDependOnTheCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	transfers := newSignedTransfers(3*minParallelBatch + 3)
+	expected := computeHints(new(Cached), transfers)
+	runtime.GOMAXPROCS(3)
+	require.Equal(t, expected, computeHints(new(Cached), transfers))
+}

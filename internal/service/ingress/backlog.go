@@ -7,6 +7,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// maxPayersPerPayment bounds backlog.payers, which keeps the payers of transfers that have left.
+const maxPayersPerPayment = 3
+
 // backlog holds transfers in one arrival-ordered list for each sender. It keeps no index by payer: it ranks the
 // transfers only if it must choose among them, so a leader that keeps up spends nothing on fairness.
 //
@@ -15,7 +18,7 @@ import (
 type backlog struct {
 	senders []*senderQueue // In the order of their turns.
 
-	// The buffers of rankTransfers.
+	// These outlast a call of rankTransfers, so that it looks up each transfer's payer only once.
 	payerIndices map[protocol.Address]int32
 	payers       []payerLoad
 }
@@ -41,7 +44,7 @@ type queuedTransfer struct {
 	// same for all flows of its payer, less deficit, and is at least 1.
 	flowWeight, rank int32
 	flowIndex        int32 // Among the flows of its sender, in arrival order.
-	payerIndex       int32
+	payerIndex       int32 // In backlog.payers, or -1 until the transfer is ranked.
 }
 
 // payerLoad sums the flows of one payer.
@@ -62,6 +65,7 @@ func (b *backlog) getQueue(owner requester) *senderQueue {
 }
 
 func (s *senderQueue) pushTransfer(item queuedTransfer) {
+	item.payerIndex = -1
 	s.items, s.weight = append(s.items, item), s.weight+int(item.weight)
 }
 
@@ -93,8 +97,10 @@ func (b *backlog) rankTransfers(senders []*senderQueue) (flowCount int) {
 	if b.payerIndices == nil {
 		b.payerIndices = make(map[protocol.Address]int32)
 	}
-	clear(b.payerIndices)
-	b.payers = b.payers[:0]
+	if len(b.payers) > maxPayersPerPayment*b.getWeight() {
+		b.forgetPayers()
+	}
+	clear(b.payers)
 	for _, source := range senders {
 		b.sumFlows(source)
 		flowCount += source.flowCount
@@ -109,17 +115,31 @@ func (b *backlog) rankTransfers(senders []*senderQueue) (flowCount int) {
 	return flowCount
 }
 
+func (b *backlog) getPayerIndex(payer protocol.Address) int32 {
+	index, isKnown := b.payerIndices[payer]
+	if !isKnown {
+		index, b.payers = int32(len(b.payers)), append(b.payers, payerLoad{})
+		b.payerIndices[payer] = index
+	}
+	return index
+}
+
+func (b *backlog) forgetPayers() {
+	clear(b.payerIndices)
+	b.payers = b.payers[:0]
+	for _, source := range b.senders {
+		for index := range source.items {
+			source.items[index].payerIndex = -1
+		}
+	}
+}
+
 func (b *backlog) sumFlows(source *senderQueue) {
 	source.flowCount = 0
 	for index := range source.items {
 		item := &source.items[index]
-		if signer := item.GetSigner(); index > 0 && source.items[index-1].GetSigner() == signer {
-			item.payerIndex = source.items[index-1].payerIndex
-		} else if known, isKnown := b.payerIndices[signer]; isKnown {
-			item.payerIndex = known
-		} else {
-			item.payerIndex, b.payers = int32(len(b.payers)), append(b.payers, payerLoad{})
-			b.payerIndices[signer] = item.payerIndex
+		if item.payerIndex < 0 {
+			item.payerIndex = b.getPayerIndex(item.GetSigner())
 		}
 		payer := &b.payers[item.payerIndex]
 		if payer.source != source {

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -77,4 +78,20 @@ func TestBacklogKeepsItsLimitsAndTheOrderOfEachFlow(t *testing.T) {
 			},
 		})
 	})
+}
+
+// BenchmarkTakeFromADeepBacklog takes the largest block from a backlog of 100,000 transfers of distinct payers.
+func BenchmarkTakeFromADeepBacklog(b *testing.B) {
+	var queue backlog
+	var payerCount uint64
+	for b.Loop() {
+		b.StopTimer()
+		for ; queue.getWeight() < 100_000; payerCount++ {
+			transfer := new(protocol.Transfer)
+			binary.BigEndian.PutUint64(transfer.Payer[:], payerCount)
+			queue.getQueue(requester{peer: protocol.ValidatorID(payerCount % 3)}).pushTransfer(queuedTransfer{Transfer: transfer, weight: 1})
+		}
+		b.StartTimer()
+		queue.takeTransfers(nil, selection{maxWeight: protocol.MaxBlockPayments})
+	}
 }
