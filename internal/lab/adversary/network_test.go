@@ -38,6 +38,8 @@ type options struct {
 	behaviors      []string
 	seed           uint64
 	validatorCount int
+	shardCount     int           // 2 by default.
+	linkDelay      time.Duration // Of all links, if positive.
 	colluderCount  int
 	accountCount   int
 	rootSize       int
@@ -74,7 +76,7 @@ type network struct {
 func startNetwork(t *testing.T, o options) *network {
 	t.Helper()
 	validatorCount, accountCount := cmp.Or(o.validatorCount, 12), uint64(cmp.Or(o.accountCount, accountCount))
-	parameters := protocol.DefaultParameters(validatorCount, 2, cmp.Or(o.epochDuration, 9*time.Second))
+	parameters := protocol.DefaultParameters(validatorCount, cmp.Or(o.shardCount, 2), cmp.Or(o.epochDuration, 9*time.Second))
 	parameters.RootSize = cmp.Or(o.rootSize, parameters.RootSize)
 	parameters.MaxCreditBacklog = cmp.Or(o.maxCreditBacklog, parameters.MaxCreditBacklog)
 	parameters.BeaconSize = 9 // Key generation always uses real pairings.
@@ -98,6 +100,9 @@ func startNetwork(t *testing.T, o options) *network {
 		}
 		if n.isBeaconBlocked && packet.Kind == host.KindBaseBeacon {
 			return hosttest.BlockedLink()
+		}
+		if o.linkDelay > 0 {
+			return hosttest.Link{Delay: o.linkDelay}
 		}
 		if n.isColluder(packet.From) || n.isColluder(packet.To) {
 			return hosttest.Link{Delay: time.Millisecond} // Their votes are the first in every certificate.

@@ -135,18 +135,25 @@ func TestL3LeaderThatServesFewTransfersLosesWorkShare(t *testing.T) {
 	}
 }
 
-func TestLeaderThatProposesNothingOrPushesFalseCreditsLosesWorkShare(t *testing.T) {
-	for _, behavior := range []string{"withhold-proposals", "push-false-credits"} {
+// Late credits are the fault of either end, so only a third shard shows which. On short links, a pull would hide them.
+func TestL3LeaderThatWithholdsBlocksOrCreditsLosesWorkShare(t *testing.T) {
+	for _, behavior := range []string{"withhold-proposals", "push-false-credits", "delay-credits=2s", "withhold-certificates"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
-			n := startNetwork(t, options{behaviors: []string{behavior}, epochDuration: 24 * time.Second})
+			n := startNetwork(t, options{behaviors: []string{behavior}, validatorCount: 18, shardCount: 3, linkDelay: 50 * time.Millisecond, epochDuration: 24 * time.Second})
 			n.awaitSecondTerm()
 			leader := n.getTerm().Leader
 			require.True(t, n.isColluder(leader))
-			n.runPayments(6 * time.Second)
+			for index := range 800 {
+				n.submitPayment(n.accounts[index%accountCount])
+				n.world.RunFor(5 * time.Millisecond)
+			}
 			n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
+			for _, id := range n.honest {
+				require.Zero(t, n.getRoot().Evidence.GetEvidence(id).FailedTerms, "validator %d", id)
+			}
 			checkWorkShare := func(t testing.TB) { require.Less(t, n.getRoot().Validators[leader].WorkShare, reputation.MaxTrust) }
-			if behavior == "push-false-credits" {
+			if behavior == "withhold-certificates" {
 				knownbug.Expect(t, "K28", checkWorkShare)
 			} else {
 				checkWorkShare(t)

@@ -29,14 +29,15 @@ type progressMonitor struct {
 	newestTime  int
 	isLoaded    bool // newest arrived as a proposal while the shard was loaded, and the pipeline has not been full since.
 	headHeight  protocol.Height
-	// lateStagingTicks grows while the head has missed the credits of most sources, and otherwise falls.
-	lateStagingTicks    int
-	fullBlockTime       int // Of the latest block with many credits.
-	verifyCertificate   func(*protocol.CertifiedHeader) error
-	hasFalseCertificate bool
-	headTime            int
-	pending             []pendingBlock
-	streams             []creditWait // By source.
+	// lateStagingTicks grows while the head has missed the credits of most sources, and otherwise falls. latePushTicks does
+	// so while most other shards have missed those of this term.
+	lateStagingTicks, latePushTicks int
+	fullBlockTime                   int // Of the latest block with many credits or payments.
+	verifyCertificate               func(*protocol.CertifiedHeader) error
+	hasFalseCertificate             bool
+	headTime                        int
+	pending                         []pendingBlock
+	streams                         []creditWait // By source.
 }
 
 // pendingBlock is a proposal that is neither final nor known to be certified.
@@ -118,10 +119,30 @@ func (m *progressMonitor) checkCertificates() {
 	}
 }
 
-// isStagingLate exempts a shard with a backlog of credits, whose blocks have no room to stage any.
-func (m *progressMonitor) isStagingLate() bool {
-	late, activeCount := m.listLateSources(m.shard)
-	return 2*len(late) > activeCount && m.root.GetHead(m.shard).Term.GetIndex() == m.term && m.now-m.fullBlockTime > responseTicks
+// countLateTicks advances lateStagingTicks and latePushTicks. A stream is late by the fault of either end, so only most
+// of them prove anything. Blocks with a backlog of credits have no room to stage any, and large ones exceed their destinations' quota.
+func (m *progressMonitor) countLateTicks() {
+	var activeCount, inboundCount, outboundCount int
+	shardCount := len(m.root.ListOpenShards())
+	for other := range protocol.ShardID(shardCount) {
+		if due, isLate := m.checkStream(other, m.shard); isLate {
+			activeCount, inboundCount = activeCount+1, inboundCount+1
+		} else if due != nil {
+			activeCount++
+		}
+		if due, isLate := m.checkStream(m.shard, other); isLate && due.Term.GetIndex() == m.term {
+			outboundCount++
+		}
+	}
+	advanceCount := func(count *int, isLate bool) {
+		if isLate && m.root.GetHead(m.shard).Term.GetIndex() == m.term && m.now-m.fullBlockTime > responseTicks {
+			*count++
+		} else {
+			*count = max(*count-1, 0)
+		}
+	}
+	advanceCount(&m.lateStagingTicks, 2*inboundCount > activeCount)
+	advanceCount(&m.latePushTicks, 2*outboundCount > shardCount)
 }
 
 func (m *progressMonitor) observeTick() (cause string) {
@@ -136,14 +157,12 @@ func (m *progressMonitor) observeTick() (cause string) {
 	if len(m.pending) > 0 && m.now >= m.pending[0].deadline && m.pending[0].shown != nil && !m.hasFalseCertificate {
 		m.checkCertificates()
 	}
-	if m.isStagingLate() {
-		m.lateStagingTicks++
-	} else {
-		m.lateStagingTicks = max(m.lateStagingTicks-1, 0)
-	}
+	m.countLateTicks()
 	switch {
 	case m.lateStagingTicks >= m.limit+responseTicks: // That lets the leader turn to a source's backup.
 		return "credits take a second root pass"
+	case m.latePushTicks >= m.limit/3:
+		return "the leader pushes its credits late"
 	case m.now-m.headTime >= finalityFactor*m.limit:
 		return "no block becomes final"
 	case slices.ContainsFunc(m.pending, func(block pendingBlock) bool { return block.shown == nil || m.hasFalseCertificate }):
@@ -206,7 +225,7 @@ func (m *progressMonitor) countOverdueStreams(previous []protocol.Position, head
 	for source, cursor := range cursors {
 		appliedCount += cursor - min(previous[source], cursor)
 	}
-	if appliedCount >= 3*proposer.FullBlockPayments { // The lowest limit of a proposer.Controller.
+	if appliedCount >= 3*proposer.FullBlockPayments || header.TransferCount >= protocol.MaxBlockPayments/4 { // The first is a Controller's lowest limit.
 		m.fullBlockTime = m.now
 	}
 	for source, cursor := range cursors {

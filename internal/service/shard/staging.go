@@ -13,31 +13,26 @@ import (
 // activeRootBlocks is the number of root blocks in which an active stream has a new credit.
 const activeRootBlocks = 6
 
-// listLateSources returns the sources with credits that the head of shard should have staged and has not, and the number
-// of active streams. The result depends on neither the root's pace nor that of the shard's voters.
-func (e *environment) listLateSources(shard protocol.ShardID) (late []protocol.ShardID, activeCount int) {
-	head := e.root.GetHead(shard)
+// checkStream reports whether source has recent credits that the head of destination should have staged, and whether it
+// has not. due is the source's header with the last of them. The result depends on neither the root's pace nor that of the voters.
+func (e *environment) checkStream(source, destination protocol.ShardID) (due *protocol.ShardHeader, isLate bool) {
+	head := e.root.GetHead(destination)
 	index := slices.IndexFunc(e.recentRoots, func(root *rootchain.State) bool { return root.Height == head.RootHeight+1 })
 	if index < activeRootBlocks {
-		return nil, 0
+		return nil, false
 	}
 	roots := e.recentRoots[index-activeRootBlocks : index+1]
-	for source := range protocol.ShardID(len(head.Cursors)) {
-		// A source's block preceded the head if the root recorded it this early, and it has a much older block time.
-		for _, root := range slices.Backward(roots) {
-			due := root.GetHead(source)
-			if head.Timestamp.Sub(due.Timestamp) <= e.parameters.RootInterval+e.getTickInterval() {
-				continue
-			}
-			if due.Sent[shard] > roots[0].GetHead(source).Sent[shard] {
-				if activeCount++; e.root.GetSettledPosition(shard, source) < due.Sent[shard] {
-					late = append(late, source)
-				}
-			}
-			break
+	// A source's block preceded the head if the root recorded it this early, and it has a much older block time.
+	for _, root := range slices.Backward(roots) {
+		if due = root.GetHead(source); head.Timestamp.Sub(due.Timestamp) <= e.parameters.RootInterval+e.getTickInterval() {
+			continue
 		}
+		if due.Sent[destination] > roots[0].GetHead(source).Sent[destination] {
+			return due, e.root.GetSettledPosition(destination, source) < due.Sent[destination]
+		}
+		break
 	}
-	return late, activeCount
+	return nil, false
 }
 
 // CreditSubscription asks a backup of Source to push a stream for the rest of the term, because its leader's pushes are
@@ -52,8 +47,10 @@ func (s *CreditSubscription) Code(c *codec.Codec) { s.CreditPull.Code(c) }
 
 // subscribeLateStreams asks the next backup of each late source, once the previous one has had the time to settle credits.
 func (b *creditBuffer) subscribeLateStreams(parent *ledger.State) {
-	late, _ := b.listLateSources(b.shard)
-	for _, source := range late {
+	for source := range protocol.ShardID(len(b.streams)) {
+		if _, isLate := b.checkStream(source, b.shard); !isLate {
+			continue
+		}
 		stream, term := &b.streams[source], b.getActiveTerm(source)
 		backups := listBackups(b.root.Shards[source], term.GetIndex())
 		if len(backups) == 0 || b.root.GetHead(b.shard).RootHeight <= stream.subscriptionHeight+1 {
