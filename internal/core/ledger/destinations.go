@@ -18,7 +18,7 @@ func (s *State) checkDestinationCapacity(view RootView, destination protocol.Sha
 // checkCreditWindow keeps resent payments from being debited faster than a slow destination settles them. It is no
 // rule of validity. It counts only earlier blocks, so that Build excludes no transfer that CheckAdmission accepts.
 func (s *State) checkCreditWindow(view RootView, destination protocol.ShardID) error {
-	if view != nil && s.IsCreditWindowFull(view, destination) && view.IsSlow(destination) {
+	if view != nil && s.IsCreditWindowFull(view, destination) && view.HasCreditWindow(destination) {
 		return fmt.Errorf("%w: slow shard %d has at least %d unsettled credits", ErrDestinationBusy, destination, s.getCreditWindow())
 	}
 	return nil

@@ -48,8 +48,8 @@ type RootView interface {
 	FindHeadState(shard protocol.ShardID, height protocol.RootHeight) (protocol.HeadState, protocol.Timestamp, bool)
 	// IsAcceptingCredits reports whether other shards may debit payments to shard.
 	IsAcceptingCredits(shard protocol.ShardID) bool
-	// IsSlow reports whether leaders should limit the unsettled credits of shard.
-	IsSlow(shard protocol.ShardID) bool
+	// HasCreditWindow reports whether leaders should limit the unsettled credits of shard.
+	HasCreditWindow(shard protocol.ShardID) bool
 	// HasRecorded reports whether claim names a recent final header.
 	HasRecorded(claim protocol.CreditClaim) bool
 	// CanRecord reports whether claim names a header that can still become final.

@@ -77,6 +77,12 @@ func (s *State) IsSlow(shard protocol.ShardID) bool {
 	return s.Shards[shard].lag >= slowLagTimeouts*s.Parameters.LeaderTimeout || hasLowCapacity(s, shard)
 }
 
+// HasCreditWindow reports whether leaders limit the unsettled credits of shard. Two leaders can make it slow by false
+// probes, so the root must also see its final credits miss staging (L1).
+func (s *State) HasCreditWindow(shard protocol.ShardID) bool {
+	return (s.Shards[shard].lag > 0 || s.getCreditAge(shard) > 2*s.Parameters.RootInterval) && s.IsSlow(shard)
+}
+
 // hasLowCapacity takes the rate of shard as a lower bound, because probes measure only the capacity that its load leaves.
 // A short epoch would cost a busy committee the voters that cannot move that quickly. It needs the reports of two leaders: a
 // network's first one may be slow itself, and would end the first epoch before any capacity is known.

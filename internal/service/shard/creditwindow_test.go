@@ -13,7 +13,6 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/reputation"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -105,9 +104,13 @@ func TestL3OmittedPaymentBesideAFreeCreditWindowIsAFault(t *testing.T) {
 }
 
 // The root cannot tell the probe delays that these leaders report from invented ones.
-func TestReportsOfLeadersAloneMakeNoCommitteeSlow(t *testing.T) {
+func TestL1ReportsOfLeadersAloneLimitNoCredits(t *testing.T) {
 	n := startNetworkWithSlowDestination(t)
-	n.forwardTransfer(n.newTransfer())
-	n.runUntil(n.isSettled, 2*time.Second)
-	knownbug.Expect(t, "K27", func(t testing.TB) { require.False(t, n.root.IsSlow(1)) })
+	for range 120 {
+		n.forwardTransfer(n.newLargestTransfer())
+		n.world.RunFor(25 * time.Millisecond)
+		require.False(t, n.root.HasCreditWindow(1))
+	}
+	require.Greater(t, int(n.root.GetSettledPosition(1, 0)), 2*protocol.MaxBlockPayments)
+	require.True(t, n.root.IsSlow(1))
 }

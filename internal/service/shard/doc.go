@@ -14,7 +14,8 @@
 //     term times out, members send their votes to up to four successors too, which then submit the headers (backup.go).
 //  4. A leader that lacks final credits pulls them from several members of the source. It pulls again after each block
 //     that leaves some unapplied, and answers need no buffer quota, so forged pushes cannot block a stream. If a
-//     source's credits miss staging, one of its backups pushes them for the rest of its term (staging.go).
+//     source's credits miss staging, one of its backups pushes them for the rest of its term (staging.go). If they do at
+//     most destinations, its members end that term.
 //
 // A member that is no candidate and misses 18 votes in a row only fetches final blocks, until its next trial or the
 // next term (voter.go).

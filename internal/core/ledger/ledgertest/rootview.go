@@ -86,8 +86,8 @@ func (v *RootView) FindHeadState(shard protocol.ShardID, height protocol.RootHei
 // IsAcceptingCredits implements ledger.RootView.
 func (v *RootView) IsAcceptingCredits(shard protocol.ShardID) bool { return !v.Busy[shard] }
 
-// IsSlow implements ledger.RootView.
-func (v *RootView) IsSlow(shard protocol.ShardID) bool { return v.Slow[shard] }
+// HasCreditWindow implements ledger.RootView.
+func (v *RootView) HasCreditWindow(shard protocol.ShardID) bool { return v.Slow[shard] }
 
 // HasRecorded implements ledger.RootView.
 func (v *RootView) HasRecorded(claim protocol.CreditClaim) bool {
