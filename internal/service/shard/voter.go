@@ -36,9 +36,12 @@ func newVoter(env *environment) *voter {
 }
 
 func (v *voter) sendVote(vote shardvote.Vote, leader protocol.ValidatorID) {
-	collectors := []protocol.ValidatorID{leader}
-	if record := v.root.Shards[vote.Block.Shard]; vote.Block.Height > record.Head.Height && vote.Block.Term.GetIndex() <= v.sharedTerm {
-		backups := listBackups(record, v.sharedTerm)
+	collectors, record, term := []protocol.ValidatorID{leader}, v.root.Shards[vote.Block.Shard], vote.Block.Term.GetIndex()
+	switch backups := listBackups(record, max(term, v.sharedTerm)); {
+	case vote.Block.Height <= record.Head.Height:
+	case leader == v.self: // A leader that times out is too slow to send its votes afterwards.
+		collectors = append(collectors, backups...)
+	case term <= v.sharedTerm:
 		collectors = append(collectors, backups[:min(len(backups), v.sharedCount)]...)
 	}
 	v.Loop.Send(new(Vote(vote)), collectors...)
