@@ -131,11 +131,8 @@ func (c *headCollector) runTick() {
 
 func (c *headCollector) openBatch(requests []*collectedRequest) {
 	dialTime := max(c.dialTime, c.loop.Elapsed()+c.getRound()-DialTimeout) // The first queries may cause dials too.
-	batch := &headBatch{
-		wait:          newPeerWait(dialTime, c.loop.Elapsed(), math.MaxInt64-c.loop.Elapsed(), c.getRound(), c.isFirstStart()),
-		answerTimeout: c.getAnswerTimeout(),
-		received:      map[protocol.ValidatorID]*HeadVote{},
-	}
+	batch := &headBatch{answerTimeout: c.getAnswerTimeout(), received: map[protocol.ValidatorID]*HeadVote{}}
+	batch.wait = newPeerWait(dialTime, c.loop.Elapsed(), math.MaxInt64/2, c.getRound(), c.isFirstStart()) // answerDeadlines end it.
 	var nonces []protocol.Hash
 	for index, request := range requests {
 		request.batch, request.leafIndex, nonces = batch, index, append(nonces, request.nonce)

@@ -107,6 +107,7 @@ func (r *modelRun) getProofTime() time.Duration {
 
 // getConfirmationTime returns when an honest member without the later block confirms its head.
 func (r *modelRun) getConfirmationTime(hasLostVotes bool) time.Duration {
+	seated := r.listIDs(len(r.roles), func(int) bool { return true })
 	for _, now := range modelTimes {
 		if now >= r.getProofTime() {
 			break
@@ -128,7 +129,7 @@ func (r *modelRun) getConfirmationTime(hasLostVotes bool) time.Duration {
 			pending = nil
 		}
 		needsAll := hasLostVotes && !r.rules.wipedNeedsOnlySeats || r.rules.needsEveryValidator
-		hasQuorum := r.rules.needsNoSeats && !needsAll || hasHeadQuorum(missing, len(r.roles), func(protocol.ValidatorID) bool { return true }, needsAll)
+		hasQuorum := r.rules.needsNoSeats && !needsAll || hasHeadQuorum(missing, seated, needsAll)
 		if hasQuorum && r.isWaitOver(now, pending) {
 			return now
 		}

@@ -42,8 +42,8 @@ type headPoll struct {
 	confirmationTime  time.Duration
 	openTimestamp     protocol.Timestamp
 	// recheckCollectors omits the collectors that were connected but silent until the outcome.
-	recheckCollectors       []protocol.ValidatorID
-	isRepeated, isRechecked bool
+	recheckCollectors []protocol.ValidatorID
+	isRepeated        bool
 
 	nonce       protocol.Hash
 	epoch       protocol.Epoch // Of the keys of voters.
@@ -54,12 +54,12 @@ type headPoll struct {
 	hadQuorum             bool
 	// answerTimeout never falls, so a replay of later blocks does not shorten it.
 	answerTimeout time.Duration
-	// awaited and expired hold those lists of each collector's latest result.
-	awaited, expired map[protocol.ValidatorID][]protocol.ValidatorID
+	// results holds the latest one of each collector whose position this validator has reached.
+	results map[protocol.ValidatorID]*HeadResult
 	// pending holds the collectors without a result, or with one that awaits a validator outside voters. A later epoch does not replace them, so no replay restarts the wait.
 	pending []protocol.ValidatorID
-	// voters holds the validators whose vote a result has proved, and ahead those that claim a later block according to some collector.
-	voters, ahead map[protocol.ValidatorID]bool
+	// voters holds the validators whose vote a result has proved.
+	voters map[protocol.ValidatorID]bool
 }
 
 // advancePoll opens the poll, repeats its request, and returns its outcome, or "".
@@ -68,8 +68,7 @@ func (p *headPoller) advancePoll() event {
 	if p.poll == nil {
 		p.poll = &headPoll{
 			openTimestamp: p.loop.Now(), nonce: host.DrawNonce(p.loop), startTime: now, quorumTime: now, requestTime: now,
-			pending: slices.Clone(p.collectors), awaited: map[protocol.ValidatorID][]protocol.ValidatorID{}, ahead: map[protocol.ValidatorID]bool{},
-			expired: map[protocol.ValidatorID][]protocol.ValidatorID{},
+			pending: slices.Clone(p.collectors), results: map[protocol.ValidatorID]*HeadResult{},
 		}
 	}
 	poll := p.poll
@@ -99,8 +98,7 @@ func (p *headPoller) recordOutcome() {
 	poll := p.poll
 	poll.confirmedPosition, poll.confirmationTime = new(p.engine.GetNotarizedPosition()), p.loop.Elapsed()
 	poll.recheckCollectors = slices.DeleteFunc(slices.Clone(p.collectors), func(id protocol.ValidatorID) bool {
-		_, hasAnswered := poll.awaited[id]
-		return !hasAnswered && p.isConnected(id)
+		return poll.results[id] == nil && p.isConnected(id)
 	})
 }
 
@@ -113,20 +111,10 @@ func (p *headPoller) recheckHead() (isCurrent bool) {
 	}
 	if !poll.isRepeated && now-poll.confirmationTime > DialTimeout {
 		poll.isRepeated, poll.pending, poll.quorumTime, poll.requestTime = true, poll.recheckCollectors, now, now
-		clear(poll.awaited)
-		clear(poll.expired)
+		clear(poll.results)
 		p.advancePoll()
 	}
-	p.endRecheck()
-	return poll.isRepeated == poll.isRechecked
-}
-
-// endRecheck reports whether this call has ended the recheck.
-func (p *headPoller) endRecheck() (hasEnded bool) {
-	if hasEnded = p.poll.isRepeated && !p.poll.isRechecked && p.isWaitOver(); hasEnded {
-		p.poll.isRechecked = true
-	}
-	return hasEnded
+	return !poll.isRepeated || p.isWaitOver()
 }
 
 // hasMissedBlock reports whether the head follows the confirmed position, but is older than the poll. Its holder may have more.
@@ -145,19 +133,13 @@ func (p *headPoller) importResult(from protocol.ValidatorID, result *HeadResult)
 			return err
 		}
 	}
-	for _, id := range result.Ahead {
-		if int(id) < len(p.chain.GetHead().Validators) {
-			poll.ahead[id] = true
-		}
-	}
 	isCollector := slices.Contains(poll.pending, from) || slices.Contains(p.collectors, from)
 	if isCollector && result.Position != nil && !p.engine.GetNotarizedPosition().IsBefore(*result.Position) {
-		poll.awaited[from], poll.expired[from] = result.Awaited, result.Expired
+		poll.results[from] = result
 	}
+	isAwaited := func(id protocol.ValidatorID) bool { return !poll.voters[id] && !p.hasTimedOut(id) }
 	poll.pending = slices.DeleteFunc(poll.pending, func(collector protocol.ValidatorID) bool {
-		awaited, hasAnswered := poll.awaited[collector]
-		return p.hasTimedOut(collector) ||
-			hasAnswered && !slices.ContainsFunc(awaited, func(id protocol.ValidatorID) bool { return !poll.voters[id] && !p.hasTimedOut(id) })
+		return p.hasTimedOut(collector) || poll.results[collector] != nil && !slices.ContainsFunc(poll.results[collector].Awaited, isAwaited)
 	})
 	return nil
 }
@@ -166,7 +148,7 @@ func (p *headPoller) importResult(from protocol.ValidatorID, result *HeadResult)
 func (p *headPoller) hasTimedOut(id protocol.ValidatorID) bool {
 	count := 0
 	for _, collector := range p.collectors {
-		if slices.Contains(p.poll.expired[collector], id) {
+		if result := p.poll.results[collector]; result != nil && slices.Contains(result.Expired, id) {
 			count++
 		}
 	}
@@ -204,8 +186,7 @@ func (p *headPoller) listMissing() []protocol.ValidatorID {
 }
 
 func (p *headPoller) hasQuorum(hasLostVotes bool) bool {
-	isSeated := p.listSeated()
-	return hasHeadQuorum(p.listMissing(), len(isSeated), func(id protocol.ValidatorID) bool { return isSeated[id] }, hasLostVotes)
+	return hasHeadQuorum(p.listMissing(), p.listSeated(), hasLostVotes)
 }
 
 // isWaitOver needs no collector once every validator has voted, because none can have omitted anybody.
@@ -219,14 +200,12 @@ func (p *headPoller) describeWait(hasLostVotes bool) string {
 	if !p.isWaitOver() && (p.poll.hadQuorum || p.loop.Elapsed() < p.poll.startTime+DialTimeout) {
 		return fmt.Sprintf("validators %v to ask every validator for a block above root height %d, for at most %s", p.poll.pending, height, p.poll.answerTimeout)
 	}
-	var silent, ahead []protocol.ValidatorID
-	for _, id := range p.listMissing() {
-		if p.poll.ahead[id] {
-			ahead = append(ahead, id)
-		} else {
-			silent = append(silent, id)
-		}
+	var claims []protocol.ValidatorID
+	for _, result := range p.poll.results {
+		claims = append(claims, result.Ahead...)
 	}
+	silent := slices.DeleteFunc(p.listMissing(), func(id protocol.ValidatorID) bool { return slices.Contains(claims, id) })
+	ahead := slices.DeleteFunc(p.listMissing(), func(id protocol.ValidatorID) bool { return !slices.Contains(claims, id) })
 	requirement := fmt.Sprintf("over two thirds of the seated validators to confirm root height %d", height)
 	if hasLostVotes {
 		requirement = fmt.Sprintf("every validator to confirm root height %d, because this one has lost its votes", height)

@@ -68,21 +68,16 @@ func (w peerWait) isOver(now time.Duration, pending []protocol.ValidatorID, isCo
 	return len(awaited) == 0
 }
 
-// hasHeadQuorum reports whether enough validators have confirmed a head. missing are those that have not.
+// hasHeadQuorum reports whether enough validators have confirmed a head. missing are those that have not, in ascending order.
 //
 // An intact member needs over two thirds of the seats, which a faulty fifth cannot withhold. If a quorum has lost its
 // votes, any single validator may hold the only copy of the last final block, so such a member needs all.
-func hasHeadQuorum(missing []protocol.ValidatorID, seatCount int, isSeated func(protocol.ValidatorID) bool, hasLostVotes bool) bool {
-	if hasLostVotes {
-		return len(missing) == 0
-	}
-	confirmedCount := seatCount
-	for _, id := range missing {
-		if isSeated(id) {
-			confirmedCount--
-		}
-	}
-	return confirmedCount >= protocol.RootQuorum(seatCount)
+func hasHeadQuorum(missing, seated []protocol.ValidatorID, hasLostVotes bool) bool {
+	confirmed := slices.DeleteFunc(slices.Clone(seated), func(id protocol.ValidatorID) bool {
+		_, isMissing := slices.BinarySearch(missing, id)
+		return isMissing
+	})
+	return len(confirmed) >= protocol.RootQuorum(len(seated)) && (!hasLostVotes || len(missing) == 0)
 }
 
 // listMissingVoters returns the validators that are not in voters. It includes those without a seat, because they hold blocks too.

@@ -55,14 +55,11 @@ func (t *headTracker) getAnswerTimeout() time.Duration {
 	return computeAnswerTimeout(len(t.listSeated()), t.loop.Now().Sub(t.chain.GetHead().Timestamp))
 }
 
-func (t *headTracker) listSeated() map[protocol.ValidatorID]bool {
-	isSeated := map[protocol.ValidatorID]bool{}
+func (t *headTracker) listSeated() (seated []protocol.ValidatorID) {
 	for _, committee := range t.chain.GetHead().Assignment.Shards {
-		for _, id := range committee.Members {
-			isSeated[id] = true
-		}
+		seated = append(seated, committee.Members...)
 	}
-	return isSeated
+	return seated
 }
 
 // isFirstStart trusts no file, because a snapshot can be from before the first block.

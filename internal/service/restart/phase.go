@@ -80,9 +80,7 @@ func (g *Guard) updatePhase() {
 	if !g.needsHeadPoll() {
 		g.poller.poll = nil
 	} else if outcome := g.poller.advancePoll(); outcome != "" {
-		if g.applyEvent(outcome); g.poller.endRecheck() {
-			g.engine.ObservePermission()
-		}
+		g.applyEvent(outcome)
 	}
 }
 

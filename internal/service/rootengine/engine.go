@@ -52,7 +52,7 @@ type Application interface {
 	// ReportClockGap reports a gap over MaxClockGap, after which no earlier answer of a peer counts.
 	ReportClockGap()
 	// RecheckHead follows a blocked result of a root poll. It reports whether this validator is confirmed, and no peer
-	// that may hold a later block has connected since. Engine.ObservePermission follows the end of that wait.
+	// that may hold a later block has connected since.
 	RecheckHead() (isCurrent bool)
 }
 
