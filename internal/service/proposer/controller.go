@@ -194,11 +194,14 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	c.baseLatency = min(cmp.Or(c.baseLatency, latency), latency)
 	round, interval := c.parameters.RootInterval, GetShortInterval(c.parameters)
 	target := min(c.baseLatency+queueRounds*round, maxTargetRounds*round)
-	if previous := cmp.Or(c.latency, target); latency-previous > stallRounds*round && previous <= target+interval {
+	previous := cmp.Or(c.latency, target)
+	c.latency = latency
+	// A stall delays only the blocks that were in flight, the first one most, and says nothing about the rate (L6).
+	if latency-previous > stallRounds*round && previous <= target+interval {
 		c.stallEndTime = now
+		return
 	}
-	// A stall delays only the blocks that were in flight, and says nothing about the rate (L6).
-	if c.latency = latency; block.startTime < c.stallEndTime {
+	if block.startTime < c.stallEndTime && latency <= previous+interval {
 		return
 	}
 	size := min(int(time.Duration(block.flightSize)*interval/latency*target/latency), maxGrowth*block.size)

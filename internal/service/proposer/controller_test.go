@@ -98,6 +98,14 @@ func TestL6ShortPauseDoesNotLowerTheLimit(t *testing.T) {
 	}
 }
 
+func TestSuddenlySlowQuorumIsNotTakenForAStall(t *testing.T) {
+	m := newQuorumModel()
+	m.measureRate(5*time.Second, 20_000)
+	limit := m.controller.GetSizeLimit()
+	m.measureRate(3*time.Second, 2500)
+	require.Less(t, m.controller.GetSizeLimit(), limit)
+}
+
 func TestL6NewLeaderResumesAtTheProvenRate(t *testing.T) {
 	for failedTermCount := range 3 {
 		m := newQuorumModel()
