@@ -239,3 +239,10 @@ func (r *Requester[P]) findBest(call *Call[P], peers []P, depth int, minClass pe
 	}
 	return best, isFound
 }
+
+// ShufflePeers returns a copy of peers without self, in random order, which spreads the requests of many validators.
+func ShufflePeers[P comparable](loop host.Host, peers []P, self P) []P {
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer P) bool { return peer == self })
+	loop.Random().Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers
+}

@@ -2,63 +2,81 @@ package rootengine
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/requester"
 	"github.com/salvora/salvora/protocol"
 )
 
 // maxResponsesPerTick bounds the responses to one peer's requests in one RootInterval.
 const maxResponsesPerTick = 16
 
-// randomAttemptPeriod is the number of attempts of which one may open connections.
-const randomAttemptPeriod = 4
-
 // fetcher requests the blocks and certificates that the chain lacks, and answers such requests.
 type fetcher struct {
 	*epochState
 	heartbeats *heartbeatMonitor
 
-	attemptCount   int
-	cancelTimer    func()
-	responseCounts map[protocol.ValidatorID]int
+	requester       *requester.Requester[protocol.ValidatorID]
+	calls           []*requester.Call[protocol.ValidatorID] // Each asks for all missing items.
+	cancelTimer     func()                                  // Nil unless an item is missing.
+	lastSender      protocol.ValidatorID                    // Of a block.
+	responseLimiter bounded.CostLimiter[protocol.ValidatorID]
 }
 
-// scheduleRequests starts or stops the request timer. The first attempt is delayed because a
-// certificate can overtake its relayed block.
+func newFetcher(state *epochState, heartbeats *heartbeatMonitor) *fetcher {
+	f := &fetcher{epochState: state, heartbeats: heartbeats, requester: requester.New[protocol.ValidatorID](state.loop, requester.Policy{FallbackPeriod: 2})}
+	f.responseLimiter.BurstCost = state.parameters.RootInterval
+	return f
+}
+
+// scheduleRequests starts or ends the calls. They start late because a certificate can overtake its relayed block.
 func (f *fetcher) scheduleRequests() {
 	if isMissing := len(f.chain.ListMissing()) > 0; isMissing && f.cancelTimer == nil {
-		f.cancelTimer = f.startTimer(f.timeout.current/8, f.sendRequests)
+		f.cancelTimer = f.startTimer(f.timeout.current/8, f.startCalls)
 	} else if !isMissing && f.cancelTimer != nil {
 		f.cancelTimer()
-		f.cancelTimer, f.attemptCount = nil, 0
+		for _, call := range f.calls {
+			call.Complete(f.lastSender, 0)
+		}
+		f.cancelTimer, f.calls = nil, nil
 	}
 }
 
-// sendRequests asks one upcoming leader, to which a connection is open. Some attempts add two random members,
-// because over a third of the committee is honest and has logged the missing item. All attempts of a collector
-// do: it needs no new connection for that, and the others depend on it.
-func (f *fetcher) sendRequests() {
-	leaders := f.heartbeats.selectLeaders(f.getRun(), successorCount+1)
-	isCollector := slices.Contains(leaders, f.self)
-	recipients := f.appendRandom(nil, slices.DeleteFunc(leaders, func(id protocol.ValidatorID) bool { return id == f.self }))
-	if isCollector || (f.attemptCount+1)%randomAttemptPeriod == 0 {
-		recipients = f.appendRandom(f.appendRandom(recipients, f.peers), f.peers)
-	}
-	for _, request := range f.chain.ListMissing() {
-		f.loop.Send(&request, recipients...)
-	}
-	f.attemptCount++
-	f.cancelTimer = f.startTimer(f.timeout.current/2, f.sendRequests)
-	if f.chain.IsBehindFinalization() && f.attemptCount > 1 && len(recipients) > 0 {
-		f.application.ReportLag(recipients[len(recipients)-1])
+// startCalls asks the upcoming leaders, to which connections are open, and then any member: over a third of the committee
+// is honest and has logged the missing item. A collector also asks two members at once. It needs no new connection for that,
+// and the others depend on it.
+func (f *fetcher) startCalls() {
+	listLeaders := func() []protocol.ValidatorID { return f.heartbeats.selectLeaders(f.getRun(), successorCount+1) }
+	f.startCall(func() []protocol.ValidatorID { return requester.ShufflePeers(f.loop, listLeaders(), f.self) })
+	if members := requester.ShufflePeers(f.loop, f.peers, f.self); slices.Contains(listLeaders(), f.self) {
+		f.startCall(func() []protocol.ValidatorID { return members[:len(members)/2] })
+		f.startCall(func() []protocol.ValidatorID { return members[len(members)/2:] })
 	}
 }
 
-func (f *fetcher) appendRandom(list, candidates []protocol.ValidatorID) []protocol.ValidatorID {
-	if len(candidates) == 0 {
-		return list
+func (f *fetcher) startCall(listPeers func() []protocol.ValidatorID) {
+	call, isRetry := &requester.Call[protocol.ValidatorID]{ListPeers: listPeers}, false
+	call.ListFallback = func() []protocol.ValidatorID { return requester.ShufflePeers(f.loop, f.peers, f.self) }
+	call.Send = func(peer protocol.ValidatorID) {
+		for _, request := range f.chain.ListMissing() {
+			f.loop.Send(&request, peer)
+		}
+		if isRetry && f.chain.IsBehindFinalization() {
+			f.application.ReportLag(peer)
+		}
 	}
-	return appendDistinct(list, candidates[f.loop.Random().IntN(len(candidates))])
+	updateTimeout := func() { f.requester.MinTimeout, f.requester.MaxTimeout = f.timeout.current/2, f.timeout.current/2 }
+	call.OnRetry = func() {
+		if isRetry = true; f.isStopped() {
+			call.Cancel()
+		}
+		updateTimeout()
+	}
+	updateTimeout()
+	f.calls = append(f.calls, call)
+	f.requester.Start(call)
 }
 
 func (f *fetcher) handleRequest(from protocol.ValidatorID, request *simplex.Request) {
@@ -74,6 +92,5 @@ func (f *fetcher) handleRequest(from protocol.ValidatorID, request *simplex.Requ
 
 // consumeQuota reports whether a request from peer, which counts as responseCount responses, may be answered.
 func (f *fetcher) consumeQuota(peer protocol.ValidatorID, responseCount int) bool {
-	f.responseCounts[peer] += responseCount
-	return f.responseCounts[peer] <= maxResponsesPerTick
+	return f.responseLimiter.TryAddCost(peer, f.parameters.RootInterval*time.Duration(responseCount)/maxResponsesPerTick, f.loop.Elapsed())
 }

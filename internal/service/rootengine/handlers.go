@@ -143,6 +143,7 @@ func (i *instance) handleBlockResponse(from protocol.ValidatorID, response *simp
 	if err := i.chain.ImportBlock(response.Block); err != nil {
 		return err
 	}
+	i.fetcher.lastSender = from
 	i.advance()
 	if parent := (simplex.Request{Epoch: i.chain.Epoch, Hash: response.Block.Header.Parent}); slices.Contains(i.chain.ListMissing(), parent) {
 		i.loop.Send(&parent, from)

@@ -47,7 +47,7 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 		epochState: state, reports: map[protocol.ValidatorID]*simplex.Omission{}, arrivalTimes: map[protocol.View]time.Duration{},
 	}
 	i.collector = &collector{epochState: state, isBuffered: map[voteSlot]bool{}}
-	i.fetcher = &fetcher{epochState: state, heartbeats: i.heartbeats, responseCounts: map[protocol.ValidatorID]int{}}
+	i.fetcher = newFetcher(state, i.heartbeats)
 	i.recovery = &recovery{epochState: state, pacemaker: i.pacemaker}
 	i.poller = &poller{epochState: state, pacemaker: i.pacemaker, nonces: map[protocol.ValidatorID]protocol.Hash{}, startTime: -2 * i.parameters.RootTimeout}
 
@@ -75,7 +75,6 @@ func (i *instance) runTick() {
 	i.recovery.resumeIfCurrent()
 	i.recovery.lowerHorizon()
 	i.recovery.sendQuery()
-	clear(i.fetcher.responseCounts)
 	i.advance()
 	if i.isVoting() && !i.isStopped() {
 		i.poller.updatePoll()

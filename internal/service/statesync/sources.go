@@ -42,8 +42,10 @@ func (s *sourceList) newCall(request host.Message, size int) *peerCall {
 
 func (s *sourceList) getHolders() []protocol.ValidatorID {
 	if s.root != s.service.root {
-		s.root, s.registry = s.service.root, nil
-		s.holders = s.shuffleGroups(listHolders(s.root, s.service.self, s.replica)...)
+		s.root, s.holders, s.registry = s.service.root, nil, nil
+		for _, group := range listHolders(s.root, s.service.self, s.replica) {
+			s.holders = append(s.holders, requester.ShufflePeers(s.service.loop, group, s.service.self)...)
+		}
 	}
 	return s.holders
 }
@@ -51,20 +53,11 @@ func (s *sourceList) getHolders() []protocol.ValidatorID {
 func (s *sourceList) getRegistry() []protocol.ValidatorID {
 	if s.registry == nil {
 		for peer := range protocol.ValidatorID(len(s.service.root.Validators)) {
-			if peer != s.service.self {
-				s.registry = append(s.registry, peer)
-			}
+			s.registry = append(s.registry, peer)
 		}
-		s.registry = s.shuffleGroups(s.registry)
+		s.registry = requester.ShufflePeers(s.service.loop, s.registry, s.service.self)
 	}
 	return s.registry
-}
-
-func (s *sourceList) shuffleGroups(groups ...[]protocol.ValidatorID) []protocol.ValidatorID {
-	for _, group := range groups {
-		s.service.loop.Random().Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
-	}
-	return slices.Concat(groups...)
 }
 
 // isExemptSource reports whether self needs its uplink for payments, and leaves snapshots to stronger
