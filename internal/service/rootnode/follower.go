@@ -24,6 +24,8 @@ const (
 	// pollsPerHandshake is the number of polls of which one goes to a peer without an open connection. While the
 	// root stalls, all validators poll, and their handshakes would slow its members down further.
 	pollsPerHandshake = 4
+	// maxTimeoutDoublings bounds the wait for an announced response, which doubles with each that does not arrive in time.
+	maxTimeoutDoublings = 3
 	// checkpointTimePerValidator is the transfer time of a registry entry on a slow link.
 	checkpointTimePerValidator = time.Millisecond
 )
@@ -44,6 +46,7 @@ type follower struct {
 	call         *requester.Call[protocol.ValidatorID] // It lasts until the next block.
 	lastSource   []protocol.ValidatorID                // The sender of the latest useful response, if any.
 	pollCount    int
+	acceptCount  int                 // The large responses that peers have announced in call.
 	pollHeight   protocol.RootHeight // The head's height at the latest poll.
 
 	cancelTimeout              func()
@@ -82,18 +85,18 @@ func (f *follower) observeDelivery(peer protocol.ValidatorID, d delivery) {
 	f.subscriber.updateCandidates(f.store.head.state, f.self)
 	f.lastSource = []protocol.ValidatorID{peer}
 	wasPolled := f.call.IsAwaiting(peer)
-	if d.isOvertaken { // It must start no further request, or the number in flight would never fall.
-		f.call.Refuse(peer)
-	} else {
-		f.call.Complete(peer, 0)
+	if d.isOvertaken && f.subscriber.isSuspended && f.call.IsOpen() { // Another request would keep the number in flight from falling.
+		f.restartTimeout()
+		return
 	}
+	f.call.Complete(peer, 0)
 	if d.isBatch {
 		f.subscriber.suspendSubscriptions()
 	} else if d.hasMore || f.isHeadLate() {
 		f.requester.DemotePeer(peer) // It may deliver too little on purpose.
 	}
 	if !d.isBatch && !d.hasMore {
-		f.subscribeAt(peer)
+		f.resumePushes()
 		return
 	}
 	f.restartTimeout()
@@ -103,23 +106,31 @@ func (f *follower) observeDelivery(peer protocol.ValidatorID, d delivery) {
 	f.startPolls()
 }
 
-// subscribeAt takes a peer that has nothing beyond the head.
-func (f *follower) subscribeAt(peer protocol.ValidatorID) {
-	if f.isDownloading = false; f.store.head.state.Assignment.Root.HasMember(peer) {
-		f.subscriber.promoteSource(peer)
+// observeOvertaken notes a response that starts below the head. isLong shows that the pushes lagged far behind its request.
+func (f *follower) observeOvertaken(peer protocol.ValidatorID, isLong bool) {
+	if f.call.Refuse(peer) && isLong {
+		f.subscriber.suspendSubscriptions()
+	}
+}
+
+// resumePushes follows a sign that a peer has nothing beyond the head.
+func (f *follower) resumePushes() {
+	f.isDownloading, f.subscriber.isSuspended = false, false
+	if len(f.lastSource) > 0 && f.store.head.state.Assignment.Root.HasMember(f.lastSource[0]) {
+		f.subscriber.promoteSource(f.lastSource[0])
 	}
 	f.observeProgress()
 }
 
 // handleNotice delays further polls while peer sends a large response, because they would put more copies on a slow link.
 func (f *follower) handleNotice(peer protocol.ValidatorID, notice *syncNotice) error {
-	timeout := lateRounds*f.round + time.Duration(len(f.store.head.state.Validators))*checkpointTimePerValidator
+	timeout := lateRounds*f.round<<min(f.acceptCount, maxTimeoutDoublings) + time.Duration(len(f.store.head.state.Validators))*checkpointTimePerValidator
 	if notice.IsEmpty {
-		if f.call.Refuse(peer) && f.isDownloading {
-			f.subscribeAt(peer)
+		if f.call.Refuse(peer) && f.subscriber.isSuspended {
+			f.resumePushes()
 		}
 	} else if f.isHeadLate() && f.call.Accept(peer, timeout) {
-		f.isDownloading = true
+		f.isDownloading, f.acceptCount = true, f.acceptCount+1
 	}
 	return nil
 }
@@ -146,7 +157,7 @@ func (f *follower) observeLagHint(peer protocol.ValidatorID) {
 func (f *follower) observeProgress() {
 	state := f.store.head.state
 	f.subscriber.updateCandidates(state, f.self)
-	if len(f.subscriber.sources) > 0 || !state.Assignment.Root.HasMember(f.self) {
+	if !f.subscriber.isSuspended && (len(f.subscriber.sources) > 0 || !state.Assignment.Root.HasMember(f.self)) {
 		if f.subscriber.maintainSubscriptions(state.Height) {
 			// A standby peer replaces sources that are all steadily slower than it, whatever the local clock says.
 			f.sendRequest(f.subscriber.drawStandby())
@@ -193,6 +204,7 @@ func (f *follower) startPolls() {
 }
 
 func (f *follower) newCall() *requester.Call[protocol.ValidatorID] {
+	f.acceptCount = 0
 	f.call = &requester.Call[protocol.ValidatorID]{
 		ListPeers: f.listPeers, ListFallback: func() []protocol.ValidatorID { return f.getSourceList().peers },
 		Send: func(peer protocol.ValidatorID) {

@@ -60,6 +60,9 @@ type SyncRequest struct {
 	PrefersCheckpoint bool
 }
 
+// MarkDownload implements host.Download.
+func (*SyncRequest) MarkDownload() {}
+
 // Kind implements host.Message.
 func (*SyncRequest) Kind() host.Kind { return kindSyncRequest }
 

@@ -1,6 +1,7 @@
 package rootnode
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -40,13 +41,17 @@ func startSlowFollower(t *testing.T, missedCount protocol.RootHeight, percentage
 	return c, v
 }
 
-// Pushes take 3.5 times the size of these small blocks.
-func TestFollowerOnASlowLinkReachesTheHeadAndStaysThere(t *testing.T) {
-	c, v := startSlowFollower(t, 100, 400)
-	c.world.RunFor(time.Minute)
-	for range 6 {
-		c.world.RunFor(5 * time.Second)
-		require.LessOrEqual(t, c.head.Height-v.last.State.Height, protocol.RootHeight(2*maxPartialBlocks))
+// Pushes take 3.5 times the size of these small blocks, so the slower link can carry only batches.
+func TestFollowerOnASlowLinkReachesTheHeadAndStaysNearIt(t *testing.T) {
+	for percentage, maxLag := range map[int]protocol.RootHeight{250: 2 * maxResponseItems, 500: 2 * maxPartialBlocks} {
+		t.Run(strconv.Itoa(percentage), func(t *testing.T) {
+			c, v := startSlowFollower(t, 50, percentage)
+			c.world.RunFor(90 * time.Second)
+			for range 6 {
+				c.world.RunFor(5 * time.Second)
+				require.LessOrEqual(t, c.head.Height-v.last.State.Height, maxLag)
+			}
+		})
 	}
 }
 

@@ -48,7 +48,7 @@ func (s *subscriber) cancelSubscriptions() {
 	*s = subscriber{loop: s.loop, candidates: s.candidates}
 }
 
-// suspendSubscriptions keeps the sources for the next maintainSubscriptions.
+// suspendSubscriptions keeps the sources for the time after isSuspended.
 func (s *subscriber) suspendSubscriptions() {
 	if !s.isSuspended {
 		for _, entry := range s.sources {
@@ -117,7 +117,7 @@ func (s *subscriber) maintainSubscriptions(height protocol.RootHeight) (hasRenew
 	if height < s.renewalHeight || s.candidates.memberCount == 0 {
 		return false
 	}
-	s.renewalHeight, s.isSuspended = height+renewalBlocks, false
+	s.renewalHeight = height + renewalBlocks
 	for index := range s.sources {
 		s.sendSubscription(index)
 	}
