@@ -35,6 +35,10 @@ type Message interface {
 	Kind() Kind
 }
 
+// Download is a Message that asks for a large response, which the host cuts off last when it lacks memory. No peer or client
+// may be able to direct one at any validator.
+type Download interface{ MarkDownload() }
+
 // Handler processes one encoded message from an authenticated peer. It returns an error only when
 // no honest peer could have sent the message; the host then throttles that peer. It may retain payload.
 type Handler func(from protocol.ValidatorID, payload []byte) error

@@ -38,6 +38,8 @@ type peer struct {
 	isAccepting atomic.Bool
 	// receivingBytes is this peer's part of the receiveBudget, whose mutex guards it.
 	receivingBytes int
+	// downloadEnd is the time until which a response to a host.Download may be arriving.
+	downloadEnd atomic.Int64
 	// The result of the latest dial. Only the current dial uses it.
 	hasSlowHandshake bool
 	refusalExpiresAt time.Duration

@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
@@ -20,13 +22,17 @@ const (
 	maxReceivingBytes = 16 * protocol.MaxMessageSize
 	// maxProtectedPeerBytes is what one peer may hold at the expense of others.
 	maxProtectedPeerBytes = protocol.MaxMessageSize
+	// guaranteedPeerCount is the number of peers that can always hold an equal part of the budget. It exceeds a faulty fifth.
+	guaranteedPeerCount = 1024
+	// downloadDuration is the time after a host.Download in which its response is protected.
+	downloadDuration = 15 * time.Second
 )
 
 var errReceiveBudget = errors.New("evicted when the budget for incomplete messages was exhausted")
 
-// receiveBudget bounds the memory of incomplete messages. When it is exhausted, the connection with the oldest one
-// is closed, first among the peers that hold over maxProtectedPeerBytes. A message is charged as it arrives, so to evict one,
-// at least 16 other peers must deliver a quarter of the limit during its transfer. Waiting instead would let a few slow senders block all others.
+// receiveBudget bounds the memory of incomplete messages. Waiting for it would let a few slow senders block all others, so it
+// closes a connection instead: that of the oldest message of a peer with over maxProtectedPeerBytes, or else of a peer with over
+// its guaranteed part that was not asked for a download, or else one of the largest peer. A message is charged as it arrives.
 type receiveBudget struct {
 	limit int
 
@@ -48,7 +54,7 @@ func (b *receiveBudget) reserve(c *connection) {
 }
 
 // growReservation adds size to the newest reservation of c, and returns the connections to close. They may include c.
-func (b *receiveBudget) growReservation(c *connection, size int) (evicted []*connection) {
+func (b *receiveBudget) growReservation(c *connection, size int, now time.Duration) (evicted []*connection) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	index := b.findNewestLocked(c)
@@ -58,7 +64,7 @@ func (b *receiveBudget) growReservation(c *connection, size int) (evicted []*con
 	b.reservations[index].size += size
 	c.peer.receivingBytes += size
 	for b.bytes += size; b.bytes > b.limit; {
-		oldest := b.selectEvictedLocked()
+		oldest := b.selectEvictedLocked(now)
 		for isReleased := true; isReleased; {
 			isReleased = b.releaseLocked(oldest)
 		}
@@ -67,9 +73,18 @@ func (b *receiveBudget) growReservation(c *connection, size int) (evicted []*con
 	return evicted
 }
 
-func (b *receiveBudget) selectEvictedLocked() *connection {
-	index := slices.IndexFunc(b.reservations, func(r reservation) bool { return r.connection.peer.receivingBytes > maxProtectedPeerBytes })
-	return b.reservations[max(index, 0)].connection
+func (b *receiveBudget) selectEvictedLocked(now time.Duration) *connection {
+	getRank := func(r reservation) int {
+		switch p := r.connection.peer; {
+		case p.receivingBytes > maxProtectedPeerBytes:
+			return maxProtectedPeerBytes + 2
+		case p.receivingBytes > b.limit/guaranteedPeerCount && now >= time.Duration(p.downloadEnd.Load()):
+			return maxProtectedPeerBytes + 1
+		default:
+			return p.receivingBytes
+		}
+	}
+	return slices.MaxFunc(b.reservations, func(left, right reservation) int { return cmp.Compare(getRank(left), getRank(right)) }).connection
 }
 
 // release ends the newest reservation of c, unless c was evicted.
@@ -159,7 +174,7 @@ func (c *connection) readPayload(header frameHeader) ([]byte, error) {
 }
 
 func (c *connection) growPayload(payload []byte, size int) ([]byte, error) {
-	for _, evicted := range c.peer.transport.receiving.growReservation(c, size-len(payload)) {
+	for _, evicted := range c.peer.transport.receiving.growReservation(c, size-len(payload), c.peer.transport.getElapsed()) {
 		evicted.peer.closeConnection(evicted, errReceiveBudget)
 	}
 	if err := c.ctx.Err(); err != nil {

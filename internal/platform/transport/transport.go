@@ -195,10 +195,14 @@ func (t *Transport) Send(message host.Message, ids ...protocol.ValidatorID) {
 		t.logWarning("message not sent", "error", err)
 		return
 	}
+	_, isDownload := message.(host.Download)
 	for _, id := range ids {
 		switch p := t.getPeer(id); {
 		case p == nil:
 		case id != t.config.Self:
+			if isDownload {
+				p.downloadEnd.Store(int64(t.getElapsed() + downloadDuration))
+			}
 			p.send(encoded)
 		default:
 			if route := t.routes[message.Kind()].Load(); route != nil {

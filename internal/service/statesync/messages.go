@@ -30,6 +30,9 @@ type BlockRequest struct {
 	Count  int // Above maxResponseBodies, the request is for headers only.
 }
 
+// MarkDownload implements host.Download.
+func (*BlockRequest) MarkDownload() {}
+
 // Kind implements host.Message.
 func (*BlockRequest) Kind() host.Kind { return KindBlockRequest }
 
@@ -70,6 +73,9 @@ type ChunkRequest struct {
 	Height protocol.Height
 	Index  int
 }
+
+// MarkDownload implements host.Download.
+func (*ChunkRequest) MarkDownload() {}
 
 // Kind implements host.Message.
 func (*ChunkRequest) Kind() host.Kind { return KindChunkRequest }
