@@ -66,6 +66,15 @@ func newFollower(loop host.Host, self protocol.ValidatorID, store *store) *follo
 	}
 }
 
+// start polls at the pace of a silence, because no block has arrived.
+func (f *follower) start() {
+	if f.subscriber.updateCandidates(f.store.head.state, f.self); f.isHeadLate() {
+		f.startPolls()
+	}
+	f.observeProgress()
+	f.setPollInterval(1)
+}
+
 // observeConsensusBlock notes a block that this validator finalized itself.
 func (f *follower) observeConsensusBlock() {
 	f.subscriber.cancelSubscriptions()
@@ -76,7 +85,7 @@ func (f *follower) observeConsensusBlock() {
 type delivery struct {
 	hasMore     bool // The sender's claim.
 	isBatch     bool // It added more than pushes could have.
-	isOvertaken bool // It starts below the head, so another response or a push was faster.
+	isOvertaken bool // It starts below the head, and is not the awaited batch.
 }
 
 // observeDelivery notes that peer was the first to deliver some data. After a batch it asks again, and does without pushes,
@@ -100,10 +109,16 @@ func (f *follower) observeDelivery(peer protocol.ValidatorID, d delivery) {
 		return
 	}
 	f.restartTimeout()
+	f.setPollInterval(1)
 	if f.isDownloading = d.isBatch; d.isBatch && !wasPolled && !f.call.IsOpen() {
 		f.requester.StartAt(f.newCall(), peer)
 	}
 	f.startPolls()
+}
+
+// isLatestPoll reports whether the request that peer got at height is the awaited one.
+func (f *follower) isLatestPoll(peer protocol.ValidatorID, height protocol.RootHeight) bool {
+	return f.call.IsAwaiting(peer) && height == f.pollHeight
 }
 
 // observeOvertaken notes a response that starts below the head. isLong shows that the pushes lagged far behind its request.

@@ -50,14 +50,16 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 	if i.hasMore = false; err != nil {
 		i.follower.call.Reject(from)
 	}
-	after, isOvertaken := i.store.getProgress(), len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height <= before.Height
+	after := i.store.getProgress()
+	isBatch := after.Height > before.Height+maxPartialBlocks ||
+		response.HasMore && (after.TransitionCount > before.TransitionCount || i.importedSize >= targetResponseSize/2)
+	isOvertaken := len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height <= before.Height &&
+		(!isBatch || !i.follower.isLatestPoll(from, response.Blocks[0].Proof.Header.Height-1))
 	if isOvertaken && err == nil {
 		i.follower.observeOvertaken(from, len(response.Blocks) > maxPartialBlocks || response.HasMore)
 	}
 	switch {
 	case after != before:
-		isBatch := after.Height > before.Height+maxPartialBlocks ||
-			response.HasMore && (after.TransitionCount > before.TransitionCount || i.importedSize >= targetResponseSize/2)
 		i.follower.observeDelivery(from, delivery{hasMore: response.HasMore, isBatch: isBatch && err == nil, isOvertaken: isOvertaken})
 		i.onProgress()
 	case len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height > before.Height+1:

@@ -142,7 +142,7 @@ func (n *Node) Start() {
 	n.announceState(n.store.head)
 	n.startEpoch()
 	n.observeHead()
-	n.follower.observeProgress()
+	n.follower.start()
 	n.importer.isStarted = true
 	n.guard.Start()
 	n.updateProbes()
