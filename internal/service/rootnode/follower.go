@@ -46,7 +46,7 @@ type follower struct {
 	call         *requester.Call[protocol.ValidatorID] // It lasts until the next block.
 	lastSource   []protocol.ValidatorID                // The sender of the latest useful response, if any.
 	pollCount    int
-	acceptCount  int                 // The large responses that peers have announced in call.
+	timeoutCount int                 // Of the large responses of call.
 	pollHeight   protocol.RootHeight // The head's height at the latest poll.
 
 	cancelTimeout              func()
@@ -116,6 +116,16 @@ func (f *follower) observeDelivery(peer protocol.ValidatorID, d delivery) {
 	f.startPolls()
 }
 
+// observeUseless notes a response that has added nothing, and was not overtaken.
+func (f *follower) observeUseless(peer protocol.ValidatorID, isInvalid bool) {
+	f.isDownloading = f.isDownloading && !f.call.IsAwaiting(peer)
+	if isInvalid {
+		f.call.Reject(peer)
+	} else {
+		f.call.Refuse(peer)
+	}
+}
+
 // isLatestPoll reports whether the request that peer got at height is the awaited one.
 func (f *follower) isLatestPoll(peer protocol.ValidatorID, height protocol.RootHeight) bool {
 	return f.call.IsAwaiting(peer) && height == f.pollHeight
@@ -139,13 +149,13 @@ func (f *follower) resumePushes() {
 
 // handleNotice delays further polls while peer sends a large response, because they would put more copies on a slow link.
 func (f *follower) handleNotice(peer protocol.ValidatorID, notice *syncNotice) error {
-	timeout := lateRounds*f.round<<min(f.acceptCount, maxTimeoutDoublings) + time.Duration(len(f.store.head.state.Validators))*checkpointTimePerValidator
+	timeout := lateRounds*f.round<<min(f.timeoutCount, maxTimeoutDoublings) + time.Duration(len(f.store.head.state.Validators))*checkpointTimePerValidator
 	if notice.IsEmpty {
 		if f.call.Refuse(peer) && f.subscriber.isSuspended {
 			f.resumePushes()
 		}
 	} else if f.isHeadLate() && f.call.Accept(peer, timeout) {
-		f.isDownloading, f.acceptCount = true, f.acceptCount+1
+		f.isDownloading = true
 	}
 	return nil
 }
@@ -219,7 +229,7 @@ func (f *follower) startPolls() {
 }
 
 func (f *follower) newCall() *requester.Call[protocol.ValidatorID] {
-	f.acceptCount = 0
+	f.timeoutCount = 0
 	f.call = &requester.Call[protocol.ValidatorID]{
 		ListPeers: f.listPeers, ListFallback: func() []protocol.ValidatorID { return f.getSourceList().peers },
 		Send: func(peer protocol.ValidatorID) {
@@ -227,7 +237,11 @@ func (f *follower) newCall() *requester.Call[protocol.ValidatorID] {
 			f.sendRequest(peer)
 			f.onPoll(peer)
 		},
-		OnRetry: func() { // A source loses its subscriptions in a restart.
+		OnRetry: func() {
+			if f.isDownloading {
+				f.timeoutCount++
+			}
+			// A source loses its subscriptions in a restart.
 			if f.isDownloading, f.pollCount = false, f.pollCount+1; len(f.subscriber.sources) > 0 && !f.subscriber.isSuspended {
 				f.subscriber.sendSubscription(f.pollCount % len(f.subscriber.sources))
 			}

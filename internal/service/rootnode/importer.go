@@ -47,9 +47,7 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 	before := i.store.getProgress()
 	i.sender, i.hasMore, i.importedSize = from, response.HasMore, 0
 	err := i.importResponse(response)
-	if i.hasMore = false; err != nil {
-		i.follower.call.Reject(from)
-	}
+	i.hasMore = false
 	after := i.store.getProgress()
 	isBatch := after.Height > before.Height+maxPartialBlocks ||
 		response.HasMore && (after.TransitionCount > before.TransitionCount || i.importedSize >= targetResponseSize/2)
@@ -57,6 +55,8 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 		(!isBatch || !i.follower.isLatestPoll(from, response.Blocks[0].Proof.Header.Height-1))
 	if isOvertaken && err == nil {
 		i.follower.observeOvertaken(from, len(response.Blocks) > maxPartialBlocks || response.HasMore)
+	} else if err != nil || after == before && !i.isCheckingAncestry {
+		i.follower.observeUseless(from, err != nil)
 	}
 	switch {
 	case after != before:
