@@ -44,14 +44,8 @@ func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state
 				return err
 			}
 		}
-		if state, err = schedule.DecodeState(response.GetState(), closing); err != nil {
-			return err
-		}
-		var seed crypto.BLSSignature
-		if err := codec.Decode(response.GetSeed(), &seed); err != nil {
-			return err
-		}
-		return state.VerifyAssignmentSeed(seed)
+		state, err = decodeEpochState(response, closing)
+		return err
 	})
 	r.timeout *= bulkTimeoutFactor
 	r.prunedQuorum = c.directory.getPrunedQuorum()
@@ -59,6 +53,18 @@ func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state
 		return nil, fmt.Errorf("read the state of epoch %d: %w", epoch, err)
 	}
 	return state, nil
+}
+
+func decodeEpochState(response *salvorav1.GetEpochStateResponse, closing *protocol.RootHeader) (*EpochState, error) {
+	state, err := schedule.DecodeState(response.GetState(), closing)
+	if err != nil {
+		return nil, err
+	}
+	var seed crypto.BLSSignature
+	if err := codec.Decode(response.GetSeed(), &seed); err != nil {
+		return nil, err
+	}
+	return state, state.VerifyAssignmentSeed(seed)
 }
 
 // fetchClosingHeader returns the verified last root header of epoch. If the client has discarded it, past follows the

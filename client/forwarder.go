@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-
-	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
 
 // NewForwarder returns a transport for a proxy of LedgerService. It sends each request to a node of the
@@ -26,9 +24,6 @@ type forwarder struct {
 
 // RoundTrip implements http.RoundTripper.
 func (f forwarder) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path == salvorav1connect.LedgerServiceGetStateChunkProcedure {
-		return f.sendRequest(f.directory.selectEntry(nil, time.Now()), request) // Only the node that served the first chunk has pinned the state.
-	}
 	var node *endpoint
 	for attempt, startTime := 1, time.Now(); ; attempt++ {
 		node = f.directory.selectAny(node, time.Now())

@@ -29,13 +29,15 @@ const (
 // node's answer only if that is within the request's max_age_ms and not older than what the client has verified, and after
 // storeSession has accepted the client's GetRootBlock. Its GetNetworkStatus agrees with the client's own genesis.
 func (c *Client) NewRelay(storeSession func(protocol.RootReference) error) salvorav1connect.LedgerServiceHandler {
-	return relay{client: c, storeSession: storeSession}
+	return relay{client: c, storeSession: storeSession, headers: &headerCache{shards: map[protocol.ShardID][]*cachedHeader{}}, history: newTransitionHistory(c.verifier)}
 }
 
 type relay struct {
 	salvorav1connect.UnimplementedLedgerServiceHandler
 	client       *Client
 	storeSession func(protocol.RootReference) error
+	headers      *headerCache
+	history      *transitionHistory
 }
 
 // withMaxAge makes runCallFrom judge answers by the max_age_ms of a request.
@@ -114,6 +116,7 @@ func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest)
 		}
 		response.AsOfMs = uint64(heads.Timestamp)
 		for shard, header := range heads.Headers {
+			r.headers.addHeader(header, nil)
 			response.Heads[shard].Shard, response.Heads[shard].Height = uint32(header.Shard), uint64(header.Height)
 		}
 		return r.acceptProof(node, heads.proofs[0], minHeight)
@@ -136,7 +139,7 @@ func (r relay) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNetwo
 	return response, err
 }
 
-// GetFinalBlocks verifies the head. A page's blocks are proved only by all later pages, so the caller must verify them.
+// GetFinalBlocks verifies the head. A page's blocks may be proved only by a later page, so the caller must verify them too.
 func (r relay) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFinalBlocksRequest) (response *salvorav1.GetFinalBlocksResponse, err error) {
 	minHeight := r.client.GetMinRootHeight()
 	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
@@ -153,22 +156,13 @@ func (r relay) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFinalBl
 		if len(response.GetBlocks()) == 0 && request.GetFromHeight() <= uint64(proof.Header.Height) {
 			return fmt.Errorf("no block at height %d, although height %d is final", request.GetFromHeight(), proof.Header.Height)
 		}
+		r.headers.addHeader(&proof.Header, nil)
+		if err := r.headers.checkPage(node, proof.Header.Shard, protocol.Height(request.GetFromHeight()), response.GetBlocks()); err != nil {
+			return err
+		}
 		response.Head.Shard, response.Head.Height = request.GetShard(), uint64(proof.Header.Height)
 		return r.acceptProof(node, proof, minHeight)
 	}, connect.CodeNotFound)
-	return response, err
-}
-
-func (r relay) GetEpochTransitions(
-	ctx context.Context, request *salvorav1.GetEpochTransitionsRequest,
-) (response *salvorav1.GetEpochTransitionsResponse, err error) {
-	isClosed := protocol.Epoch(request.GetFromEpoch()) < r.client.verifier.light.GetEpoch()
-	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
-		if response, err = node.getService().GetEpochTransitions(ctx, request); err == nil && isClosed && len(response.GetTransitions())+len(response.GetCompactTransitions()) == 0 {
-			err = fmt.Errorf("%w: the node has no transition from epoch %d", receipt.ErrBehind, request.GetFromEpoch())
-		}
-		return err
-	})
 	return response, err
 }
 
@@ -182,7 +176,11 @@ func (r relay) acceptProof(node *endpoint, proof *protocol.HeaderProof, minHeigh
 // runRead moves on to other nodes while they fail, lag, are unavailable or refuse the read for load. The request is valid, so
 // any other error of a node is its failure, unless it has one of finalCodes.
 func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint) error, finalCodes ...connect.Code) error {
-	return r.runCallFrom(ctx, r.client.directory.selectAny(nil, time.Now()), func(attemptCtx context.Context, node *endpoint) error {
+	return r.runReadFrom(ctx, r.client.directory.selectAny(nil, time.Now()), run, finalCodes...)
+}
+
+func (r relay) runReadFrom(ctx context.Context, first *endpoint, run func(context.Context, *endpoint) error, finalCodes ...connect.Code) error {
+	return r.runCallFrom(ctx, first, func(attemptCtx context.Context, node *endpoint) error {
 		startTime := time.Now()
 		err := run(attemptCtx, node)
 		if err != nil && ctx.Err() != nil && time.Since(startTime) >= r.client.directory.answerTimeout/2 {

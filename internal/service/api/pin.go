@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/salvora/salvora/internal/apimessage"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -21,8 +22,8 @@ func (s *service) PinState(ctx context.Context, request *salvorav1.PinStateReque
 	if err := codec.Decode(request.GetHeaderProof(), proof); err != nil {
 		return nil, newInvalidArgument(wrapFieldError("header_proof", err))
 	}
-	if len(transitions) > maxTransitions {
-		return nil, newInvalidArgument(fmt.Errorf("%d transitions exceed the limit of %d", len(transitions), maxTransitions))
+	if len(transitions) > apimessage.MaxTransitions {
+		return nil, newInvalidArgument(fmt.Errorf("%d transitions exceed the limit of %d", len(transitions), apimessage.MaxTransitions))
 	}
 	if err := s.refusals.checkClient(getClient(ctx)); err != nil {
 		return nil, convertError(err)

@@ -65,6 +65,10 @@ func newGenesisResponse(genesis *protocol.Genesis) func() (*salvorav1.GetGenesis
 	})
 }
 
+func (s *service) GetEpochTransitions(_ context.Context, request *salvorav1.GetEpochTransitionsRequest) (*salvorav1.GetEpochTransitionsResponse, error) {
+	return apimessage.NewTransitionsResponse(request, s.GetTransitions), nil
+}
+
 func (s *service) GetEpochState(ctx context.Context, request *salvorav1.GetEpochStateRequest) (*salvorav1.GetEpochStateResponse, error) {
 	if request.GetEpoch() == 0 {
 		return nil, newInvalidArgument(errors.New("epoch is 0, expected at least 1: the state of epoch 0 follows from the genesis"))

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/apimessage"
 )
 
 // slowWriter is a connection with a fixed bit rate.
@@ -33,7 +35,7 @@ func (w *slowWriter) Write(data []byte) (int, error) {
 }
 
 func TestLargePageOfTransitionsCrossesASlowLink(t *testing.T) {
-	const pageBytes = maxTransitions * 600 * 100 // Of a root committee with 600 seats.
+	const pageBytes = apimessage.MaxTransitions * 600 * 100 // Of a root committee with 600 seats.
 	synctest.Test(t, func(t *testing.T) {
 		for bitsPerSecond, expected := range map[int]error{384_000: nil, 100_000: os.ErrDeadlineExceeded} {
 			limitWriteTime(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

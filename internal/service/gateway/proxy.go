@@ -33,6 +33,8 @@ func newLedgerProxy(ledger *client.Client, store *paymentstore.Store, genesis *p
 		salvorav1connect.LedgerServiceGetEpochTransitionsProcedure,
 		salvorav1connect.LedgerServiceGetNetworkStatusProcedure,
 		salvorav1connect.LedgerServiceGetFinalBlocksProcedure,
+		salvorav1connect.LedgerServiceGetEpochStateProcedure,
+		salvorav1connect.LedgerServiceGetStateChunkProcedure,
 	} {
 		mux.HandleFunc(procedure, func(writer http.ResponseWriter, request *http.Request) {
 			host, _, _ := net.SplitHostPort(request.RemoteAddr)
