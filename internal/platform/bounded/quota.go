@@ -59,6 +59,12 @@ func (q *Quota) SetCapacity(capacity int) { q.capacity = capacity }
 // GetReserved returns the units of all owners.
 func (q *Quota) GetReserved() int { return q.root.reserved }
 
+// HasOwner reports whether the owner at path holds a reservation.
+func (q *Quota) HasOwner(path ...uint64) bool {
+	reserved, _ := q.findLargerSibling(path, 1)
+	return reserved > 0
+}
+
 // Reserve takes count units, at least 1, for the owner at path. Its only error is ErrFull. In an evicting Quota, a later
 // Reserve may release the reservation and call onEvict, which must not call Reserve.
 func (q *Quota) Reserve(count int, onEvict func(), path ...uint64) (*Reservation, error) {

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,29 +14,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/service/ingress"
 )
 
 func TestOneClientCannotTakeAllSlots(t *testing.T) {
-	slots := newClientSlots(4)
-	release := slots.acquireSlot("192.0.2.1:1", nil)
-	require.NotNil(t, slots.acquireSlot("192.0.2.1:2", nil))
-	require.Nil(t, slots.acquireSlot("192.0.2.1:3", nil))
-	slots.acquireSlot("192.0.2.2:1", nil)()
+	slots := newClientSlots(4, 4)
+	release := slots.acquireSlot(t.Context(), "192.0.2.1:1", nil)
+	require.NotNil(t, slots.acquireSlot(t.Context(), "192.0.2.1:2", nil))
+	require.Nil(t, slots.acquireSlot(t.Context(), "192.0.2.1:3", nil))
+	slots.acquireSlot(t.Context(), "192.0.2.2:1", nil)()
 	release()
-	require.NotNil(t, slots.acquireSlot("192.0.2.1:3", nil))
+	require.NotNil(t, slots.acquireSlot(t.Context(), "192.0.2.1:3", nil))
 }
 
 func TestAFewClientsCannotTakeAllSlots(t *testing.T) {
-	slots := newClientSlots(maxBulkReads)
+	slots := newClientSlots(maxBulkReads, maxBulkReads)
 	for index := range 20 * maxBulkReads {
-		slots.acquireSlot(fmt.Sprintf("192.0.2.%d:1", index/maxBulkReads), nil)
+		slots.acquireSlot(t.Context(), fmt.Sprintf("192.0.2.%d:1", index/maxBulkReads), nil)
 	}
 	for range maxBulkReads {
-		release := slots.acquireSlot("198.51.100.1:1", nil)
+		release := slots.acquireSlot(t.Context(), "198.51.100.1:1", nil)
 		require.NotNil(t, release)
-		require.Nil(t, slots.acquireSlot("198.51.100.1:2", nil))
+		require.Nil(t, slots.acquireSlot(t.Context(), "198.51.100.1:2", nil))
 		release()
 	}
 }
@@ -57,7 +58,7 @@ func TestInvalidTransfersSuspendOnlyTheirClient(t *testing.T) {
 
 // callBesideOtherClients lets each of addressCount clients hold as many calls of blockCall as it can, and returns
 // the response to one call of a further client, and the number of the other calls that have ended for it.
-func callBesideOtherClients(t *testing.T, slotCount, addressCount int, newAddress string, blockCall http.HandlerFunc) (statusCode, endedCount int) {
+func callBesideOtherClients(t *testing.T, slotCount, addressCount int, newAddress string, expectedWait time.Duration, blockCall http.HandlerFunc) (statusCode, endedCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		var activeCount atomic.Int64
 		limited := limitConcurrency(limitWriteTime(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -88,7 +89,7 @@ func callBesideOtherClients(t *testing.T, slotCount, addressCount int, newAddres
 		statusCode = sendCall("return", newAddress)
 		synctest.Wait()
 		endedCount = int(startCount - activeCount.Load())
-		require.Zero(t, time.Since(startTime))
+		require.Equal(t, expectedWait, time.Since(startTime))
 	})
 	return statusCode, endedCount
 }
@@ -102,7 +103,7 @@ func TestFewerAddressesThanSlotsCannotTakeAllSlots(t *testing.T) {
 	writeUnread := func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 1<<16)) }
 	for _, blockCall := range []http.HandlerFunc{awaitCancellation, writeUnread} {
 		for slotCount, addressCount := range map[int]int{maxBulkReads: 95, maxStreams: 383} {
-			statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, "[2001:db8:0:ffff::1]", blockCall)
+			statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, "[2001:db8:0:ffff::1]", 0, blockCall)
 			require.Equal(t, http.StatusOK, statusCode)
 			require.Equal(t, 1, endedCount)
 		}
@@ -112,7 +113,7 @@ func TestFewerAddressesThanSlotsCannotTakeAllSlots(t *testing.T) {
 func TestAddressesOfOneNetworkCannotTakeTheSlotsOfAnother(t *testing.T) {
 	for slotCount, addressCount := range map[int]int{maxBulkReads: 96, maxStreams: 384} {
 		for _, address := range []string{"[2001:db8:1::1]", "[2001:db9::1]", "198.51.100.1"} {
-			statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, address, awaitCancellation)
+			statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, address, 0, awaitCancellation)
 			require.Equal(t, http.StatusOK, statusCode, address)
 			require.Equal(t, 1, endedCount)
 		}
@@ -121,8 +122,39 @@ func TestAddressesOfOneNetworkCannotTakeTheSlotsOfAnother(t *testing.T) {
 
 func TestManyAddressesCannotTakeAllSlots(t *testing.T) {
 	for slotCount, addressCount := range map[int]int{maxBulkReads: 96, maxStreams: 384} {
-		statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, "[2001:db8:0:ffff::1]", awaitCancellation)
-		knownbug.Expect(t, "K25", func(t testing.TB) { require.Equal(t, http.StatusOK, statusCode) })
-		require.Zero(t, endedCount, "a client has lost its only call")
+		statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, "[2001:db8:0:ffff::1]", minSlotDuration, awaitCancellation)
+		require.Equal(t, http.StatusOK, statusCode)
+		require.Equal(t, 1, endedCount)
 	}
+}
+
+// Each of the other clients ends its call before it can be evicted, and calls again at once.
+func TestClientsThatRenewTheirCallsCannotOvertakeAWaiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount = maxBulkReads * 3 / 2
+		slots := newClientSlots(maxBulkReads, 3*maxBulkReads)
+		ctx, cancel := context.WithCancel(t.Context())
+		var clients sync.WaitGroup
+		for index := range 2 * slotCount {
+			clients.Go(func() {
+				for ctx.Err() == nil {
+					if release := slots.acquireSlot(ctx, fmt.Sprintf("10.%d.0.1:1", index), func() { t.Error("a young call was evicted") }); release != nil {
+						time.Sleep(minSlotDuration - time.Millisecond)
+						release()
+					} else {
+						time.Sleep(time.Millisecond)
+					}
+				}
+			})
+		}
+		for range 5 {
+			time.Sleep(time.Second)
+			release := slots.acquireSlot(ctx, "198.51.100.1:1", func() {})
+			require.NotNil(t, release)
+			release()
+		}
+		cancel()
+		clients.Wait()
+		require.Zero(t, slots.uses.Len()+slots.waiters.Len())
+	})
 }

@@ -113,7 +113,7 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 
 // limitConcurrency refuses a call at once if its client has used up its share of limit.
 func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
-	slots := newClientSlots(limit)
+	slots := newClientSlots(limit, min(3*limit, maxCalls))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !slots.runInSlot(writer, request, func(request *http.Request) { next.ServeHTTP(writer, request) }) {
 			WriteBusy(writer, request, fmt.Errorf("the client has used up its share of the limit of %d concurrent %s", limit, class))

@@ -12,7 +12,7 @@ const maxWriteBytes = 256 << 10
 // LimitUnreadResponses bounds the duration and the number of the responses of next that wait for their client outside
 // a class of calls, such as refusals. Beyond the client's share, it resets the stream instead.
 func LimitUnreadResponses(next http.Handler) http.Handler {
-	return limitResponses(next, newClientSlots(maxCalls))
+	return limitResponses(next, newClientSlots(maxCalls, 0))
 }
 
 // limitWriteTime aborts the call of a client that stops reading. The call must already hold a slot.
