@@ -18,8 +18,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxCachedHeaders bounds the headers of one shard in a headerCache.
-const maxCachedHeaders = 256
+const (
+	// maxCachedHeaders bounds the headers of one shard in a headerCache.
+	maxCachedHeaders = 256
+	// maxBusyAnswers is the number of consecutive `busy` answers of a state's holder that are passed on.
+	maxBusyAnswers = requestsPerSource * maxPinnedAttempts
+)
 
 // refusalCodes are those with which an honest node may answer a request that the proxy has not validated.
 var refusalCodes = []connect.Code{connect.CodeNotFound, connect.CodeOutOfRange, connect.CodeInvalidArgument}
@@ -43,23 +47,26 @@ func (r relay) confirmRefusal(run func(context.Context, *endpoint) error) func(c
 
 // GetStateChunk verifies the chunks of a head that it has passed on. It keeps to the node that has pinned the state, until that fails.
 func (r relay) GetStateChunk(ctx context.Context, request *salvorav1.GetStateChunkRequest) (response *salvorav1.GetStateChunkResponse, err error) {
-	head, entry := r.headers.findHeader(protocol.ShardID(request.GetShard()), protocol.Height(request.GetHeight()), nil), r.client.directory.selectEntry(nil, time.Now())
-	if head == nil {
-		return entry.getService().GetStateChunk(ctx, request)
-	}
-	err = r.runReadFrom(ctx, cmp.Or(head.holder.Load(), entry), r.confirmRefusal(func(ctx context.Context, node *endpoint) (err error) {
+	known, nodes := r.headers.findHeader(protocol.ShardID(request.GetShard()), protocol.Height(request.GetHeight()), nil), r.client.directory
+	head := cmp.Or(known, new(cachedHeader))
+	var busyErr error
+	err = r.runReadFrom(ctx, cmp.Or(head.holder.Load(), nodes.selectEntry(nil, time.Now())), r.confirmRefusal(func(ctx context.Context, node *endpoint) (err error) {
 		startTime := time.Now()
-		if response, err = node.getService().GetStateChunk(ctx, request); err == nil {
-			_, err = ledger.DecodeChunkAt(&head.ShardHeader, int(request.GetIndex()), response.GetChunk())
+		if response, err = node.getService().GetStateChunk(ctx, request); err == nil && known != nil {
+			_, err = ledger.DecodeChunkAt(&known.ShardHeader, int(request.GetIndex()), response.GetChunk())
 		}
-		if err == nil {
+		switch {
+		case err == nil:
 			head.holder.Store(node)
-		} else if !connect.IsWireError(err) && (ctx.Err() == nil || time.Since(startTime) >= r.client.directory.answerTimeout/2) {
+			head.busyCount.Store(0)
+		case connect.CodeOf(err) == connect.CodeResourceExhausted && node == head.holder.Load() && head.busyCount.Add(1) < maxBusyAnswers:
+			busyErr, err = err, nil // Another node would answer `pruned`.
+		case !connect.IsWireError(err) && (ctx.Err() == nil || time.Since(startTime) >= nodes.answerTimeout/2):
 			head.holder.CompareAndSwap(node, nil)
 		}
 		return err
 	}), refusalCodes...)
-	return response, err
+	return response, cmp.Or(busyErr, err)
 }
 
 // headerCache holds the shard headers that a relay has last passed on or used. It is safe for concurrent use.
@@ -70,8 +77,9 @@ type headerCache struct {
 
 type cachedHeader struct {
 	protocol.ShardHeader
-	sender *endpoint                // Of a page that ends with this unproved header. Nil for a verified head.
-	holder atomic.Pointer[endpoint] // The last node that has served a chunk of its state.
+	sender    *endpoint                // Of a page that ends with this unproved header. Nil for a verified head.
+	holder    atomic.Pointer[endpoint] // The last node that has served a chunk of its state.
+	busyCount atomic.Int32             // Of holder, since its last chunk.
 }
 
 func (c *headerCache) addHeader(header *protocol.ShardHeader, sender *endpoint) {

@@ -2,12 +2,11 @@ package gateway_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -95,18 +94,18 @@ func TestRestartedGatewayPassesOnNoBalanceFromBeforeItsLastAnswer(t *testing.T) 
 	f.requireBalanceIsBehind()
 }
 
-// serveWithAnyEpochState lets GetEpochState, which a gateway forwards unchanged, succeed in the first epoch.
-func serveWithAnyEpochState(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-	if request.URL.Path == salvorav1connect.LedgerServiceGetEpochStateProcedure {
-		next = connect.NewUnaryHandlerSimple(request.URL.Path, func(context.Context, *salvorav1.GetEpochStateRequest) (*salvorav1.GetEpochStateResponse, error) {
-			return new(salvorav1.GetEpochStateResponse), nil
+// serveWithAnyPin lets PinState, which a gateway forwards unchanged, succeed without a proof.
+func serveWithAnyPin(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+	if request.URL.Path == salvorav1connect.LedgerServicePinStateProcedure {
+		next = connect.NewUnaryHandlerSimple(request.URL.Path, func(context.Context, *salvorav1.PinStateRequest) (*salvorav1.PinStateResponse, error) {
+			return new(salvorav1.PinStateResponse), nil
 		})
 	}
 	next.ServeHTTP(writer, request)
 }
 
 func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
-	for _, procedure := range []string{salvorav1connect.LedgerServiceGetEpochStateProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
+	for _, procedure := range []string{salvorav1connect.LedgerServicePinStateProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
 		t.Run(procedure, func(t *testing.T) {
 			var pausedID atomic.Pointer[protocol.ValidatorID]
 			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
@@ -118,7 +117,7 @@ func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
 						<-request.Context().Done()
 						return
 					}
-					serveWithAnyEpochState(writer, request, next)
+					serveWithAnyPin(writer, request, next)
 				})
 			}})
 			f.startGateway()
@@ -130,7 +129,7 @@ func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
 }
 
 func TestForwardedCallLeavesAnUnavailableValidator(t *testing.T) {
-	for _, procedure := range []string{salvorav1connect.LedgerServiceGetEpochStateProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
+	for _, procedure := range []string{salvorav1connect.LedgerServicePinStateProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
 		t.Run(procedure, func(t *testing.T) {
 			var unavailableID atomic.Pointer[protocol.ValidatorID]
 			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
@@ -139,7 +138,7 @@ func TestForwardedCallLeavesAnUnavailableValidator(t *testing.T) {
 						_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("unavailable")))
 						return
 					}
-					serveWithAnyEpochState(writer, request, next)
+					serveWithAnyPin(writer, request, next)
 				})
 			}})
 			f.startGateway()
@@ -161,7 +160,9 @@ func TestStateChunksComeFromOneValidatorUntilItIsPaused(t *testing.T) {
 			case pausedID.Load() == int64(id):
 				<-request.Context().Done()
 			case request.URL.Path == procedure:
-				fmt.Fprint(writer, id)
+				writer.Header().Set("Content-Type", "application/proto")
+				data, _ := proto.Marshal(&salvorav1.GetStateChunkResponse{Chunk: []byte{byte(id)}})
+				_, _ = writer.Write(data)
 			default:
 				next.ServeHTTP(writer, request)
 			}
@@ -175,9 +176,9 @@ func TestStateChunksComeFromOneValidatorUntilItIsPaused(t *testing.T) {
 		_, source := fetchSource()
 		require.Equal(t, first, source, "only that validator has pinned the state")
 	}
-	id, err := strconv.ParseInt(first, 10, 64)
-	require.NoError(t, err)
-	pausedID.Store(id)
+	var response struct{ Chunk []byte }
+	require.NoError(t, json.Unmarshal([]byte(first), &response))
+	pausedID.Store(int64(response.Chunk[0]))
 	for code := 0; code != http.StatusOK; {
 		code, _ = fetchSource()
 	}
@@ -187,10 +188,10 @@ func TestForwardedCallHasThePasswordAndNoUpgrade(t *testing.T) {
 	var header atomic.Pointer[http.Header]
 	f := newFixture(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == salvorav1connect.LedgerServiceGetEpochStateProcedure && request.Header.Get("X-Forwarded-For") != "" {
+			if request.URL.Path == salvorav1connect.LedgerServicePinStateProcedure && request.Header.Get("X-Forwarded-For") != "" {
 				header.Store(new(request.Header.Clone()))
 			}
-			serveWithAnyEpochState(writer, request, next)
+			serveWithAnyPin(writer, request, next)
 		})
 	}})
 	upstream, err := url.Parse(f.network.GetURL(0))
@@ -198,7 +199,7 @@ func TestForwardedCallHasThePasswordAndNoUpgrade(t *testing.T) {
 	upstream.User = url.UserPassword("a", "b")
 	f.upstreamURLs = []string{upstream.String()}
 	f.startGateway()
-	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.url+salvorav1connect.LedgerServiceGetEpochStateProcedure, strings.NewReader("{}"))
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.url+salvorav1connect.LedgerServicePinStateProcedure, strings.NewReader("{}"))
 	require.NoError(t, err)
 	request.Header = http.Header{"Content-Type": {"application/json"}, "Connection": {"Upgrade"}, "Upgrade": {"h2c"}}
 	response, err := http.DefaultClient.Do(request)
@@ -259,7 +260,7 @@ func TestForwardedGRPCCallLeavesAValidatorThatRefusesIt(t *testing.T) {
 							_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(code, errors.New("refused")))
 							return
 						}
-						serveWithAnyEpochState(writer, request, next)
+						serveWithAnyPin(writer, request, next)
 					})
 				}})
 				f.startGateway()
@@ -267,7 +268,7 @@ func TestForwardedGRPCCallLeavesAValidatorThatRefusesIt(t *testing.T) {
 				transport := &http.Transport{Protocols: new(http.Protocols)}
 				transport.Protocols.SetUnencryptedHTTP2(true)
 				defer transport.CloseIdleConnections()
-				_, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url, option).GetEpochState(f.ctx, &salvorav1.GetEpochStateRequest{})
+				_, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url, option).PinState(f.ctx, &salvorav1.PinStateRequest{})
 				require.True(t, hasRefused.Load())
 				if code == connect.CodeInvalidArgument {
 					require.EqualError(t, err, "invalid_argument: refused")
