@@ -413,3 +413,5 @@ Nobody else has checked these.
 |---|---|
 | `TestDeltaCoderDecodesExactlyTheRecordsWhoseGroupIsIntact` | Deleted with the encoder. The tests of package `migrate` cover the decoder. |
 | `TestUnboundedGrowthBlocksArePruned`, `TestLongEpochBoundsTheLogTheReplayAndTheDownload` | They expect the log to start right after the saved state, instead of at the start of its group of 32 blocks. |
+- `TestOversizedSlotIsNotCopied` is now the expected failure `TestOversizedSlotCanLeaveARetiringShard`. `TestS30RacingCapturesNeverExceedTheirHolds` audits each new root height instead of every 50 ms, and skips a pruned one.
+- One simulator seed in five now sends holds, which redraws it. The three `-faults` scenarios of upgrades and committees, and `settled-cheating-leaders`, also send holds.

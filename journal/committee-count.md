@@ -59,6 +59,8 @@ One run each at 200/s, on 4 cores that other scenarios shared. No transfer expir
 | `shrink-committees`, 4 to 2 | 21 | 0.8 s | 0.63 s |
 | `shrink-committees-faults`: two cheaters, and 2 leaders killed | 21 | 1.2 s | 1.5 s |
 
+With `hold_chains`, on 3 cores, the two `-faults` scenarios passed again with 1.5 s and 1.7 s, and `live-upgrade-faults` with 1.8 s.
+
 Throttled validators, 4 in each committee: `bench --workload uniform` for 12 s at each rate, once, within one epoch. These clusters started with their count.
 
 | Limit of each validator | 1 committee | 4 committees | Ratio |
@@ -122,7 +124,7 @@ inactive head as the proof that no later block matters. The search of an exporte
 | Growth needs no load, and a retirement checks none | Delay a retirement while the mean rate exceeds what the other shards have sustained |
 | A search of an exported archive reports `pruned` instead of `expired` if a shard retired during the transfer's validity | Accept an inactive header as the proof of the gap |
 
-One payer can make such a slot (computed): with about 90,000 open holds, whose deposits return, or with the replay records of a lasting 500 transfers/s. These designs were considered, and none is built:
+One payer can make such a slot (computed): with about 73,000 open holds, whose deposits return, or with the replay records of roughly 1,000 lasting transfers/s. These designs were considered, and none is built:
 
 | Design | Obstacle |
 |---|---|

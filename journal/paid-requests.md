@@ -56,3 +56,23 @@ Clients leave a hold a tenth of the margin before the server does, or each chang
 
 Each served request was paid exactly once, through kills of the server and a stalled committee. **The aim of 5 ms more at p99 is missed**, and no run had a quiet machine.
 TypeScript, with all agents in one process, was saturated at about 1,700 requests a second.
+
+## Why the aims are missed
+
+Later runs used programs outside the checkout, with the npm package from the git URL and the Go module from an exported copy. The server had one core, and 100 agents one or two others.
+4 validators had a fee and an account price. Free and paid phases of 3 s alternated, at load averages of 35-95 on 32 cores.
+
+| Server | Pairs | Free p99, ms | Paid p50, ms | Paid p99, ms | Added at p99, ms |
+|---|---|---|---|---|---|
+| Go | 11 | 2.4-6.4 | 1.1-2.8 | 7.0-37 | 2.5-33, median 7.5 |
+| Go, vouchers in tmpfs | 5 | 0.8-5.1 | 0.4-0.6 | 1.3-6.9 | 0.2-2.5 |
+| TypeScript, agents in two processes | 12 | 3-38 | 2-11 | 44-71 | 28-49 |
+
+With a stalled committee and two kills, 48,100 requests in Go and 39,776 in TypeScript were each paid exactly once, by 200 transfers each.
+
+**Go waits for the disk.** Signatures, headers and locks add at most 2.5 ms. A bare `fsync` of 900 bytes on this shared disk had a p99 of 3-7 ms, and a request can wait for two: the running one and its own.
+Overwriting a preallocated file with `fdatasync` had 1.3-7.3 ms, which is no reliable gain. Serving before the sync would meet the aim, but a power loss would then leave served requests unpaid, so it was not built.
+
+**TypeScript lacks CPU time**, and tmpfs does not help it. A paid request costs the server about 0.4 ms, so 2,000 a second nearly fill its one thread, and each pause leaves a queue.
+The agents' garbage collections take up to 24 ms, with or without payments. A synchronous check of the signature takes 77 µs instead of WebCrypto's 103, and is now used; it left the p99 where it was.
+No phase was long enough to include the captures of each minute, whose proofs cost the same thread tens of milliseconds.
