@@ -185,7 +185,8 @@ func TestSlowRootCausesNoBackpressure(t *testing.T) {
 		require.True(t, d.State.IsAcceptingCredits(0))
 		require.False(t, d.State.IsSlow(0))
 	}
-	require.Positive(t, d.State.GetCreditBacklog(0))
+	require.Less(t, d.State.GetHead(0).Cursors[1], d.State.GetHead(1).Sent[0])
+	require.Zero(t, d.State.GetCreditBacklog(0))
 }
 
 // The root records each header 4 s after the root block on which it was built.
