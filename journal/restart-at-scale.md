@@ -73,3 +73,17 @@ I did not separate which change costs the power loss its 0.25-0.5 s.
 | A closing block was notarized before the kill, and became final after it. It counted as a block that the head poll had missed. | Every member ran a second head poll, from 5.4 to 7.6 s | The comparison uses the block's own position, not the epoch that it opens. Simulated, 4 seeds: 2.3-2.9 s to a new block instead of 4.3-4.6 s. |
 
 The simulated restarts of 21 validators with round trips of 100-200 ms now take 4.75 s at the median and at most 5.75 s, and 5 of 60 miss 5 s. Of that, 2 s are the wait for dials and 0.75 s the leaders' wait for members that catch up later.
+
+## Busy hosts
+
+Simulated with `--committees 40 --rate 4000 --epoch 24s --warm-up 52s --cpu-factor 2 --added-round-trip 25ms`, rounds of 250 ms, 8% down and 1% paused. A temporary print gave each committee's first settlement. One run each, with different leaders.
+
+| Seconds after the first start | First run | Second run |
+|---|---|---|
+| The members are confirmed (median) | 5.3 | 5.3 |
+| The validators have caught up (median) | 8.3 | 6.9 |
+| Every committee has settled a payment | 10.4 | 8.6 |
+| Every committee has settled one that was sent after the restart | 11.7 | 9.4 |
+
+In the first run, one root leader was down and the next one lagged, which cost about a second. Many validators had also lost up to 76 final blocks, which nobody fsynced within an epoch.
+For the second, each fsyncs every 32nd block, and each collector dials from its own ID on. The latter made no visible difference; it should spread the first dials of a larger network.

@@ -121,7 +121,8 @@ func (c *headCollector) runTick() {
 	for _, batch := range c.batches {
 		if c.updateResult(batch); !isLagging && now >= batch.queryTime {
 			batch.queryTime = now + c.getRetryInterval()
-			c.loop.Send(&HeadQuery{HeadSubject{batch.result.NonceRoot, c.engine.GetNotarizedPosition()}}, batch.missing...)
+			first, _ := slices.BinarySearch(batch.missing, c.signer.ID()) // The collectors' first dials reach different validators.
+			c.loop.Send(&HeadQuery{HeadSubject{batch.result.NonceRoot, c.engine.GetNotarizedPosition()}}, slices.Concat(batch.missing[first:], batch.missing[:first])...)
 		}
 	}
 	if c.isTicking = len(c.requests) > 0; c.isTicking {

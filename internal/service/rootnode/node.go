@@ -21,6 +21,9 @@ import (
 // verificationsPerRound bounds the batches in which a leader checks arriving items.
 const verificationsPerRound = 4
 
+// maxUnsyncedBlocks bounds the blocks that each validator fetches again after a power loss. Validators fsync at different heights.
+const maxUnsyncedBlocks = 32
+
 // Config holds the dependencies of a Node.
 type Config struct {
 	Loop    host.Host
@@ -224,7 +227,8 @@ func (n *Node) commitBlock(next finalState) bool {
 	n.application.recordStep(&next.block.Proof.Header, viewtrace.Final)
 	parent := n.store.head.state
 	mustSync := next.state.Epoch != parent.Epoch && (parent.Assignment.Root.HasMember(n.self) || next.state.Assignment.Root.HasMember(n.self))
-	if !checkDisk(n.loop, n.store.appendBlock(next, mustSync)) {
+	isSyncDue := (uint64(next.state.Height)+uint64(n.self))%maxUnsyncedBlocks == 0
+	if !checkDisk(n.loop, n.store.appendBlock(next, mustSync || isSyncDue)) {
 		return false
 	}
 	if next.state.Epoch != parent.Epoch {

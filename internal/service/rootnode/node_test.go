@@ -229,3 +229,16 @@ func TestRandomFaultsEndInOneChain(t *testing.T) {
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	require.Equal(t, runRandomFaults(t, 100).world.GetTraceHash(), runRandomFaults(t, 100).world.GetTraceHash())
 }
+
+func TestPowerLossCostsAFollowerFewBlocks(t *testing.T) {
+	t.Parallel()
+	c, followers := startClusterWithOneEpoch(t)
+	c.world.RunFor(4 * maxUnsyncedBlocks * testRound)
+	for _, v := range followers {
+		height := v.last.State.Height
+		v.process.Crash()
+		v.fs.Crash(nil)
+		c.startValidators(v)
+		require.Greater(t, v.node.store.head.state.Height+maxUnsyncedBlocks, height)
+	}
+}
