@@ -28,6 +28,7 @@ const (
 // Outcome is what the client learned about one entry. Latencies start at the scheduled send time.
 type Outcome struct {
 	Status                 client.Status
+	WasBusy                bool // At least once.
 	PayerShard, PayeeShard protocol.ShardID
 	CommitLatency          time.Duration // Until committed or rejected.
 	EndLatency             time.Duration // Until the last receipt.
@@ -170,6 +171,7 @@ func (l *load) recordReceipt(row int, receipt client.Receipt) {
 	result := &l.outcomes[row]
 	wasPaid := result.isPaid()
 	result.Status, result.EndLatency = receipt.Status, time.Since(l.getScheduledTime(row))
+	result.WasBusy = result.WasBusy || receipt.Status == client.StatusBusy
 	if result.isExecuted() {
 		result.CommitLatency = cmp.Or(result.CommitLatency, result.EndLatency)
 	}

@@ -26,6 +26,8 @@ type Summary struct {
 	Rejected   int `json:"rejected"`
 	Expired    int `json:"expired"`
 	Unresolved int `json:"unresolved"`
+	// Busy counts the transfers that got that answer at least once, whatever their outcome.
+	Busy int `json:"busy"`
 
 	CommitP50Millis float64 `json:"commit_p50_ms"`
 	CommitP99Millis float64 `json:"commit_p99_ms"`
@@ -154,6 +156,9 @@ type sampleGroup struct {
 func (g *sampleGroup) addOutcome(result *Outcome) {
 	failureLatency := max(result.EndLatency, minFailureLatency)
 	g.counts.Submitted++
+	if result.WasBusy {
+		g.counts.Busy++
+	}
 	if result.isExecuted() {
 		g.commitLatencies = append(g.commitLatencies, result.CommitLatency)
 	} else {

@@ -102,7 +102,9 @@ func TestSuddenlySlowQuorumIsNotTakenForAStall(t *testing.T) {
 	m := newQuorumModel()
 	m.measureRate(5*time.Second, 20_000)
 	limit := m.controller.GetSizeLimit()
-	m.measureRate(3*time.Second, 2500)
+	for m.controller.GetLatency() < 2*time.Second {
+		m.measureRate(time.Millisecond, 2500)
+	}
 	require.Less(t, m.controller.GetSizeLimit(), limit)
 }
 

@@ -104,11 +104,12 @@ func (g *generator) runStep() {
 }
 
 func (g *generator) recordUpdate(transfer *retry.Transfer) {
+	row := transfer.Owner.(int)
 	if !transfer.Status.IsProven() {
+		g.outcomes[row].WasBusy = g.outcomes[row].WasBusy || transfer.Status == receipt.StatusBusy
 		g.refusalCounts[numberPattern.ReplaceAllString(transfer.Reason, "N")]++
 		return
 	}
-	row := transfer.Owner.(int)
 	outcome, latency := &g.outcomes[row], g.network.elapsed-g.startTime-g.schedule[row].Offset
 	if !outcome.Status.IsProven() {
 		outcome.CommitLatency = latency
