@@ -144,7 +144,7 @@ func (r *route) applyAcknowledgement(acknowledgement *Acknowledgement) {
 			r.demotePeer(t.path.peer)
 		case t.size > 0 && t.dueTime > 0:
 			t.path.window = min(max(t.path.window, 2*t.flightSize), maxWindow)
-			if now-t.sendTime > hedgeRounds*round*2/3 {
+			if now-t.sendTime > hedgeRounds*round*2/3 && !t.path.isDirect { // A relay is no way around a busy leader.
 				t.path.window = initialWindow
 			}
 			if now-t.sendTime < hedgeRounds*round && r.hasUnsent() {
