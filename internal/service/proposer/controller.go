@@ -24,7 +24,7 @@ import (
 const (
 	// MaxUncertifiedBlocks keeps a leader from running far ahead of its quorum.
 	MaxUncertifiedBlocks = 5
-	// queueRounds, plus the term's lowest latency, is the target latency of a certificate, up to maxTargetRounds. A block passes
+	// queueRounds, plus twice the term's lowest latency, is the target latency of a certificate, up to maxTargetRounds. A block passes
 	// four stages in series: its building, two uploads and its execution. A lower target cuts the rate before any of them is
 	// saturated, and a higher one comes near the members' timeout.
 	queueRounds, maxTargetRounds = 2, 5
@@ -193,7 +193,7 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	latency := max(now-block.startTime, time.Millisecond)
 	c.baseLatency = min(cmp.Or(c.baseLatency, latency), latency)
 	round, interval := c.parameters.RootInterval, GetShortInterval(c.parameters)
-	target := min(c.baseLatency+queueRounds*round, maxTargetRounds*round)
+	target := min(2*c.baseLatency+queueRounds*round, maxTargetRounds*round)
 	previous := cmp.Or(c.latency, target)
 	c.latency = latency
 	// A stall delays only the blocks that were in flight, the first one most, and says nothing about the rate (L6).

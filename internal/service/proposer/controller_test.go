@@ -101,8 +101,11 @@ func TestL6ShortPauseDoesNotLowerTheLimit(t *testing.T) {
 func TestSuddenlySlowQuorumIsNotTakenForAStall(t *testing.T) {
 	m := newQuorumModel()
 	m.measureRate(5*time.Second, 20_000)
+	for m.controller.GetLatency() < 1200*time.Millisecond {
+		m.measureRate(time.Millisecond, 2500)
+	}
 	limit := m.controller.GetSizeLimit()
-	for m.controller.GetLatency() < 2*time.Second {
+	for m.controller.GetLatency() < 3*time.Second {
 		m.measureRate(time.Millisecond, 2500)
 	}
 	require.Less(t, m.controller.GetSizeLimit(), limit)
