@@ -112,8 +112,13 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 		case !connect.IsWireError(err) && !errors.Is(err, receipt.ErrBehind):
 			d.penalize(node, conditionFailed, time.Now())
 		}
+		wasMissing := missing.isMissing[node]
 		if missing.recordAnswer(node, err) {
 			return fmt.Errorf("%w: %s", ErrPruned, cause)
+		}
+		delay := computeRetryDelay(attempt)
+		if !wasMissing && missing.isMissing[node] { // The next node gains nothing by a wait.
+			delay = 0
 		}
 		if connect.IsWireError(err) {
 			if unavailableCount++; connect.CodeOf(err) != connect.CodeUnavailable {
@@ -123,7 +128,7 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 		if r.endsIfUnavailable && (unavailableCount == maxRefusals || errors.Is(err, errUnavailable)) {
 			return fmt.Errorf("%w: %s", errUnavailable, cause)
 		}
-		if !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
+		if !realtime.Sleep(ctx, delay) {
 			if staleAnswers.newest != nil && !d.verifier.isTipRecent(d.verifier.maxAge) {
 				return fmt.Errorf("%w (%w after %d stale answers)", staleAnswers.newest, context.Cause(ctx), staleAnswers.count)
 			}

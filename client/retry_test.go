@@ -2,13 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/retry"
 )
 
@@ -28,4 +32,22 @@ func TestReadTimeoutGrowsBeyondItsLimitOnlyWhileBytesArrive(t *testing.T) {
 		})))
 		require.Equal(t, body != "", time.Until(deadlines[len(deadlines)-1]) > timeout<<retry.MaxTimeoutDoublings)
 	}
+}
+
+func TestReadAsksTheNextNodeAtOnceAfterNotFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &directory{ctx: t.Context(), answerTimeout: time.Second}
+		for range 2 * maxPrunedQuorum {
+			d.entries.endpoints = append(d.entries.endpoints, new(endpoint))
+		}
+		attemptCount, startTime := 0, time.Now()
+		r := d.newEntryRead(func(context.Context, *endpoint) error {
+			attemptCount++
+			return connect.NewError(connect.CodeNotFound, errors.Join(errBeforeCheckpoint, receipt.ErrBehind))
+		})
+		r.prunedQuorum = d.getPrunedQuorum()
+		require.ErrorIs(t, d.runRead(t.Context(), r), ErrPruned)
+		require.Equal(t, maxPrunedQuorum, attemptCount)
+		require.Zero(t, time.Since(startTime))
+	})
 }
