@@ -98,7 +98,7 @@ func (c *Client) verifySegment(ctx context.Context, node *endpoint, request segm
 	if !request.matchesSegment(segment) {
 		return nil, fmt.Errorf("%w: the segment has other blocks", protocol.ErrInvalidProof)
 	}
-	err := c.pastVerifier.verifyHeader(ctx, node, &segment.Proof.Final)
+	err := c.history.verifyHeader(ctx, node, &segment.Proof.Final)
 	if !errors.Is(err, receipt.ErrRetiredEpoch) {
 		return segment, err
 	}

@@ -63,14 +63,14 @@ type Client struct {
 	genesis           *protocol.Genesis
 	initialCheckpoint Checkpoint
 
-	session      *receipt.Session
-	verifier     *verifier
-	directory    *directory
-	tracker      *tracker
-	pastVerifier *pastVerifier
-	segments     *segmentCache
-	payees       *payeeCache
-	tokenChecks  singleflight.Group
+	session     *receipt.Session
+	verifier    *verifier
+	directory   *directory
+	tracker     *tracker
+	history     *transitionHistory
+	segments    *segmentCache
+	payees      *payeeCache
+	tokenChecks singleflight.Group
 
 	getAccountReader func() *Client // Calls newAccountReader once.
 }
@@ -112,7 +112,7 @@ func New(options Options) (*Client, error) {
 	c.verifier = newVerifier(c, options, cancel)
 	nodes.verifier, nodes.fetchLaterState, nodes.registryEpoch = c.verifier, c.fetchNewEpochState, checkpoint.Epoch
 	c.ResumeSession(checkpoint.RootBlock)
-	c.pastVerifier, c.segments = newPastVerifier(c.verifier, *checkpoint), newSegmentCache(c)
+	c.history, c.segments = newTransitionHistory(c.verifier), newSegmentCache(c)
 	c.payees = newPayeeCache()
 	c.getAccountReader = sync.OnceValue(c.newAccountReader)
 	c.tracker = startTracker(ctx, c, options.MaxPending)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -28,16 +27,16 @@ func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state
 	if epoch <= c.initialCheckpoint.Epoch {
 		return nil, fmt.Errorf("epoch is %d, expected one after the checkpoint's epoch %d; start from an older checkpoint or the genesis", epoch, c.initialCheckpoint.Epoch)
 	}
-	past := receipt.NewLightClient(crypto.NewBLS(), c.initialCheckpoint)
 	r := c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
 		response, err := node.getService().GetEpochState(ctx, &salvorav1.GetEpochStateRequest{Epoch: uint64(epoch)})
 		if err != nil {
 			return err
 		}
-		closing, err := c.fetchClosingHeader(ctx, node, past, epoch-1)
+		transition, err := c.history.fetchTransition(ctx, node, epoch-1)
 		if err != nil {
 			return err
 		}
+		closing := &transition.Proof.Header
 		// Without a limit on the age, a new client also reads a halted network whose nodes prove no heads.
 		if c.verifier.maxAge != receipt.UnlimitedAge || c.verifier.chain.getTip().header != nil {
 			if err := c.verifier.acceptRoot(ctx, node, closing); err != nil {
@@ -65,21 +64,6 @@ func decodeEpochState(response *salvorav1.GetEpochStateResponse, closing *protoc
 		return nil, err
 	}
 	return state, state.VerifyAssignmentSeed(seed)
-}
-
-// fetchClosingHeader returns the verified last root header of epoch. If the client has discarded it, past follows the
-// transitions again. Both light clients keep their progress after a failure.
-func (c *Client) fetchClosingHeader(ctx context.Context, node *endpoint, past *receipt.LightClient, epoch protocol.Epoch) (*protocol.RootHeader, error) {
-	if err := c.verifier.followEpochs(ctx, node, epoch+1); err != nil {
-		return nil, err
-	}
-	transition := cmp.Or(c.verifier.light.FindTransition(epoch), past.FindTransition(epoch))
-	for ; transition == nil; transition = past.FindTransition(epoch) {
-		if err := fetchTransitions(ctx, node, past, past.GetEpoch(), epoch+1); err != nil {
-			return nil, err
-		}
-	}
-	return &transition.Proof.Header, nil
 }
 
 // GetCurrentEpoch returns the newest epoch that a verified root block has begun, after reading the heads.

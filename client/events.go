@@ -213,7 +213,7 @@ func (v *pageVerifier) verifyError(err error) error {
 }
 
 func (v *pageVerifier) verifyBlock(ctx context.Context, proof *protocol.BlockProof) (*protocol.ShardHeader, error) {
-	if err := v.gateway.client.pastVerifier.verifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
+	if err := v.gateway.client.history.verifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
 		return nil, err
 	}
 	v.root, v.body = &proof.Final.Root.Header, nil

@@ -123,39 +123,22 @@ func (c *Client) fetchProvenStatus(ctx context.Context, transfer *protocol.Trans
 }
 
 // collectTransitions returns the verified, encoded transitions from the initial checkpoint to epoch.
-func (c *Client) collectTransitions(ctx context.Context, epoch protocol.Epoch) ([][]byte, error) {
-	recorder := &transitionRecorder{light: receipt.NewLightClient(crypto.NewBLS(), c.initialCheckpoint)}
-	for recorder.light.GetEpoch() < epoch {
-		r := c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
-			if known := c.verifier.light.FindTransition(recorder.light.GetEpoch()); known != nil {
-				return recorder.ApplyTransition(known)
-			}
-			return fetchTransitions(ctx, node, recorder, recorder.light.GetEpoch(), epoch)
+func (c *Client) collectTransitions(ctx context.Context, epoch protocol.Epoch) (encodings [][]byte, err error) {
+	for byteCount, next := 0, c.initialCheckpoint.Epoch; next < epoch; next++ {
+		var transition *protocol.EpochTransition
+		r := c.directory.newEntryRead(func(ctx context.Context, node *endpoint) (err error) {
+			transition, err = c.history.fetchTransition(ctx, node, next)
+			return err
 		})
 		r.timeout = transitionTimeout
 		if err := c.directory.runRead(ctx, r); err != nil {
 			return nil, fmt.Errorf("follow epochs to %d: %w", epoch, err)
 		}
-		if recorder.byteCount > receipt.MaxProofTransitionBytes {
+		encoding := codec.Encode(transition)
+		if encodings, byteCount = append(encodings, encoding), byteCount+len(encoding); byteCount > receipt.MaxProofTransitionBytes {
 			return nil, fmt.Errorf("the transitions from epoch %d to %d exceed %d bytes; start from a newer checkpoint",
 				c.initialCheckpoint.Epoch, epoch, receipt.MaxProofTransitionBytes)
 		}
 	}
-	return recorder.encodings, nil
-}
-
-// transitionRecorder keeps each transition that light accepts.
-type transitionRecorder struct {
-	light     *receipt.LightClient
-	encodings [][]byte
-	byteCount int
-}
-
-func (r *transitionRecorder) ApplyTransition(transition *protocol.EpochTransition) error {
-	if err := r.light.ApplyTransition(transition); err != nil {
-		return err
-	}
-	encoding := codec.Encode(transition)
-	r.encodings, r.byteCount = append(r.encodings, encoding), r.byteCount+len(encoding)
-	return nil
+	return encodings, nil
 }

@@ -25,11 +25,11 @@ const (
 	maxRootLag = 4
 )
 
-// NewRelay returns the reads of LedgerService but GetGenesis, for a proxy that must have validated the requests. It passes on a
+// NewRelay returns the calls of LedgerService but GetGenesis and those of a StatusRelay, for a proxy that must have validated the requests. It passes on a
 // node's answer only if that is within the request's max_age_ms and not older than what the client has verified, and after
 // storeSession has accepted the client's GetRootBlock. Its GetNetworkStatus agrees with the client's own genesis.
 func (c *Client) NewRelay(storeSession func(protocol.RootReference) error) salvorav1connect.LedgerServiceHandler {
-	return relay{client: c, storeSession: storeSession, headers: &headerCache{shards: map[protocol.ShardID][]*cachedHeader{}}, history: newTransitionHistory(c.verifier)}
+	return relay{client: c, storeSession: storeSession, headers: &headerCache{shards: map[protocol.ShardID][]*cachedHeader{}}}
 }
 
 type relay struct {
@@ -37,7 +37,6 @@ type relay struct {
 	client       *Client
 	storeSession func(protocol.RootReference) error
 	headers      *headerCache
-	history      *transitionHistory
 }
 
 // withMaxAge makes runCallFrom judge answers by the max_age_ms of a request.
@@ -163,6 +162,24 @@ func (r relay) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFinalBl
 		response.Head.Shard, response.Head.Height = request.GetShard(), uint64(proof.Header.Height)
 		return r.acceptProof(node, proof, minHeight)
 	}, connect.CodeNotFound)
+	return response, err
+}
+
+// PinState takes a node's word.
+func (r relay) PinState(ctx context.Context, request *salvorav1.PinStateRequest) (response *salvorav1.PinStateResponse, err error) {
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
+		response, err = node.getService().PinState(ctx, request)
+		return err
+	}, refusalCodes...)
+	return response, err
+}
+
+// SubmitMembership takes a node's word.
+func (r relay) SubmitMembership(ctx context.Context, request *salvorav1.SubmitMembershipRequest) (response *salvorav1.SubmitMembershipResponse, err error) {
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
+		response, err = node.getService().SubmitMembership(ctx, request)
+		return err
+	}, connect.CodeInvalidArgument, connect.CodeFailedPrecondition)
 	return response, err
 }
 

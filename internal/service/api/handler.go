@@ -122,8 +122,7 @@ func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
 }
 
 // limitUnaryCall bounds the size of the request, and the time for which a slow client holds a slot. It reads the
-// body itself, because Connect reports an oversized one as resource_exhausted, and sets GetBody, so that a gateway can
-// send the request to several nodes.
+// body itself, because Connect reports an oversized one as resource_exhausted.
 func limitUnaryCall(next http.Handler, maxBytes int64) http.Handler {
 	return http.MaxBytesHandler(limitWriteTime(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.ContentLength > maxBytes {
@@ -138,8 +137,7 @@ func limitUnaryCall(next http.Handler, maxBytes int64) http.Handler {
 			WriteUnavailable(writer, request, err)
 		default:
 			buffered := *request
-			buffered.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
-			buffered.Body, _ = buffered.GetBody()
+			buffered.Body = io.NopCloser(bytes.NewReader(body))
 			next.ServeHTTP(writer, &buffered)
 		}
 	})), maxBytes)

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httputil"
 	"sync"
 	"testing"
 	"time"
@@ -195,7 +194,7 @@ func (g faultyGateway) WatchPayments(
 
 func (f *fixture) startFaultyGateway(getMessage messageSource) (url string) {
 	listener, url := f.openListener()
-	proxy := &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: f.ledger.NewForwarder()}
+	proxy := api.NewLedgerHandler(f.ledger.NewRelay(func(protocol.RootReference) error { return nil }))
 	handler := api.NewGatewayMux(faultyGateway{getMessage: getMessage}, proxy)
 	f.t.Cleanup(node.ServeHTTP(listener, handler, node.Access{}, slog.New(slog.DiscardHandler), func(err error) { f.t.Error(err) }))
 	return url

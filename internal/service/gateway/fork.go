@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
 )
 
 // serveFork answers with cause until ctx ends, once the store is proved to hold a lost chain. The store stays as it is,
@@ -26,7 +27,7 @@ func (g *gateway) serveFork(ctx context.Context, cause error) error {
 	mux.HandleFunc("GET /ready", func(writer http.ResponseWriter, _ *http.Request) {
 		http.Error(writer, refusal.Error(), http.StatusServiceUnavailable)
 	})
-	forwarder := api.NewGatewayMux(salvorav1connect.UnimplementedGatewayServiceHandler{}, newReverseProxy(live.NewForwarder(), g.Logger))
+	forwarder := api.NewGatewayMux(salvorav1connect.UnimplementedGatewayServiceHandler{}, newLedgerProxy(live, func(protocol.RootReference) error { return nil }, g.Genesis))
 	for _, procedure := range []string{
 		salvorav1connect.LedgerServiceGetGenesisProcedure,
 		salvorav1connect.LedgerServiceGetHeadsProcedure,

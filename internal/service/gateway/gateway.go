@@ -147,7 +147,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 		s.backfillers = append(s.backfillers, &backfiller{config: &g.Config, sources: g.sources, store: store, pruner: p, shard: shard})
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	mux := api.NewGatewayMux(s, newLedgerProxy(s.ledger, store, g.Genesis, g.Logger))
+	mux := api.NewGatewayMux(s, newLedgerProxy(s.ledger, store.RaiseRootBlock, g.Genesis))
 	api.AddArchiveRoute(mux, len(progress.Cursor), s.fetchSegment)
 	mux.HandleFunc("GET /ready", s.serveReady)
 	defer g.handler.serveUntil(ctx, mux)()

@@ -94,7 +94,7 @@ func TestRestartedGatewayPassesOnNoBalanceFromBeforeItsLastAnswer(t *testing.T) 
 	f.requireBalanceIsBehind()
 }
 
-// serveWithAnyPin lets PinState, which a gateway forwards unchanged, succeed without a proof.
+// serveWithAnyPin lets PinState, which a gateway does not verify, succeed without a proof.
 func serveWithAnyPin(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 	if request.URL.Path == salvorav1connect.LedgerServicePinStateProcedure {
 		next = connect.NewUnaryHandlerSimple(request.URL.Path, func(context.Context, *salvorav1.PinStateRequest) (*salvorav1.PinStateResponse, error) {

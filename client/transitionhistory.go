@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// transitionHistory supplies the verified transitions since the initial checkpoint. It follows the epochs again for those
+// that the verifier has retired, and keeps about 4 KiB for each. It is safe for concurrent use.
+type transitionHistory struct {
+	recent *verifier
+	bls    crypto.BLS
+	light  *receipt.LightClient                // At the epoch after entries.
+	past   atomic.Pointer[receipt.LightClient] // At the epoch of the last retired proof.
+
+	mutex   sync.Mutex
+	entries []historyEntry // From recent.initial.Epoch.
+	keys    []crypto.BLSPublicKey
+	indices map[crypto.BLSPublicKey]uint32 // In keys.
+}
+
+type historyEntry struct {
+	proof      protocol.RootProof
+	members    []protocol.ValidatorID
+	keyIndices []uint32
+}
+
+func newTransitionHistory(recent *verifier) *transitionHistory {
+	bls := crypto.NewBLS()
+	return &transitionHistory{recent: recent, bls: bls, light: receipt.NewLightClient(bls, recent.initial), indices: map[crypto.BLSPublicKey]uint32{}}
+}
+
+// verifyHeader checks that proof.Header is final, by receipt.LightClient.VerifyPastHeader. node, which sent the proof, must
+// also show its epoch. If the client started from the genesis, which assumes that no retired keys are compromised, the proof
+// may have any age.
+func (h *transitionHistory) verifyHeader(ctx context.Context, node *endpoint, proof *protocol.HeaderProof) error {
+	err := h.recent.verifyFinality(ctx, node, proof, h.recent.light.VerifyPastHeader)
+	if errors.Is(err, receipt.ErrRetiredEpoch) {
+		if first := h.recent.initial.Epoch; first > 0 {
+			return fmt.Errorf("%w; the checkpoint is of epoch %d, and older proofs need the genesis", err, first)
+		}
+		err = h.verifyRetiredHeader(ctx, node, proof)
+	}
+	if err != nil {
+		return err
+	}
+	return h.recent.getPresent().acceptRoot(ctx, node, &proof.Root.Header)
+}
+
+func (h *transitionHistory) verifyRetiredHeader(ctx context.Context, node *endpoint, proof *protocol.HeaderProof) error {
+	past, checkpoint := h.past.Load(), h.recent.initial
+	if checkpoint.Epoch = proof.Root.Header.Epoch; past == nil || past.GetEpoch() != checkpoint.Epoch {
+		if checkpoint.Epoch > 0 {
+			opening, err := h.fetchTransition(ctx, node, checkpoint.Epoch-1)
+			if err != nil {
+				return fmt.Errorf("%w to %d: %w", errFollowEpochs, checkpoint.Epoch, err)
+			}
+			checkpoint.Committee = opening.Next
+		}
+		past = receipt.NewLightClient(h.bls, checkpoint)
+		h.past.Store(past)
+	}
+	return past.VerifyPastHeader(proof)
+}
+
+// fetchTransition returns the one that closes epoch.
+func (h *transitionHistory) fetchTransition(ctx context.Context, node *endpoint, epoch protocol.Epoch) (*protocol.EpochTransition, error) {
+	if first := h.recent.initial.Epoch; epoch < first {
+		return nil, fmt.Errorf("%w: epoch %d precedes the checkpoint's epoch %d", receipt.ErrRetiredEpoch, epoch, first)
+	}
+	err := h.recent.followEpochs(ctx, node, min(epoch, math.MaxUint64-1)+1)
+	for err == nil {
+		if transition := h.findTransition(epoch); transition != nil {
+			return transition, nil
+		}
+		err = fetchTransitions(ctx, node, h, h.light.GetEpoch(), math.MaxUint64)
+	}
+	return nil, err
+}
+
+// ApplyTransition implements transitionApplier.
+func (h *transitionHistory) ApplyTransition(transition *protocol.EpochTransition) error {
+	header := &transition.Proof.Header
+	if header.Epoch >= h.recent.light.GetEpoch() || h.recent.light.FindTransition(header.Epoch) != nil { // A fork may replace those.
+		return nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err := h.light.ApplyTransition(transition); err != nil || header.Epoch < h.recent.initial.Epoch+protocol.Epoch(len(h.entries)) {
+		return err
+	}
+	entry := historyEntry{proof: transition.Proof, members: transition.Next.Members}
+	for _, key := range transition.Next.Keys {
+		if _, isKnown := h.indices[key]; !isKnown {
+			h.indices[key], h.keys = uint32(len(h.keys)), append(h.keys, key)
+		}
+		entry.keyIndices = append(entry.keyIndices, h.indices[key])
+	}
+	h.entries = append(h.entries, entry)
+	return nil
+}
+
+// findTransition returns nil for an epoch that has not been fetched.
+func (h *transitionHistory) findTransition(epoch protocol.Epoch) *protocol.EpochTransition {
+	if transition := h.recent.light.FindTransition(epoch); transition != nil {
+		return transition
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	position := epoch - h.recent.initial.Epoch
+	if position >= protocol.Epoch(len(h.entries)) {
+		return nil
+	}
+	entry := &h.entries[position]
+	transition := &protocol.EpochTransition{Proof: entry.proof, Next: protocol.Committee{Members: entry.members}}
+	for _, index := range entry.keyIndices {
+		transition.Next.Keys = append(transition.Next.Keys, h.keys[index])
+	}
+	return transition
+}
+
+func (h *transitionHistory) listTransitions(from protocol.Epoch, limit int) (transitions []*protocol.EpochTransition) {
+	for next := h.findTransition(from); next != nil && len(transitions) < limit; next = h.findTransition(from + protocol.Epoch(len(transitions))) {
+		transitions = append(transitions, next)
+	}
+	return transitions
+}
