@@ -183,3 +183,19 @@ of CPU time per transfer and member. 3fb24e1b had 1,025, 1,042 and 1,074 ms; 1,3
 **Question for many machines.** Since 850d7266, root members check a quarter of the certificates, members need no square roots, the root leader gets no votes, and two causes of false refusals are gone.
 Each was measured alone on one machine or simulated, and both have mispredicted the contended hosts before. Do 1,000 processes now keep rounds of 250 ms at 60,000/s, and what sets the p99 then?
 Do payments resume within 10 s after a power loss under load, and do `weak` machines stay with the root? Each depends on a root of 400 among 1,000 throttled processes.
+
+**Answer: the root keeps its pace, and single committees set the p99.** Measured once each at d0c91f20 with defaults and debug logs, on one network, on 24 machines of 8 AMD EPYC (Zen 5) virtual cores with AVX-512 off.
+These machines differ from the last ones, and eb550a5 did not run on them. Five lost 12-21% of their time to other tenants.
+
+| Run at 60,000/s | Seconds | p50, s | p99, s | Worst committee's p99, s | Expired |
+|---|---|---|---|---|---|
+| No fault | 70 | 1.57 | 2.74 | 6.1 | 0 |
+| 10% killed, host by host over about 30 s | 60 | 1.54 | 2.58 | 6.2 | 0 |
+| No fault, while those rejoined | 70 | 1.56 | 3.14 | 4.3 | 0 |
+| Power loss for 7 s; 2 machines stay down | 60 | 1.99 | 27 | 40 | 8,742 |
+
+- The root made 3.3 blocks a second, and no run ended by an omission report. A view was proposed after 80 ms, assembled after 285, notarized after 512 and final after 696.
+- A validator still took 0.11 cores, since rounds and shard blocks are twice as frequent. It received 880 kB/s instead of 670.
+- After the power loss, the median payment of the backlog settled 13.5 s after the restart, and those of four shards after 23-39 s. The processes were killed, but their page caches survived.
+- 26 of the 100 `weak` machines were ready. `cluster up` no longer hung.
+- The third run was meant to have the power loss, which a mistake in the script delayed until its end.
