@@ -65,6 +65,27 @@ func TestKilledLeaderCostsOneTimeout(t *testing.T) {
 	})
 }
 
+func TestLeaderWhoseProcessEndsCostsNoTimeout(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
+		c.runRandomTime(2 * time.Second)
+		leader, height := c.getLeader(0), c.getHeight()
+		leader.node.Crash()
+		c.After(100*time.Millisecond, func() { leader.hasClosedConnections = true })
+		c.requireProgress(12, 4*time.Second)
+		require.Less(t, c.getLongestGap(height), 2*testInterval)
+	})
+}
+
+// At the start of an epoch, the relays can deliver a block before the handshake with its leader has ended.
+func TestLeaderWithoutAnyConnectionKeepsItsRun(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	leader, height := c.getLeader(1), c.getHeight()
+	leader.hasClosedConnections = true
+	c.requireProgress(2*protocol.RootRunLength, 2*runDuration+time.Second)
+	require.Equal(t, protocol.RootRunLength, c.countBlocksBy(leader, height))
+}
+
 func TestBackupCollectorsFinalizeForLeader(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 7})
 	for _, v := range c.validators {

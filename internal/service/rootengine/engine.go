@@ -6,6 +6,7 @@
 //
 //   - The proposal is 500 ms late. It is due one round after the previous view began, so any two views take at most 1 s.
 //     After a leader that sent none, the next gets twice the usual time of a view, from 190 ms.
+//   - The proposal is due, and the connection to the leader has closed during its run, as it does when its process ends.
 //   - The notarization has not arrived 750 ms after the proposal was due.
 //   - Four notarized blocks of the run are not final, and none has become final for 750 ms. Late finalizations only slow the run.
 //   - The leader has owed a heartbeat for 250 ms. The next two leaders owe one when a run starts or nears its
@@ -38,6 +39,8 @@ type Application interface {
 	simplex.Application
 	// IsPenalized reports whether the final state holds a proof of member's misbehavior.
 	IsPenalized(member protocol.ValidatorID) bool
+	// HasConnection reports whether a connection to peer is open.
+	HasConnection(peer protocol.ValidatorID) bool
 	// ReportLag is an unverified hint that peer has final blocks that this validator lacks.
 	ReportLag(peer protocol.ValidatorID)
 	// CheckHeaders reports whether block omits a header that its leader has had for minAge. It first sends to

@@ -41,7 +41,9 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 
 	i := &instance{epochState: state, heartbeats: newHeartbeatMonitor(state), votes: &voteSender{epochState: state}}
 	timer := deadlineTimer{state: state, onExpiry: i.advance}
-	i.pacemaker = &pacemaker{epochState: state, heartbeats: i.heartbeats, timer: timer, voteTimer: timer, finalityTimer: timer, resignedRuns: map[uint64]bool{}}
+	i.pacemaker = &pacemaker{
+		epochState: state, heartbeats: i.heartbeats, timer: timer, voteTimer: timer, finalityTimer: timer, connectionTimer: timer, resignedRuns: map[uint64]bool{},
+	}
 	i.proposer = &proposer{epochState: state, pacemaker: i.pacemaker, timer: timer}
 	i.omissions = &omissionDetector{
 		epochState: state, reports: map[protocol.ValidatorID]*simplex.Omission{}, arrivalTimes: map[protocol.View]time.Duration{},

@@ -28,10 +28,12 @@ type pacemaker struct {
 	// resignedRuns holds the current and upcoming runs whose leaders have resigned.
 	resignedRuns map[uint64]bool
 	// notarizedView was the chain's at the latest entry into a view. It last changed at notarizationTime.
-	notarizedView            protocol.View
-	notarizationTime         time.Duration
-	runEntryTime             time.Duration
-	voteTimer, finalityTimer deadlineTimer
+	notarizedView                             protocol.View
+	notarizationTime                          time.Duration
+	runEntryTime                              time.Duration
+	voteTimer, finalityTimer, connectionTimer deadlineTimer
+	// connectedRun is the latest run in which this member had a connection to the leader.
+	connectedRun uint64
 	viewTiming
 }
 
@@ -158,6 +160,9 @@ func (p *pacemaker) checkTimeout() bool {
 		if p.timer.hasPassed(p.dueTime + p.timeout.current*3/2) {
 			p.expireView("no notarization")
 		}
+	case p.hasLostLeader():
+		p.expireView("closed connection")
+		p.isSkipped = true
 	case isHeartbeatOwed && p.view%protocol.RootRunLength == 1:
 		if p.timer.hasPassed(heartbeatDeadline) {
 			p.isTimedOut, p.isSkipped = true, true
@@ -172,6 +177,18 @@ func (p *pacemaker) checkTimeout() bool {
 		p.expireView("no proposal")
 	}
 	return p.isTimedOut
+}
+
+// hasLostLeader checks the connection twice in each round from the view's start.
+func (p *pacemaker) hasLostLeader() bool {
+	if leader := p.getLeader(); leader == p.self || p.application.HasConnection(leader) {
+		p.connectedRun = p.getRun()
+	} else if p.connectedRun == p.getRun() && p.loop.Elapsed() >= p.startTime {
+		return true
+	}
+	interval := p.parameters.RootInterval / 2
+	p.connectionTimer.hasPassed(p.startTime + max(p.loop.Elapsed()-p.startTime+interval, 0).Truncate(interval))
+	return false
 }
 
 // countUnfinalizedBlocks counts those of the current run.

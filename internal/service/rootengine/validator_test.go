@@ -31,12 +31,13 @@ type testValidator struct {
 	// votes holds every statement sent, across restarts.
 	votes map[epochRun][]simplex.Statement
 	// isFaulty exempts the validator's messages from all checks.
-	isFaulty     bool
-	skipsChecks  bool
-	checkedPart  simplex.Part         // Of the latest block.
-	forgedSeed   *crypto.BLSSignature // Goes into each block that the validator builds.
-	isPenalized  bool
-	omitsHeaders bool
+	isFaulty             bool
+	skipsChecks          bool
+	checkedPart          simplex.Part         // Of the latest block.
+	forgedSeed           *crypto.BLSSignature // Goes into each block that the validator builds.
+	isPenalized          bool
+	hasClosedConnections bool
+	omitsHeaders         bool
 	// headPollDuration is the time from a start until the head poll confirms this validator.
 	headPollDuration time.Duration
 	isSuspended      bool
@@ -189,6 +190,10 @@ func (v *testValidator) CheckHeaders(block *protocol.RootBlock, minAge time.Dura
 		return v.Now().Sub(block.Header.Timestamp) >= minAge
 	}
 	return v.cluster.pendingHeader != nil && v.cluster.Elapsed()-v.cluster.pendingTime >= minAge
+}
+
+func (v *testValidator) HasConnection(peer protocol.ValidatorID) bool {
+	return !v.cluster.validators[peer].hasClosedConnections
 }
 
 func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isIdle }

@@ -24,13 +24,14 @@ const idleDelay = 10 * time.Second
 type application struct {
 	*restart.Guard
 	*proofTracker
-	loop    host.Host
-	store   *store
-	pool    *pool
-	headers *headerCache
-	beacon  *beacon.Beacon
-	server  *server
-	trace   *viewtrace.Recorder
+	loop          host.Host
+	store         *store
+	pool          *pool
+	headers       *headerCache
+	beacon        *beacon.Beacon
+	server        *server
+	trace         *viewtrace.Recorder
+	hasConnection func(protocol.ValidatorID) bool // May be nil.
 	// commitBlock returns false after Host.Fail.
 	commitBlock func(finalState) bool
 	conflicts   conflictQueue
@@ -119,6 +120,11 @@ func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootPr
 func (a *application) IsPenalized(member protocol.ValidatorID) bool {
 	final := a.store.head.state
 	return final.Validators[member].Penalty.IsActive()
+}
+
+// HasConnection implements rootengine.Application.
+func (a *application) HasConnection(peer protocol.ValidatorID) bool {
+	return a.hasConnection == nil || a.hasConnection(peer)
 }
 
 // IsIdle implements rootengine.Application.

@@ -46,6 +46,8 @@ type Config struct {
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnProbes, if set, regularly receives the requests for peers that the registry lacks, by the kind of their responses.
 	OnProbes func(requests map[host.Kind]host.Message)
+	// HasConnection, if set, reports whether a connection to a validator is open.
+	HasConnection func(protocol.ValidatorID) bool
 	// FindAncestor, if set, checks that each checkpoint descends from the head.
 	FindAncestor AncestorFinder
 }
@@ -103,7 +105,7 @@ func New(config Config) (*Node, error) {
 	n.application = &application{
 		proofTracker: n.proofs, loop: loop, store: store, pool: newPool(bls, config.Signer, state, headers), headers: headers, beacon: n.beacon,
 		server: n.server, commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
-		states: make(map[protocol.Hash]*rootchain.State),
+		states: make(map[protocol.Hash]*rootchain.State), hasConnection: config.HasConnection,
 	}
 	n.proposals = n.newProposalChannel(&config)
 	if n.engine, err = rootengine.New(n.proposals, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {

@@ -57,7 +57,7 @@ type Config struct {
 	OnProbes func(requests map[host.Kind]host.Message)
 	// OnFinal, if set, receives each final shard state on ShardLoop.
 	OnFinal func(*ledger.Execution)
-	// HasConnection is that of shard.Config.
+	// HasConnection is that of shard.Config and rootnode.Config.
 	HasConnection func(protocol.ValidatorID) bool
 	// OnStage is that of shard.Config.
 	OnStage func(shard.Stage, time.Duration)
@@ -111,6 +111,7 @@ func New(config Config) (*Validator, error) {
 		Signer:        signer,
 		PeerAddress:   config.Addresses.ApplyTo(protocol.ValidatorInfo{}).PeerAddress,
 		OnCommit:      config.OnCommit,
+		HasConnection: config.HasConnection,
 		OnAddressHint: config.OnAddressHint,
 		OnProbes:      config.OnProbes,
 		OnWait:        func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
