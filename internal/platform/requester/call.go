@@ -46,7 +46,9 @@ func (c *Call[P]) Complete(peer P, size int) {
 	}
 	if r, answered := c.requester, c.attempts[peer]; answered.isOpen {
 		latency := r.loop.Elapsed() - answered.startTime
-		r.recordSuccess(peer, latency)
+		if r.recordSuccess(peer, latency); r.latencies[0] == 0 && size > 0 {
+			r.recordLatency(latency) // The first transfer is the only measure of the link.
+		}
 		r.window.observeResponse(size, answered.startSize, latency)
 	}
 	c.Cancel()
@@ -100,7 +102,9 @@ func (c *Call[P]) failAttempt(peer P, penalty time.Duration) bool {
 	}
 	r, failed := c.requester, c.attempts[peer]
 	failed.isOpen = false
-	r.recordLatency(r.loop.Elapsed() - failed.sendTime)
+	if c.Size == 0 { // A refusal overtakes large responses on a slow link.
+		r.recordLatency(r.loop.Elapsed() - failed.sendTime)
+	}
 	c.attempts[peer] = failed
 	r.recordFailure(peer, penalty)
 	if c.IsAwaiting(peer) {

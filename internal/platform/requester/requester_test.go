@@ -134,3 +134,22 @@ func TestRetriesAtOneRefusingPeerBackOff(t *testing.T) {
 	f.world.RunFor(100 * testTimeout)
 	require.InDelta(t, 100, len(f.asked), 5)
 }
+
+func TestQuickRefusalsDoNotShortenTheTimeoutOfALargeResponse(t *testing.T) {
+	const size, transferTime = 1000, 6 * testTimeout
+	f := newFixture(1, func(peer int) behavior {
+		if peer > 0 {
+			return faultyBehaviors["refuses"]
+		}
+		return func(f *fixture, call *Call[int], peer int) {
+			f.loop.After(transferTime, func() { call.Complete(peer, size) })
+		}
+	})
+	for _, f.peers = range [][]int{{0}, {1, 2}} {
+		call := f.newCall()
+		call.Size = size
+		f.requester.Start(call)
+		f.world.RunFor(transferTime + time.Millisecond)
+		require.Equal(t, 2*transferTime, f.requester.GetTimeout())
+	}
+}
