@@ -186,7 +186,7 @@ func TestJoinedValidatorRefusesAnotherVotingKey(t *testing.T) {
 	require.NotContains(t, status.AdmissionWait, "no peer address")
 	process := startProcess(t, "validator", "--config", created.Config)
 	n.awaitEpoch(func(s *rootchain.State) bool {
-		return s.Validators[status.ID].Membership.HeartbeatTime > 0 || s.Evidence.HasVoteInNewestEpoch(status.ID)
+		return s.GetLastHeartbeat(status.ID).Time > 0 || s.Evidence.HasVoteInNewestEpoch(status.ID)
 	})
 	require.NoError(t, process.Process.Kill())
 

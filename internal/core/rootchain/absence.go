@@ -29,7 +29,7 @@ func countReturners(s *State) (count int) {
 		switch m := &s.Validators[id].Membership; {
 		case m.SeatEpoch == 0:
 		case m.Status == Waiting && s.Epoch < m.QueueEpoch+2*window,
-			m.Status == Waiting && seats.total < getMaxSeatCount(s) && checkAdmission(s, seats, &s.Validators[id]) == nil:
+			m.Status == Waiting && seats.total < getMaxSeatCount(s) && checkAdmission(s, seats, protocol.ValidatorID(id)) == nil:
 			count++
 		}
 	}
@@ -40,8 +40,8 @@ func countReturners(s *State) (count int) {
 // without a vote or a heartbeat.
 func countAbsentEpochs(s *State, id protocol.ValidatorID) int {
 	count := s.Evidence.CountEpochsWithoutVote(id)
-	if m := &s.Validators[id].Membership; m.HeartbeatTime > 0 {
-		return min(count, max(int(s.Epoch-m.HeartbeatEpoch)-1, 0))
+	if last := s.GetLastHeartbeat(id); last.Time > 0 {
+		return min(count, max(int(s.Epoch-last.Epoch)-1, 0))
 	}
 	return count
 }
@@ -60,8 +60,8 @@ func IsHeartbeatDue(s *State, id protocol.ValidatorID, signal protocol.RuleSet) 
 	if err != nil || validator.Penalty.IsBanned {
 		return false
 	}
-	m := &validator.Membership
-	if isRecorded := m.HeartbeatTime > 0 && m.HeartbeatEpoch == s.Epoch; isRecorded || m.Status != Seated {
+	m, last := &validator.Membership, s.GetLastHeartbeat(id)
+	if isRecorded := last.Time > 0 && last.Epoch == s.Epoch; isRecorded || m.Status != Seated {
 		return m.Status == Released || m.Status == Waiting && !isRecorded
 	}
 	return isSignalNew(s, m, signal) || hasIdleSeat(s, id) || 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
@@ -80,7 +80,7 @@ func (a *HeartbeatAction) checkState(s *State, _ protocol.ValidatorID) error {
 	if identity := s.Validators[a.Validator].Identity; a.Identity != identity {
 		return fmt.Errorf("heartbeat has identity %s, expected %s", a.Identity, identity)
 	}
-	if recorded := s.Validators[a.Validator].Membership.HeartbeatTime; a.Timestamp <= recorded {
+	if recorded := s.GetLastHeartbeat(a.Validator).Time; a.Timestamp <= recorded {
 		return fmt.Errorf("heartbeat timestamp is %d, expected more than %d", a.Timestamp, recorded)
 	}
 	// A faulty sponsor can store unrecorded heartbeats, and submit them after their signer has stopped.
@@ -96,10 +96,13 @@ func (a *HeartbeatAction) verifyProof(s *State, _ crypto.BLS, _ protocol.Validat
 }
 
 func (a *HeartbeatAction) applyTo(t *transition, _ protocol.ValidatorID) {
-	m := &t.editValidator(a.Validator).Membership
-	m.HeartbeatEpoch, m.HeartbeatTime = t.state.Epoch, a.Timestamp
-	recordSignal(t.state, m, a.Signal)
+	t.setLastHeartbeat(a.Validator, LastHeartbeat{t.state.Epoch, a.Timestamp})
+	m := t.state.Validators[a.Validator].Membership
+	recordSignal(t.state, &m, a.Signal)
 	if m.Status == Released {
 		m.Status, m.QueueEpoch = Waiting, t.state.Epoch
+	}
+	if m != t.state.Validators[a.Validator].Membership {
+		t.editValidator(a.Validator).Membership = m
 	}
 }

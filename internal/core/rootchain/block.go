@@ -147,8 +147,9 @@ type transition struct {
 	parent *State
 	state  *State // A shallow copy of parent. Its shard records may be written only through editRecord.
 
-	operationCount   int
-	isRegistryCopied bool
+	operationCount      int
+	isRegistryCopied    bool
+	areHeartbeatsCopied bool
 }
 
 func newTransition(parent *State, view protocol.View, timestamp protocol.Timestamp) *transition {

@@ -63,7 +63,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.PointerList(c, &s.Recorded, protocol.MaxRootBodyItems)
 	s.Ancestors.Code(c)
 	codec.PointerList(c, &s.recentHeads, protocol.MaxPayeeProofAge)
-	codec.ListFunc(c, &s.Validators, protocol.MaxValidators, codeValidator)
+	d.codeRegistry(c)
 	s.Evidence.Code(c)
 	codec.Uint(c, &s.RewardPool)
 	codec.Uint(c, &s.minSeatCount)
@@ -203,9 +203,20 @@ func (d *stateCoder) codeSample(c *codec.Codec, sample *Sample) {
 	codeInstants(c, &sample.opened)
 }
 
-func codeValidator(c *codec.Codec, validator *Validator) {
+func (d *stateCoder) codeRegistry(c *codec.Codec) {
+	var id protocol.ValidatorID
+	codec.ListFunc(c, &d.state.Validators, protocol.MaxValidators, func(c *codec.Codec, validator *Validator) {
+		heartbeat := d.state.GetLastHeartbeat(id)
+		if codeValidator(c, validator, &heartbeat); c.IsDecoding() {
+			d.state.heartbeats = append(d.state.heartbeats, heartbeat)
+		}
+		id++
+	})
+}
+
+func codeValidator(c *codec.Codec, validator *Validator, heartbeat *LastHeartbeat) {
 	validator.ValidatorInfo.Code(c)
-	validator.Membership.Code(c)
+	validator.Membership.codeWithHeartbeat(c, heartbeat)
 	validator.Score.Code(c)
 	codec.Uint(c, &validator.Cohort)
 	codec.Uint(c, &validator.ProbationEpochs)

@@ -62,9 +62,6 @@ type Membership struct {
 	RequestCount uint64              // The Sequence of the next request.
 	RequestTime  protocol.Timestamp
 
-	HeartbeatEpoch protocol.Epoch     // In which the last heartbeat was recorded.
-	HeartbeatTime  protocol.Timestamp // By the validator's own clock; 0 before its first heartbeat.
-
 	Signal protocol.RuleSet // The next rules that its executable runs, if any.
 	// IsOutdated is set from an activation that it has not signaled until it reports that version.
 	IsOutdated bool
@@ -74,8 +71,7 @@ type Membership struct {
 	SkipsRoot, IsOutboundOnly bool
 }
 
-// Code implements codec.Value.
-func (m *Membership) Code(c *codec.Codec) {
+func (m *Membership) codeWithHeartbeat(c *codec.Codec, heartbeat *LastHeartbeat) {
 	codec.Enum(c, &m.Status, Exited)
 	codec.Uint(c, &m.SeatEpoch)
 	c.Bool(&m.IsExitRequested)
@@ -88,8 +84,7 @@ func (m *Membership) Code(c *codec.Codec) {
 	codec.Uint(c, &m.QueueEpoch)
 	codec.Uint(c, &m.RequestCount)
 	codec.Uint(c, &m.RequestTime)
-	codec.Uint(c, &m.HeartbeatEpoch)
-	codec.Uint(c, &m.HeartbeatTime)
+	heartbeat.Code(c)
 	m.Signal.Code(c)
 	c.Bool(&m.IsOutdated)
 	c.Bool(&m.SkipsRoot)
@@ -254,6 +249,7 @@ func registerValidator(t *transition, info protocol.ValidatorInfo) protocol.Vali
 	// The keys may be those of a replaced entry, whose requests must not be valid again. It sent fewer than one a block.
 	entry.Membership.RequestCount = uint64(s.Height)
 	*t.editValidator(id) = entry
+	t.setLastHeartbeat(id, LastHeartbeat{})
 	return id
 }
 

@@ -26,7 +26,7 @@ func listNonVoters(s *State) []protocol.ValidatorID {
 	counts := addSeats(s, seatCounts{isOptimistic: true})
 	getRank := func(id protocol.ValidatorID) int {
 		m := &s.Validators[id].Membership
-		return slices.Index([]bool{hasNewSeat(s, m), m.SkipsRoot, !hasRecentHeartbeat(s, m), true}, true)
+		return slices.Index([]bool{hasNewSeat(s, m), m.SkipsRoot, !hasRecentHeartbeat(s, id), true}, true)
 	}
 	nonVoters := slices.DeleteFunc(listSeated(s), func(id protocol.ValidatorID) bool {
 		m := &s.Validators[id].Membership

@@ -22,13 +22,9 @@ type seatCounts struct {
 	isOptimistic bool // Founders and former voters count as running if they had no sample in the last epoch.
 }
 
-func hasRecentHeartbeat(s *State, m *Membership) bool {
-	return m.HeartbeatTime > 0 && m.HeartbeatEpoch+1 >= s.Epoch
-}
-
 // wasOnline reports whether the root chain holds a vote or a heartbeat of validator id from the last epoch.
 func wasOnline(s *State, id protocol.ValidatorID) bool {
-	return s.Evidence.HasVoteInNewestEpoch(id) || hasRecentHeartbeat(s, &s.Validators[id].Membership)
+	return s.Evidence.HasVoteInNewestEpoch(id) || hasRecentHeartbeat(s, id)
 }
 
 func (c *seatCounts) isRunning(s *State, id protocol.ValidatorID) bool {
@@ -83,7 +79,7 @@ func (c *seatCounts) checkRootQuorum() error {
 // CheckAdmission returns why the waiting validator id may not take the next seat.
 func CheckAdmission(s *State, id protocol.ValidatorID) error {
 	return explainWait(s, func(counts seatCounts) error {
-		return cmp.Or(checkAdmission(s, counts, &s.Validators[id]), checkAdmissionTime(s, &s.Validators[id]))
+		return cmp.Or(checkAdmission(s, counts, id), checkAdmissionTime(s, &s.Validators[id]))
 	})
 }
 
@@ -104,9 +100,10 @@ func (c *seatCounts) checkOutboundOnlyShare() error {
 	return err
 }
 
-// checkAdmission admits validator if the running ones remain a root quorum. Otherwise it takes a heartbeat of the last epoch as proof that
-// validator runs, so that joiners can repair a network. It does so for one joiner at a time, and only if the root's quorum does not rise.
-func checkAdmission(s *State, counts seatCounts, validator *Validator) error {
+// checkAdmission admits validator id if the running ones remain a root quorum. Otherwise it takes a heartbeat of the last epoch as proof that
+// it runs, so that joiners can repair a network. It does so for one joiner at a time, and only if the root's quorum does not rise.
+func checkAdmission(s *State, counts seatCounts, id protocol.ValidatorID) error {
+	validator := &s.Validators[id]
 	if validator.PeerAddress == "" {
 		counts.outboundOnly++
 		if err := counts.checkOutboundOnlyShare(); err != nil {
@@ -128,7 +125,7 @@ func checkAdmission(s *State, counts seatCounts, validator *Validator) error {
 		}
 	}
 	switch {
-	case !hasRecentHeartbeat(s, &validator.Membership):
+	case !hasRecentHeartbeat(s, id):
 		return fmt.Errorf("it must run and send a heartbeat first: without it, %w", err)
 	case counts.hasNewSeat:
 		return fmt.Errorf("an earlier joiner must complete its first epoch: without both, %w", err)

@@ -125,7 +125,7 @@ func getMaxSeatCount(s *State) int {
 // admitMembers takes waiting validators by the epoch in which they began to wait. It also completes
 // the exits of validators without a seat.
 func (c *cohortChange) admitMembers() {
-	var waiting []*Validator
+	var waiting []protocol.ValidatorID
 	for id := range c.state.Validators {
 		validator := &c.state.Validators[id]
 		switch m := &validator.Membership; {
@@ -133,17 +133,19 @@ func (c *cohortChange) admitMembers() {
 		case m.IsExitRequested || validator.Penalty.IsActive():
 			m.Status, m.SeatEpoch, m.ExitTime = Exited, max(m.SeatEpoch, c.state.Epoch), c.state.Timestamp
 		case m.Status == Waiting:
-			waiting = append(waiting, validator)
+			waiting = append(waiting, protocol.ValidatorID(id))
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *Validator) int {
-		return cmp.Or(cmp.Compare(a.Membership.QueueEpoch, b.Membership.QueueEpoch), cmp.Compare(a.Membership.JoinHeight, b.Membership.JoinHeight))
+	slices.SortStableFunc(waiting, func(first, second protocol.ValidatorID) int {
+		a, b := &c.state.Validators[first].Membership, &c.state.Validators[second].Membership
+		return cmp.Or(cmp.Compare(a.QueueEpoch, b.QueueEpoch), cmp.Compare(a.JoinHeight, b.JoinHeight))
 	})
 	freeSeatCount := getMaxSeatCount(c.state) - c.seatCount + c.removedCount
 	remainingCount := min(assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting)), freeSeatCount)
 	counts := countSeats(c.state)
-	for _, validator := range waiting {
-		if remainingCount > 0 && checkAdmission(c.state, counts, validator) == nil && checkAdmissionTime(c.state, validator) == nil {
+	for _, id := range waiting {
+		validator := &c.state.Validators[id]
+		if remainingCount > 0 && checkAdmission(c.state, counts, id) == nil && checkAdmissionTime(c.state, validator) == nil {
 			recordAdmissionTime(c.state, validator)
 			validator.Cohort, validator.StratumScore = c.cohort, reputation.Score{}
 			validator.Membership.Status, validator.Membership.SeatEpoch = Seated, c.epoch

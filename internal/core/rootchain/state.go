@@ -59,6 +59,7 @@ type State struct {
 	schedule  Schedule
 	applyHook ApplyHook
 
+	heartbeats        []LastHeartbeat // By ValidatorID; it may be shorter than Validators.
 	minSeatCount      int
 	admissionTime     protocol.Timestamp // Up to which earlier joiners have used the AdmissionIntervals.
 	absenteeCount     int                // Frozen with the scores, because the next root sample depends on it (S12).

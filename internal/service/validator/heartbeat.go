@@ -95,7 +95,7 @@ func (s *heartbeatService) sendHeartbeat() {
 	if signal := s.release.GetSignal(root.GetRuleSet()); rootchain.IsHeartbeatDue(root, s.self, signal) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
 		s.replaceOldestSponsor(root)
 		// root.Timestamp keeps the heartbeat valid while the local clock is behind.
-		heartbeat := s.signer.SignHeartbeat(max(now, root.Timestamp, root.Validators[s.self].Membership.HeartbeatTime+1), signal)
+		heartbeat := s.signer.SignHeartbeat(max(now, root.Timestamp, root.GetLastHeartbeat(s.self).Time+1), signal)
 		s.loop.Send(&heartbeatMessage{heartbeat}, s.sponsors...)
 		if len(s.sponsors) == 0 { // It is the only validator with a peer address. A refusal means that none is due.
 			s.rootLoop.Post(func() { _ = s.submitAction(&rootchain.HeartbeatAction{Heartbeat: heartbeat}) })

@@ -39,7 +39,7 @@ func TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust(t *testing.T) {
 		require.Equal(t, reputation.MaxTrust, root.Validators[limitedID].Trust, "epoch %d", root.Epoch)
 		require.Equal(t, rootchain.Seated, root.Validators[limitedID].Membership.Status, "epoch %d", root.Epoch)
 	}
-	require.Positive(t, n.getNewestRoot().State.Validators[limitedID].Membership.HeartbeatTime)
+	require.Positive(t, n.getNewestRoot().State.GetLastHeartbeat(limitedID).Time)
 }
 
 func TestS15ValidatorWhoseRootLoopHangsIsReleased(t *testing.T) {
