@@ -6,4 +6,4 @@
   encoded size, and a response could hold 32 full bodies.
 - **Fix.** The buffer holds the encoded message. A response is invalid if a block follows 128 KiB of blocks, where every honest server stops.
 - **Cost.** A buffered message is decoded twice. One message can still decode to about 40 MB of garbage.
-- **Tests.** `TestUnboundedGrowthByDecodedProposalsOfTheNextEpoch` measured 119 MB before. `TestOnlyTheLastBlockOfAResponseMayBeLarge`.
+- **Tests.** `TestUnboundedGrowthByDecodedProposalsOfTheNextEpoch` measured 119 MB before. `TestResponseKeepsABodyEncodedUntilItsHashMatches`.

@@ -15,8 +15,9 @@ loses its only call, so honest streams do not end each other in turn.
 **Networks.** One IPv6 site has 65,536 client prefixes, so addresses were nearly free. The slots now use the common `bounded.Quota`, whose owners are
 paths: provider, site and client. A first call from a small network evicts one from a network that holds twice as many, even a client's only one.
 
-**What remains.** 96 addresses of different providers, or of the caller's own site, with one call each still take all bulk reads, and 384 all streams. A node knows only addresses, so
-every rule gives n of them n shares. The options that remain were rejected on paper:
+**Equal clients.** 96 addresses with one call each still took all bulk reads, and 384 all streams. A first call now waits in line, and evicts the oldest call once that is 4 s old.
+A released slot goes to the first waiter, so renewing calls gains nothing. The line holds three times the limit for up to 9 s. Beyond three times as many addresses as slots, a client
+gets `busy` at times, and n addresses still get n shares. Under such load honest streams end each other every 4 s, until their clients have moved to other nodes. Each half of the rule fails alone:
 
 | Option | Why not |
 |---|---|
@@ -25,5 +26,5 @@ every rule gives n of them n shares. The options that remain were rejected on pa
 | Admit every first call | 4,096 connections with a bulk response of 1 MiB each hold 4 GiB |
 | Queue the callers | A stream never ends, and a slow bulk read takes 40 s. Another node answers sooner |
 
-**Tests.** `TestFewerAddressesThanSlotsCannotTakeAllSlots`, `TestAddressesOfOneNetworkCannotTakeTheSlotsOfAnother`. `TestManyAddressesCannotTakeAllSlots` is expected to fail, for bulk reads and for streams.
-The pins have [their own argument and test](bug-ledger-3-one-client-holds-pins.md).
+**Tests.** `TestFewerAddressesThanSlotsCannotTakeAllSlots`, `TestAddressesOfOneNetworkCannotTakeTheSlotsOfAnother`. `TestManyAddressesCannotTakeAllSlots`, `TestClientsThatRenewTheirCallsCannotOvertakeAWaiter`.
+The pins remain open, and have [their own argument and test](bug-ledger-3-one-client-holds-pins.md).

@@ -10,8 +10,12 @@ Found by an independent tester (a model) of membership, on real processes. The f
 
 **Cost.** The registry keeps a former seat holder's address for up to a day.
 
-**Open.** Requesters of a holder that never had an address still share their relays' limits. On the simulated clock, one cheater's requests left another
-requester 0 of 5 segments: `TestRelayedSegmentRequestsDoNotStarveOtherRequesters`, an expected failure. No fix was implemented. A limit for each named
-requester would let a faulty relay invent requesters, and so exhaust the holder's total limit. A fix needs a fair queue for each holder in the relay.
+**Holders that never had an address.** Their requesters shared the relays' limits, so one cheater left another requester 0 of 5 segments (simulated). The holder now shares
+half of a relay's part among the requesters that it names, so inventing some gains the relay nothing. A relay also lists and limits the requests of each requester apart:
+a flood had evicted the others from its list within 256 ms.
+
+With four flooders, segments of 500 kB and the usual burst of 1 s, one segment closed a relay for 6 s, and 5 of 12 fetches timed out. With a burst of 20 s for relays,
+16 of 20 consecutive fetches succeeded, at 67 kB/s; the other four exceeded the requester's own share. A queue was not built: its wait for 24 flooded paths is 12 s too.
+`TestRelayedSegmentRequestsDoNotStarveOtherRequesters` and `TestFetchPassesRelaysThatAFifthFloods` cover this.
 
 **Test.** `TestS16ExitedValidatorKeepsItsPeerAddressUntilItsArchiveExpires` failed before.

@@ -20,7 +20,13 @@ Found by an independent tester (a model) in the fix above. A peer has three conn
 
 **Fix.** Peers that hold over 8 MiB are evicted first. `TestFewPeersCannotEvictAnHonestMessage` failed before.
 
-**What remains.** Sixteen registered peers that each hold one message can still evict an honest one, by sending 32 MiB during its transfer
+## Sixteen peers
+
+**Fix.** Two kinds of message are evicted last, the largest first: those of a peer that holds at most 128 KiB, and those of a peer that was asked for state or root blocks in the last 15 s.
+A fifth of 4,000 cannot fill the budget with the first kind, and does not choose whom a validator asks. `TestFaultyFifthCannotEvictADownloadOrASmallMessage` covers both.
+Archive and routed reads do not count as asked, because peers and clients can direct those at their accomplices.
+
+**What remains.** Sixteen registered peers that each hold one message can still evict any other, by sending 32 MiB during its transfer, or 7 MiB beside 800 peers that hold 128 KiB each
 (`TestSixteenPeersCannotEvictAnHonestMessage`, expected to fail). Until a message is complete, each of them looks like an honest peer that sends a large block.
 
 | Rejected on paper | Why |

@@ -415,3 +415,12 @@ Nobody else has checked these.
 | `TestUnboundedGrowthBlocksArePruned`, `TestLongEpochBoundsTheLogTheReplayAndTheDownload` | They expect the log to start right after the saved state, instead of at the start of its group of 32 blocks. |
 - `TestOversizedSlotIsNotCopied` is now the expected failure `TestOversizedSlotCanLeaveARetiringShard`. `TestS30RacingCapturesNeverExceedTheirHolds` audits each new root height instead of every 50 ms, and skips a pruned one.
 - One simulator seed in five now sends holds, which redraws it. The three `-faults` scenarios of upgrades and committees, and `settled-cheating-leaders`, also send holds.
+
+## One requester
+
+| Test | Change |
+|---|---|
+| `TestOnlyTheLastBlockOfAResponseMayBeLarge` | No unproved body is decoded now, which `TestResponseKeepsABodyEncodedUntilItsHashMatches` checks. |
+| `TestRetryAfterAlteredTransitionsGetsAnotherValidator` (clients-16) | Now the eight cases of `TestReadsThroughAGatewayOutlastAFaultyValidator`. |
+| `TestForwardedCall...`, `TestForwardedGRPCCall...` | They call `PinState` instead of `GetEpochState`, whose empty answer no longer passes. `TestStateChunksComeFromOneValidatorUntilItIsPaused` answers with a well-formed message. |
+| `TestManyAddressesCannotTakeAllSlots` (K25) | **Weaker:** it required a slot at once and no ended call, which 96 slots cannot give 97 clients. The new client now waits 4 s, and one call ends. |

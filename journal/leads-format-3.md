@@ -42,7 +42,7 @@ All runs used real processes.
 | After restarts, some honest validators had a trust of 9,500. | With 3 s epochs and no cheater, 2 of 18 restarts gave about 9,700: one missed sample of a restarted validator was not excused. A vote excuses misses only if its sample closes in the same epoch, and a sample stays open for 6 s. With 10 s epochs, none of 26 restarts cost trust. Unchanged: the default epoch is 30 s, and such a trust is still in the top tier. |
 | `--remove-validator` could fail at the minimum of seats. | It does not. After two exits from 8, a move removed two more, and the new network paid and passed an audit. An import with fewer validators than committees is refused, and succeeds with a lower `--committees`. [members-26](bug-members-26-migrate-keeps-removed-joiner.md) and [members-27](bug-members-27-move-seats-dead-validators.md) were other faults of that flag. |
 
-## Examined: archive look-ups that time out after 25 s
+## Fixed: archive look-ups that time out after 25 s
 
 An independent tester (a model) of clients' records saw six under overlapping faults. They need neither faults nor cheaters. Each run had 20 validators
 in 2 committees on 4 cores, 5 s epochs and 200 transfers/s. New clients, which started from the newest checkpoint, each looked up at most 10 transfers of any age.
@@ -57,5 +57,8 @@ in 2 committees on 4 cores, 5 s epochs and 200 transfers/s. New clients, which s
 No answer was wrong: each timeout reported an unknown outcome, and the check of each record found no violation. Every slow look-up began after the state
 had started to prune outcomes. In the last two runs, those through a gateway took at most 6.1 s, and direct ones up to 25 s.
 
-A search reads the segments of a validity period one after another, and a segment covered only 1.9 s in the last run. That probably explains the delay, but the
-time of one read was not measured, and neither was an earlier build. Nothing was changed.
+The first guess was the serial reading of segments, which covered only 1.9 s each. But one read takes 3 ms. A client doubles its distance from the transfer until it finds a segment
+that its checkpoint proves, and each failed step needs the answers of eight nodes, between which it backed off for about 2 s. It now asks the next node at once.
+
+Measured with 16 validators on 3 cores, 5 s epochs and 200 transfers/s, 16 look-ups each, in this order on one network: 0.7-1.3 s with the change, 7.7-10.4 s without, 1.1-1.8 s with it.
+`TestReadAsksTheNextNodeAtOnceAfterNotFound` covers it. No run had faults or long round trips.

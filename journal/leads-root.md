@@ -33,4 +33,4 @@ Independent testers (models) raised these from reading the code.
 | Peers send that body in unsolicited sync responses | Each is decoded, and none is kept. With two senders and 122 responses in 30 s, the target peaked at 512 MiB and kept up (one run, the same limits). |
 | A cheater becomes a source through `promoteSource`, and evicts honest sources with its own share commitment | Not tried. By the code, the other sources then count as missing; a follower still polls other peers while blocks are late. |
 | A tester saw memory grow from 47 to 250 MiB in a halt of 4 minutes at 500 transfers/s | No leak. On eb550a5, a repeat (4 validators, 2 killed, one run) reached 339 MiB while the live heap moved between 26 and 107 MB, with up to 762 goroutines: the clients' waiting calls, mostly `serveBatches`, and the collector's headroom over them. The same run on format 4 stays at 80-101 MiB, with a live heap of 19-20 MB. |
-| Forged sync responses are decoded before their verification | Open. With three cheaters, a tester saw a follower 6-9 blocks behind, at 374-414 MiB against 191. |
+| Forged sync responses are decoded before their verification | [Fixed](peer-requester.md#the-root-follower). With three cheaters, a tester saw a follower 6-9 blocks behind, at 374-414 MiB against 191. That run was not repeated. |

@@ -12,6 +12,7 @@ Ten types limited what a peer or client may use, each with its own rule for shar
 | `clientSlots`, `relayQuota` | A mutex around a `bounded.Quota`. The slots' reserve for first calls is its `Overdraft`. |
 | `Quota.MinShare`, in the leader's queue and credit buffer | The queue trims itself, and the buffer evicts. |
 | `pullLimiter` | `bounded.CostLimiter`, like `clientLimiter` and `proofBudget` before |
+| State sync's refill times, the root engine's response counts, ancestry's served peers, the API's hashed buckets | `bounded.CostLimiter`, which now forgets idle owners and can share one rate among the active ones. `x/time/rate` cannot charge a cost that is known only afterwards and exceeds the burst. |
 | `membershipLimiter` | `turnLimiter`, which also paces status reads. It makes callers wait, which a limiter on an event loop cannot. |
 | `receiveBudget`, `connlimit.Table` | Kept. Both evict the oldest use and not the newest, because a stalled sender or an idle connection is the likely attacker. |
 
@@ -20,7 +21,7 @@ The common quota gave the API's slots shares by network at no further cost ([K25
 ## What no quota solves
 
 K25 and N51 are the same fault: more identities than slots, each of which behaves like an honest user. Any rule that admits one more must end one of them, and
-cannot tell which. Shares by network make identities dearer for clients. Validators have no such grouping, so N51 is unchanged.
+cannot tell which. Shares by network make identities dearer for clients, and a line shares the slots over time. Validators have no such grouping, so [N51](bug-n51-incomplete-messages.md) protects what the receiver has asked for.
 
 ## Status polling
 
