@@ -42,3 +42,15 @@ The rejected alternative let followers count a blocked result until the epoch's 
 ## What remains
 
 A quorum that was confirmed while no holder was reachable could have forked then. A faulty validator with the lost chain's certificates can make it sign an unblocked result at that time, and use that later.
+
+## An independent tester's finds
+
+An independent tester (a model) showed each on real processes. Its scripts pass after the fixes (one run each).
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A fork beside a slow holder that had replaced its keys | A dial that found an unknown key counted as refused, so the holder got only 2 s | It counts as accepted. |
+| A fork beside a hung holder that was killed and restarted within its 30 s | A collector dropped a validator as soon as it disconnected | Once connected, it is awaited until its deadline. A validator that dies during the poll now costs that wait. So that one which died earlier does not, a dial without a TCP answer ends "accepting" after 1 s. |
+| After a fork, the returned holder halted the next restart for good | Its block at the next height had the members' votes, which showed a loss before the parent was checked | The block is applied first. |
+| The same with a holder in a later epoch | A lookup's state counted as a later position, although it was older than the head | Such evidence is dropped whenever the head is as new. |
+| Moving the holder's data aside did not help | Its epoch marker kept the lost position | The marker has the block's timestamp, and follows a newer head at a lower position. |

@@ -47,15 +47,20 @@ func (t *Transport) dial(p *peer) error {
 	p.refusalExpiresAt = 0
 	err := t.dialHost(p, p.getEndpoint().Address)
 	if hint := p.addressHint.Load(); err != nil && hint != nil && *hint != "" {
-		if hintErr := t.dialHost(p, *hint); hintErr == nil || !errors.Is(err, errHandshakeTimeout) {
+		if hintErr := t.dialHost(p, *hint); hintErr == nil || !isValidatorRunning(err) {
 			err = hintErr
 		}
 	}
-	p.isAccepting.Store(err == nil || errors.Is(err, errHandshakeTimeout))
+	p.isAccepting.Store(isValidatorRunning(err))
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		p.refusalExpiresAt = t.getElapsed() + t.timing.maxRefusalAge
 	}
 	return err
+}
+
+// isValidatorRunning takes the result of a dial. A validator with an unknown key may have replaced it in blocks that the registry lacks.
+func isValidatorRunning(err error) bool {
+	return err == nil || errors.Is(err, errHandshakeTimeout) || errors.Is(err, errUnregistered)
 }
 
 // dialHost tries each IP address of hostPort in turn, first the one that last worked. The lookup has the resolver's own
@@ -83,7 +88,10 @@ func (t *Transport) dialHost(p *peer, hostPort string) error {
 
 func (t *Transport) dialAddress(p *peer, address string) error {
 	dialer := net.Dialer{Timeout: t.timing.connectTimeout, KeepAlive: -1}
+	// A machine that has lost power refuses nothing, and must not count as accepting for the whole timeout.
+	overdue := time.AfterFunc(t.timing.connectTimeout/2, func() { p.isAccepting.Store(false) })
 	conn, err := dialer.DialContext(t.ctx, "tcp", address)
+	overdue.Stop()
 	if err != nil {
 		return err
 	}

@@ -29,3 +29,14 @@ func TestPausedPeerStaysConnectedUntilItRefusesADial(t *testing.T) {
 	require.NoError(t, listener.Close())
 	waitUntil(t, func() bool { return !dialer.IsConnected(1) })
 }
+
+// The dialer's registry is reverted to before a replacement of the peer's key.
+func TestS6PeerWithAnUnknownKeyAtItsAddressCountsAsConnected(t *testing.T) {
+	nodes := startNodes(t, 2, func(int, *Transport) {})
+	dialer, endpoints := nodes[0], slices.Clone(nodes[0].registry.Load().endpoints)
+	endpoints[1].Identity = protocol.Address{1}
+	dialer.SetEndpoints(endpoints)
+	require.ErrorIs(t, dialer.dial(dialer.getPeer(1)), errUnregistered)
+	require.True(t, dialer.IsConnected(1))
+	require.False(t, dialer.HasConnection(1))
+}

@@ -34,7 +34,7 @@ type peer struct {
 	// penaltyEnd is the time at which the penalties for invalid messages have all expired.
 	penaltyEnd  atomic.Int64
 	addressHint atomic.Pointer[string]
-	// isAccepting is true from any connection until a dial fails, other than by errHandshakeTimeout.
+	// isAccepting is true from any connection until a dial is overdue, or fails isValidatorRunning.
 	isAccepting atomic.Bool
 	// receivingBytes is this peer's part of the receiveBudget, whose mutex guards it.
 	receivingBytes int

@@ -169,7 +169,11 @@ func (d *peerDiscovery) fetchLaterState(ctx context.Context, url string, knownEp
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return ledgerClient.GetEpochState(ctx, protocol.Epoch(status.GetEpoch()))
+	state, err := ledgerClient.GetEpochState(ctx, protocol.Epoch(status.GetEpoch()))
+	if head := d.head.Load(); err == nil && head != nil && state.Timestamp <= head.Timestamp {
+		return nil, nil // The head has overtaken it, or it is of a lost chain.
+	}
+	return state, err
 }
 
 // awaitStall returns true once head is unchanged for discoveryInterval, or false once ctx is canceled.

@@ -29,6 +29,7 @@ type epochMarker struct {
 	Voted simplex.Position // Of the newest durable record in the vote log.
 	// IsRecreated is true if a start other than the network's first has ever found no marker.
 	IsRecreated bool
+	Timestamp   protocol.Timestamp // Of the block at Final.
 }
 
 // Code implements codec.Value.
@@ -36,6 +37,7 @@ func (m *epochMarker) Code(c *codec.Codec) {
 	m.Final.Code(c)
 	m.Voted.Code(c)
 	c.Bool(&m.IsRecreated)
+	codec.Uint(c, &m.Timestamp)
 }
 
 func getMarkerPrefix(network protocol.NetworkID) string { return fmt.Sprintf("%x-", network[:8]) }
@@ -108,11 +110,16 @@ func (e *evidence) recordTransition(from, to phase) bool {
 
 // updateMarker records each new epoch in the background, and the progress within one while this validator votes.
 func (e *evidence) updateMarker(isLogComplete bool) {
-	marker := e.marker
-	if marker.Final = marker.Final.Max(e.Chain.GetHeadPosition()); isLogComplete {
+	marker, position, timestamp := e.marker, e.Chain.GetHeadPosition(), e.Chain.GetHead().Timestamp
+	// A newer block at a lower position shows that the marker is of a lost chain.
+	isOfLostChain := position.IsBefore(marker.Final) && timestamp > marker.Timestamp
+	if isOfLostChain || !position.IsBefore(marker.Final) {
+		marker.Final, marker.Timestamp = position, timestamp
+	}
+	if isLogComplete {
 		marker.Voted = e.Engine.GetVoteLog().GetSyncedPosition()
 	}
-	isNewEpoch := marker.Final.Epoch != e.marker.Final.Epoch
+	isNewEpoch := marker.Final.Epoch != e.marker.Final.Epoch || isOfLostChain
 	if e.isSavingMarker || isNewEpoch && !e.Chain.SyncFinalBlocks() || !isNewEpoch && marker.Voted == e.marker.Voted {
 		return
 	}

@@ -30,7 +30,7 @@ type headCollector struct {
 	invalidVoters voting.InvalidVoters
 	requests      map[protocol.ValidatorID]*collectedRequest
 	batches       []*headBatch
-	// answerDeadlines holds one for each validator that has been connected since its last vote, and is missing in a batch.
+	// answerDeadlines holds one for each validator that is missing in a batch, and was connected after its last vote.
 	answerDeadlines map[protocol.ValidatorID]time.Duration
 	isTicking       bool
 	// dialTime is the time since which some batch has been open.
@@ -208,11 +208,12 @@ func addVoters(voters map[protocol.ValidatorID]bool, signers protocol.Bitmap) {
 func (c *headCollector) updateAwaited(batch *headBatch) (isKnown bool) {
 	now, expired := c.loop.Elapsed(), []protocol.ValidatorID(nil)
 	batch.result.Awaited, isKnown = batch.wait.listAwaited(now, batch.missing, func(id protocol.ValidatorID) bool {
-		if !c.isConnected(id) {
+		switch deadline, isSet := c.answerDeadlines[id]; {
+		case !c.isConnected(id) && now >= deadline: // Before that, a watchdog may be restarting a hung holder.
 			delete(c.answerDeadlines, id)
-		} else if deadline, isSet := c.answerDeadlines[id]; !isSet || c.LacksBlocks() {
+		case !isSet || c.LacksBlocks() && c.isConnected(id):
 			c.answerDeadlines[id] = now + batch.answerTimeout
-		} else if now >= deadline {
+		case now >= deadline:
 			expired = append(expired, id)
 		}
 		return now < c.answerDeadlines[id]

@@ -199,9 +199,12 @@ func (i *importer) importBlocks(blocks []*FinalBlock) error {
 
 // importVerifiedBlock commits the head's child, whose proof the caller has verified.
 func (i *importer) importVerifiedBlock(block *FinalBlock) (canContinue bool, err error) {
-	i.checkSigners(i.store.head.state.Assignment.Root, block.Proof)
 	next, err := i.store.head.applyBlock(block)
-	return err == nil && i.commitBlock(next), err
+	if err != nil { // The signers of a lost chain's block show no loss of votes in this one.
+		return false, err
+	}
+	i.checkSigners(i.store.head.state.Assignment.Root, block.Proof)
+	return i.commitBlock(next), nil
 }
 
 // selectChildren returns up to maxGroupBlocks blocks with the heights that follow head, up to the first closing block.

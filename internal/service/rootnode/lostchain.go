@@ -18,9 +18,10 @@ type divergence struct {
 // AncestorFinder is ancestry.Service.FindAncestor. It calls done on Config.Loop.
 type AncestorFinder func(state *rootchain.State, height protocol.RootHeight, source protocol.ValidatorID, done func(hash protocol.Hash, isFound bool))
 
-// isOfEarlierChain takes a header above head. Timestamps rise with heights and epochs in one chain.
+// isOfEarlierChain reports whether header would follow head, but is not newer. Timestamps rise with heights and epochs in one chain.
 func isOfEarlierChain(header *protocol.RootHeader, head *rootchain.State) bool {
-	return header.Height > head.Height && header.Timestamp <= head.Timestamp
+	closesEpoch := header.Epoch >= head.Epoch && header.Kind == protocol.RootClosing
+	return (header.Height > head.Height || closesEpoch) && header.Timestamp <= head.Timestamp
 }
 
 // isOfLaterChain reports whether header is newer than head, but cannot be its descendant.
@@ -45,6 +46,17 @@ func findLaterChainProof(response *SyncResponse, head *rootchain.State) *protoco
 		return proofs[index]
 	}
 	return nil
+}
+
+// discardLostEvidence forgets the later positions that are no newer than the head, so that no restart waits for a lost chain.
+func (t *proofTracker) discardLostEvidence() {
+	head := t.store.head.state
+	if t.laterTimestamp <= head.Timestamp {
+		t.follower.laterSources = sourceList{}
+	}
+	if t.laterProof != nil && t.laterProof.Header.Timestamp <= head.Timestamp {
+		t.laterProof = nil
+	}
 }
 
 // sendLiveProof shows the head of a running chain to a peer that claims a head which that chain cannot have reached.

@@ -93,6 +93,43 @@ func TestSecondChainRestartsBesideAHolderOfALongerLostChain(t *testing.T) {
 	}
 }
 
+// The restarted validators get the lost block at their next height, and the lost chain's latest epoch from a lookup.
+func TestLostChainMakesNoRestartedValidatorWait(t *testing.T) {
+	t.Parallel()
+	for _, epochDuration := range []time.Duration{time.Hour, testEpochDuration} {
+		c, holder := startSecondChain(t, 1, epochDuration, 20*time.Second)
+		live, height := c.listOthers(holder), c.head.Height
+		c.crashValidators(live...)
+		c.startValidators(live...)
+		c.world.RunFor(testRound)
+		for _, v := range live {
+			if lost := holder.node.store; epochDuration == time.Hour {
+				blocks, err := lost.readBlocks(v.node.store.head.state.Height + 1)
+				require.NoError(t, err)
+				require.Error(t, v.node.importer.handleResponse(holder.id, &SyncResponse{Blocks: blocks}))
+			} else {
+				require.Greater(t, lost.opening.state.Epoch, c.head.Epoch)
+				v.node.ObserveLaterEpoch(lost.opening.state)
+			}
+			require.False(t, v.node.HasLostVotes())
+		}
+		c.waitUntil("the second chain resumes", 5*time.Second, func() bool { return c.head.Height > height+4 })
+	}
+}
+
+// The holder's epoch marker stays ahead of the second chain.
+func TestWipedHolderOfALostChainVotesInTheSecondChain(t *testing.T) {
+	t.Parallel()
+	for _, epochDuration := range []time.Duration{time.Hour, testEpochDuration} {
+		c, holder := startSecondChain(t, 1, epochDuration, time.Minute)
+		holder.fs, holder.isRestored = storagetest.NewMemoryFS(), true
+		c.crashValidators(c.validators[1])
+		c.validators[1].fs, c.validators[1].isRestored = storagetest.NewMemoryFS(), true
+		c.startValidators(holder, c.validators[1]) // The latter needs every validator's head vote.
+		c.waitUntilSynced(15 * time.Second)
+	}
+}
+
 // The holder gets blocks, a checkpoint whose state has the hash at its height, or one whose state lacks it.
 func TestHolderOfAShorterLostChainReportsItAndKeepsItsBlocks(t *testing.T) {
 	t.Parallel()

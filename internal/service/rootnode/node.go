@@ -195,7 +195,8 @@ func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochT
 // ObserveLaterEpoch takes a verified final state from outside the peer network. Until the head reaches its epoch,
 // the node asks its validators for blocks, and does not resume the head after a loss of votes.
 func (n *Node) ObserveLaterEpoch(state *rootchain.State) {
-	n.follower.laterSources = *newSourceList(state, n.self)
+	n.follower.laterSources, n.proofs.laterTimestamp = *newSourceList(state, n.self), state.Timestamp
+	n.proofs.discardLostEvidence()
 	n.follower.requester.ForgetFailures()
 }
 
@@ -292,6 +293,7 @@ func (n *Node) observeHead() {
 		n.engine.ObserveFinal(block.Proof)
 		n.observeQuorum(block.Proof)
 	}
+	n.proofs.discardLostEvidence()
 	if n.guard.ObserveHead(); n.engine.IsCaughtUp() {
 		clear(n.proofs.subscribers)
 	}

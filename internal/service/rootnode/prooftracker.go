@@ -24,7 +24,8 @@ type proofTracker struct {
 	guard    *restart.Guard
 	follower *follower
 
-	laterProof *protocol.RootProof // The highest that has arrived without its block, or nil.
+	laterProof     *protocol.RootProof // The highest that has arrived without its block, or nil.
+	laterTimestamp protocol.Timestamp  // Of the state behind follower.laterSources.
 	// subscribers holds the positions of the peers that have asked during this halt, and may rely on the answer.
 	subscribers map[protocol.ValidatorID]simplex.Position
 	divergence  divergence

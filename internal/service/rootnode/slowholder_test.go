@@ -77,6 +77,21 @@ func TestS6RevertedQuorumWaitsForAConnectedHolder(t *testing.T) {
 	}
 }
 
+// A watchdog kills the paused holder, and starts it again within its answer timeout.
+func TestS6RevertedQuorumWaitsForAHolderThatRestarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	holder := c.findValidator(false)
+	reverted := c.revertAllButHolders(holder)
+	holder.process.Pause()
+	c.startValidators(reverted...)
+	c.world.RunFor(5 * time.Second)
+	holder.process.Crash()
+	c.requireHalt(reverted)
+	c.startValidators(holder)
+	c.waitUntilSynced(30 * time.Second)
+}
+
 // The holders are a third of all validators, and are stopped for longer than any timeout.
 func TestS6RevertedQuorumWaitsForTwoThirdsOfAllValidators(t *testing.T) {
 	t.Parallel()
@@ -148,7 +163,7 @@ func TestFaultyFifthDelaysARestartByAtMostTheAnswerTimeout(t *testing.T) {
 		c.startValidators(c.listOthers(absent...)...)
 		for _, v := range faulty {
 			if claimsLaterBlock {
-				v.node.follower.laterSources.epoch = 1
+				v.node.follower.laterSources.epoch, v.node.proofs.laterTimestamp = 1, c.world.Now()
 			} else {
 				v.process.Pause()
 			}
