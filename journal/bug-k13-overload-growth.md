@@ -54,3 +54,13 @@ Measured once each on 4 cores, with `overload-small` cut to 700 s and stopped be
 | After | 246 | 379 | 467 | 451 | 433 |
 
 `TestNoValidatorRetainsAnOldState` failed without the fix. The table fills as before, so this cannot make `overload` pass.
+
+## Format 4
+
+An outcome now stays for 30 s of validity, 61 s of grace and half a sweep, so the table grows by 1.27 in the test. Sweeping twice as often would give 1.21, and only continuous deletion
+would pass, with 1.17 (computed). A copy of `overload` with 14 validators settled about 9,000/s, and grew by **1.31** in memory and **1.51** on disk (measured once).
+
+| Seconds of load, about | 60 | 120 | 180 | 240 | 300 | 360 |
+|---|---|---|---|---|---|---|
+| Memory, MiB | 78 | 187 | 309 | 352 | 386 | 389 |
+| Disk, MiB | 9 | 51 | 100 | 131 | 125 | 126 |

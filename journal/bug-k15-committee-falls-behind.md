@@ -33,3 +33,6 @@ expired nothing, with a p99 of 1.42-1.46 s for the other payers (three seeds). W
 settles 18,645 of its 30,000 payments.
 
 **Test.** `TestOverloadOfFourTimesTheCapacityCausesNoCollapse`; `TestCommitteeThatFallsBehindLetsNoPaymentExpire`, expected to fail.
+
+**With blocks of 256.** Even then, certificates of that test took 4-5 s. A third of the slow members' CPU went to receiving messages, and up to a quarter to clients, who resent each transfer
+about four times. A start at the measured capacity made it worse: 13,700-19,300 expired in six seeds, instead of 11,400-17,400 in four. A member would have to put its votes before its clients.

@@ -49,3 +49,16 @@ Measured in the same way at 5278a097, for 12 s each, but on another machine of t
 
 At 80,000/s each validator used 1.3 cores, so a serial stage is the limit with 4; it was not isolated. The steps are too coarse to establish a factor of two,
 and with bundles the peer is at least level at 4 validators. The final comparison needs finer steps, longer runs and alternation.
+
+## The leader's serial stage
+
+Measured three times each, alternately, for 7 s on 16 cores of another machine without AVX-512. The figure is the settled rate at a load above the capacity.
+
+| Validators, load | 3fb24e1b | a73a9e67 |
+|---|---|---|
+| 4, 125,000/s | 53,300, 75,100, 83,800 | 66,500, 66,600, 69,000 |
+| 16, 60,000/s | 31,600, 44,100, 43,100 | 45,700, 43,400, 48,200 |
+
+With 16 the cores are the limit: 16 members at 15.5 us and the generator at 16 us allow 60,000/s. With 4 the leader built a block of 8,192 every 115 ms, beside 100,000 queued transfers.
+In a profile of that state, a quarter of its serial time ranked the queue, because it looked up each payer again for each block, and a fifth computed signature hints.
+The payer's index now stays with the transfer (7.8 instead of 16.5 ms in `BenchmarkTakeFromADeepBacklog`), and hints use all cores.

@@ -50,3 +50,6 @@ The profile is flat, and mostly cache misses: 65 us in the handler's goroutine, 
 and 16 in the collector. **Half of the earlier cost is not reached.** A server of our own on `x/net/http2`'s framer, without a goroutine for each call, would need about 100 us
 (estimated from those parts). We did not build it: every public call would depend on our own flow control and defenses against frame floods, for a gain only
 where thousands of single calls share a connection. Such a caller can use `SubmitBatch`, which costs about a tenth.
+
+A third profile, at 6769c8d2 with the same load, gave about 160 us, all of it in the goroutines of the HTTP server: 80 in the handler's (19 in `Submit`), 35 in the connection's,
+23 in the frame reader and 20 in writes. Nothing was changed.
