@@ -160,7 +160,7 @@ func TestRefusalIsReportedAndAnotherNodeIsAsked(t *testing.T) {
 }
 
 func TestOnePendingEventAcknowledgesAWholeCall(t *testing.T) {
-	const transferCount = 20_000 // Without the acknowledgments, timeouts would resend the oldest few hundred for minutes.
+	const transferCount = 7000 // Within a payer's first window. Without the acknowledgments, timeouts would resend the oldest few hundred for minutes.
 	const procedure = salvorav1connect.LedgerServiceSubmitBatchProcedure
 	f := newFixture(t, querytest.Options{})
 	hasLastArrived, markArrived := context.WithCancel(f.ctx)

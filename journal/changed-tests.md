@@ -405,6 +405,7 @@ Nobody else has checked these.
 | Test | Change |
 |---|---|
 | `TestFloodTakesHalfOfWhatOtherPayersLeave`, `TestL6OnePayerFillsBlocksAfterAStall` | [The rule is gone](hot-payer.md). `TestL6BusyPayerTakesWhatOtherPayersLeave` requires a full block with all other payers, and `TestFloodOfOnePayerWaitsInItsClient` a short queue. |
+| `TestOnePendingEventAcknowledgesAWholeCall` | 7,000 transfers instead of 20,000. Its server sends no proof, and one payer's first window is now 8,000. Without acknowledgments a node gets 512. |
 | `TestL6LateCertificatesAfterAPauseKeepTheQueueCapacity` | A pause no longer lowers the limit, so a slower quorum does that in `TestL6LateCertificatesKeepTheQueueCapacity`. |
 
 ## Root logs without compression
