@@ -60,9 +60,11 @@ func newHeaderTree(s *State) headerTree {
 	for shard, record := range s.Shards {
 		leaves[shard], hashes[shard] = record.Head, new(getHeadStatus(s, record.Head.Shard)).HashLeaf(record.HeadHash)
 	}
-	for _, header := range s.Recorded {
+	for index, header := range s.Recorded {
 		if header.Height != s.GetHead(header.Shard).Height {
-			leaves, hashes = append(leaves, header), append(hashes, header.Hash())
+			later := s.Recorded[index+1:] // The next header of the shard is the child, so it has the hash.
+			child := later[slices.IndexFunc(later, func(other *protocol.ShardHeader) bool { return other.Shard == header.Shard })]
+			leaves, hashes = append(leaves, header), append(hashes, child.Parent)
 		}
 	}
 	return headerTree{leaves, merkle.NewTree(hashes)}
