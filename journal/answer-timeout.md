@@ -37,7 +37,7 @@ In return a silent validator adds at most 3% to a longer outage. The 64 seats ar
 
 ## The promise that changes
 
-A lone holder had 30 s to deliver its proof. Among more than 64 seats, within 15 minutes of the snapshots, it now has `max(2 s, 30 s * 64 / seats, halt / 30)`, counted from when two thirds have answered.
+A lone holder had 30 s to deliver its proof. Among more than 64 seats, within 15 minutes of the snapshots, it now has `max(2 s, 30 s * 64 / seats, halt / 30)`, counted from 2 s before two thirds have answered, and at the earliest from the start. Each of those voters has waited 2 s.
 Clocks that were reverted too hide the halt. A third of the seats as holders, and any member that knows of its loss, protect the chain as before. A fork is as loud as before.
 
 ## Result
@@ -53,6 +53,19 @@ salvora-lab simulate-scale --validators 1000 --committees 40 --hardware mixed --
 |---|---|---|
 | The members are confirmed | 32.9 | 4.9 |
 | The validators have a new final block | 34.3 | 6.0 |
+
+That version counted the 2 s from the two thirds. On 1,000 processes at 60,000 transfers/s it gave the following (measured, one run at d0c91f20, no AVX-512, 22 of 24 machines back after 7.5 s):
+
+| Seconds after the first start | Event |
+|---|---|
+| 0.9 | The median process has started |
+| 6.0 | The members are confirmed, by the timeout |
+| 7.9 | The validators have caught up |
+| 8.3-9.0 | Every committee has a leader that proposes |
+| 13.5 | The median committee has settled its backlog. Four took 23-39 s, and 8,742 payments expired. |
+
+Two changes followed. The reduced timeout now includes the voters' 2 s, so among 1,000 the poll ends with the two thirds, as long as the halt is under a minute.
+And a member's clock for its shard leader's progress now starts after the 3 root blocks that a restarted leader waits: 214 members had voted against a first block that was on its way.
 
 ## One wait for all members
 

@@ -48,10 +48,10 @@ type headPoll struct {
 	nonce       protocol.Hash
 	epoch       protocol.Epoch // Of the keys of voters.
 	requestTime time.Duration
-	// startTime is when the poll opened, and quorumTime when it first had two thirds of the seats. The collectors may have
-	// been absent until then.
-	startTime, quorumTime time.Duration
-	hadQuorum             bool
+	// startTime is when the poll opened, and askTime when it first had two thirds of the seats. The collectors may have been absent until
+	// then. But each voter has run for DialTimeout, which a reduced answerTimeout includes.
+	startTime, askTime time.Duration
+	hadQuorum          bool
 	// answerTimeout never falls, so a replay of later blocks does not shorten it.
 	answerTimeout time.Duration
 	// results holds the latest one of each collector whose position this validator has reached.
@@ -67,7 +67,7 @@ func (p *headPoller) advancePoll() event {
 	now, epoch := p.loop.Elapsed(), p.chain.GetHead().Epoch
 	if p.poll == nil {
 		p.poll = &headPoll{
-			openTimestamp: p.loop.Now(), nonce: host.DrawNonce(p.loop), startTime: now, quorumTime: now, requestTime: now,
+			openTimestamp: p.loop.Now(), nonce: host.DrawNonce(p.loop), startTime: now, askTime: now, requestTime: now,
 			pending: slices.Clone(p.collectors), results: map[protocol.ValidatorID]*HeadResult{},
 		}
 	}
@@ -82,7 +82,7 @@ func (p *headPoller) advancePoll() event {
 	}
 	hasSeats := p.hasQuorum(false)
 	if poll.hadQuorum = poll.hadQuorum || hasSeats; !poll.hadQuorum && !p.isFirstStart() {
-		poll.quorumTime = now
+		poll.askTime = max(poll.startTime, now-min(DialTimeout, AnswerTimeout-poll.answerTimeout))
 	}
 	switch {
 	case !hasSeats || p.LacksBlocks() || !p.isWaitOver():
@@ -110,7 +110,7 @@ func (p *headPoller) recheckHead() (isCurrent bool) {
 		return true
 	}
 	if !poll.isRepeated && now-poll.confirmationTime > DialTimeout {
-		poll.isRepeated, poll.pending, poll.quorumTime, poll.requestTime = true, poll.recheckCollectors, now, now
+		poll.isRepeated, poll.pending, poll.askTime, poll.requestTime = true, poll.recheckCollectors, now, now
 		clear(poll.results)
 		p.advancePoll()
 	}
@@ -191,7 +191,7 @@ func (p *headPoller) hasQuorum(hasLostVotes bool) bool {
 
 // isWaitOver needs no collector once every validator has voted, because none can have omitted anybody.
 func (p *headPoller) isWaitOver() bool {
-	wait := newPeerWait(p.poll.startTime, p.poll.quorumTime, p.poll.answerTimeout, p.getRound(), p.isFirstStart())
+	wait := newPeerWait(p.poll.startTime, p.poll.askTime, p.poll.answerTimeout, p.getRound(), p.isFirstStart())
 	return wait.isOver(p.loop.Elapsed(), p.poll.pending, p.isConnected) || len(listMissingVoters(p.chain.GetHead(), p.poll.voters)) == 0
 }
 

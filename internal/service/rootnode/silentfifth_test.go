@@ -74,7 +74,7 @@ func TestLargeNetworkRestartsWithinTenSecondsBesideASilentFifth(t *testing.T) {
 
 func TestS6LargeNetworkWaitsForAPausedHolder(t *testing.T) {
 	t.Parallel()
-	for downtime, pause := range map[time.Duration]time.Duration{0: 7 * time.Second, 15 * time.Minute: restart.AnswerTimeout} {
+	for downtime, pause := range map[time.Duration]time.Duration{0: 6*time.Second - testRound, 15 * time.Minute: restart.AnswerTimeout} {
 		t.Run(fmt.Sprint("down for ", downtime), func(t *testing.T) {
 			t.Parallel()
 			c, followers := startClusterWithRootOf10(t, 1, largeValidatorCount)

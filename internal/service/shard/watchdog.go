@@ -126,7 +126,9 @@ func (w *watchdog) observeTick() {
 	if w.progress.newest.Term.GetIndex() != w.term.GetIndex() && w.findExecutable() != nil {
 		w.progress.expectBlock()
 	}
-	w.voteIfLate(w.progress.observeTick())
+	if w.barrier.CountSyncedBlocks(w.root.Height) >= startupRootBlocks { // The leader may have started too.
+		w.voteIfLate(w.progress.observeTick())
+	}
 	// Abstaining members end the term exactly if the others are no quorum, and the next one is fresh for them (S6).
 	if slices.ContainsFunc(w.entries, func(e *entry) bool {
 		return e.term.GetIndex() == w.term.GetIndex() && !w.barrier.IsFreshBlock(w.shard, e.term, e.reference.Height)
