@@ -55,4 +55,7 @@ Simulated: a follower misses 20-110 blocks, and its link then carries a multiple
 | Pushes in flight no longer renew the subscriptions, and the wait for an announced response doubles | 2.5, with lags of up to 30 blocks. At 1.5 it reaches the head only at times. |
 
 Each failure was the same: more than one response in flight, and no rule that lowered that number. Latencies that decayed after timeouts, and a new call after each silence, both brought it back.
+A first version let one cheater suspend the pushes of every follower, by a false lag hint and a long response of old blocks. That now needs two slow responses in a row,
+and a hint alone polls no other peer (`TestFalseLagHintsNeitherStopThePushesNorCausePolls`).
+
 A member that restarts in a stalled shard makes its next block after 2.2 s instead of 2.8 s (14 seeds). None of this was measured on a slow processor.

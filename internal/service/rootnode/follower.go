@@ -55,6 +55,8 @@ type follower struct {
 	replayStartTime time.Duration
 	// isDownloading is set while a peer that has delivered a batch, or announced one, has not timed out.
 	isDownloading bool
+	// isHintOnly ends call after its first attempt, unless a silence or a late head confirms the hint.
+	isHintOnly bool
 }
 
 func newFollower(loop host.Host, self protocol.ValidatorID, store *store) *follower {
@@ -133,7 +135,7 @@ func (f *follower) isLatestPoll(peer protocol.ValidatorID, height protocol.RootH
 
 // observeOvertaken notes a response that starts below the head. isLong shows that the pushes lagged far behind its request.
 func (f *follower) observeOvertaken(peer protocol.ValidatorID, isLong bool) {
-	if f.call.Refuse(peer) && isLong {
+	if f.call.Refuse(peer) && isLong && f.requester.GetTimeout() > lateRounds*f.round { // One peer cannot raise the timeout.
 		f.subscriber.suspendSubscriptions()
 	}
 }
@@ -175,6 +177,7 @@ func (f *follower) observeLagHint(peer protocol.ValidatorID) {
 		f.sendRequest(peer)
 	} else {
 		f.requester.StartAt(f.newCall(), peer)
+		f.isHintOnly = true
 	}
 }
 
@@ -223,7 +226,7 @@ func (f *follower) restartTimeout() {
 }
 
 func (f *follower) startPolls() {
-	if !f.call.IsOpen() {
+	if f.isHintOnly = false; !f.call.IsOpen() {
 		f.requester.Start(f.newCall())
 	}
 }
@@ -238,6 +241,11 @@ func (f *follower) newCall() *requester.Call[protocol.ValidatorID] {
 			f.onPoll(peer)
 		},
 		OnRetry: func() {
+			if f.isHintOnly {
+				f.isDownloading = false
+				f.call.Cancel()
+				return
+			}
 			if f.isDownloading {
 				f.timeoutCount++
 			}

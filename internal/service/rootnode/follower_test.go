@@ -222,3 +222,31 @@ func TestServerAcceptsExtremeRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestFalseLagHintsNeitherStopThePushesNorCausePolls(t *testing.T) {
+	c := startCluster(t, 2)
+	c.world.RunFor(2 * time.Second)
+	v, cheater := c.findValidator(false), c.findValidator(true)
+	old, err := cheater.node.server.buildResponse(&SyncRequest{})
+	require.NoError(t, err)
+	require.Greater(t, len(old.Blocks), maxPartialBlocks)
+	hintedCount, otherCount := 0, 0
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		if packet.From != v.id || packet.Kind != kindSyncRequest {
+			return false
+		}
+		if packet.To != cheater.id {
+			otherCount++
+			return false
+		}
+		hintedCount++
+		c.world.After(0, func() { c.world.SendMessage(cheater.id, v.id, old) })
+		return true
+	})
+	v.lags = nil
+	host.Repeat(v.node.loop, testRound/8, func() { v.node.proofs.ReportLag(cheater.id) })
+	c.world.RunFor(12 * testRound)
+	require.Greater(t, hintedCount, 8)
+	require.LessOrEqual(t, otherCount, 1, "the standby's poll")
+	require.Less(t, slices.Max(v.lags), maxPushLag)
+}
