@@ -64,3 +64,6 @@ would pass, with 1.17 (computed). A copy of `overload` with 14 validators settle
 |---|---|---|---|---|---|---|
 | Memory, MiB | 78 | 187 | 309 | 352 | 386 | 389 |
 | Disk, MiB | 9 | 51 | 100 | 131 | 125 | 126 |
+
+**That copy also missed the recovery time**, with a p99 of 5.8 s. With 10 validators and an overload of 37 s it was 14.2 s, and 14.3 s at 3fb24e1b (once each).
+A committee of slow machines stays saturated by the client's backlog, by the other shard's credits and by the lookups of expired transfers, and then replaces its leaders every few seconds.

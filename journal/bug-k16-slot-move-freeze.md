@@ -17,3 +17,7 @@ The fence took 3-4 root blocks and the whole freeze 6-10, against a deadline of 
 | No fence: the source forwards late credits | `settled`, reads and tokens would each need a rule for a split balance. [The first design](slot-moves.md#options) was dropped for that. |
 
 **Test.** `TestMoveDoesNotWaitForAnUnrelatedShard`, expected to fail.
+
+**In the main job**, the hottest payer's slot has 68% of its shard, so the root moved its neighbors. A move of 1 MiB holds two slots, which is 0.6% of that shard's load.
+On 1,000 processes that shard had two spikes of 4-5 s without any gap of its leaders, as payer and as payee; no log names the moves, so they are the inferred cause. Eight moves in
+an epoch of 45 s delay about 0.3% of its payers' payments and 0.7% of its payees' (computed). Such minor moves now wait for the cooldown of 256 s. With epochs of 30 minutes that is seven instead of eight.

@@ -4,7 +4,7 @@
 
 In `retail` at 60,000/s, one payer sends 3,000/s, so its committee carries 4,400/s. On 1,000 processes at 511243f9 it had a p50 of 4.7 s against 2.8 s in
 the others, and set the worst p99 of 10.9 s. Its `desktop` members used 0.14-0.34 of their 0.5 cores. The hot payee's committee was no slower than the rest.
-Slot moves were no cause: they froze only that payer's neighbors, about 0.2% of the committee's payments (estimated).
+[Slot moves](bug-k16-slot-move-freeze.md) delay too few of its payments to cause that.
 
 All further figures are simulated, with 2 committees, unless noted. A list has one figure for each seed. Seeds differ more than most changes do.
 
@@ -49,6 +49,9 @@ delay a payer of 3,000/s for its first 7 s on slow hosts (computed). In about on
 | The first four changes | 2.2, 2.1, 2.0, 4.3, 2.4, 3.8 | 4.3, 5.2, 5.0, 14.0, 9.9, 13.2 |
 
 Other commits changed the seeds' committees before the last row. In seed 4 the quorum is near its capacity.
+
+Measured on 1,000 processes at d0c91f20, which has the first four changes and others' work, that committee's p50 was 1.60-1.72 s against 1.54-1.57 s overall. Its p99 was 2.7, 2.6 and
+**4.3** s in three runs. In the last, its leaders took up to 680 ms to build a block.
 
 ## Rejected
 

@@ -14,6 +14,10 @@ const targetMoveKiB = 1 << 10
 // maxHotSlots bounds the slots of a move for load, whose payments all wait during its freeze.
 const maxHotSlots = 32
 
+// minorMoveDivisor gives the part of its source's rate below which a move is minor. Beside a slot above the mean rate, no
+// moves end the imbalance, so a minor one waits for the cooldown of the previous one. Each delays its payments by seconds.
+const minorMoveDivisor = 20
+
 // movePlan selects one batch of moves.
 type movePlan struct {
 	state    *rootchain.State
@@ -66,7 +70,8 @@ func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []pr
 	for _, move := range p.moves {
 		excluded = append(excluded, move.Slots...)
 	}
-	for _, hot := range p.state.ListHotSlots(source) {
+	hotSlots, sourceRate, excludedCount := p.state.ListHotSlots(source), p.rates[source], len(excluded)
+	for _, hot := range hotSlots {
 		if len(slots) == maxHotSlots || p.rates[source] <= p.meanRate {
 			break
 		}
@@ -77,6 +82,10 @@ func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []pr
 		}
 		slots, excluded, sizeKiB = append(slots, hot.Slot), append(excluded, hot.Slot), sizeKiB+uint64(hot.SizeKiB)
 		p.rates[source], p.rates[destination] = p.rates[source]-hot.Rate, raised
+	}
+	if movedRate := sourceRate - p.rates[source]; len(slots) > 0 && excludedCount > 0 && hotSlots[0].Rate > p.meanRate && movedRate*minorMoveDivisor < sourceRate {
+		p.rates[source], p.rates[destination] = sourceRate, p.rates[destination]-movedRate
+		return nil
 	}
 	slices.Sort(slots)
 	return slots

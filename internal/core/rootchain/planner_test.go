@@ -136,6 +136,17 @@ func TestPlannerMovesTheNeighborsOfADominantSlot(t *testing.T) {
 	require.Equal(t, []rootchain.HotSlot{{Slot: 0, Rate: 800 * rootchain.RateScale, SizeKiB: 200}}, d.State.ListHotSlots(0))
 }
 
+func TestMinorMovesBesideADominantSlotAreRare(t *testing.T) {
+	t.Parallel()
+	d := newLoadDriver(t, 8)
+	d.setLoad(0, 100, 2)
+	d.loads[0] = 300
+	d.runLoadFor(60 * d.State.Parameters.LoadWindow)
+	require.Equal(t, rootchain.MoveCounts{Completed: 1}, d.State.MoveCounts)
+	d.runLoadFor(20 * d.State.Parameters.LoadWindow) // Beyond the cooldown.
+	require.Equal(t, rootchain.MoveCounts{Completed: 2}, d.State.MoveCounts)
+}
+
 func TestPlannerStartsNoMove(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(*loadDriver){
