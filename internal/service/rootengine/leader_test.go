@@ -1,6 +1,7 @@
 package rootengine
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +29,25 @@ func TestEachRoundHasOneBlockAcrossLeadersAndEpochs(t *testing.T) {
 	c.requireProgress(60, 16*time.Second)
 	for index, proof := range c.chain[3:] {
 		require.InDelta(t, time.Duration(index)*testInterval, proof.Header.Timestamp.Sub(c.chain[3].Header.Timestamp), float64(time.Millisecond))
+	}
+}
+
+func TestEachProposalIsAnnouncedToItsLeader(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	for range 2 * protocol.RootRunLength {
+		c.RunFor(testInterval - (c.Elapsed()+testInterval/2)%testInterval)
+		announced := slices.DeleteFunc(slices.Clone(c.validators), func(v *testValidator) bool {
+			_, isFound := v.engine.FindProposalTime()
+			return !isFound
+		})
+		require.Contains(t, announced, c.getLeader(0))
+		proposalTime, _ := c.getLeader(0).engine.FindProposalTime()
+		require.InDelta(t, testInterval/2, proposalTime-c.getLeader(0).Elapsed(), float64(time.Millisecond))
+		if view := c.validators[0].engine.instance.chain.GetView(); view == simplex.GetRunEnd(view) {
+			require.ElementsMatch(t, []*testValidator{c.getLeader(0), c.getLeader(1)}, announced)
+		} else {
+			require.Len(t, announced, 1)
+		}
 	}
 }
 

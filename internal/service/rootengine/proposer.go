@@ -44,6 +44,23 @@ func (p *proposer) proposeBlock() {
 	}
 }
 
+// FindProposalTime returns the earliest time of this member's next proposal, if that is for one of the next two views.
+func (e *Engine) FindProposalTime() (elapsed time.Duration, isFound bool) {
+	i := e.instance
+	if i == nil || !i.isVoting() {
+		return 0, false
+	}
+	view, isRunEnd := i.chain.GetView(), i.chain.GetView() == simplex.GetRunEnd(i.chain.GetView())
+	switch {
+	case isRunEnd && i.chain.GetLeader(view.GetRun()+1) == i.self: // The proposal needs the notarization of view.
+		return max(i.pacemaker.nextRoundTime, i.pacemaker.entryTime+i.parameters.RootInterval), true
+	case i.getLeader() == i.self:
+		return i.pacemaker.nextRoundTime, !isRunEnd || i.chain.GetProposal() == nil
+	default:
+		return 0, false
+	}
+}
+
 // scheduleRetry resends proposal to the members that have not voted, until its view ends.
 func (p *proposer) scheduleRetry(proposal *simplex.Proposal) {
 	header := &proposal.Block.Header

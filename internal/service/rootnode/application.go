@@ -37,8 +37,6 @@ type application struct {
 	conflicts   conflictQueue
 	// paymentTime is when a block last moved funds.
 	paymentTime time.Duration
-	// buildTime is when this validator last built a block, and nextBuildTime when it expects to build the next, or 0.
-	buildTime, nextBuildTime time.Duration
 	// states holds, by block hash, the final state and those of the non-final blocks that the engine
 	// has built or verified: at most two per view since the last final block.
 	states map[protocol.Hash]*rootchain.State
@@ -48,7 +46,6 @@ type application struct {
 func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
 	parent, trace := a.getState(parentHash), a.trace
 	trace.Record(parent.Epoch, view, viewtrace.BuildStarted)
-	a.predictNextBuild(view)
 	candidates := a.pool.collectCandidates(parent)
 	a.pool.operations.precheckOperations(a.loop, func() *rootchain.State { return a.pool.final })
 	candidates.Seed = a.beacon.PollSeed(parent)
@@ -62,26 +59,6 @@ func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView prot
 		trace.Annotate(parent.Epoch, view, slog.Int("bytes", codec.MeasureSize(block)))
 	}
 	return block
-}
-
-func (a *application) predictNextBuild(view protocol.View) {
-	now, interval := a.loop.Elapsed(), a.pool.final.Parameters.RootInterval
-	if view%protocol.RootRunLength != 1 {
-		interval = max(interval, now-a.buildTime)
-	}
-	if a.buildTime, a.nextBuildTime = now, now+interval; view == simplex.GetRunEnd(view) {
-		a.nextBuildTime = 0
-	}
-}
-
-// prepareProposal verifies items ahead of BuildBlock, for which all shards wait. A header that arrives in the last
-// BlockInterval before it is likely to be its shard's last, whose certificate the block needs.
-func (a *application) prepareProposal() {
-	if remaining := a.nextBuildTime - a.loop.Elapsed(); remaining > 0 && remaining < a.pool.final.Parameters.BlockInterval {
-		arrivalTime := a.nextBuildTime - a.pool.final.Parameters.BlockInterval
-		a.pool.verifyOwnHeaders(func(held *inbox) []*protocol.CertifiedHeader { return held.findNewestHeader(arrivalTime) })
-	}
-	a.pool.prepareProposal()
 }
 
 // VerifyBlock implements rootengine.Application.

@@ -212,7 +212,10 @@ func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submissio
 		n.isVerificationScheduled = true
 		n.loop.After(n.store.head.state.Parameters.RootInterval/verificationsPerRound, func() {
 			n.isVerificationScheduled = false
-			n.application.prepareProposal()
+			if proposalTime, isFound := n.engine.FindProposalTime(); isFound {
+				n.application.pool.verifyLastHeaders(proposalTime)
+			}
+			n.application.pool.prepareProposal()
 		})
 	}
 	return nil

@@ -158,14 +158,6 @@ func (p *pool) listSenders() []protocol.ValidatorID {
 
 func getAllHeaders(held *inbox) []*protocol.CertifiedHeader { return held.items.Headers }
 
-// findNewestHeader returns the last header, if it has arrived since minArrivalTime.
-func (held *inbox) findNewestHeader(minArrivalTime time.Duration) []*protocol.CertifiedHeader {
-	if last := len(held.items.Headers) - 1; last >= 0 && held.arrivals[held.items.Headers[last]].time >= minArrivalTime {
-		return held.items.Headers[last:]
-	}
-	return nil
-}
-
 // listOwnHeaders returns those results of selectHeaders that are unverified, and whose senders led their terms. Only those
 // share a batch, so that no other validator can make it fail.
 func (p *pool) listOwnHeaders(selectHeaders func(*inbox) []*protocol.CertifiedHeader) (headers []*protocol.CertifiedHeader) {
@@ -183,6 +175,18 @@ func (p *pool) listOwnHeaders(selectHeaders func(*inbox) []*protocol.CertifiedHe
 // verifyOwnHeaders caches the headers if all are valid. Otherwise verifyInbox finds the sender.
 func (p *pool) verifyOwnHeaders(selectHeaders func(*inbox) []*protocol.CertifiedHeader) {
 	_ = p.headers.verifyAndStore(p.final, &protocol.RootBody{Headers: p.listOwnHeaders(selectHeaders)})
+}
+
+// verifyLastHeaders verifies each sender's newest header if no later one is expected before proposalTime. The block then
+// needs its certificate, and all shards wait while BuildBlock verifies.
+func (p *pool) verifyLastHeaders(proposalTime time.Duration) {
+	p.verifyOwnHeaders(func(held *inbox) []*protocol.CertifiedHeader {
+		last := len(held.items.Headers) - 1
+		if last < 0 || held.arrivals[held.items.Headers[last]].time+p.final.Parameters.BlockInterval < proposalTime {
+			return nil
+		}
+		return held.items.Headers[last:]
+	})
 }
 
 // prepareProposal verifies the items that collectCandidates would. Most headers need no check once their children have arrived.

@@ -12,7 +12,6 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
-	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -60,20 +59,16 @@ func (f *poolFixture) commitCandidates(t *testing.T) protocol.RootBody {
 }
 
 func TestLeaderVerifiesOnlyTheHeadersOfTheLastBlockIntervalAhead(t *testing.T) {
-	f, world := newPoolFixture(), hosttest.NewWorld(1)
-	leader := &application{loop: world.StartNode(1).NewLoop(), pool: f.pool}
-	leader.predictNextBuild(1)
-	header := f.State.GetHead(0)
-	for _, expectedCount := range []int{0, 1} {
-		world.RunFor(f.State.Parameters.BlockInterval / 2)
+	f := newPoolFixture()
+	header, interval := f.State.GetHead(0), f.State.Parameters.BlockInterval
+	for index, arrivalTime := range []time.Duration{interval / 2, interval * 3 / 2} {
 		header = f.NewHeader(header)
 		f.pool.addItems(f.leader, newHeaderBody(f.Certify(header)))
-		f.pool.recordArrivals(f.leader, leader.loop.Elapsed())
+		f.pool.recordArrivals(f.leader, arrivalTime)
 		for range 2 {
-			world.RunFor(f.State.Parameters.BlockInterval / 5)
-			leader.prepareProposal()
+			f.pool.verifyLastHeaders(2 * interval)
 		}
-		require.Equal(t, expectedCount, f.counter.VerifyCount)
+		require.Equal(t, index, f.counter.VerifyCount)
 	}
 	require.Len(t, f.commitCandidates(t).Headers, 2)
 	require.Equal(t, 1, f.counter.VerifyCount)
