@@ -26,6 +26,7 @@ func (s *Share) Code(c *codec.Codec) {
 
 // EncodeShares returns the same shares on each of sourceCount possible sources. A small payload has fewer than MaxShares.
 func EncodeShares(payload []byte, fragmentSize, sourceCount int) (shares []Share) {
+	payload = compressPayload(payload)
 	commitment, parts := erasure.Encode(payload, selectShape(len(payload), fragmentSize, min(max(sourceCount, minSpareCount+1), MaxShares)))
 	for _, part := range parts {
 		shares = append(shares, Share{commitment, part})
@@ -63,12 +64,16 @@ func (c *Collector) AddShare(source protocol.ValidatorID, share *Share) error {
 	return err
 }
 
-// DecodePayload returns the payload of commitment, or nil if there are too few shares of it.
+// DecodePayload returns the payload of commitment, or nil if there are too few shares of it. It is empty if they are malformed.
 func (c *Collector) DecodePayload(commitment erasure.Commitment) []byte {
-	if decoder := c.decoders[commitment]; decoder != nil && decoder.IsComplete() {
-		return decoder.Decode()
+	decoder := c.decoders[commitment]
+	if decoder == nil || !decoder.IsComplete() {
+		return nil
 	}
-	return nil
+	if payload, err := DecompressPayload(decoder.Decode()); err == nil && payload != nil {
+		return payload
+	}
+	return []byte{}
 }
 
 // HasShare reports whether source has sent a share with commitment.

@@ -33,7 +33,7 @@ func startLaggingFollower(t *testing.T) laggingFollower {
 // sendShare sends a share that suffices to decode body, and then proof.
 func (f laggingFollower) sendShare(sourceIndex int, proof *protocol.RootProof, body *protocol.RootBody) {
 	encoding, source := codec.Encode(body), f.node.follower.subscriber.sources[sourceIndex].id
-	share := broadcast.EncodeShares(encoding, len(encoding), broadcast.MaxShares)[0]
+	share := broadcast.EncodeShares(encoding, 2*len(encoding), broadcast.MaxShares)[0]
 	loop := f.cluster.validators[source].process.NewLoop()
 	loop.Send(&BlockShare{Height: proof.Header.Height, Share: share}, f.id)
 	f.cluster.world.RunFor(hosttest.DefaultLink().Delay + hosttest.DefaultLink().Jitter)
