@@ -20,6 +20,8 @@ const (
 	servedBlockCount = 3
 	// maxLateTerms lets the limit grow to 32 times its base, and maxSpareFactor bounds that for blocks that are not full.
 	maxLateTerms, maxSpareFactor = 6, 4
+	// stallRounds is the least gap between two blocks that counts as a wait for the root.
+	stallRounds = 2
 	// saturationFactor exceeds the wait of a payer's first transfer in a full queue.
 	saturationFactor = 6
 )
@@ -48,9 +50,9 @@ type inclusionMonitor struct {
 	// Both rates are in payments per second. The first is that before the term.
 	earlierRate, capacity int
 	// saturationEnd is in the future while blocks are near capacity or drain the backlog of a root stall, and for the start of the next term.
-	saturationEnd           time.Duration
-	lateCount               int           // Of consecutive terms.
-	stallStart, blockedTime time.Duration // Of the latest wait for the root; see ProposedBlock.
+	saturationEnd         time.Duration
+	lateCount             int           // Of consecutive terms.
+	blockedTime, drainEnd time.Duration // Of the latest wait for the root; see ProposedBlock.
 	// peakDelay is the longest wait since periodStart, and lastPeakDelay that in the period before.
 	peakDelay, lastPeakDelay, periodStart time.Duration
 }
@@ -89,14 +91,13 @@ func (m *inclusionMonitor) startTerm(committee *protocol.Committee, isTakeover b
 
 func (m *inclusionMonitor) addBlock(block ProposedBlock) {
 	m.recent = bounded.Append(m.recent, &checkedBlock{ProposedBlock: block, paymentCount: proposer.CountPayments(block.Block.Body.Transfers), size: proposer.MeasureSize(block.Block)}, maxRecentBlocks)
-	if block.BlockedTime > m.blockedTime {
-		// The backlog of a root stall takes up to three times as long to drain.
-		if block.BlockedTime-m.blockedTime > m.Parameters.LeaderTimeout || m.blockedTime == 0 {
-			m.stallStart = m.recent[max(len(m.recent)-2, 0)].ArrivalTime
-		}
-		m.blockedTime = block.BlockedTime
+	// A pipeline that is nearly full is normal on slow hosts. Only a gap between blocks leaves a backlog, which takes up to three
+	// times as long to drain.
+	previousTime := m.recent[max(len(m.recent)-2, 0)].ArrivalTime
+	if gap := block.ArrivalTime - previousTime; block.BlockedTime > previousTime && gap >= stallRounds*m.Parameters.RootInterval {
+		m.blockedTime, m.drainEnd = block.BlockedTime, max(m.drainEnd, m.Loop.Elapsed()+3*gap)
 	}
-	isDraining := m.blockedTime > 0 && m.Loop.Elapsed() < m.blockedTime+max(3*(m.blockedTime-m.stallStart), m.Parameters.LeaderTimeout)
+	isDraining := m.Loop.Elapsed() < m.drainEnd
 	if m.isNearCapacity() || isDraining && m.recent[len(m.recent)-1].paymentCount >= proposer.FullBlockPayments {
 		m.saturationEnd = max(m.saturationEnd, m.Loop.Elapsed()+m.Parameters.LeaderTimeout/2)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -81,6 +82,7 @@ type backupCollector struct {
 	tallies       map[protocol.BlockReference]*backupTally
 	openedCounts  map[protocol.ValidatorID]int
 	invalidVoters voting.InvalidVoters
+	takeoverTime  time.Duration // Of the latest one in the shard.
 }
 
 type backupTally struct {
@@ -148,11 +150,27 @@ func (b *backupCollector) submitQuorums() {
 	}
 }
 
-// certifyEntry reports whether e, which may be nil, has a certificate. It submits a new one to the root.
-func (b *backupCollector) certifyEntry(e *entry) bool {
-	if e == nil {
+// isSuperseded reports whether the term of e has timed out, and no later block is known to extend e. Its header could only displace
+// the successor's blocks, so none but that successor submits it.
+func (p *pipeline) isSuperseded(e *entry) bool {
+	if e.term.GetIndex() > p.takeovers[p.shard].Term {
 		return false
 	}
+	for _, other := range p.entries {
+		if other.signed.Block.Header.Parent == e.reference.Hash && !p.isSuperseded(other) {
+			return false
+		}
+	}
+	return true
+}
+
+// certifyEntry reports whether e, which may be nil, has a certificate. It submits a new one to the root, unless e is superseded.
+func (b *backupCollector) certifyEntry(e *entry) bool {
+	return e != nil && !b.isSuperseded(e) && b.certifyBase(e)
+}
+
+// certifyBase is certifyEntry for a block that this validator is about to extend.
+func (b *backupCollector) certifyBase(e *entry) bool {
 	if t := b.tallies[e.reference]; t != nil && e.certified == nil {
 		if certificate, isCertified := t.votes.Certify(protocol.ShardQuorum(t.committee.Size())); isCertified {
 			b.submitCertificate(e, certificate)
@@ -162,7 +180,7 @@ func (b *backupCollector) certifyEntry(e *entry) bool {
 }
 
 // findCertifiedState returns the state after the highest chain of certified blocks above the head, or nil without the
-// head's state. waitTicks, from the start of the term, is the time in which a further block may join that chain.
+// head's state. waitTicks, from the takeover, is the time in which a further block may join that chain.
 func (b *backupCollector) findCertifiedState() (state *ledger.State, waitTicks int) {
 	for state = b.findState(b.getRecord().HeadHash); state != nil; {
 		var next *entry
@@ -170,7 +188,7 @@ func (b *backupCollector) findCertifiedState() (state *ledger.State, waitTicks i
 			if e.signed.Block.Header.Parent != state.HeaderHash() || b.isObsolete(e.reference) {
 				continue
 			}
-			if !b.certifyEntry(e) {
+			if !b.certifyBase(e) {
 				waitTicks = responseTicks / 2 // Some members send their votes only when they get the Takeover.
 			} else if next == nil || e.reference.Term > next.reference.Term {
 				next = e
@@ -218,7 +236,7 @@ func (r *replica) handleOmittedHeader(from protocol.ValidatorID, message *Omitte
 	}
 	r.watchdog.progress.observeCertificate(certified)
 	e := r.pipeline.findEntry(certified.Header.Hash())
-	if e == nil || e.certified != nil || !slices.Contains(listBackups(record, e.term.GetIndex()), r.self) {
+	if e == nil || e.certified != nil || r.pipeline.isSuperseded(e) || !slices.Contains(listBackups(record, e.term.GetIndex()), r.self) {
 		return nil
 	}
 	if t := r.backup.tallies[e.reference]; t != nil && t.hasQuorum() || r.pipeline.countRoundsBehind(record.Head.Timestamp) < overdueRounds {

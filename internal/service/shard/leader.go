@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -41,8 +40,6 @@ type leader struct {
 
 	firstParent protocol.Hash // The parent of the attempt's first block.
 	tip         *ledger.State // After the attempt's newest block; nil before its first.
-	// baseTime starts the wait for further certified blocks before an attempt. It is 0 without such a wait.
-	baseTime    time.Duration
 	uncertified []*ownBlock
 }
 
@@ -67,7 +64,11 @@ func startLeader(backup *backupCollector, certifier *certifier, history *propose
 		credits:     newCreditBuffer(env, pipeline.shard),
 		importer:    slotImporter{environment: env, shard: pipeline.shard},
 	}
-	l.controller = proposer.NewController(env.parameters, history, countEmptyTerms(l.getRecord(), term), proposer.EstimateRate(env.root, term))
+	capacity := proposer.EstimateRate(env.root, term)
+	if env.takeovers[pipeline.shard].Term >= l.getRecord().Term.GetIndex() { // A backlog waits, and the estimate includes members that may not vote.
+		capacity = 0
+	}
+	l.controller = proposer.NewController(env.parameters, history, countEmptyTerms(l.getRecord(), term), capacity)
 	l.cancelBlockTimer = func() {}
 	l.queue = newTransferQueue(l)
 	l.stopTimer = host.Repeat(env.Loop, proposer.GetShortInterval(env.parameters)/ticksPerBlock, func() {
@@ -91,7 +92,7 @@ func (l *leader) getRecord() *rootchain.ShardRecord { return l.root.Shards[l.pip
 
 func (l *leader) observeTick() {
 	l.backup.showOverdueHeaders(l.term)
-	if l.baseTime != 0 {
+	if l.tip == nil {
 		l.backup.submitQuorums()
 	}
 }
@@ -120,18 +121,14 @@ func (l *leader) findParent() *ledger.State {
 	if l.tip != nil && p.voter.CanPropose(l.term, l.tip.Header().Height+1) { // This validator may also lead the next term.
 		return l.tip
 	}
-	active := l.getActiveTerm(p.shard).GetIndex()
-	if active == l.term.GetIndex() {
-		l.baseTime = cmp.Or(l.baseTime, l.Loop.Elapsed())
-	}
 	// Height 0 is below every earlier proposal, so the attempt must be a new one.
 	if len(p.entries) == 0 && l.barrier.CountSyncedBlocks(l.root.Height) < startupRootBlocks || !p.voter.CanPropose(l.term.NewAttempt(l.root.Height), 0) {
 		return nil
 	}
-	if active != l.term.GetIndex() {
+	if active := l.getActiveTerm(p.shard).GetIndex(); active != l.term.GetIndex() {
 		return findClosingState(p, active)
 	}
-	if state, waitTicks := l.backup.findCertifiedState(); l.Loop.Elapsed() >= l.baseTime+l.convertTicks(waitTicks) {
+	if state, waitTicks := l.backup.findCertifiedState(); l.Loop.Elapsed() >= l.backup.takeoverTime+l.convertTicks(waitTicks) {
 		return state
 	}
 	return nil
@@ -150,7 +147,7 @@ func (l *leader) proposeIfDue() {
 	isDue := l.tip == nil || isClosing || l.controller.IsBlockDue(now, hasWork, l.queue.CountWaiting(), previous.Height-l.getRecord().Head.Height)
 	if isDue && l.controller.CanPropose() && shardvote.IsWithinPipeline(l.root, previous.Shard, previous.Height+1) {
 		if l.tip == nil {
-			l.term, l.firstParent, l.baseTime = l.term.NewAttempt(l.root.Height), parent.HeaderHash(), 0
+			l.term, l.firstParent = l.term.NewAttempt(l.root.Height), parent.HeaderHash()
 			l.Loop.Logger().Info("leading a term", "shard", previous.Shard, "term", l.term.GetIndex(), "height", previous.Height+1)
 		}
 		l.scheduleProposal()
@@ -214,5 +211,7 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 		l.summary.addCertificate(l.Loop.Elapsed()-own.tally.proposed, own.tally.lastVoter)
 	}
 	l.heartbeats.hasNewCertificate.Store(true)
-	l.pipeline.submitCertificate(own.entry, certificate)
+	if !l.pipeline.isSuperseded(own.entry) {
+		l.pipeline.submitCertificate(own.entry, certificate)
+	}
 }

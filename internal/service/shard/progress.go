@@ -28,6 +28,7 @@ type progressMonitor struct {
 	newest      *protocol.ShardHeader // Proposed or final.
 	newestTime  int
 	isLoaded    bool // newest arrived as a proposal while the shard was loaded, and the pipeline has not been full since.
+	isReceiving bool // Fragments of a block are arriving.
 	headHeight  protocol.Height
 	// lateStagingTicks grows while the head has missed the credits of most sources, and otherwise falls. latePushTicks does
 	// so while most other shards have missed those of this term.
@@ -95,7 +96,7 @@ func (m *progressMonitor) observeRoot() (cause string) {
 	case !isNew || head.Height <= m.newest.Height:
 		return ""
 	}
-	return m.observeHeader(head, m.getInputLimit())
+	return m.observeHeader(head, m.getInputLimit(), 0)
 }
 
 func (m *progressMonitor) isPipelineFull() bool {
@@ -172,7 +173,7 @@ func (m *progressMonitor) observeTick() (cause string) {
 		if len(m.pending) < proposer.MaxUncertifiedBlocks && m.now-m.newestTime >= m.limit {
 			return "no block follows a large one"
 		}
-	case m.now-m.newestTime >= m.getBlockLimit():
+	case m.now-m.newestTime >= m.getBlockLimit() && (!m.isReceiving || m.now-m.newestTime >= m.limit+responseTicks):
 		return "the leader proposes no block"
 	}
 	return ""
@@ -191,7 +192,7 @@ func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) (cause str
 	for height := max(previous.Height, m.headHeight) + 1; height <= header.Height; height++ {
 		m.pending = append(m.pending, pendingBlock{height: height, deadline: m.now + m.limit + extraTicks})
 	}
-	return m.observeHeader(header, 0)
+	return m.observeHeader(header, 0, extraTicks/4)
 }
 
 // countExtraTicks returns the additional time that a large block gives the slowest voter of its quorum.
@@ -199,9 +200,9 @@ func countExtraTicks(paymentCount int) int {
 	return min(2*paymentCount/proposer.FullBlockPayments, progressTicks)
 }
 
-// observeHeader takes a header above newest, which may have been proposed delayTicks ago.
-func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks int) (cause string) {
-	previous, limit := m.newest, m.getInputLimit()+delayTicks
+// observeHeader takes a header above newest, which may have been proposed delayTicks ago, and have taken transferTicks to arrive.
+func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks, transferTicks int) (cause string) {
+	previous, limit := m.newest, m.getInputLimit()+delayTicks+transferTicks
 	m.newest, m.newestTime, m.isLoaded = header, m.now, delayTicks == 0 && m.root.IsLoaded(m.shard, 2*loadedBlockTransfers) &&
 		header.Height < m.headHeight+protocol.MaxPipelineDepth*3/4 // The leader may know an older head.
 	if index := len(m.rootHeights) - 1 - limit; index >= 0 && header.RootHeight < m.rootHeights[index] {

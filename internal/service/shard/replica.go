@@ -88,6 +88,7 @@ func (r *replica) followTerm() {
 func (r *replica) observeTakeover(timeout protocol.Timeout) {
 	if timeout.Shard == r.shard {
 		r.OnTakeover(timeout)
+		r.backup.takeoverTime = r.Loop.Elapsed()
 		r.pipeline.shareVotes(timeout.Term, backupCount)
 		r.watchdog.observeTakeover()
 		r.followTerm()

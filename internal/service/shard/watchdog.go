@@ -122,6 +122,7 @@ func (w *watchdog) observeTick() {
 	if w.silence.tickCount++; w.silence.tickCount > limit {
 		w.castVotes("the leader is silent", w.term.GetIndex())
 	}
+	w.progress.isReceiving = w.proposals.IsReceiving(uint16(w.shard))
 	// A successor must first execute the blocks of its predecessor, as this member does.
 	if w.progress.newest.Term.GetIndex() != w.term.GetIndex() && w.findExecutable() != nil {
 		w.progress.expectBlock()
