@@ -142,3 +142,15 @@ func TestL5BlocksNearTheCapacityRaiseTheLimitUntilTheNextTermHasStarted(t *testi
 		require.True(t, f.isLate(f.getBaseLimit()))
 	}
 }
+
+func TestL3FullPipelineExcusesOnlyTheBacklogOfAGap(t *testing.T) {
+	for gap, isLate := range map[time.Duration]bool{0: true, time.Second: false} {
+		f := newMonitorFixture()
+		f.addPayments(0)
+		f.world.RunFor(gap + f.Parameters.BlockInterval)
+		block := f.recent[0].ProposedBlock
+		block.ArrivalTime, block.BlockedTime = f.Loop.Elapsed(), f.Loop.Elapsed()
+		f.addBlock(block)
+		require.Equal(t, isLate, f.isLate(f.getBaseLimit()), "gap %v", gap)
+	}
+}

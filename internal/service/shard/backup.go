@@ -185,31 +185,35 @@ func (b *backupCollector) findCertifiedState() (state *ledger.State, waitTicks i
 	for state = b.findState(b.getRecord().HeadHash); state != nil; {
 		var next *entry
 		for _, e := range b.entries {
-			if e.signed.Block.Header.Parent != state.HeaderHash() || b.isObsolete(e.reference) {
-				continue
-			}
-			if !b.certifyBase(e) {
-				waitTicks = responseTicks / 2 // Some members send their votes only when they get the Takeover.
-			} else if next == nil || e.reference.Term > next.reference.Term {
+			isChild := e.signed.Block.Header.Parent == state.HeaderHash() && !b.isObsolete(e.reference)
+			if isChild && b.certifyBase(e) && (next == nil || e.reference.Term > next.reference.Term) {
 				next = e
 			}
 		}
 		if next == nil {
-			break
+			return state, b.countWaitTicks(state.Header().Height + 1)
 		}
 		if next.state == nil {
 			return state, responseTicks
 		}
-		state, waitTicks = next.state, 0
+		state = next.state
 	}
+	return nil, 0
+}
+
+// countWaitTicks returns the time for fetching a certified block at height, or for the votes of the members that have not
+// timed out, who send them only when they get the Takeover.
+func (b *backupCollector) countWaitTicks(height protocol.Height) (count int) {
 	for block, t := range b.tallies {
-		if state != nil && block.Height > state.Header().Height && b.findEntry(block.Hash) == nil {
-			if waitTicks = responseTicks / 2; t.hasQuorum() {
-				return state, responseTicks
-			}
+		switch {
+		case block.Height != height:
+		case t.hasQuorum():
+			return responseTicks
+		case 4*t.votes.Count() > t.committee.Size():
+			count = responseTicks / 2
 		}
 	}
-	return state, waitTicks
+	return count
 }
 
 // showOverdueHeaders sends the committee the certificates for which its members are about to time this leader out, so

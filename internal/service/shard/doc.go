@@ -27,7 +27,7 @@
 //
 // A member that sees late service sends a TimeoutVote to the published successors (watchdog.go, L3). Any of them turns a
 // quorum of recent votes into a Takeover (takeover.go). Members then vote for no further block of that term, and the
-// next leader extends the highest block that it can certify.
+// next leader extends the highest block that it can certify. Nobody submits a header of that term which would displace its blocks.
 //
 // A leader whose blocks can no longer become final starts another attempt. That has a higher term number, so its
 // blocks conflict with no earlier ones.

@@ -12,6 +12,9 @@ import (
 // expect that from twice as many, because their root states differ.
 const loadedBlockTransfers = 8
 
+// pullTicks is the part of the input limit that a pull of credits needs.
+const pullTicks = 3
+
 // finalityFactor, times a progressMonitor's limit, is the time without a final block after which certificates are no excuse.
 const finalityFactor = 4
 
@@ -151,7 +154,7 @@ func (m *progressMonitor) observeTick() (cause string) {
 		return ""
 	}
 	m.now++
-	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, 2*m.getInputLimit()+1)
+	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, 2*m.getInputLimit()+progressTicks)
 	if m.isPipelineFull() {
 		m.expectBlock()
 	}
@@ -192,7 +195,7 @@ func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) (cause str
 	for height := max(previous.Height, m.headHeight) + 1; height <= header.Height; height++ {
 		m.pending = append(m.pending, pendingBlock{height: height, deadline: m.now + m.limit + extraTicks})
 	}
-	return m.observeHeader(header, 0, extraTicks/4)
+	return m.observeHeader(header, 0, extraTicks/2)
 }
 
 // countExtraTicks returns the additional time that a large block gives the slowest voter of its quorum.
@@ -205,7 +208,8 @@ func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks
 	previous, limit := m.newest, m.getInputLimit()+delayTicks+transferTicks
 	m.newest, m.newestTime, m.isLoaded = header, m.now, delayTicks == 0 && m.root.IsLoaded(m.shard, 2*loadedBlockTransfers) &&
 		header.Height < m.headHeight+protocol.MaxPipelineDepth*3/4 // The leader may know an older head.
-	if index := len(m.rootHeights) - 1 - limit; index >= 0 && header.RootHeight < m.rootHeights[index] {
+	// A root height needs no pull, so it has the limit of a transfer. Members without forwards see a lagging leader only by it.
+	if index := len(m.rootHeights) - 1 - (limit - pullTicks); index >= 0 && header.RootHeight < m.rootHeights[index] {
 		return "a block has a stale root height"
 	}
 	if m.countOverdueStreams(previous.Cursors, header, limit) > 0 {

@@ -77,6 +77,31 @@ func TestL3SuccessorKeepsACertifiedBlockThatItMustFetch(t *testing.T) {
 	n.runUntil(func() bool { return n.root.GetHead(0).Term.GetIndex() == successor.GetIndex() }, time.Second)
 }
 
+// The votes on a block reach its collectors after the successor has proposed, and before its first certificate.
+func TestL4LateCertificateDisplacesNoBlockOfTheSuccessor(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, successor, height := n.getTerm(), n.root.Shards[0].Successors[0], protocol.Height(0)
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var vote shard.Vote
+		if packet.Kind != shard.KindVote || codec.Decode(packet.Payload, &vote) != nil || vote.Block.Shard != 0 {
+			return hosttest.DefaultLink()
+		}
+		if height == 0 && vote.Block.Term == term.Number {
+			height = vote.Block.Height
+		}
+		return hosttest.Link{Delay: 600 * time.Millisecond}
+	})
+	n.runUntil(func() bool { return height > 0 }, time.Second)
+	n.world.RunFor(300 * time.Millisecond)
+	require.Equal(t, height-1, n.root.GetHead(0).Height)
+	takeover := n.signTakeover(term.Committee.Members)
+	for _, member := range term.Committee.Members {
+		n.world.SendMessage(successor.Leader, member, takeover)
+	}
+	n.runUntil(func() bool { return n.root.GetHead(0).Height >= height }, 2*time.Second)
+	require.Equal(t, successor.GetIndex(), n.root.GetHead(0).Term.GetIndex())
+}
+
 func TestL3BackupsSubmitTheCertificatesThatALeaderWithholds(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	term, normal := n.getTerm(), n.measureSettlement()
