@@ -199,3 +199,9 @@ These machines differ from the last ones, and eb550a5 did not run on them. Five 
 - After the power loss, the median payment of the backlog settled 13.5 s after the restart, and those of four shards after 23-39 s. The processes were killed, but their page caches survived.
 - 26 of the 100 `weak` machines were ready. `cluster up` no longer hung.
 - The third run was meant to have the power loss, which a mistake in the script delayed until its end.
+
+## Lagging leaders and the block interval
+
+**Question for many machines.** The worst committees of the last run had leaders on contended hosts, which kept their terms while they lagged. The rule for late service is now stricter.
+Does that shorten the p99 on real hosts, or does it cause false takeovers? By the profile, one shard block per round instead of two saves 12% of the CPU time and 17% of the bytes, and adds 60 ms of waiting
+to each block. Which is faster on busy hosts? The simulator has neither their bursts nor their tunnels. The power loss is repeated with the shorter restart.
