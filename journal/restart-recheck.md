@@ -29,7 +29,8 @@ Members are confirmed while the holder is down, and the root resumes later. The 
 A cheater that connects only for the recheck still costs a second wait, if the quorum forms over 2 s after the poll.
 
 One member of that test was confirmed 1.7 s before the holder started, and so needed no recheck. It resumed, and then took the lost blocks for new ones.
-A resumed member now discards its result on a final block that is older than its resumption, unless it has voted that far. The timestamp alone would let one backdating leader stop a whole quorum again.
+A resumed member now discards its result on a final block above the polled view that is older than its own start. My first version spared a member that had voted in that view.
+But a resumed member nullifies each view that it enters, so a replay of one block at a time got past it (`TestS6LostBlocksEndNoCatchUpAfterABlockedResult`).
 
 ## The next root trusted a blocked result
 

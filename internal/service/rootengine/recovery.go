@@ -22,8 +22,8 @@ type recovery struct {
 	firstView, queryView protocol.View
 	// blockedResult is valid, and waits for Application.RecheckHead. It may be nil.
 	blockedResult *simplex.PollResult
-	// resumeTimestamp is when blockedResult was applied, or 0.
-	resumeTimestamp protocol.Timestamp
+	// resumedView is the polled view of the blocked result that this member has applied, or 0.
+	resumedView protocol.View
 	// deferredSubjects holds the latest poll of each collector that this member has signed only as blocked.
 	deferredSubjects map[protocol.ValidatorID]simplex.PollSubject
 }
@@ -31,7 +31,7 @@ type recovery struct {
 // resetRestart makes the voter abstain until a poll covers a new nonce.
 func (r *recovery) resetRestart() {
 	r.restart, r.firstView = simplex.NewRestart(r.voter, host.DrawNonce(r.loop)), r.chain.GetView()
-	r.blockedResult, r.resumeTimestamp, r.deferredSubjects = nil, 0, map[protocol.ValidatorID]simplex.PollSubject{}
+	r.blockedResult, r.resumedView, r.deferredSubjects = nil, 0, map[protocol.ValidatorID]simplex.PollSubject{}
 }
 
 func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
@@ -88,7 +88,7 @@ func (r *recovery) resumeIfCurrent() {
 		return
 	}
 	r.restart.ApplyResult(r.blockedResult)
-	r.blockedResult, r.resumeTimestamp = nil, r.loop.Now()
+	r.blockedResult, r.resumedView = nil, r.blockedResult.Subject.View
 	for _, collector := range slices.Sorted(maps.Keys(r.deferredSubjects)) {
 		r.sendPollVote(collector, r.deferredSubjects[collector], false)
 	}
@@ -96,10 +96,9 @@ func (r *recovery) resumeIfCurrent() {
 }
 
 // checkFinalBlock discards a blocked result whose quorum has missed header, so that no block of a lost chain ends the catch-up.
-// A faulty leader can backdate a new block, but a quorum has then voted in its view.
+// No restarted member votes for such an old block, so a faulty leader cannot backdate a new one that far.
 func (r *recovery) checkFinalBlock(header *protocol.RootHeader) {
-	if !r.isCaughtUp() && header.Timestamp < r.resumeTimestamp.Add(-simplex.MaxTimestampLead) &&
-		r.core.Log.LacksVote(simplex.Position{Epoch: header.Epoch, View: header.View}) {
+	if r.resumedView != 0 && !r.isCaughtUp() && header.View > r.resumedView && header.Timestamp < r.GetEarliestTimestamp() {
 		r.resetRestart()
 	}
 }

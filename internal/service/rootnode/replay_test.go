@@ -106,40 +106,77 @@ func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
 	})
 }
 
-// Every member is confirmed while the holder is down, and only a faulty collector gets their poll votes. It withholds the result
-// until the holder has started, which then accepts connections but is paused.
-func TestS6FaultyCollectorCannotSkipTheRecheck(t *testing.T) {
-	t.Parallel()
-	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
-		c, holder := revertAllButOneFollower(t, seed, lag)
-		holder.process.Crash()
-		c.world.RunFor(5 * time.Second)
-		reverted, nonces := c.listOthers(holder), map[protocol.ValidatorID]protocol.Hash{}
-		c.blockPackets(func(packet hosttest.Packet) bool {
-			if query := new(simplex.Query); packet.Kind == simplex.KindQuery && codec.Decode(packet.Payload, query) == nil {
-				nonces[packet.From] = query.Nonce
-			}
-			return packet.Kind == simplex.KindPollVote
-		})
-		c.startValidators(reverted...)
-		c.world.RunFor(7 * time.Second)
-		root := reverted[0].node.store.head.state.Assignment.Root
-		faulty := c.validators[root.Members[0]]
-		position := faulty.node.engine.GetNotarizedPosition()
-		c.startValidators(holder)
-		c.world.RunFor(0)
-		holder.process.Pause()
+// restartBesideAWithheldResult starts the reverted validators while holder is down. Every member is confirmed, but only a faulty
+// collector gets their poll votes. deliverResult sends its blocked result to all.
+func (c *cluster) restartBesideAWithheldResult(holder *testValidator) (faulty *testValidator, deliverResult func()) {
+	holder.process.Crash()
+	c.world.RunFor(5 * time.Second)
+	reverted, nonces := c.listOthers(holder), map[protocol.ValidatorID]protocol.Hash{}
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		if query := new(simplex.Query); packet.Kind == simplex.KindQuery && codec.Decode(packet.Payload, query) == nil {
+			nonces[packet.From] = query.Nonce
+		}
+		return packet.Kind == simplex.KindPollVote
+	})
+	c.startValidators(reverted...)
+	c.world.RunFor(7 * time.Second)
+	root := reverted[0].node.store.head.state.Assignment.Root
+	faulty = c.validators[root.Members[0]]
+	position := faulty.node.engine.GetNotarizedPosition()
+	return faulty, func() {
 		for _, v := range reverted {
 			tree := merkle.NewTree([]protocol.Hash{nonces[v.id]})
 			subject := simplex.PollSubject{Epoch: position.Epoch, View: position.View + simplex.PollViews, NonceRoot: tree.Root()}
 			result := &simplex.PollResult{Subject: subject, IsBlocked: true, Votes: c.Sign(root, subject.GetMessage(c.head.Network, true)), Path: tree.Prove(0)}
 			c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: v.id, Kind: result.Kind(), Payload: codec.Encode(result)})
 		}
-		c.requireHalt(reverted)
+	}
+}
+
+// The result arrives once the holder has started, which then accepts connections but is paused.
+func TestS6FaultyCollectorCannotSkipTheRecheck(t *testing.T) {
+	t.Parallel()
+	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
+		c, holder := revertAllButOneFollower(t, seed, lag)
+		_, deliverResult := c.restartBesideAWithheldResult(holder)
+		c.startValidators(holder)
+		c.world.RunFor(0)
+		holder.process.Pause()
+		deliverResult()
+		c.requireHalt(c.listOthers(holder))
 		c.world.SetLinkHook(nil)
 		holder.process.Resume()
 		c.waitUntilSynced(30 * time.Second)
 	})
+}
+
+// The lost blocks follow the polled view. The members get them just after the result, or before it. No vote arrives.
+func TestS6LostBlocksEndNoCatchUpAfterABlockedResult(t *testing.T) {
+	t.Parallel()
+	for _, isResultFirst := range []bool{false, true} {
+		c, holder := startLargeCluster(t, 0, 30*time.Second)
+		reverted := c.revertAllButHolders(holder)
+		faulty, deliverResult := c.restartBesideAWithheldResult(holder)
+		c.blockPackets(func(packet hosttest.Packet) bool {
+			return packet.Kind == simplex.KindPollVote || packet.Kind == simplex.KindVote || packet.Kind == simplex.KindStatus || packet.Kind == kindProofResponse
+		})
+		if isResultFirst {
+			deliverResult()
+			c.world.RunFor(time.Second)
+		}
+		for height := faulty.node.store.head.state.Height; height <= c.head.Height; height++ {
+			c.replayBlock(height, faulty, reverted)
+			c.world.RunFor(time.Millisecond)
+		}
+		if c.world.RunFor(3 * time.Second); !isResultFirst {
+			deliverResult()
+		}
+		c.world.RunFor(time.Second)
+		for _, v := range reverted {
+			require.Equal(t, c.head.Height, v.last.State.Height)
+			require.False(t, v.node.engine.IsCaughtUp(), "validator %d", v.id)
+		}
+	}
 }
 
 // The collectors start first, and a faulty member makes them poll. The holder starts before the quorum.
