@@ -227,7 +227,7 @@ func selectChildren(head *rootchain.State, blocks []*FinalBlock) (children []*Fi
 func shareLastProof(blocks []*FinalBlock) error {
 	for index := len(blocks) - 2; index >= 0; index-- {
 		header, child := blocks[index].Proof.Header, blocks[index+1].Proof
-		if child.Header.Parent != header.Hash() || child.Header.Epoch != header.Epoch || header.Kind == protocol.RootFiller {
+		if child.Header.Parent != header.Hash() {
 			return fmt.Errorf("%w: root height %d is not the parent of the next block", protocol.ErrInvalidProof, header.Height)
 		}
 		blocks[index].Proof = &protocol.RootProof{Header: header, Descendants: append([]protocol.RootHeader{child.Header}, child.Descendants...), Certificate: child.Certificate}
