@@ -75,4 +75,5 @@ A look-up asks unseated validators last, waits 0.4 s for each stopped one and en
 `random-restores.py` ran for 105 more rounds on six validators, on busy cores. Every validator was ready within 13.5 s. Reading the
 requester, the choice of sources and checkpoints, the server's limits and the yielding to votes showed no state that lasts 60 s while
 five peers serve. In 400 simulated runs that wiped or rolled back 1 to 4 of 6 validators, every validator recovered.
-Without a reproduction it has no test.
+With the [common requester](peer-requester.md), 170 more wipes of one validator of 6 or 8 on real processes were each followed by readiness within 8.3 s. That does not rule out
+a fault of 1 in 272, and without a reproduction it has no test.

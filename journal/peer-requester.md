@@ -58,4 +58,4 @@ Each failure was the same: more than one response in flight, and no rule that lo
 A first version let one cheater suspend the pushes of every follower, by a false lag hint and a long response of old blocks. That now needs two slow responses in a row,
 and a hint alone polls no other peer (`TestFalseLagHintsNeitherStopThePushesNorCausePolls`).
 
-A member that restarts in a stalled shard makes its next block after 2.2 s instead of 2.8 s (14 seeds). None of this was measured on a slow processor.
+A member that restarts in a stalled shard makes its next block after 2.2 s instead of 2.8 s (14 seeds). None of this was measured alone on a slow processor.
