@@ -220,6 +220,23 @@ func TestL5SlowProposalsOfAllLeadersRaiseTheTimeout(t *testing.T) {
 	c.requireProgress(20, time.Minute)
 }
 
+// Slow links raise the timeout to twice its minimum. The next leader keeps the pace for most of its run, and then stops.
+func TestL3TimelyViewsEarnALeaderNoLongerTimeout(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 10})
+	delay := testTimeout / 3
+	c.getLink = func(hosttest.Packet) hosttest.Link { return hosttest.Link{Delay: delay} }
+	c.requireProgress(9*protocol.RootRunLength, 30*runDuration)
+	for leader := c.getLeader(0); c.getLeader(0) == leader; {
+		c.requireProgress(1, runDuration)
+	}
+	delay = testInterval / 5
+	c.requireProgress(11, runDuration)
+	c.getLeader(0).dropMessages(func(message host.Message) bool { return message.Kind() == simplex.KindProposal })
+	height := c.getHeight()
+	c.requireProgress(3, 4*runDuration)
+	require.Less(t, c.getLongestGap(height), 4*testTimeout)
+}
+
 func TestIdleBlocksCostOneFsync(t *testing.T) {
 	const blockCount = 16
 	c := startCluster(t, clusterOptions{memberCount: 10})
