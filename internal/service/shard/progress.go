@@ -22,9 +22,10 @@ const finalityFactor = 4
 // and applies credits (L3). Its clock stops while the root is stalled, because no leader can progress then.
 type progressMonitor struct {
 	*environment
-	shard protocol.ShardID
-	term  protocol.TermIndex
-	limit int // In ticks, like every time below.
+	shard      protocol.ShardID
+	term       protocol.TermIndex
+	limit      int // In ticks, like every time below.
+	savedTicks int // pullTicks, or 0 after a takeover.
 
 	now         int
 	rootHeights []protocol.RootHeight // The final height at each of the latest ticks.
@@ -209,7 +210,8 @@ func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks
 	m.newest, m.newestTime, m.isLoaded = header, m.now, delayTicks == 0 && m.root.IsLoaded(m.shard, 2*loadedBlockTransfers) &&
 		header.Height < m.headHeight+protocol.MaxPipelineDepth*3/4 // The leader may know an older head.
 	// A root height needs no pull, so it has the limit of a transfer. Members without forwards see a lagging leader only by it.
-	if index := len(m.rootHeights) - 1 - (limit - pullTicks); index >= 0 && header.RootHeight < m.rootHeights[index] {
+	// That of a leader which drains the backlog of a failed term waits behind earlier blocks.
+	if index := len(m.rootHeights) - 1 - limit + m.savedTicks; index >= 0 && header.RootHeight < m.rootHeights[index] {
 		return "a block has a stale root height"
 	}
 	if m.countOverdueStreams(previous.Cursors, header, limit) > 0 {

@@ -99,6 +99,9 @@ func (w *watchdog) followTerm() bool {
 	backoffFactor := min(max(countEmptyTerms(record, term), 1), maxBackoffFactor)
 	w.silence = silenceTimer{limit: backoffFactor * responseTicks}
 	w.progress = newProgressMonitor(w.environment, w.shard, term.GetIndex(), min(max(backoffFactor, w.shortTermCount-1), maxBackoffFactor)*progressTicks)
+	if w.term == nil || w.term.GetIndex() > w.takeovers[w.shard].Term {
+		w.progress.savedTicks = pullTicks
+	}
 	if term == &record.Term { // The leader may learn of this root block later than this member.
 		w.silence.tickCount = -responseTicks
 	} else {
