@@ -65,7 +65,8 @@ That version counted the 2 s from the two thirds. On 1,000 processes at 60,000 t
 | 13.5 | The median committee has settled its backlog. Four took 23-39 s, and 8,742 payments expired. |
 
 Two changes followed. The reduced timeout now includes the voters' 2 s, so among 1,000 the poll ends with the two thirds, as long as the halt is under a minute.
-And a member's clock for its shard leader's progress now starts after the 3 root blocks that a restarted leader waits: 214 members had voted against a first block that was on its way.
+And a member's clock for its shard leader's progress now starts after the root blocks that a restarted leader waits: 214 members had voted against a first block that was on its way.
+In the [simulation of busy hosts](restart-at-scale.md#busy-hosts), the last committee then settled after 6.6 s instead of 8.6, and a payment from after the restart after 7.3 s instead of 9.4 (one run each).
 
 ## One wait for all members
 

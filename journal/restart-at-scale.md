@@ -72,7 +72,10 @@ I did not separate which change costs the power loss its 0.25-0.5 s.
 | A `weak` machine loaded its shard first, and answered no handshake meanwhile | The members were confirmed after 12.3 s | A validator whose capacity is measured as weak opens its shard once it has caught up: 4.6 s, in a later epoch. |
 | A closing block was notarized before the kill, and became final after it. It counted as a block that the head poll had missed. | Every member ran a second head poll, from 5.4 to 7.6 s | The comparison uses the block's own position, not the epoch that it opens. Simulated, 4 seeds: 2.3-2.9 s to a new block instead of 4.3-4.6 s. |
 
-The simulated restarts of 21 validators with round trips of 100-200 ms now take 4.75 s at the median and at most 5.75 s, and 5 of 60 miss 5 s. Of that, 2 s are the wait for dials and 0.75 s the leaders' wait for members that catch up later.
+With both changes, the same cluster settled payments from after the restart in both committees after 9.9 s, against 16.8 s before (the first run had rounds of 500 ms). `kill-all-wide-small` took 4.9, 5.1 and 4.6 s.
+
+A restarted shard leader now waits 2 root blocks instead of 3. Among 1,000 processes, 910 of 912 validators had caught up at one of two consecutive heights, so its attempt is still fresh for them.
+Of 60 simulated restarts of 21 validators with round trips of 100-200 ms, 2 then missed 5 s instead of 9; the median is 4.5 s.
 
 ## Busy hosts
 

@@ -25,7 +25,7 @@ func TestEveryShardResumesAfterAllValidatorsAreKilled(t *testing.T) {
 	}
 }
 
-// Round trips take 100 to 200 ms, at which about one seed in 12 misses the limit, and then twice as long.
+// Round trips take 100 to 200 ms, at which about one seed in 30 misses the limit, and then twice as long.
 func TestEveryShardResumesAfterAllValidatorsAreKilledOnAWideAreaNetwork(t *testing.T) {
 	t.Parallel()
 	require.Less(t, measureResumeTime(t, 27, 50*time.Millisecond, injectPowerLoss), killAllResumeLimit)

@@ -19,7 +19,7 @@ const ticksPerBlock = 2
 
 // startupRootBlocks is the wait of a leader after it has caught up. Its attempt is then fresh for the members that
 // started with it and caught up a little later (S6). It does not apply if a predecessor has proposed meanwhile.
-const startupRootBlocks = 3
+const startupRootBlocks = 2
 
 // leader proposes the blocks of one term.
 type leader struct {
