@@ -20,8 +20,11 @@ type Update struct {
 	MayBeReplayed bool
 	// IsAbstaining is true while the node counts as offline for the root, because an earlier process may have voted (S6).
 	IsAbstaining bool
-	// IsCatchingUp is true if the peer that has delivered Block has later ones than its response could hold.
+	// IsCatchingUp is true if the peer that has delivered Block has later ones than its response could hold, or if
+	// IsSlow holds and Block is old.
 	IsCatchingUp bool
+	// IsSlow is true while this machine is too slow for single root blocks, and follows in batches.
+	IsSlow bool
 	// Openings are the states that opened the latest epochs, oldest first, even before the node started.
 	Openings []*State
 

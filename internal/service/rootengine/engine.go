@@ -178,7 +178,7 @@ func (e *Engine) StartEpoch(config EpochConfig) {
 // blocks of other epochs are ignored.
 func (e *Engine) ObserveFinal(proof *protocol.RootProof) {
 	if proof.Header.Height > e.overload.finalHeight {
-		if e.instance != nil && !e.instance.isVoting() {
+		if e.instance != nil && !e.instance.isVoting() && !e.overload.isForced { // The gaps between batches are no views.
 			e.timeout.recordFinalBlock(&proof.Header, e.loop.Elapsed()-e.overload.finalTime)
 		}
 		e.overload.finalHeight, e.overload.finalTime = proof.Header.Height, e.loop.Elapsed()

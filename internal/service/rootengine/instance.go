@@ -67,7 +67,7 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 
 // isVoting reports whether this validator takes part in consensus. Otherwise it only follows the final chain.
 func (i *instance) isVoting() bool {
-	return i.chain.IsMember && (!i.config.IsAmongSlowest || !i.overload.isPassive(i.loop.Elapsed()))
+	return i.chain.IsMember && !i.overload.isForced && (!i.config.IsAmongSlowest || !i.overload.isPassive(i.loop.Elapsed()))
 }
 
 // runTick does the periodic work: retransmissions, and the retry of a proposal whose timestamp was too far ahead.

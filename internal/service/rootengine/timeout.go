@@ -107,7 +107,11 @@ type overloadDetector struct {
 	finalHeight                   protocol.RootHeight
 	// finalTime is when the block of finalHeight was applied.
 	finalTime, passiveEndTime time.Duration
+	isForced                  bool // See Engine.SetPassive.
 }
+
+// SetPassive makes a member only follow the final chain. The caller must clear it once that chain stalls.
+func (e *Engine) SetPassive(isPassive bool) { e.overload.isForced = isPassive }
 
 func (d *overloadDetector) recordVote(duration, now time.Duration) {
 	if d.voteDurations.addSample(duration); d.voteDurations.getTypical() > d.maxVoteDuration {

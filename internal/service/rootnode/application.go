@@ -88,8 +88,9 @@ func (a *application) ObserveNotarized(block *protocol.RootBlock) { a.server.pus
 
 // Finalize implements rootengine.Application.
 func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootProof) {
+	seat, isMember := a.store.head.state.Assignment.Root.FindSeat(a.self)
 	if a.commitBlock(finalState{a.getState(block.Header.Hash()), &FinalBlock{Proof: proof, Body: block.Body}}) {
-		a.follower.observeConsensusBlock()
+		a.follower.observeConsensusBlock(isMember && proof.Certificate.Signers.Has(seat))
 	}
 }
 

@@ -102,6 +102,7 @@ func (a *assembler) assembleBlock(from protocol.ValidatorID, height protocol.Roo
 		}
 		return nil
 	}
+	startTime, startHeight := a.loop.Elapsed(), a.store.head.state.Height
 	block.unchecked = slices.DeleteFunc(block.unchecked, func(received receivedProof) (isChecked bool) {
 		if block.verified != nil {
 			return true
@@ -117,7 +118,9 @@ func (a *assembler) assembleBlock(from protocol.ValidatorID, height protocol.Roo
 		block.commitment = received.Commitment
 		return true
 	})
-	return cmp.Or(a.importCandidates(), proofErr)
+	importErr := a.importCandidates()
+	a.follower.meter.measureImport(a.store.head.state, startTime, startHeight)
+	return cmp.Or(importErr, proofErr)
 }
 
 // handleResponse also imports the blocks whose shares overtook the response.

@@ -78,6 +78,9 @@ type testValidator struct {
 	lags []time.Duration
 	// elapsedOffset advances the monotonic clock.
 	elapsedOffset time.Duration
+	// blockCost is the time for which each final block occupies the validator.
+	blockCost time.Duration
+	busyUntil time.Duration
 	// interceptResponse, if set, replaces the sending of each SyncResponse, BlockShare and BlockProof.
 	interceptResponse func(send func())
 }
@@ -202,6 +205,7 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 				if ancestors != nil {
 					ancestors.ObserveRoot(update.State)
 				}
+				c.chargeBlock(v)
 				c.checkUpdate(v, update, startHeight)
 				shards.observeState(update.State)
 			},

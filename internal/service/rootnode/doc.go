@@ -31,7 +31,7 @@
 // A follower is a validator outside the root committee. It subscribes at several root members, its sources, and each
 // pushes one share of every block once it is notarized, and then its proof. It replaces a source whose shares or proofs are missing or late, and polls other
 // peers while no block arrives. Followers open the connections, so they need no public address. Claimed heights have
-// no effect.
+// no effect. A machine that is too slow for that polls for a batch every 3 rounds instead, and casts no votes (importmeter.go).
 //
 // # Catching up
 //

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/requester"
 	"github.com/salvora/salvora/protocol"
@@ -18,6 +19,11 @@ const (
 	// replayRounds is the time with a late head after which a checkpoint is preferred to blocks.
 	replayRounds     = 16
 	maxTimeoutRounds = 64
+	// batchRounds is the interval of a slow machine's polls. It is below RootTimeout, after which the root counts as halted.
+	batchRounds = 3
+	// staleBatchRounds is the age of a batch's newest block at which a slow machine changes its source and pauses its other work.
+	// After that long without a batch, an empty answer makes it take part again.
+	staleBatchRounds = 10
 )
 
 const (
@@ -32,6 +38,7 @@ const (
 
 // follower requests final blocks while pushes are missing or late. It trusts no claim: a peer is asked again for as long
 // as it delivers proved data quickly, and the others are polled in turn. So one honest peer is enough.
+// A slow machine takes no pushes and casts no votes. It polls for a batch every batchRounds, while the chain advances without it.
 type follower struct {
 	loop  host.Host
 	self  protocol.ValidatorID
@@ -39,6 +46,9 @@ type follower struct {
 	round time.Duration
 	// onPoll receives each peer that the requester has chosen.
 	onPoll func(protocol.ValidatorID)
+	// onSlow receives each change of meter.isSlow.
+	onSlow func(isSlow bool)
+	meter  importMeter
 
 	subscriber   *subscriber
 	laterSources sourceList // From Node.ObserveLaterEpoch.
@@ -51,6 +61,7 @@ type follower struct {
 
 	cancelTimeout              func()
 	nextHintTime, nextLateTime time.Duration
+	pollTime, deliveryTime     time.Duration // Of the latest poll, and of the latest useful response.
 	// replayStartTime is when the head was last timely, or a checkpoint arrived.
 	replayStartTime time.Duration
 	// isDownloading is set while a peer that has delivered a batch, or announced one, has not timed out.
@@ -62,10 +73,12 @@ type follower struct {
 func newFollower(loop host.Host, self protocol.ValidatorID, store *store) *follower {
 	round := store.head.state.Parameters.RootInterval
 	policy := requester.Policy{MinTimeout: round, MaxTimeout: maxTimeoutRounds * round, RetryInterval: round, FallbackPeriod: pollsPerHandshake}
-	return &follower{
+	f := &follower{
 		loop: loop, self: self, store: store, round: round, subscriber: &subscriber{loop: loop}, cancelTimeout: func() {},
 		requester: requester.New[protocol.ValidatorID](loop, policy), replayStartTime: loop.Elapsed(),
 	}
+	f.meter = importMeter{loop: loop, self: self, onChange: f.applySpeed}
+	return f
 }
 
 // start polls at the pace of a silence, because no block has arrived.
@@ -78,7 +91,8 @@ func (f *follower) start() {
 }
 
 // observeConsensusBlock notes a block that this validator finalized itself.
-func (f *follower) observeConsensusBlock() {
+func (f *follower) observeConsensusBlock(hasSigned bool) {
+	f.meter.measureConsensus(f.store.head.state, hasSigned)
 	f.subscriber.cancelSubscriptions()
 	f.observeProgress()
 }
@@ -94,13 +108,20 @@ type delivery struct {
 // which cost more per block. A machine that is too slow for them thus follows a few blocks behind.
 func (f *follower) observeDelivery(peer protocol.ValidatorID, d delivery) {
 	f.subscriber.updateCandidates(f.store.head.state, f.self)
-	f.lastSource = []protocol.ValidatorID{peer}
+	f.lastSource, f.deliveryTime = []protocol.ValidatorID{peer}, f.loop.Elapsed()
 	wasPolled := f.call.IsAwaiting(peer)
 	if d.isOvertaken && f.subscriber.isSuspended && f.call.IsOpen() { // Another request would keep the number in flight from falling.
 		f.restartTimeout()
 		return
 	}
 	f.call.Complete(peer, 0)
+	if f.meter.isSlow && !d.hasMore {
+		if f.isStale(f.store.head.state) {
+			f.requester.DemotePeer(peer)
+		}
+		f.awaitNextBatch()
+		return
+	}
 	if d.isBatch {
 		f.subscriber.suspendSubscriptions()
 	} else if d.hasMore || f.isHeadLate() {
@@ -116,6 +137,26 @@ func (f *follower) observeDelivery(peer protocol.ValidatorID, d delivery) {
 		f.requester.StartAt(f.newCall(), peer)
 	}
 	f.startPolls()
+}
+
+func (f *follower) applySpeed() {
+	if f.onSlow(f.meter.isSlow); f.meter.isSlow {
+		f.deliveryTime = f.loop.Elapsed()
+		f.awaitNextBatch()
+	} else {
+		f.resumePushes()
+	}
+}
+
+func (f *follower) awaitNextBatch() {
+	f.isDownloading, f.replayStartTime = false, f.loop.Elapsed()
+	f.subscriber.suspendSubscriptions()
+	f.restartTimeout()
+}
+
+// isStale reports whether a slow machine that has just reached state is falling behind.
+func (f *follower) isStale(state *rootchain.State) bool {
+	return f.meter.isSlow && f.loop.Now().Sub(state.Timestamp) > staleBatchRounds*f.round
 }
 
 // observeUseless notes a response that has added nothing, and was not overtaken.
@@ -153,8 +194,12 @@ func (f *follower) resumePushes() {
 func (f *follower) handleNotice(peer protocol.ValidatorID, notice *syncNotice) error {
 	timeout := lateRounds*f.round<<min(f.timeoutCount, maxTimeoutDoublings) + time.Duration(len(f.store.head.state.Validators))*checkpointTimePerValidator
 	if notice.IsEmpty {
-		if f.call.Refuse(peer) && f.subscriber.isSuspended {
+		switch {
+		case !f.call.Refuse(peer):
+		case !f.meter.isSlow && f.subscriber.isSuspended:
 			f.resumePushes()
+		case f.meter.isSlow && f.loop.Elapsed() > f.deliveryTime+staleBatchRounds*f.round: // A timeout may be its own fault.
+			f.meter.setSlow(false, "the root has stalled, and may need this validator")
 		}
 	} else if f.isHeadLate() && f.call.Accept(peer, timeout) {
 		f.isDownloading = true
@@ -170,7 +215,7 @@ func (f *follower) isFetching() bool {
 // observeLagHint polls a peer that seems to be ahead, at most once per timeout. It does not delay the other polls.
 func (f *follower) observeLagHint(peer protocol.ValidatorID) {
 	now := f.loop.Elapsed()
-	if now < f.nextHintTime || f.isDownloading {
+	if now < f.nextHintTime || f.isDownloading || f.meter.isSlow {
 		return
 	}
 	if f.nextHintTime = now + f.requester.GetTimeout(); f.call.IsOpen() {
@@ -183,6 +228,9 @@ func (f *follower) observeLagHint(peer protocol.ValidatorID) {
 
 // observeProgress ends the polls and maintains the subscription, at start and after each new head.
 func (f *follower) observeProgress() {
+	if f.meter.isSlow {
+		return
+	}
 	state := f.store.head.state
 	f.subscriber.updateCandidates(state, f.self)
 	if !f.subscriber.isSuspended && (len(f.subscriber.sources) > 0 || !state.Assignment.Root.HasMember(f.self)) {
@@ -219,8 +267,12 @@ func (f *follower) isHeadLate() bool {
 
 func (f *follower) restartTimeout() {
 	f.cancelTimeout()
-	f.cancelTimeout = f.loop.After(silenceRounds*f.round, func() {
-		f.setPollInterval(1)
+	delay, roundCount := silenceRounds*f.round, time.Duration(1)
+	if f.meter.isSlow {
+		delay, roundCount = max(f.pollTime+batchRounds*f.round-f.loop.Elapsed(), 0), lateRounds
+	}
+	f.cancelTimeout = f.loop.After(delay, func() {
+		f.setPollInterval(roundCount)
 		f.startPolls()
 	})
 }
@@ -236,7 +288,7 @@ func (f *follower) newCall() *requester.Call[protocol.ValidatorID] {
 	f.call = &requester.Call[protocol.ValidatorID]{
 		ListPeers: f.listPeers, ListFallback: func() []protocol.ValidatorID { return f.getSourceList().peers },
 		Send: func(peer protocol.ValidatorID) {
-			f.pollHeight = f.store.head.state.Height
+			f.pollHeight, f.pollTime = f.store.head.state.Height, f.loop.Elapsed()
 			f.sendRequest(peer)
 			f.onPoll(peer)
 		},

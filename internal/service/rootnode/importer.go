@@ -44,7 +44,7 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 	if proof := findLaterChainProof(response, i.store.head.state); proof != nil {
 		return i.proofs.checkLaterChain(from, proof)
 	}
-	before := i.store.getProgress()
+	before, startTime := i.store.getProgress(), i.loop.Elapsed()
 	i.sender, i.hasMore, i.importedSize = from, response.HasMore, 0
 	err := i.importResponse(response)
 	i.hasMore = false
@@ -62,6 +62,9 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 	case after != before:
 		i.follower.observeDelivery(from, delivery{hasMore: response.HasMore, isBatch: isBatch && err == nil, isOvertaken: isOvertaken})
 		i.onProgress()
+		if len(response.Blocks) > 0 && response.Checkpoint == nil {
+			i.follower.meter.measureImport(i.store.head.state, startTime, before.Height)
+		}
 	case len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height > before.Height+1:
 		i.follower.observeLagHint(from) // An earlier push was lost.
 	}

@@ -123,6 +123,7 @@ func New(config Config) (*Node, error) {
 	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, guard: n.guard, proofs: n.proofs, onWait: config.OnWait}
 	n.hints = newHintExchange(&config, store, n.guard.IsStalled)
 	n.follower.onPoll, n.server.onRequest = n.hints.requestHints, n.proofs.sendLiveProof
+	n.follower.onSlow = n.engine.SetPassive
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower, release: config.Release,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: n.proofs.notifySubscribers,
@@ -267,7 +268,7 @@ func (n *Node) announceState(final finalState) {
 		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
 	}
 	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight, MayBeReplayed: final.state.Timestamp < n.engine.GetEarliestTimestamp()}
-	update.IsCatchingUp = n.importer.hasMore
+	update.IsCatchingUp, update.IsSlow = n.importer.hasMore || n.follower.isStale(final.state), n.follower.meter.isSlow
 	update.IsAbstaining = n.syncedHeight == 0 || n.HasLostVotes() || !n.engine.HasPassedHorizon()
 	for _, opening := range n.store.listOpenings() {
 		update.Openings = append(update.Openings, opening.state)
@@ -300,6 +301,7 @@ func (n *Node) observeHead() {
 	if n.guard.ObserveHead(); n.engine.IsCaughtUp() {
 		clear(n.proofs.subscribers)
 	}
+	n.pauseUnusableProposals()
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)
 	n.application.conflicts.submitConflicts(state, protocol.MaxBlockOperations-1-len(n.submitter.pending.Operations))

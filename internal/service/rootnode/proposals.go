@@ -32,6 +32,15 @@ func (n *Node) newProposalChannel(config *Config) *broadcast.Channel[*simplex.Pr
 	})
 }
 
+// pauseUnusableProposals spares a slow member the fragments of blocks that it will not vote on.
+func (n *Node) pauseUnusableProposals() {
+	if n.follower.meter.isSlow && n.store.head.state.Assignment.Root.HasMember(n.self) {
+		for _, leader := range n.engine.GetUpcomingLeaders(2) {
+			n.proposals.Pause(leader)
+		}
+	}
+}
+
 func (n *Node) observeQuorum(proof *protocol.RootProof) {
 	if state := n.store.head.state; proof.Header.Epoch == state.Epoch {
 		n.proposals.ObserveQuorum(state.Assignment.Root, proof.Certificate.Signers)
@@ -45,7 +54,7 @@ func (n *Node) findProposalParticipants(slot broadcast.Slot) *broadcast.Particip
 	var leader protocol.ValidatorID
 	var isCurrent bool
 	switch next := state.NextAssignment; {
-	case slot.Stream != 0 || view == 0:
+	case slot.Stream != 0 || view == 0 || n.follower.meter.isSlow:
 	case slot.Term == uint64(state.Epoch):
 		leader, isCurrent = n.engine.FindRecentLeader(view)
 	case next != nil && slot.Term == uint64(next.Epoch) && view <= protocol.RootRunLength && len(next.RootLeaders) > 0:

@@ -127,6 +127,7 @@ func newRouter[P any](m *Manager, getShard func(P) protocol.ShardID, handle func
 func (m *Manager) ObserveRoot(update *rootchain.Update) {
 	m.env.observeRoot(update)
 	m.observeQuorums(update)
+	m.store.ObserveRootSpeed(update)
 	m.store.ObserveRoot(update.State)
 	// A halted root may wait for a weak machine's head vote, which a shard's recovery and handshakes would delay by seconds.
 	isDeferred := func(id protocol.ValidatorID) bool {

@@ -180,3 +180,17 @@ func TestSlowDownloadAtAWeakCapacityEndsSyncsWithoutLoad(t *testing.T) {
 		n.requireSynced(2*downloadWindow, joiner)
 	}
 }
+
+func TestSlowRootImportsPreventADownload(t *testing.T) {
+	n := newTestNetwork(t, 1, 2, 1, 1000)
+	source, joiner := n.validators[0], n.validators[1]
+	n.runEpochs(1, 1, source)
+	n.enableLoadPolicy(15 * time.Second)
+	joiner.service.ObserveRootSpeed(&rootchain.Update{IsSlow: true})
+	joiner.openChain()
+	n.world.RunFor(time.Minute)
+	require.True(t, joiner.isLight)
+	require.Zero(t, joiner.countSent())
+	joiner.service.ObserveRootSpeed(&rootchain.Update{})
+	n.requireSynced(2*downloadWindow, joiner)
+}

@@ -29,6 +29,8 @@ type Service struct {
 	root        *rootchain.State // nil until ObserveRoot
 	replicas    []*replica       // by shard
 	suspension  suspension       // the latest of any chain
+	// isRootSlow is Update.IsSlow, and isRootLagging adds Update.IsCatchingUp.
+	isRootSlow, isRootLagging bool
 }
 
 // replica is the validator's copy of one shard, which is empty for most shards.

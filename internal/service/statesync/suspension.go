@@ -35,11 +35,16 @@ func isUnderLoad(root *rootchain.State, shard protocol.ShardID) bool {
 	return !root.IsStalled(shard) && (root.GetHead(shard).TransferCount > 0 || root.GetShardRate(shard) >= rootchain.MinLoadRate)
 }
 
+// isMachineSlow takes any of three signs: a slow download, the committed capacity, or slow imports of root blocks.
+func (c *Chain) isMachineSlow() bool {
+	return c.suspension.isMachineSlow || c.service.root.IsTooWeak(c.service.self, c.store.shard) || c.service.isRootSlow
+}
+
 // canSuspend is false while the next committee needs more holders of the state, because the epoch waits for them. A weak
 // machine needs no load to hold back, and helps only once the epoch is overdue: other movers are faster.
 func (c *Chain) canSuspend() bool {
 	root, shard := c.service.root, c.store.shard
-	if c.suspension.isMachineSlow || root.IsTooWeak(c.service.self, shard) {
+	if c.isMachineSlow() {
 		return !root.IsStalled(shard) && !root.IsAwaitingMovers(shard)
 	}
 	return isUnderLoad(root, shard) && !root.LacksNextQuorum(shard)
@@ -57,15 +62,15 @@ func (c *Chain) isNearHead(header *protocol.ShardHeader) bool {
 }
 
 // updateSuspension reports whether the chain must request and execute nothing, after its own failure or by its capacity.
-// A chain that is near the head continues: its capacity may be wrong.
+// A chain that is near the head continues, since its capacity may be wrong, unless that head is from a lagging root state.
 func (c *Chain) updateSuspension() bool {
 	root, shard := c.service.root, c.store.shard
 	if c.state == nil && c.service.suspension.count > c.suspension.count {
 		c.suspension = c.service.suspension
 	}
 	c.suspension.isMachineSlow = c.suspension.isMachineSlow && root.HasWeakCapacity(c.service.self)
-	isFutile := c.suspension.isMachineSlow || c.suspension.isActive(c.loop.Elapsed(), root.GetShardRate(shard)) || root.IsTooWeak(c.service.self, shard)
-	if !isFutile || c.state != nil && c.isNearHead(c.state.Header()) || !c.canSuspend() {
+	isFutile := c.isMachineSlow() || c.suspension.isActive(c.loop.Elapsed(), root.GetShardRate(shard))
+	if !isFutile || c.state != nil && c.isNearHead(c.state.Header()) && !c.service.isRootLagging || !c.canSuspend() {
 		return false
 	}
 	if !c.isLight {
@@ -118,4 +123,9 @@ func (c *Chain) recordFailure(isMachineSlow bool) {
 func (c *Chain) endSuspension() {
 	c.setLight(false)
 	c.suspension, c.service.suspension, c.hasStartedDownload = suspension{}, suspension{}, false
+}
+
+// ObserveRootSpeed precedes ObserveRoot with the same update's state.
+func (s *Service) ObserveRootSpeed(update *rootchain.Update) {
+	s.isRootSlow, s.isRootLagging = update.IsSlow, update.IsSlow && update.IsCatchingUp
 }
