@@ -62,3 +62,5 @@ Measured three times each, alternately, for 7 s on 16 cores of another machine w
 With 16 the cores are the limit: 16 members at 15.5 us and the generator at 16 us allow 60,000/s. With 4 the leader built a block of 8,192 every 115 ms, beside 100,000 queued transfers.
 In a profile of that state, a quarter of its serial time ranked the queue, because it looked up each payer again for each block, and a fifth computed signature hints.
 The payer's index now stays with the transfer (7.8 instead of 16.5 ms in `BenchmarkTakeFromADeepBacklog`), and hints use all cores.
+On a machine that lost much of its time to other tenants, only one pair of runs was undisturbed: 72,400 instead of 62,400/s at a load of 110,000/s, and 82,000-90,000 in each of the last four seconds.
+CometBFT was not run again. Twice its rate needs the leader to build, encode and verify blocks in parallel stages.

@@ -26,6 +26,10 @@ All further figures are simulated, with 2 committees, unless noted. A list has o
 | A late acknowledgement reset the window to the leader, although relays end there too. | With CPU times 2.5 times as long, half of the hot shard's forwards were relayed. | The direct window shrinks only after a timeout: a quarter. The payer's median p99 fell from 5.7 to 4.8 s. |
 | A head's age included the root's delay, so a slow root made shards `slow`. | Read in the code, after a real shard was `busy` for 7 s | It counts at most one round for each root block. |
 
+**A stall is no overload.** The client used to forget its refusals at any gap of 1 s between proofs. After a handover, a true overload then filled the leader's queue again. We first
+deleted that rule, because the load report seemed to suffice. But slow hosts always report some load, so after a power loss on 1,000 processes 8,742 payments expired beside short queues (the likely cause).
+Now a gap suspends the latency target for three times its length. After a simulated outage of 16 s, the worst p99 was 19.9, 19.7 and 20.3 s instead of 19.1, 27.7 and 32.2 s.
+
 ## Floods without the rule of one half
 
 A slow leader spent a third of its CPU on receiving the flood's backlog, which each takeover sent again. So one payer's window now follows the

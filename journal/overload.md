@@ -95,6 +95,10 @@ measured that fill. An overload of 7 minutes would leave that fill out of the ba
 
 Two committees of 100 at 0.06 cores would need half the host, but they stalled even at 200/s.
 
+## Status polling
+
+256 callers polled `GetNetworkStatus` with all validators for 15 s, at 8 validators on the same 4 cores. The slowest payment took 0.53 s, and 1.08 s with 0.15 cores for each validator (measured once each at 40354ad7).
+
 ## Results
 
 [format-1-results.md](format-1-results.md#slow-committees-and-overload) has later figures. On five 8-core machines (3655754), 95 s each at

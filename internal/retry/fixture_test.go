@@ -30,6 +30,7 @@ type fixture struct {
 	blockLimit    int
 	finalityDelay time.Duration
 	maxProofDelay time.Duration // Differs by node.
+	certifyMillis uint32
 	// getBusyReason is the committee's admission rule, and intercept lets a node answer a batch in its own way.
 	getBusyReason func(*Transfer) salvorav1.BusyReason
 	intercept     func(NodeID, []*Transfer) bool
@@ -145,7 +146,7 @@ func (f *fixture) buildBlock() {
 	block := f.queue[:min(len(f.queue), f.blockLimit)]
 	f.queue = f.queue[len(block):]
 	queueAge := time.Duration(len(f.queue)) * round / time.Duration(max(f.blockLimit, 1))
-	load := protocol.ShardLoad{QueuedPayments: uint32(len(f.queue)), QueueAgeMillis: uint32(queueAge.Milliseconds())}
+	load := protocol.ShardLoad{QueuedPayments: uint32(len(f.queue)), QueueAgeMillis: uint32(queueAge.Milliseconds()), CertifyMillis: f.certifyMillis}
 	f.After(f.finalityDelay, func() {
 		f.height, f.load = f.height+1, load
 		for _, transfer := range block {

@@ -13,6 +13,8 @@ const (
 	MaxTimeoutDoublings = 3
 	// commitTimeout is the wait for a proof, in hedge delays, when no later transfer has one either.
 	commitTimeout = 3
+	// stallTimeout is the gap between proofs, in hedge delays, that leaves a backlog without an overload (L6).
+	stallTimeout = 2
 	// minRemainingValidity covers the age of a loaded shard's head, and the way from the client into a block.
 	minRemainingValidity = 4 * time.Second
 )
@@ -20,6 +22,7 @@ const (
 // flow is the transfers that share a queue and a window: those of one shard, or of one busy payer.
 type flow struct {
 	payer      protocol.Address // If window.isOfOnePayer.
+	isBlocked  bool             // See shard.blocked.
 	hedgeDelay time.Duration
 	// The queues by priority, each about in order of submission. The oldest transfers of a long backlog would expire on their way,
 	// so they yield to the rest.
@@ -209,6 +212,9 @@ func (a *attempt) recordProof(transfer *Transfer, now time.Duration) {
 	f := a.flow
 	if now-f.proofTime >= f.hedgeDelay {
 		f.proofStartTime = now
+	}
+	if gap := now - max(f.proofTime, transfer.startTime+f.window.baseLatency); gap >= stallTimeout*f.hedgeDelay && !f.isBlocked {
+		f.window.recordStall(gap, now)
 	}
 	f.proofTime = now
 	// A transfer that had already committed gets its proof at once, which says nothing about recent attempts.

@@ -35,7 +35,7 @@ type shard struct {
 
 func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard {
 	shared, blocked, unproven := newFlow(hedgeDelay), newFlow(hedgeDelay), newFlow(hedgeDelay)
-	blocked.window.size = minWindow
+	blocked.isBlocked, blocked.window.size = true, minWindow
 	return &shard{
 		config: config, route: route{nodes: nodes, random: config.Random, hedgeDelay: hedgeDelay},
 		flows: []*flow{shared, blocked, unproven}, blocked: blocked, unproven: unproven,
@@ -91,7 +91,7 @@ func (s *shard) recordHead(head *protocol.ShardHeader) {
 	if head.Term > s.term {
 		s.term = head.Term
 		for _, f := range s.flows {
-			if f != s.blocked {
+			if !f.isBlocked {
 				f.window.outdateRefusals()
 			}
 		}

@@ -372,3 +372,16 @@ func TestHedgesCauseNoFurtherHedgesAtAHighLatency(t *testing.T) {
 	f.runUntilDone()
 	require.Less(t, f.sentCount, f.addedCount*110/100)
 }
+
+// The stall causes refusals and a long wait, as an overload does. Afterwards the hosts and the root are slower than before.
+func TestL6BacklogOfAStallIsNoOverload(t *testing.T) {
+	const stallDuration = 10 * time.Second
+	f := newFixture(t)
+	blockLimit := f.blockLimit
+	f.limitQueue(2000, salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED)
+	f.After(3*time.Second, func() { f.blockLimit = 0 })
+	f.After(3*time.Second+stallDuration, func() { f.blockLimit, f.finalityDelay, f.certifyMillis = blockLimit, 1500*time.Millisecond, 400 })
+	f.addLoad("payer", 1500, 0, 40*time.Second)
+	f.runUntilDone()
+	require.Less(t, f.maxLatencies["payer"], 2*stallDuration)
+}

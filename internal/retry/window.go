@@ -28,6 +28,8 @@ const (
 	// New transfers may always have probeGain times the proven rate in flight, in a lasting overload or of one payer up to a latency
 	// of probeFactor times the base. So the leader's queue stays filled, and refuses only that probe.
 	probeGain, probeFactor = 1.05, 2
+	// drainFactor is the time in which a committee at three quarters of its peak drains the backlog of a stall, in stalls.
+	drainFactor = 3
 	// refusalDuration is the time constant of window.refusedCount.
 	refusalDuration = 250 * time.Millisecond
 	// The time constant of window.proofRate, and the number of samples in window.latency.
@@ -42,6 +44,7 @@ type window struct {
 	flushedCount                        int // In flight after the latest flush.
 	waitingRefusalCount                 int // Since the flow's queue was last empty.
 	isOverloaded, isOfOnePayer          bool
+	drainEndTime                        time.Duration // Until then, the backlog is that of a stall.
 
 	// refusedCount keeps refused transfers in the window for a while. Their successors would be refused at once.
 	refusedCount float64
@@ -89,7 +92,7 @@ func (w *window) isLimitedBy(load *protocol.ShardLoad, hedgeDelay time.Duration)
 // recordProof takes a proof from whichever node, and the load report of its block. After a timeout, it may answer any
 // attempt and so measures no latency.
 func (w *window) recordProof(transfer *Transfer, load *protocol.ShardLoad, now time.Duration) {
-	isLimited := w.isLimitedBy(load, transfer.flow.hedgeDelay)
+	isLimited := now >= w.drainEndTime && w.isLimitedBy(load, transfer.flow.hedgeDelay)
 	if w.isOfOnePayer && load.QueuedPayments == 0 && time.Duration(load.CertifyMillis)*time.Millisecond <= transfer.flow.hedgeDelay {
 		w.outdateRefusals()
 	}
@@ -143,6 +146,12 @@ func (w *window) recordPause(duration time.Duration) {
 	w.size, w.refusedCount = min(max(w.size, restartRate*duration.Seconds()), maxWindow), 0
 }
 
+// recordStall lets the backlog of a gap between proofs drain at the peak rate, whatever the latency (L6).
+func (w *window) recordStall(gap, now time.Duration) {
+	w.drainEndTime = max(w.drainEndTime, now+drainFactor*gap)
+	w.outdateRefusals()
+}
+
 // finishFlush takes the age of the oldest transfer that still waits, or 0 if none does.
 func (w *window) finishFlush(waitDuration, now time.Duration) {
 	elapsed := float64(now - w.rateTime)
@@ -152,7 +161,7 @@ func (w *window) finishFlush(waitDuration, now time.Duration) {
 	if w.flushedCount = w.inFlightCount; waitDuration == 0 && w.refusedCount < 1 {
 		w.waitingRefusalCount = 0
 	}
-	w.isOverloaded = w.waitingRefusalCount >= minOverloadRefusals && waitDuration >= minOverloadDuration
+	w.isOverloaded = w.waitingRefusalCount >= minOverloadRefusals && waitDuration >= minOverloadDuration && now >= w.drainEndTime
 	if w.inFlightCount <= minWindow && w.proofRate*w.latency.Seconds() <= minWindow {
 		w.baseLatency = w.latency
 	}
