@@ -127,9 +127,9 @@ func (f *fetcher) storeResponse(response *BlockResponse, finalHeight protocol.He
 		f.store.blocks.addFinalHeader(header, expectedHash)
 		if index < len(response.Bodies) && f.store.blocks.findFinalBlock(height) == nil {
 			block := &protocol.ShardBlock{Header: *header}
-			err := codec.Decode(response.Bodies[index], &block.Body)
+			err := codec.DecodeShared(response.Bodies[index], &block.Body)
 			if err == nil {
-				err = block.CheckPayload()
+				_, err = protocol.CheckDecodedBlock(block, response.Bodies[index])
 			}
 			if err != nil {
 				return fmt.Errorf("body of shard %d at height %d: %w", response.Shard, height, err)
