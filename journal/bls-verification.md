@@ -12,7 +12,7 @@ consensus-critical code, so it had to double the library's speed and accept the 
 `internal/crypto/blsbatch` verifies and aggregates with AVX-512 IFMA, or from 8 signatures
 [with AVX2 and FMA](validator-cpu.md#second-pass). It can only accept. The library repeats every
 check that fails, and serves other processors and `purego` builds. Signing and key decoding always use the library.
-`go generate ./internal/crypto/blsbatch` writes the assembly.
+Without IFMA, the library [also checks plain sums](cpu-in-wide.md#certificates). `go generate ./internal/crypto/blsbatch` writes the assembly.
 
 | Part | Method |
 |---|---|

@@ -151,4 +151,4 @@ So two options were built after all. Measured on an otherwise idle AMD EPYC (Zen
 
 A sixth fewer instructions saved 3%. The likely limit is the floating-point ports, whose work the first step left unchanged and the second
 increased; no performance counters were available. The first step stays, because both instruction sets now share one addition formula in the generator.
-The second was dropped. What is left is to do fewer field operations: the sums of x-coordinates above.
+The second was dropped. What was left was to do fewer field operations: [hints and running sums](cpu-in-wide.md#payer-signatures).
