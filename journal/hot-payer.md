@@ -28,7 +28,7 @@ All further figures are simulated, with 2 committees, unless noted. A list has o
 
 **A stall is no overload.** The client used to forget its refusals at any gap of 1 s between proofs. After a handover, a true overload then filled the leader's queue again. We first
 deleted that rule, because the load report seemed to suffice. But slow hosts always report some load, so after a power loss on 1,000 processes 8,742 payments expired beside short queues (the likely cause).
-Now a gap suspends the latency target for three times its length. After a simulated outage of 16 s, the worst p99 was 19.9, 19.7 and 20.3 s instead of 19.1, 27.7 and 32.2 s.
+Now a gap of 2 s suspends the latency target for three times its length; with 1 s, takeovers kept an overloaded committee saturated. After a simulated outage of 16 s, the worst p99 was 19.9, 19.7 and 20.3 s instead of 19.1, 27.7 and 32.2 s.
 
 ## Floods without the rule of one half
 

@@ -14,7 +14,7 @@ const (
 	// commitTimeout is the wait for a proof, in hedge delays, when no later transfer has one either.
 	commitTimeout = 3
 	// stallTimeout is the gap between proofs, in hedge delays, that leaves a backlog without an overload (L6).
-	stallTimeout = 2
+	stallTimeout = 4
 	// minRemainingValidity covers the age of a loaded shard's head, and the way from the client into a block.
 	minRemainingValidity = 4 * time.Second
 )

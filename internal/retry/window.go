@@ -90,7 +90,7 @@ func (w *window) isLimitedBy(load *protocol.ShardLoad, hedgeDelay time.Duration)
 }
 
 // recordProof takes a proof from whichever node, and the load report of its block. After a timeout, it may answer any
-// attempt and so measures no latency.
+// attempt and so measures no latency, but counts as late.
 func (w *window) recordProof(transfer *Transfer, load *protocol.ShardLoad, now time.Duration) {
 	isLimited := now >= w.drainEndTime && w.isLimitedBy(load, transfer.flow.hedgeDelay)
 	if w.isOfOnePayer && load.QueuedPayments == 0 && time.Duration(load.CertifyMillis)*time.Millisecond <= transfer.flow.hedgeDelay {
@@ -99,17 +99,16 @@ func (w *window) recordProof(transfer *Transfer, load *protocol.ShardLoad, now t
 	if !isLimited {
 		w.size = min(w.size+windowGrowth, maxWindow)
 	}
-	if w.proofRate += 1 / rateDuration.Seconds(); transfer.timeoutCount > 0 {
-		return
-	}
-	latency := now - transfer.sendTime
-	w.latency = cmp.Or(w.latency, latency)
-	w.latency += (latency - w.latency) / latencySampleCount
-	if w.baseLatency == 0 || w.latency < w.baseLatency {
-		w.baseLatency = w.latency
+	w.proofRate += 1 / rateDuration.Seconds()
+	change := -maxDecrease
+	if transfer.timeoutCount == 0 {
+		latency := now - transfer.sendTime
+		w.latency = cmp.Or(w.latency, latency)
+		w.latency += (latency - w.latency) / latencySampleCount
+		w.baseLatency = min(cmp.Or(w.baseLatency, w.latency), w.latency)
+		change = max(1-float64(latency)/(targetFactor*float64(max(w.baseLatency, minBaseLatency))), change)
 	}
 	if isLimited { // In one round trip, the size then changes in proportion to the distance from the target.
-		change := max(1-float64(latency)/(targetFactor*float64(max(w.baseLatency, minBaseLatency))), -maxDecrease)
 		w.size = min(max(min(w.size, float64(2*w.flushedCount))+change, minBacklogWindow), maxWindow)
 		w.isUnproven = w.isUnproven && change >= 0
 	}
