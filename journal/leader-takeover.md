@@ -4,6 +4,8 @@ Simulated figures are from `salvora-lab simulate-scale --validators 100 --commit
 unless stated. Each is the worst committee's p99 in seconds, by seed. "Before" is 7f7894a. Other components changed between the two
 columns too, and every change of the root state redraws the leaders, so single runs differ by about a second under attack.
 
+[The worst committee's p99](worst-committee.md) has later changes: the backups get votes only on demand, and shards no longer follow the root's pace.
+
 ## Problem
 
 A shard leader could be replaced only through the root. Timeout votes, a nominee's vote and the new term each needed a root pass, and
@@ -20,7 +22,7 @@ On 1,000 processes the p99 was 4.1 s with 10% killed and 8 s under attack (measu
 | `--internet`, 40 s, seed 1 | 1.28 | 1.25; 1.15 with 167 ms rounds |
 | The behaviors of `cheating-fifth`, 90 s | 5.60, 5.45, 4.75 | 2.95, 2.51, 3.62 |
 
-**The last row did not hold on later commits.** It is 21.8, 4.11 and 4.77 at c86b4b07, and 6.39, 5.85 and 5.68 at 864ac247, with the pace of a slow root. The cause was not bisected.
+**The last row did not hold on later commits.** It is 21.8, 4.11 and 4.77 at c86b4b07, and 6.39, 5.85 and 5.68 at 864ac247, with the pace of a slow root. [It was the draw of leaders](worst-committee.md#the-regression-under-attack-was-the-draw).
 
 In the table's runs of that row no honest leader was replaced under load. With packet loss, at most one member voted in any term, so the limits do not
 misfire, and rotation by clock was not built.

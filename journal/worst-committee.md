@@ -1,0 +1,87 @@
+# The worst committee's p99
+
+Figures are the worst committee's p99 in seconds, by seed. Simulated ones are from `simulate-scale --validators 100 --committees 4 --hardware mixed`,
+with 250 ms rounds unless stated. Attacks ran for 90 s at 1,200/s. A change of the root state redraws the leaders, so only neighboring columns share their draws.
+
+## Problem
+
+On 1,000 processes it was 10.9 s without a fault, against a goal of 1.8 s (measured). The logs named only failed terms, so each leader now logs a summary of its term.
+
+| Seen in the summaries (measured) | Cause | Change |
+|---|---|---|
+| Payments to one shard took 9-11 s, while its leader built and staged normally | The credit backlog was timed by the cursors, which trail the settled positions by a root pass of 2.5 s. One pause reached the limit of 4 s. All leaders then refused those payments until the backlog was 0. | It counts unsettled credits. |
+| Leaders on contended hosts lagged by 1-2 s, and kept their terms for 8 s | A pipeline with 9 of 12 blocks counted as a root stall, and 10 is normal there. That switched the limit for transfers off. | Only a gap of two rounds is a stall. |
+| 6-11 of the 12 timeout votes that such a leader needed | Only about 14 candidates have forwards. A witness gets a transfer that is about to be served, so it never sees a constant lag. | A root height has the limit of a transfer, 625 ms, and every member judges that. |
+| A successor built its first blocks again after 1.3 s | The former leader or a backup had submitted a late certificate. | After a takeover, only the successor submits headers that nothing extends. |
+| The hot committee under a `desktop` leader | Its 0.5 cores were used up. | None. L2 keeps half of the seats as candidates, and a fifth of the machines are faster. |
+
+The second and fourth causes were read from the code and the logs, and then reproduced in tests. No `home` machine led under load.
+
+## Each change alone (simulated)
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| Unsettled credits as the backlog | `--round-trip 430ms`, a paused and a killed leader | 10.2, and 24,346 refusals | 7.5, and none |
+| Gaps as stalls, and no late submissions | Two leaders whose messages lag by up to 750 ms each way, 6,000/s | 5.28, 4.42 | 4.05, 3.89 |
+| The limit for root heights | The same | 4.05, 3.89 | 3.71, 3.30 |
+| A vote as soon as the leader's connection closes | Two leaders and 10% killed, 500 ms rounds | 2.52, 2.70, 2.56, 2.53 | 1.71, 1.75, 1.72, 1.58 |
+| Votes reach the backups only on demand | Messages per validator and second, outside the root | 49.6 | 23.8 |
+| The same | The root leader, a shard leader and 10% killed | 1.87, 1.77, 1.81, 1.79 | 1.89, 1.77, 1.82, 1.85 |
+| A member keeps the helpers that got a late transfer served | `slow-service-fifth` | 4.46, 2.69, 2.59, 3.40 | 3.51, 2.73, 2.72, 3.33 |
+| Late pushes end a term (K28) | The same | 3.51, 2.73, 2.72, 3.33 | 3.02, 3.01, 3.22, 3.06 |
+
+Under `--internet` at 6,000/s it was 1.25-1.30 in four seeds before the limit for root heights. With that limit, a third of the machines stalling and 1.5 times the CPU cost,
+it was 1.83 and 1.87, and no term ended. So the limits do not misfire under loss, and rotation by clock was not built.
+
+## The regression under attack was the draw
+
+| Commit | `cheating-fifth`, six seeds | Seconds with a p99 above 3 s |
+|---|---|---|
+| 5c13a34d, which had measured 2.5-3.6 | 3.73, 3.78, 3.37, 3.76, 9.93, 3.06 | 11.1% |
+| 3fb24e1b, which had measured 5.7-6.4 | 4.47, 2.99, 3.76, 2.67, 3.28, 3.26 | 8.7% |
+| Without the pace of a slow root | 2.54, 2.89, 5.42, 4.89, 3.35, 5.19 | 8.9% |
+| [A pace by the pipeline's depth](worst-committee-depth-pacing.patch) in its place | 2.58, 2.93, 5.04, 5.06, 3.16, 6.43 | 9.6% |
+| 512c68e5, four seeds | 5.50, 5.47, 2.58, 4.27 | 9.7% |
+
+The p99 of 90 s is nearly the longest outage, which is the longest streak of faulty leaders. In the last row, 22 of the 35 slow seconds overlap a gap at the root, where each
+faulty leader costs about 1 s. A faulty shard leader lasts 1.0 s if it proposes nothing, 1.6 s if it drops forwards or credits, and 2-2.5 s if half of the members get a block without a certificate.
+
+Neither pace paid, so both are gone. The cost: with `--round-trip 500ms` at 6,000/s, which needs longer rounds, the p99 rose from 15.5 to 21.2 s, before the controller's target followed the latency.
+
+## Committees of 100
+
+`slow-service-fifth` at 3 x 100 and 4,500/s had 20.5 and 2.9 s. In the first seed the root stopped for 4-7 s three times. Its deadline advanced by half a timeout in each view, so with a timeout
+above two rounds, a timely leader earned up to six timeouts for its last view. That credit is now half a timeout at most.
+
+After each stop, the quorum needed `home` machines, because the attackers delayed their votes. Honest successors started at the rate that the attackers' false capacities suggested, and were voted
+out while their first large blocks were in transit. A successor now starts at the proven rate, and arriving fragments postpone a vote.
+
+BIGRESULTS
+
+## A fifth that stays inside the limits
+
+With `delay-forwards=500ms`, `delay-certificates=350ms`, `delay-credits=400ms`, `delay-staging=400ms`, late votes and relays, and root delays of 100-250 ms, the p50 was 0.95-1.34 s and the
+p99 3.53, 3.85, 3.02 and 3.11 (simulated, 60 s, before the limit for root heights). The attackers completed 37 of their 46 terms.
+
+## Rejected without a build
+
+- **Ending a term for withheld certificates** (the rest of K28). A root leader can omit a minority of the shards for about a second without a penalty. Members see the same, so it could fail honest terms at will.
+- **Replacing the backups' pushes by the vote for late pushes.** Two shards cannot tell which end is at fault, and a leader could delay half of its streams for a whole term.
+- **A proven leader as the first successor.** Colluders know the order, so their streaks are as likely as before.
+- **The latest certificate in each heartbeat,** instead of `OmittedHeader`. The backups need every certificate to submit a chain.
+
+## What remains
+
+- A takeover's peak is the normal latency, the leader's lag and about a second: 3.3-3.7 s on slow hosts (simulated).
+- A takeover in the last 1.3 s of an epoch loses its first blocks, because the root withdraws its term. That added 0.9 s once on 1,000 processes.
+- The first epoch has about three leaders in each shard. If too few of them are fast and honest, `home` machines lead in the second.
+- Two lying leaders can still make their committee `slow`, which shortens epochs. It no longer makes payments `busy` (K27).
+
+## Real processes (measured on 4 cores without AVX-512, one run each, at 4e6dbd7e)
+
+| Scenario | Result |
+|---|---|
+| `cut-off-wide-small` | Passes: 1.35 |
+| `kill-tenth-wide-small`, with 0.5% of the packets dropped | Passes: 1.34. It used BBR and emulated delays, because the kernel had no `netem` and refused CUBIC. |
+| `slow-service-fifth-small` | 3.03, within its limit. **It fails** on terms: attackers led 6, and as many honest validators 5.8. In 75 s a validator has about one turn, so its record cannot act. |
+| `live-upgrade-defectors` | 3.16. The root has no quorum until two validators have restarted, and their head poll takes 2 s. |
