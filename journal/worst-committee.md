@@ -56,7 +56,19 @@ above two rounds, a timely leader earned up to six timeouts for its last view. T
 After each stop, the quorum needed `home` machines, because the attackers delayed their votes. Honest successors started at the rate that the attackers' false capacities suggested, and were voted
 out while their first large blocks were in transit. A successor now starts at the proven rate, and arriving fragments postpone a vote.
 
-BIGRESULTS
+With all three, that seed had 8.45 s, and a third seed 4.84 (70 s). **Both miss the goal of 3.5 s.** In the first, all three leaders of one shard's first epoch were attackers, so 52 of 74 `home`
+machines were candidates in the second. Keeping the two highest measurements when few leaders are fast changed nothing in eight seeds, and was dropped. `cheating-fifth` had 7.3 and 3.7 s before these changes.
+
+## On 1,000 processes (measured, one run each, 60,000/s)
+
+| Commit | Hosts | p50 | Worst p99 | Takeovers | Note |
+|---|---|---|---|---|---|
+| 850d7266 | Zen 3 | 2.88 | 9.8 | 12 | Refusals for single payee shards |
+| d0c91f20 | Zen 5 | 1.57 | 6.1 | 8 | Lagging leaders kept their terms for 8 s. |
+| c2a278e4 | Zen 3 | 2.15 | 6.4 | 12 | The stricter limits caused no cascade. |
+
+The root and the validators' cost changed too. In the last run, a successor waited only for blocks with the votes of a quarter, and one lost 1.5 s to a block that was in transit at the takeover.
+So any vote now makes it wait 250 ms.
 
 ## A fifth that stays inside the limits
 

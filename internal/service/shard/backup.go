@@ -202,14 +202,14 @@ func (b *backupCollector) findCertifiedState() (state *ledger.State, waitTicks i
 }
 
 // countWaitTicks returns the time for fetching a certified block at height, or for the votes of the members that have not
-// timed out, who send them only when they get the Takeover.
+// timed out, who send them only when they get the Takeover. A block that is still in transit has only its leader's vote.
 func (b *backupCollector) countWaitTicks(height protocol.Height) (count int) {
 	for block, t := range b.tallies {
 		switch {
 		case block.Height != height:
 		case t.hasQuorum():
 			return responseTicks
-		case 4*t.votes.Count() > t.committee.Size():
+		default:
 			count = responseTicks / 2
 		}
 	}
