@@ -232,10 +232,10 @@ func TestRefusedTransfersCauseABoundedRateOfProofs(t *testing.T) {
 		proofCount += len(request.Payees)
 		return false
 	})
-	payments := n.listNewPayments(64)
+	payments, member := n.listNewPayments(64), n.getFollower()
 	const duration, proofsPerSecond, burstSeconds = 20, 250, 5
 	for range 10 * duration {
-		n.submitTransfer(n.getFollower(), n.signPayments(n.findAccount(0), protocol.MaxPayees, payments...))
+		n.submitTransfer(member, n.signPayments(n.findAccount(0), protocol.MaxPayees, payments...))
 		n.world.RunFor(100 * time.Millisecond)
 	}
 	require.InDelta(t, (duration+burstSeconds)*proofsPerSecond, proofCount, 3*proofsPerSecond)
