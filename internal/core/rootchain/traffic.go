@@ -1,6 +1,7 @@
 package rootchain
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -64,6 +65,7 @@ func (t *traffic) addHeader(header *protocol.ShardHeader) {
 	report := slotRates{blockTime: header.Timestamp}
 	if len(t.reports) > 0 {
 		elapsed := header.Timestamp.Sub(t.reports[0].blockTime)
+		report.slots = slices.Grow(report.slots, len(header.Slots.Loads))
 		for _, load := range header.Slots.Loads {
 			report.slots = append(report.slots, HotSlot{load.Slot, computeRate(uint64(load.TransferCount), elapsed), load.SizeKiB})
 		}

@@ -21,7 +21,7 @@ type Health struct {
 	Root       *rootchain.State
 	RootLeader protocol.ValidatorID    // Scheduled for the view after the newest final one.
 	IsCaughtUp bool                    // With the root chain and with Shard.
-	IsLight    bool                    // Self is too slow for the load of Shard, and serves only the root chain, the archive and clients.
+	IsLight    bool                    // Self is too slow for the load of Shard or for root votes, and serves only the root chain, the archive and clients.
 	IsCurrent  bool                    // Whether Root is recent. If not, Ranking has only unknown conditions and no figures.
 	Ranking    []rootchain.ShardHealth // Of every committee, worst first.
 	// Problems names each reason why some payment would not work, or why Self cannot fill its role. It is empty if the node is ready.
@@ -45,7 +45,7 @@ func (s *Service) GetHealth() (*Health, error) {
 	case !s.roots.isSynced():
 		addProblem("validator %d is catching up with the root chain from root height %d", health.Self, root.Height)
 	case !isMember || !root.IsSeated(health.Self, health.Shard) || s.server.isCurrent(health.Shard): // A closed shard has no state.
-		health.IsCaughtUp = true
+		health.IsCaughtUp, health.IsLight = !update.IsSlow, update.IsSlow
 	case slices.Contains(s.lightShards, health.Shard):
 		health.IsLight = true
 	default:

@@ -152,6 +152,19 @@ func TestLightValidatorIsReadyWithoutItsShard(t *testing.T) {
 	require.Contains(t, getProblems(t, f.Member), "of shard 0")
 }
 
+func TestValidatorThatFollowsInBatchesIsLight(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	f.Member.IsSlow = true
+	f.RunRounds(1)
+	health, err := f.Member.Service.GetHealth()
+	require.NoError(t, err)
+	require.Empty(t, health.Problems)
+	require.True(t, health.IsLight)
+	f.Member.IsRootFrozen = true
+	f.RunRounds(25)
+	require.Contains(t, getProblems(t, f.Member), "the root chain is stalled")
+}
+
 func TestFalseHealth(t *testing.T) {
 	for problem, setFault := range map[string]func(f *querytest.Fixture, isActive bool){
 		"committee 1 is stalled":          func(f *querytest.Fixture, isActive bool) { f.Shards[1].IsFrozen = isActive },

@@ -119,6 +119,7 @@
 //   - rootchain.State.IsTooWeak holds for the validator, and it is not near the head: It starts no sync.
 //   - Its capacity is weak, perhaps by unanswered probes, and a download takes over an epoch: The sync is suspended until
 //     that capacity rises.
+//   - It follows the root chain in batches (Update.IsSlow): The sync is suspended until it stops doing so.
 //
 // A validator that does not sync is light until it reaches the head: it frees its download, requests and executes
 // nothing, and follows only the root chain. A suspension lasts one short epoch, and doubles each time up to 64. It carries

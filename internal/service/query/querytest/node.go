@@ -35,6 +35,7 @@ type Node struct {
 	IsShardFrozen bool          // The node gets no shard block; afterwards it loads the newest state.
 	IsUnsynced    bool          // Root blocks arrive with SyncedHeight 0.
 	IsAbstaining  bool          // Root blocks arrive with IsAbstaining.
+	IsSlow        bool          // Root blocks arrive with IsSlow.
 	IsShardFirst  bool          // Shard blocks overtake their root block.
 	// EditMessage may replace each message that the service sends, or drop it by returning nil.
 	EditMessage func(host.Message) host.Message
@@ -91,8 +92,8 @@ func (n *Node) observeRoot(update *rootchain.Update) {
 	if n.IsRootFrozen {
 		return
 	}
-	if n.IsAbstaining {
-		update = &rootchain.Update{State: update.State, Block: update.Block, Proof: update.Proof, SyncedHeight: update.SyncedHeight, IsAbstaining: true}
+	if n.IsAbstaining || n.IsSlow {
+		update = &rootchain.Update{State: update.State, Block: update.Block, Proof: update.Proof, SyncedHeight: update.SyncedHeight, IsAbstaining: n.IsAbstaining, IsSlow: n.IsSlow}
 	}
 	if n.IsUnsynced {
 		update = &rootchain.Update{State: update.State, Block: update.Block, Proof: update.Proof}
