@@ -83,6 +83,14 @@ func (m *Manager) pauseUnusableProposals() {
 	}
 }
 
+// pauseIfRootLags takes the sender of a heartbeat. Its proposals would fill a weak link, and so keep away the root blocks that
+// name it as a leader.
+func (m *Manager) pauseIfRootLags(leader protocol.ValidatorID) {
+	if m.isWeak && m.env.Loop.Now().Sub(m.env.root.Timestamp) > m.env.parameters.LeaderTimeout {
+		m.env.proposals.Pause(leader)
+	}
+}
+
 // distributor gets one leader's proposals to the members, and to the movers that are about to join them.
 type distributor struct {
 	*environment

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -85,6 +86,29 @@ func TestMemberWithoutRootBlocksDeclinesProposals(t *testing.T) {
 		return hosttest.DefaultLink()
 	})
 	n.runUntil(func() bool { return countPauses() > startupCount }, 10*time.Second)
+}
+
+func TestSlowMemberWithAnOldRootStateAnswersHeartbeatsWithPauses(t *testing.T) {
+	for _, isSlow := range []bool{false, true} {
+		n := startNetwork(t, longEpoch)
+		member, pauseCount := n.getFollower(), 0
+		n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+			if packet.From == member && packet.Kind == new(broadcast.Pause[*shard.Proposal]).Kind() {
+				pauseCount++
+			}
+			if packet.To == member && packet.Kind != shard.KindHeartbeat {
+				return hosttest.BlockedLink()
+			}
+			return hosttest.DefaultLink()
+		})
+		n.world.RunFor(n.root.Parameters.RootInterval)
+		n.cores[member].Shards.ObserveRoot(&rootchain.Update{State: n.root, SyncedHeight: n.root.Height, IsSlow: isSlow})
+		pauseCount = 0
+		n.world.RunFor(n.root.Parameters.LeaderTimeout / 2)
+		require.Zero(t, pauseCount)
+		n.world.RunFor(n.root.Parameters.LeaderTimeout)
+		require.Equal(t, isSlow, pauseCount > 0)
+	}
 }
 
 func TestPausedSuccessorReceivesTheClosingBlock(t *testing.T) {

@@ -54,6 +54,7 @@ type Manager struct {
 	replicas      []*replica // By shard; nil where closed.
 	voters        []*voter   // By shard. A leaver must still report the votes that its last leaders omit.
 	peers         []protocol.ValidatorID
+	isWeak        bool // By its imports of root blocks, or by its capacity.
 }
 
 // New recovers the validator's shard data. The Manager is idle until ObserveRoot is called.
@@ -89,7 +90,11 @@ func New(config Config) (*Manager, error) {
 	routeMessages(m, func(r *ProposalRequest) protocol.ShardID { return r.Block.Shard }, (*replica).handleProposalRequest)
 	routeMessages(m, func(p *SlotPush) protocol.ShardID { return p.Destination }, (*replica).handleSlotPush)
 	routeMessages(m, func(o *OmittedHeader) protocol.ShardID { return o.Certified.Header.Shard }, (*replica).handleOmittedHeader)
-	routeMessages(m, func(h *Heartbeat) protocol.ShardID { return h.Shard }, (*replica).handleHeartbeat)
+	routeHeartbeat := newRouter(m, func(h *Heartbeat) protocol.ShardID { return h.Shard }, (*replica).handleHeartbeat)
+	host.Handle(m.inbox, func(from protocol.ValidatorID, heartbeat *Heartbeat) error {
+		m.pauseIfRootLags(from)
+		return routeHeartbeat(from, heartbeat)
+	})
 	host.Handle(m.inbox, m.handleTakeover)
 	host.Handle(config.Loop, m.handleVote)
 	host.Repeat(config.Loop, env.getTickInterval(), func() {
@@ -126,6 +131,7 @@ func newRouter[P any](m *Manager, getShard func(P) protocol.ShardID, handle func
 // ObserveRoot takes each final root state, in order.
 func (m *Manager) ObserveRoot(update *rootchain.Update) {
 	m.env.observeRoot(update)
+	m.isWeak = update.IsSlow || int(m.env.self) < len(update.State.Validators) && update.State.HasWeakCapacity(m.env.self)
 	m.observeQuorums(update)
 	m.store.ObserveRootSpeed(update)
 	m.store.ObserveRoot(update.State)
