@@ -134,4 +134,5 @@ By the medians, a member takes 13-26% less and a leader 19-43% less. Members rec
 | Root blocks | 9 | 11 | 9 |
 | Handovers, snapshots and archive | 6 | 18 | 19 |
 
-The last two profiles cover the part of an epoch in which the movers replay their next shard's blocks. The largest lever left is the number of blocks, and the next is that replay, which computes every intermediate state root.
+The last two profiles cover the part of an epoch in which the movers replay their next shard's blocks. That replay computes every intermediate state root.
+A trial with one shard block for each round took 0.106 cores instead of 0.112, while its root made 3.1 blocks a second instead of 2.3 (one run each).
