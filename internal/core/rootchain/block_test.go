@@ -262,3 +262,22 @@ func BenchmarkApply(b *testing.B) {
 		})
 	}
 }
+
+// The lost header applies a credit whose debit the second chain lacks. Its root height and timestamp are both below the head's.
+func TestS3HeaderOnARootBlockOfALostChainIsRefused(t *testing.T) {
+	live := newDriver(t, newNetwork(12, 3))
+	live.CommitHeaders(live.newNextHeader(2))
+	inFlight, lost := live.newNextHeader(2), &driver{Chain: new(*live.Chain), t: t}
+	source := lost.newNextHeader(1)
+	source.Sent[0] = 1
+	lost.CommitHeaders(source)
+	destination := lost.newNextHeader(0)
+	destination.Cursors[1] = 1
+
+	live.CommitAt(lost.State.Timestamp.Add(protocol.MaxConflictInterval), new(protocol.RootBody))
+	source = live.newNextHeader(1)
+	source.Sent[0] = 1
+	live.CommitHeaders(source)
+	live.requireRefused(newHeaderBody(lost.Certify(destination)), "no root block has the timestamp")
+	require.Len(t, live.CommitHeaders(inFlight).Block.Body.Headers, 1)
+}
