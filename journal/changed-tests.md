@@ -426,3 +426,27 @@ Nobody else has checked these.
 | `TestRetryAfterAlteredTransitionsGetsAnotherValidator` (clients-16) | Now the eight cases of `TestReadsThroughAGatewayOutlastAFaultyValidator`. |
 | `TestForwardedCall...`, `TestForwardedGRPCCall...` | They call `PinState` instead of `GetEpochState`, whose empty answer no longer passes. `TestStateChunksComeFromOneValidatorUntilItIsPaused` answers with a well-formed message. |
 | `TestManyAddressesCannotTakeAllSlots` (K25) | **Weaker:** it required a slot at once and no ended call, which 96 slots cannot give 97 clients. The new client now waits 4 s, and one call ends. |
+
+## Independent check of the changes since 3fb24e1b
+
+By an independent reviewer (a model), who compared the diff of all tests and scenarios with the entries above. No seed or scenario limit has changed.
+The originals in this table ran once against the new code.
+
+| Original | Result | Verdict |
+|---|---|---|
+| `TestS13LeaderCannotReportAnHonestSender` | Passes | It was deleted without an entry or a reason. **Restored.** |
+| `TestS13NoReplayMakesARevertedValidatorSignAConflict` | Fails its precondition: since replayed final blocks repeat the poll, no member signs the view again | It keeps those cases without the precondition, and adds a replay of notarizations with it. Nobody else has checked that. |
+| `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | Passes | Accepted. A limit on 30 random terms fails by chance, and the new check is exact. |
+| `TestL3RefusalsForAnIntermittentlyBusyShard...` | With 20 and 24 it gets no refusal | Accepted: only its precondition fails. |
+| `TestL6LateCertificatesAfterAPause...` | The limit does not fall | Accepted, likewise. |
+| `TestLeaderThatProposesNothingOrPushesFalseCredits...` | K28 still occurs | **Weaker:** with two shards and short links, false pushes still cost no work share. That case is an expected failure and a known issue again. |
+| `TestL6OnePayerFillsBlocksAfterAStall` | The block is larger than half | Accepted: the rule is gone. |
+| `TestS12StrataAreFixed...`, `TestS15SlownessAndStallsCostNoSeat` | The root omits a seat | Accepted: S15 now allows that. |
+| `TestL4CollectorsThatInformOnlyTheLeader...`, `TestNoMemberOfALargeRootCollects...` | Pass | Their replacements are stricter. |
+
+The rest was only read:
+
+- `TestS30RacingCapturesNeverExceedTheirHolds` could skip its last audit after `pruned`. It **repeats it again.**
+- The deleted tests of shared memory show a real loss of speed, which is K30. `TestManyAddressesCannotTakeAllSlots` and `TestL1ReportsOfLeadersAloneLimitNoCredits` are weaker as their entries say, and their remainders are no longer known issues.
+- `TestOnePendingEventAcknowledgesAWholeCall` failed at 20,000 before its change. It still needs 14 times what a node gets without acknowledgments. Accepted.
+- Without an entry, and as strict: `TestSilentFifthDelaysTheRestartOfASmallNetwork` (renamed, 8 s without power instead of 3) and `TestRootLeadersThatNeverProposeCostOneViewTimeout` (no expected failure).

@@ -26,9 +26,9 @@ I tried to lift the limit after a poll of a running root, whose signers would ne
 
 | Attempt | Result |
 |---|---|
-| Replay the lost chain up to its last block, with or without a copied timestamp | Members sign a sibling, and no conflict (`TestS13NoReplayMakesARevertedValidatorSignAConflict`). |
+| Replay the lost chain up to its last block, with or without a copied timestamp | Members sign a sibling, or repeat their poll if the blocks are final. Neither is a conflict (`TestS13NoReplayMakesARevertedValidatorSignAConflict`). |
 | Sign another parent or timestamp than the block has | That is no vote for the block, and no valid proposal. |
 | Send such a signature first, so that members compare with it | The proposal on which a member votes replaces it. |
 | Equivocate between two valid parents, or timestamps over 4 s apart | **It escapes,** in a view after a nullification, or on a parent that is over 2 s old. It wastes its own run or term, as silence does for nothing. |
 | Fork the root with a third of its seats | Two notarizations on one parent are still a conflict. Such a third could always fork without one, by finalizing a view and nullifying it. No rule can do better, because it can send exactly what reverted members send. |
-| Replay the lost chain to members whose clocks were reverted too | **They can sign a conflict** in the one view that it chooses. This is an assumption in the guarantees. |
+| Replay the lost chain to members whose clocks were reverted too | **They can sign a conflict** in the one view that it chooses. This is the known issue reverted-clocks. |

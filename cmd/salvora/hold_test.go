@@ -239,20 +239,21 @@ func TestS30RacingCapturesNeverExceedTheirHolds(t *testing.T) {
 			}
 		}
 	})
-	addAudit := func(ctx context.Context, heads *client.Heads) {
+	addAudit := func(ctx context.Context, heads *client.Heads) error {
 		report, err := audit.RunAt(ctx, r.ledger, c.Genesis, nil, heads)
 		if ctx.Err() == nil && !errors.Is(err, client.ErrPruned) && assert.NoError(t, err) {
 			r.addRecord(checker.Record{
 				Type: checker.TypeAudit, RootHeight: uint64(report.RootHeight), Heights: blockrecord.ConvertIntegers[uint64](report.Heights), BalanceSum: uint64(report.BalanceSum),
 			})
 		}
+		return err
 	}
 	var firstHeight, lastHeight protocol.RootHeight
 	load.Go(func() { // A node proves only its newest heads, so a delayed poll can miss a height.
 		for ; ctx.Err() == nil; realtime.Sleep(ctx, 10*time.Millisecond) {
 			if heads, err := r.ledger.PollHeads(ctx); err == nil && heads.RootHeight > lastHeight {
 				firstHeight, lastHeight = cmp.Or(firstHeight, heads.RootHeight), heads.RootHeight
-				load.Go(func() { addAudit(ctx, heads) })
+				load.Go(func() { _ = addAudit(ctx, heads) })
 			}
 		}
 	})
@@ -264,9 +265,11 @@ func TestS30RacingCapturesNeverExceedTheirHolds(t *testing.T) {
 
 	var input checker.Input
 	t.Logf("the audits ran from root height %d to %d", firstHeight, lastHeight)
-	heads, err := r.ledger.GetHeads(r.ctx)
-	require.NoError(t, err)
-	addAudit(r.ctx, heads)
+	var heads *client.Heads
+	for auditErr := client.ErrPruned; errors.Is(auditErr, client.ErrPruned); auditErr = addAudit(r.ctx, heads) {
+		heads, err = r.ledger.GetHeads(r.ctx)
+		require.NoError(t, err)
+	}
 	for shard, header := range heads.Headers {
 		require.NoError(t, followers[shard].FetchBlocks(r.ctx, header.Height))
 	}

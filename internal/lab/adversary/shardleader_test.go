@@ -135,6 +135,17 @@ func TestL3LeaderThatServesFewTransfersLosesWorkShare(t *testing.T) {
 	}
 }
 
+func TestLeaderThatPushesFalseCreditsToTheOnlyOtherShardLosesWorkShare(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, options{behaviors: []string{"push-false-credits"}, epochDuration: 24 * time.Second})
+	n.awaitSecondTerm()
+	leader := n.getTerm().Leader
+	require.True(t, n.isColluder(leader))
+	n.runPayments(6 * time.Second)
+	n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
+	knownbug.Expect(t, "K28", func(t testing.TB) { require.Less(t, n.getRoot().Validators[leader].WorkShare, reputation.MaxTrust) })
+}
+
 // Late credits are the fault of either end, so only a third shard shows which. On short links, a pull would hide them.
 func TestL3LeaderThatWithholdsBlocksOrCreditsLosesWorkShare(t *testing.T) {
 	for _, behavior := range []string{"withhold-proposals", "push-false-credits", "delay-credits=2s", "withhold-certificates"} {

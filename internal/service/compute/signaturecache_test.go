@@ -37,6 +37,17 @@ func TestS1CacheAcceptsNoAlteredCopyOfAVerifiedTransfer(t *testing.T) {
 	require.Equal(t, []int{2, 6}, engine.VerifyBlock(newCheckedBlock(t, mixed)))
 }
 
+// A forger finds a body with the index and tag of a cached one in 2^28 hashes.
+func TestS1CacheAcceptsNoOtherBodyWithTheSameTag(t *testing.T) {
+	var engine Cached
+	transfers := newSignedTransfers(2)
+	valid, forged := transfers[0], transfers[1]
+	forged.Signature = valid.Signature
+	index, tag := locateEntry(new(forged.BodyHash()))
+	engine.tags[index], engine.entries[index] = tag, signedBody{bodyHash: valid.BodyHash(), signature: valid.Signature}
+	require.Equal(t, []int{0}, engine.VerifyTransfers(transfers[1:]))
+}
+
 func newCheckedBlock(t *testing.T, transfers []*protocol.Transfer) *protocol.CheckedBlock {
 	t.Helper()
 	block := &protocol.ShardBlock{Body: protocol.ShardBody{Transfers: transfers, Debits: make([]protocol.Debit, len(transfers))}}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -64,6 +65,32 @@ func TestS3NotarizationWithoutTheQuorumOfACheckGroupIsRefused(t *testing.T) {
 	quorum := protocol.CheckQuorum(len(group))
 	require.ErrorContains(t, importSignedByAllBut(group[quorum-1:]), "check group")
 	require.NoError(t, importSignedByAllBut(group[quorum:]))
+}
+
+// The other groups are a root quorum with the valid votes of this one, which are one too few.
+func TestS3InvalidVotesCompleteNoCheckGroup(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: groupedMemberCount})
+	leader, group := c.getLeader(0), c.listGroup(0)
+	if len(group) < groupedMemberCount/3 {
+		group = append(group, leader)
+	}
+	c.isBlocked = func(packet hosttest.Packet) bool { return packet.Kind == simplex.KindVote }
+	chain := leader.engine.instance.chain
+	require.True(t, c.RunUntil(func() bool { return chain.GetProposal() != nil }, testTimeout))
+	statement, tally := chain.GetProposal().Header.GetStatement(protocol.RootNotarize), simplex.NewTally(chain)
+	addVote := func(v, signer *testValidator) *simplex.Certificate {
+		_, certificate, err := tally.AddVote(v.id, &simplex.Vote{Statement: statement, Signature: c.bls.Sign(signer.key, statement.GetMessage(c.network, 0))})
+		require.NoError(t, err)
+		return certificate
+	}
+	quorum := protocol.CheckQuorum(len(group))
+	for _, v := range c.validators {
+		if !slices.Contains(group[quorum-1:], v) {
+			require.Nil(t, addVote(v, v))
+		}
+	}
+	require.Nil(t, addVote(group[quorum-1], group[0]))
+	require.NotNil(t, addVote(group[quorum], group[quorum]))
 }
 
 func TestRootWithOneAbsentCheckGroupContinuesWithTheNextDraw(t *testing.T) {

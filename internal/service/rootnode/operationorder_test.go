@@ -132,3 +132,20 @@ func TestS13ValidRequestsKeepNoForgerUnrecorded(t *testing.T) {
 		require.True(t, f.State.Validators[id].HasSentInvalidOperation, "validator %d", id)
 	}
 }
+
+func TestS13LeaderCannotReportAnHonestSender(t *testing.T) {
+	const leader, sender, offender = 0, 1, 2
+	f, _ := newForgeryFixture()
+	newReport := func(operation *protocol.Operation) *protocol.Operation {
+		return f.signAction(leader, &rootchain.InvalidOperation{Operation: *operation})
+	}
+	valid, misattributed := f.signAction(sender, f.newConflict(offender, false)), f.signAction(leader, f.newConflict(offender, true))
+	misattributed.Sender = sender
+	for cause, operation := range map[string]*protocol.Operation{
+		"is valid": valid, "signature": misattributed, "itself a report": newReport(valid), "not in the registry": {Sender: 1 << 15},
+	} {
+		require.ErrorContains(t, f.State.VerifySignatures(f.BLS, wrapOperation(newReport(operation))), cause)
+	}
+	f.Commit(wrapOperation(valid))
+	require.ErrorContains(t, f.State.VerifySignatures(f.BLS, wrapOperation(newReport(valid))), "already penalized")
+}
