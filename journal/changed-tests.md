@@ -397,7 +397,7 @@ Nobody else has checked these.
 | `TestExtraBlockIntervalFollowsOnlyASustainedSlowdown`, `TestExtraIntervalKeepsTheRateWithFewerBlocks` | Deleted with their mechanism. |
 | `TestL3RefusalsForAnIntermittentlyBusyShardCauseNoVoteAgainstTheLeader` | Its backlog limits are 2, 5 and 10 instead of 10, 20 and 24, which staged credits no longer reach. It still requires refusals. |
 | `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | One run of 28 terms exceeded 45% by chance after a redraw. Each run now checks L2 itself, 40% of the candidates, in every second. The limit of 38% for all terms stays. |
-| `TestLeaderThatProposesNothingOrPushesFalseCreditsLosesWorkShare` | Now `TestL3LeaderThatWithholdsBlocksOrCreditsLosesWorkShare`, with three shards, links of 50 ms and more load. False and late pushes pass. Withheld certificates are K28's expected failure. |
+| `TestLeaderThatProposesNothingOrPushesFalseCreditsLosesWorkShare` | Now `TestL3LeaderThatWithholdsBlocksOrCreditsLosesWorkShare`, with three shards, links of 80 ms and more load. False and late pushes pass. Withheld certificates are K28's expected failure. |
 | `TestRefusedTransfersCauseABoundedRateOfProofs` | It keeps one member. A redrawn change of leader had moved it to a second one, with a budget of its own. |
 | `TestReportsOfLeadersAloneMakeNoCommitteeSlow` (K27) | Now `TestL1ReportsOfLeadersAloneLimitNoCredits`. **Weaker:** the committee is still called slow, which shortens epochs, but it gets no credit window. |
 

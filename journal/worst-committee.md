@@ -30,6 +30,11 @@ The second and fourth causes were read from the code and the logs, and then repr
 | A member keeps the helpers that got a late transfer served | `slow-service-fifth` | 4.46, 2.69, 2.59, 3.40 | 3.51, 2.73, 2.72, 3.33 |
 | Late pushes end a term (K28) | The same | 3.51, 2.73, 2.72, 3.33 | 3.02, 3.01, 3.22, 3.06 |
 
+The first rule for late pushes required 500 ms of lateness at most destinations at once. It missed leaders whose backups took over sooner, and voted out honest successors, whose
+destinations still held dropped credits. The rule now remembers each destination for 1.5 s, and starts at the term's first final block. It had 2.99, 2.38 and 4.41 on other draws, with
+25 of 44 attackers' terms failed and no honest one. Its test passes 9 of 9 seeds with round trips of 140 or 180 ms, but 4 of 9 with 100 ms, where a pull often ends before the root can show the delay.
+At 6,000/s, the first rule had 9.96, 3.11 and 4.67 under `slow-service-fifth`.
+
 Under `--internet` at 6,000/s it was 1.25-1.30 in four seeds before the limit for root heights. With that limit, a third of the machines stalling and 1.5 times the CPU cost,
 it was 1.83 and 1.87, and no term ended. So the limits do not misfire under loss, and rotation by clock was not built.
 
@@ -87,6 +92,7 @@ p99 3.53, 3.85, 3.02 and 3.11 (simulated, 60 s, before the limit for root height
 - A takeover's peak is the normal latency, the leader's lag and about a second: 3.3-3.7 s on slow hosts (simulated).
 - A takeover in the last 1.3 s of an epoch loses its first blocks, because the root withdraws its term. That added 0.9 s once on 1,000 processes.
 - The first epoch has about three leaders in each shard. If too few of them are fast and honest, `home` machines lead in the second.
+- On slow hosts the hot committee is the worst, at 4-7 s under `desktop` leaders, and its limits are those of a saturated one. Leaders from its fastest third would help, but attackers could then be 60% of them. Not built.
 - Two lying leaders can still make their committee `slow`, which shortens epochs. It no longer makes payments `busy` (K27).
 
 ## Real processes (measured on 4 cores without AVX-512, one run each, at 4e6dbd7e)

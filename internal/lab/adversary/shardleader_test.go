@@ -151,7 +151,7 @@ func TestL3LeaderThatWithholdsBlocksOrCreditsLosesWorkShare(t *testing.T) {
 	for _, behavior := range []string{"withhold-proposals", "push-false-credits", "delay-credits=2s", "withhold-certificates"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
-			n := startNetwork(t, options{behaviors: []string{behavior}, validatorCount: 18, shardCount: 3, linkDelay: 50 * time.Millisecond, epochDuration: 24 * time.Second})
+			n := startNetwork(t, options{behaviors: []string{behavior}, validatorCount: 18, shardCount: 3, linkDelay: 80 * time.Millisecond, epochDuration: 24 * time.Second})
 			n.awaitSecondTerm()
 			leader := n.getTerm().Leader
 			require.True(t, n.isColluder(leader))

@@ -34,15 +34,16 @@ type progressMonitor struct {
 	isLoaded    bool // newest arrived as a proposal while the shard was loaded, and the pipeline has not been full since.
 	isReceiving bool // Fragments of a block are arriving.
 	headHeight  protocol.Height
-	// lateStagingTicks grows while the head has missed the credits of most sources, and otherwise falls. latePushTicks does
-	// so while most other shards have missed those of this term.
-	lateStagingTicks, latePushTicks int
-	fullBlockTime                   int // Of the latest block with many credits or payments.
-	verifyCertificate               func(*protocol.CertifiedHeader) error
-	hasFalseCertificate             bool
-	headTime                        int
-	pending                         []pendingBlock
-	streams                         []creditWait // By source.
+	// lateStagingTicks grows while the head has missed the credits of most sources, and otherwise falls.
+	lateStagingTicks    int
+	latePushEnds        []int               // By destination; see isPushLate.
+	firstHeight         protocol.RootHeight // At which the term's first block became final, or 0.
+	fullBlockTime       int                 // Of the latest block with many credits or payments.
+	verifyCertificate   func(*protocol.CertifiedHeader) error
+	hasFalseCertificate bool
+	headTime            int
+	pending             []pendingBlock
+	streams             []creditWait // By source.
 }
 
 // pendingBlock is a proposal that is neither final nor known to be certified.
@@ -62,7 +63,7 @@ type creditWait struct {
 func newProgressMonitor(env *environment, shard protocol.ShardID, term protocol.TermIndex, limit int) *progressMonitor {
 	head := env.root.GetHead(shard)
 	return &progressMonitor{environment: env, shard: shard, term: term, limit: limit, newest: head, verifyCertificate: env.verifyHeader,
-		headHeight: head.Height, fullBlockTime: -limit, streams: make([]creditWait, len(env.root.Shards))}
+		headHeight: head.Height, fullBlockTime: -limit, streams: make([]creditWait, len(env.root.Shards)), latePushEnds: make([]int, len(env.root.Shards))}
 }
 
 // expectBlock leaves the leader an input limit for a block that is already due, and so needs no idle interval.
@@ -87,6 +88,9 @@ func (m *progressMonitor) getBlockLimit() int {
 func (m *progressMonitor) observeRoot() (cause string) {
 	head := m.root.GetHead(m.shard)
 	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height <= head.Height })
+	if m.firstHeight == 0 && head.Term.GetIndex() == m.term {
+		m.firstHeight = m.root.Height
+	}
 	isNew := head.Height > m.headHeight
 	if isNew {
 		m.headHeight, m.headTime = head.Height, m.now
@@ -124,30 +128,20 @@ func (m *progressMonitor) checkCertificates() {
 	}
 }
 
-// countLateTicks advances lateStagingTicks and latePushTicks. A stream is late by the fault of either end, so only most
-// of them prove anything. Blocks with a backlog of credits have no room to stage any, and large ones exceed their destinations' quota.
-func (m *progressMonitor) countLateTicks() {
-	var activeCount, inboundCount, outboundCount int
-	shardCount := len(m.root.ListOpenShards())
-	for other := range protocol.ShardID(shardCount) {
-		if due, isLate := m.checkStream(other, m.shard); isLate {
-			activeCount, inboundCount = activeCount+1, inboundCount+1
-		} else if due != nil {
-			activeCount++
+// isPushLate reports whether most shards have lately missed this term's credits, though not those of most other sources. Their
+// subscriptions soon hide that. Before the root has a block of the term, they may still hold a predecessor's dropped credits.
+func (m *progressMonitor) isPushLate() bool {
+	lateCount := 0
+	for index := range m.root.ListOpenShards() {
+		destination := protocol.ShardID(index)
+		if due, isLate := m.checkStream(m.shard, destination); isLate && due.RootHeight >= m.firstHeight && !m.isStagingLate(destination) {
+			m.latePushEnds[index] = m.now + progressTicks
 		}
-		if due, isLate := m.checkStream(m.shard, other); isLate && due.Term.GetIndex() == m.term {
-			outboundCount++
+		if m.now < m.latePushEnds[index] {
+			lateCount++
 		}
 	}
-	advanceCount := func(count *int, isLate bool) {
-		if isLate && m.root.GetHead(m.shard).Term.GetIndex() == m.term && m.now-m.fullBlockTime > responseTicks {
-			*count++
-		} else {
-			*count = max(*count-1, 0)
-		}
-	}
-	advanceCount(&m.lateStagingTicks, 2*inboundCount > activeCount)
-	advanceCount(&m.latePushTicks, 2*outboundCount > shardCount)
+	return 2*lateCount > len(m.root.ListOpenShards())
 }
 
 func (m *progressMonitor) observeTick() (cause string) {
@@ -162,11 +156,17 @@ func (m *progressMonitor) observeTick() (cause string) {
 	if len(m.pending) > 0 && m.now >= m.pending[0].deadline && m.pending[0].shown != nil && !m.hasFalseCertificate {
 		m.checkCertificates()
 	}
-	m.countLateTicks()
+	// Blocks with a backlog of credits have no room to stage any, and large ones exceed their destinations' quota.
+	canStage := m.firstHeight > 0 && m.now-m.fullBlockTime > responseTicks
+	if canStage && m.isStagingLate(m.shard) {
+		m.lateStagingTicks++
+	} else {
+		m.lateStagingTicks = max(m.lateStagingTicks-1, 0)
+	}
 	switch {
 	case m.lateStagingTicks >= m.limit+responseTicks: // That lets the leader turn to a source's backup.
 		return "credits take a second root pass"
-	case m.latePushTicks >= m.limit/3:
+	case canStage && m.isPushLate():
 		return "the leader pushes its credits late"
 	case m.now-m.headTime >= finalityFactor*m.limit:
 		return "no block becomes final"

@@ -35,6 +35,19 @@ func (e *environment) checkStream(source, destination protocol.ShardID) (due *pr
 	return nil, false
 }
 
+// isStagingLate reports whether the head of shard has missed most of its active streams.
+func (e *environment) isStagingLate(shard protocol.ShardID) bool {
+	balance := 0
+	for source := range e.root.ListOpenShards() {
+		if due, isLate := e.checkStream(protocol.ShardID(source), shard); isLate {
+			balance++
+		} else if due != nil {
+			balance--
+		}
+	}
+	return balance > 0
+}
+
 // CreditSubscription asks a backup of Source to push a stream for the rest of the term, because its leader's pushes are
 // late or false.
 type CreditSubscription struct{ CreditPull }
