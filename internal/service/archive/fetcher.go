@@ -34,6 +34,8 @@ type Caller struct {
 	HasLeft func() bool
 	// isUsable, if set, selects the valid segments of peers that end a fetch. It runs off the loop.
 	isUsable func(*protocol.Segment) bool
+	// onVerified, if set, receives the segment of a peer that is about to end the fetch.
+	onVerified func(*protocol.Segment)
 }
 
 // fetcher finds segments for this validator's clients.
@@ -251,8 +253,10 @@ func (r *fetcher) handleResponse(response *Response) {
 func (r *fetcher) checkSegment(a *attempt, response *Response) {
 	a.hasSegment, a.answerTime = true, a.deadline
 	result := ResultSegment
+	var segment *protocol.Segment
 	r.Loop.RunBackground(func() {
-		switch segment, err := decodeAnswer(a.query, response.Segment); {
+		var err error
+		switch segment, err = decodeAnswer(a.query, response.Segment); {
 		case err != nil:
 			result = ResultMissing
 		case a.caller.isUsable != nil && !a.caller.isUsable(segment), r.VerifyRootProof(&segment.Proof.Final.Root) != nil:
@@ -263,6 +267,9 @@ func (r *fetcher) checkSegment(a *attempt, response *Response) {
 		case r.attempts[response.Envelope] != a:
 		case result == ResultSegment:
 			a.call.Complete(a.candidate, len(response.Segment))
+			if a.caller.onVerified != nil {
+				a.caller.onVerified(segment)
+			}
 			r.finishFetch(a.fetch, response.Segment, nil)
 		default:
 			a.call.Reject(a.candidate)

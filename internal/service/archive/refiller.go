@@ -19,6 +19,9 @@ const (
 	// many after each failed attempt, up to maxProofBytes.
 	initialProofBytes = 64 << 10
 	maxProofBytes     = 4 << 20
+	// Pauses leave half of a link or processor to the validator's shard. A slow machine needs more for the root chain and its clients.
+	defaultPauseFactor = 1
+	slowPauseFactor    = 3
 )
 
 // gap is a range of final blocks that this validator must hold, and that the recorder will not write.
@@ -48,6 +51,8 @@ type refiller struct {
 	isActive      bool
 	// isPaused leaves the link and the processor to the root chain, without which this validator serves nobody.
 	isPaused bool
+	// pauseFactor is the ratio of the pause after a copy to its duration.
+	pauseFactor time.Duration
 }
 
 // listGaps returns the gaps of each shard, newest first.
@@ -136,8 +141,7 @@ func (r *refiller) refillGap(target gap) {
 		}
 		if isStorable(segment, failureCount) {
 			segment = trimSegment(segment, target.heightRange)
-			// The pause leaves half of a slow link or processor to the validator's shard.
-			r.store.writeSegments([]*protocol.Segment{segment}, func() { r.Loop.After(r.Loop.Elapsed()-startTime, finishAttempt) })
+			r.store.writeSegments([]*protocol.Segment{segment}, func() { r.Loop.After(r.pauseFactor*(r.Loop.Elapsed()-startTime), finishAttempt) })
 			return
 		}
 		r.rebuildSegment(target, func(segment *protocol.Segment) {
@@ -174,8 +178,13 @@ func trimSegment(segment *protocol.Segment, heights heightRange) *protocol.Segme
 // downloadSegment calls done with a verified segment that has the block at height, or with nil and an error.
 func (r *refiller) downloadSegment(shard protocol.ShardID, height protocol.Height, isUsable func(*protocol.Segment) bool, done func(*protocol.Segment, error)) {
 	query := protocol.SegmentQuery{Shard: shard, Height: height}
-	r.fetcher.startFetch(Caller{ID: "refiller", isUsable: isUsable}, query, func(data []byte, err error) {
-		var segment *protocol.Segment
+	var segment *protocol.Segment
+	caller := Caller{ID: "refiller", isUsable: isUsable, onVerified: func(verified *protocol.Segment) { segment = verified }}
+	r.fetcher.startFetch(caller, query, func(data []byte, err error) {
+		if segment != nil {
+			done(segment, nil)
+			return
+		}
 		r.Loop.RunBackground(func() {
 			if err == nil {
 				segment, err = r.verifySegment(query, data)

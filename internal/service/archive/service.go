@@ -122,7 +122,9 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 	env, root := s.env, update.State
 	isFirst := env.root == nil
 	hasNewRelays, needsPoll := isFirst || len(env.root.Validators) != len(root.Validators), isFirst
-	s.refiller.isPaused = update.IsCatchingUp
+	if s.refiller.isPaused, s.refiller.pauseFactor = update.IsCatchingUp, defaultPauseFactor; update.IsSlow {
+		s.refiller.pauseFactor = slowPauseFactor
+	}
 	env.root, env.retentionTime = root, s.clock.readTime(env.Loop, root.GetHistoryTime())
 	for shard := range protocol.ShardID(len(root.Shards)) {
 		hasChanged, hasSkipped := env.directory.observeShard(root, shard, env.retentionTime)
