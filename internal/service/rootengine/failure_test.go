@@ -72,6 +72,35 @@ func TestL3LeaderThatOmitsHeadersIsReplaced(t *testing.T) {
 	require.True(t, c.RunUntil(func() bool { return c.pendingHeader == nil }, 600*time.Millisecond))
 }
 
+func TestL3EachFurtherLeaderThatOmitsHeadersKeepsOneBlock(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 10})
+	leaders, height := []*testValidator{c.getLeader(1), c.getLeader(2), c.getLeader(3)}, c.getHeight()
+	for _, leader := range leaders {
+		leader.omitsHeaders = true
+	}
+	require.True(t, c.RunUntil(func() bool { return leaders[0].getSignedView(protocol.RootPropose) > 0 }, 2*runDuration))
+	c.pendingHeader, c.pendingTime = new(protocol.CertifiedHeader), c.Elapsed()
+	require.True(t, c.RunUntil(func() bool { return c.pendingHeader == nil }, runDuration))
+	c.requireProgress(2, time.Second)
+	require.Equal(t, []int{1, 1}, []int{c.countBlocksBy(leaders[1], height), c.countBlocksBy(leaders[2], height)})
+}
+
+func TestL3LateLeaderAfterALostRunIsNotReported(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 10})
+	resigning, late, height := c.getLeader(1), c.getLeader(2), c.getHeight()
+	c.hasHeaderStream, resigning.isPenalized = true, true
+	late.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+		if message.Kind() != simplex.KindProposal {
+			late.Host.Send(message, peers...)
+			return
+		}
+		late.interceptSend = nil
+		late.After(450*time.Millisecond, func() { late.Host.Send(message, peers...) })
+	}
+	c.requireProgress(2*protocol.RootRunLength+2, 3*runDuration)
+	require.Equal(t, protocol.RootRunLength, c.countBlocksBy(late, height))
+}
+
 func TestL3LeaderThatHidesItsBlocksFromTheMonitorsIsStillReported(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 49})
 	leader, height := c.getLeader(1), c.getHeight()

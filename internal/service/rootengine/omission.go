@@ -59,8 +59,7 @@ func (d *omissionDetector) reportOmission(view protocol.View, hash protocol.Hash
 	if block == nil || !hasArrived || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || !d.isMonitor() {
 		return
 	}
-	// What has ended the previous run may have delayed this leader too, and ending its run would only repeat that.
-	if own := d.reports[d.self]; own != nil && own.View.GetRun() == view.GetRun() || view != block.Header.ParentView+1 {
+	if own := d.reports[d.self]; own != nil && own.View.GetRun() == view.GetRun() {
 		return
 	}
 	minAge := d.timeout.current*3/4 + uncountedTime
