@@ -6,7 +6,7 @@ import "github.com/salvora/salvora/internal/core/rootchain"
 const MinRootHeaderLimit = 120
 
 // GetRootHeaderLimit returns the number of headers in a full root block. After a stall, a block with the whole backlog would
-// time out too. Each shard gets two rounds of headers, so a backlog drains as fast as it arose.
+// time out too. Each shard gets three rounds of headers, so a root at half its pace still drains a backlog.
 func GetRootHeaderLimit(s *rootchain.State) int {
-	return max(MinRootHeaderLimit, 4*len(s.ListOpenShards()))
+	return max(MinRootHeaderLimit, 6*len(s.ListOpenShards()))
 }
