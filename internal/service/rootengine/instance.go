@@ -44,7 +44,7 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 	i.pacemaker = &pacemaker{
 		epochState: state, heartbeats: i.heartbeats, timer: timer, voteTimer: timer, finalityTimer: timer, connectionTimer: timer, resignedRuns: map[uint64]bool{},
 	}
-	i.proposer = &proposer{epochState: state, pacemaker: i.pacemaker, timer: timer}
+	i.proposer = &proposer{epochState: state, pacemaker: i.pacemaker, timer: timer, sendTimes: map[protocol.View]time.Duration{}}
 	i.omissions = &omissionDetector{
 		epochState: state, reports: map[protocol.ValidatorID]*simplex.Omission{}, arrivalTimes: map[protocol.View]time.Duration{},
 	}

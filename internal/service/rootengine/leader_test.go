@@ -51,6 +51,30 @@ func TestEachProposalIsAnnouncedToItsLeader(t *testing.T) {
 	}
 }
 
+func TestProposalThatWaitsForANotarizationIsAnnouncedForItsArrival(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	c.getLink = func(packet hosttest.Packet) hosttest.Link {
+		if packet.Kind == simplex.KindProposal {
+			return hosttest.Link{Delay: 440 * time.Millisecond}
+		}
+		return hosttest.Link{Delay: 100 * time.Millisecond}
+	}
+	leader := c.getLeader(0)
+	c.requireProgress(4, 3*time.Second)
+	for range 4 {
+		view := leader.getSignedView(protocol.RootPropose)
+		var estimate time.Duration
+		require.True(t, c.RunUntil(func() bool {
+			if leader.getSignedView(protocol.RootPropose) > view {
+				return true
+			}
+			estimate, _ = leader.engine.FindProposalTime()
+			return false
+		}, time.Second))
+		require.InDelta(t, leader.Elapsed(), estimate, float64(time.Millisecond))
+	}
+}
+
 func TestLeaderThatFailsAfterItsHeartbeatIsSkipped(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 16})
 	c.getLeader(3).node.Crash()

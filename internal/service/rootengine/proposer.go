@@ -1,6 +1,8 @@
 package rootengine
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,11 +19,15 @@ type proposer struct {
 	// pipelineTime is the earliest time to extend the latest proposal without its notarization. Members could not
 	// vote on an earlier block any sooner, and it would hold fewer headers.
 	pipelineTime time.Duration
+	// sendTimes holds the own proposals without a certificate. notarizationDelay is the time that the latest other one took.
+	sendTimes         map[protocol.View]time.Duration
+	notarizationDelay time.Duration
 }
 
 // proposeBlock proposes at the start of a round, or as soon as possible after it. A leader extends its own block
 // without its notarization, so that a view which takes longer than a round delays no later one of the run.
 func (p *proposer) proposeBlock() {
+	p.measureNotarization()
 	// Every member resolves the parent, so that missing data is fetched before the proposal arrives.
 	if !p.chain.HasParent() || p.getLeader() != p.self || p.pacemaker.resignedRuns[p.getRun()] {
 		return
@@ -40,24 +46,37 @@ func (p *proposer) proposeBlock() {
 		p.recordStep(proposal.Block.Header.View, viewtrace.Built)
 		p.loop.Send(proposal, p.peers...)
 		p.recordStep(proposal.Block.Header.View, viewtrace.Proposed)
+		p.sendTimes[proposal.Block.Header.View] = p.loop.Elapsed()
 		p.scheduleRetry(proposal)
 	}
 }
 
-// FindProposalTime returns the earliest time of this member's next proposal, if that is for one of the next two views.
+func (p *proposer) measureNotarization() {
+	if sendTime, isOwn := p.sendTimes[p.chain.NotarizedView]; isOwn {
+		p.notarizationDelay = p.loop.Elapsed() - sendTime
+	}
+	maps.DeleteFunc(p.sendTimes, func(view protocol.View, _ time.Duration) bool { return view < p.chain.GetView() })
+}
+
+// FindProposalTime estimates the time of this member's next proposal, if that is for one of the next three views.
 func (e *Engine) FindProposalTime() (elapsed time.Duration, isFound bool) {
 	i := e.instance
 	if i == nil || !i.isVoting() {
 		return 0, false
 	}
-	view, isRunEnd := i.chain.GetView(), i.chain.GetView() == simplex.GetRunEnd(i.chain.GetView())
+	view, roundTime, sendTimes := i.chain.GetView(), i.pacemaker.nextRoundTime, i.proposer.sendTimes
+	runEnd := simplex.GetRunEnd(view)
+	_, isPipelined := sendTimes[view+1]
+	_, hasFinishedRun := sendTimes[runEnd]
 	switch {
-	case isRunEnd && i.chain.GetLeader(view.GetRun()+1) == i.self: // The proposal needs the notarization of view.
-		return max(i.pacemaker.nextRoundTime, i.pacemaker.entryTime+i.parameters.RootInterval), true
-	case i.getLeader() == i.self:
-		return i.pacemaker.nextRoundTime, !isRunEnd || i.chain.GetProposal() == nil
-	default:
+	case view == runEnd && i.chain.GetLeader(view.GetRun()+1) == i.self: // The proposal needs the notarization of view.
+		return max(roundTime, i.pacemaker.entryTime+i.parameters.RootInterval), true
+	case i.getLeader() != i.self || hasFinishedRun:
 		return 0, false
+	case isPipelined: // So does this one.
+		return max(roundTime, sendTimes[view]+cmp.Or(i.proposer.notarizationDelay, i.timeout.current/3)), true
+	default:
+		return roundTime, true
 	}
 }
 
