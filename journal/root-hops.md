@@ -31,6 +31,23 @@ validators and no priorities in an inbox, so it shows neither that overload nor 
 | Collectors start their broadcasts at different members, and verify seven eighths of a quorum ahead | With the row above, no change in the busy simulation: 699 and 706 ms |
 | The leader verifies the headers of the last block interval as they arrive | Building takes 11 ms instead of 24 (simulated) |
 | All but the last | Finality takes 456 ms instead of 510 (simulated, ordinary costs, one run) |
+| Followers' shares are compressed | 27.4 kB instead of 30.6 for one loaded block |
+| A block may hold six headers of each shard instead of four | One block takes the backlog of a lost run. No change of the p50 or p99 in one slow simulation. |
+
+Measured on 1,000 processes with the first five rows, and other commits' changes (one run each):
+
+| Hosts | Root blocks/s | Finality, ms | Runs lost to omission reports | Settled p50, s |
+|---|---|---|---|---|
+| Zen 3, before | 2.2 | 973 | 6 | 2.88 |
+| Zen 3, c2a278e4 | 2.3 | 860 | 0 | 2.15 |
+| The same with one shard block in each round | 3.1 | 737 | | 1.77 |
+| Zen 5, d0c91f20 | 3.3 | 696 | 0 | 1.57 |
+
+In the last run a block was sent after 80 ms, assembled after 285, had its votes after 352 and was notarized after 512. Blocks under 10 kB were assembled
+about 120 ms after they were sent, and the usual 32 kB after 205 ms. **So bytes are the largest removable cost**, and the six hops alone take about 420 ms there.
+
+**Verifying ahead can backfire.** With threefold CPU costs and 70 ms more round trip, the p50 was 1.78 s without it, and 1.86 s when a leader verified every header
+while it waited for a notarization: that leader fell behind and lost its run. Starting from the expected notarization gave 1.76 s (simulated, one run each).
 
 ## Check groups
 
@@ -70,6 +87,21 @@ The worst committee's p99 in seconds, for 300 validators, 6 shards and a cheatin
 | Never propose, and withhold certificates | 2.36 | 1.96 |
 | Censor headers | 2.28 | 2.02 |
 
+Monitors used to skip the first block after a lost run, in case its leader was late. Lateness no longer counts, so each further censor keeps one block instead of two.
+For 150 validators under the root attacks of `cheating-fifth`, the worst p99 went from 2.25 to 2.03 s for one seed, and from 1.77 to 1.96 s for another (simulated).
+
+## Leaders that stop
+
+A member ends the run at once if its connection to the leader closes. `kill-tenth-wide-small` then had a worst committee's p99 of 1.08 s (measured, one run).
+
+A leader that stops with open connections costs the timeout. These are the worst p99 in seconds when each cheating leader stops after 1 s (simulated, two seeds):
+
+| Wait for a proposal | Worst p99 | Verdict |
+|---|---|---|
+| 1.5 timeouts from the view's start | 2.46, 2.32 | |
+| **One timeout** | 2.07, 1.96 | Kept |
+| Two thirds of a timeout, which is twice a view | 1.79, 1.65 | On real hosts, proposals came up to 2.3 times an idle view late when the load began |
+
 ## Two silent leaders (K29)
 
 No heartbeat can show that a successor will propose, and it cannot sign its block early: if the slow view then succeeds, it has spent its first view.
@@ -85,3 +117,5 @@ fail all runs. The second attack above gave 2.34 s with this change, on another 
 - **A successor that extends its predecessor's last proposal.** It would save a notarization's time less a round, once in 16 views. A predecessor could send that block to the successor alone, and cost it its run.
 - **A first proposal of the next epoch before the closing block is final.** The restart rules assume that no later epoch has begun by then.
 - **No fsync before a notarize vote.** Appending the block, the fsync and the signature took about 16 ms together, and the detection of a reverted log relies on it.
+- **Three unnotarized proposals instead of two.** It would keep 250 ms on slow hosts, but those lack the CPU time for more blocks, and a faulty leader could make its blocks a view older.
+- **Smaller headers.** Of about 385 bytes, a derived `claims_hash` would save 32, four-bit positions and claims about 54, and slot loads 30. After compression that is about a fifth, or 20 ms. Huffman coding alone saves 7%.
