@@ -205,3 +205,18 @@ These machines differ from the last ones, and eb550a5 did not run on them. Five 
 **Question for many machines.** The worst committees of the last run had leaders on contended hosts, which kept their terms while they lagged. The rule for late service is now stricter.
 Does that shorten the p99 on real hosts, or does it cause false takeovers? By the profile, one shard block per round instead of two saves 12% of the CPU time and 17% of the bytes, and adds 60 ms of waiting
 to each block. Which is faster on busy hosts? The simulator has neither their bursts nor their tunnels. The power loss is repeated with the shorter restart.
+
+**Answer: one block per round is faster.** Measured once each at c2a278e4, on the same 24 machines of 8 AMD EPYC (Zen 3) virtual cores, at 60,000/s with the same workload seed in the first two rows.
+
+| Shard blocks per round | Fault | Seconds | p50, s | p99, s | Worst committee's p99, s | Root blocks/s | Cores per validator | Expired |
+|---|---|---|---|---|---|---|---|---|
+| Two | None | 70 | 2.15 | 4.18 | 6.4 | 2.3 | 0.112 | 0 |
+| **One** | None | 70 | 1.77 | 3.55 | 10.0 | 3.1 | 0.106 | 0 |
+| One | 10% killed at once; the root leader was no target | 55 | 1.62 | 2.64 | 3.3 | | | 0 |
+| One | Power loss for 7 s; 2 machines stay down | 50 | 5.5 | 40 | 45 | | | 112,873 |
+
+- The CPU time fell by only 6%, but a root block of 40 headers instead of 80 kept the root near its pace. A header waited 300 ms for its proposal instead of 520, and finality took 740 ms instead of 860.
+  So a network that can have over 20 shards now makes one block per round. Smaller ones keep two, since their root is not the limit. No size in between was measured.
+- The 10.0 s are the hottest payer's committee alone, which stayed 4-14 s behind for 25 s.
+- The stricter rule caused 10 takeovers in the first run's 70 s. No run on these machines has the earlier rule.
+- After the power loss, the backlog began to settle 14-15 s after the restart. The client of that commit took a stall's backlog for an overload, which is the likely cause of the expiries.

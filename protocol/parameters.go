@@ -68,9 +68,24 @@ const DefaultUpgradeNotice = 24 * time.Hour
 // MaxDefaultTermDuration is the default TermDuration for epochs of a minute or more.
 const MaxDefaultTermDuration = 20 * time.Second
 
+const (
+	defaultRound = 250 * time.Millisecond
+	// roundHeaderCount is what a root on ordinary CPUs records in one round. Twice as many slow it down by more than
+	// the shorter wait for a block gains (journal/large-runs.md).
+	roundHeaderCount = 40
+)
+
+// GetDefaultBlockInterval gives each of shardCount shards as many blocks in a round, up to two, as fit into roundHeaderCount headers.
+func GetDefaultBlockInterval(shardCount int) time.Duration {
+	if 2*shardCount > roundHeaderCount {
+		return defaultRound
+	}
+	return defaultRound / 2
+}
+
 // DefaultParameters returns the parameters of a production network without fees or bonds.
 func DefaultParameters(validatorCount, shardCount int, epochDuration time.Duration) Parameters {
-	const round = 250 * time.Millisecond
+	const round = defaultRound
 	return Parameters{
 		ShardCount:         shardCount,
 		BeaconSize:         getDefaultBeaconSize(validatorCount, shardCount),
@@ -86,7 +101,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		SampleInterval:     min(epochDuration/8, 8*time.Second).Truncate(time.Millisecond),
 		RootInterval:       round,
 		RootTimeout:        4 * round,
-		BlockInterval:      round / 2,
+		BlockInterval:      GetDefaultBlockInterval(shardCount),
 		IdleBlockInterval:  3 * round,
 		LeaderTimeout:      8 * round,
 		LoadWindow:         16 * round,

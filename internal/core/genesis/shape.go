@@ -49,6 +49,7 @@ func (s Shape) GetParameters(validatorCount int) protocol.Parameters {
 	if s.CommitteeSize > 0 {
 		p.CommitteeSize, p.InitialShardCount = s.CommitteeSize, s.CommitteeCount
 		p.ShardCount = cmp.Or(s.MaxCommitteeCount, max(DefaultMaxCommitteeCount, s.CommitteeCount))
+		p.BlockInterval = protocol.GetDefaultBlockInterval(p.ShardCount)
 	}
 	p.UpgradeNotice = cmp.Or(s.UpgradeNotice, p.UpgradeNotice)
 	p.RootSize, p.Fee, p.Bond, p.AccountPrice = s.RootSize, s.Fee, s.Bond, *cmp.Or(s.AccountPrice, &p.AccountPrice)
