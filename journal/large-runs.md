@@ -220,3 +220,8 @@ to each block. Which is faster on busy hosts? The simulator has neither their bu
 - The 10.0 s are the hottest payer's committee alone, which stayed 4-14 s behind for 25 s.
 - The stricter rule caused 10 takeovers in the first run's 70 s. No run on these machines has the earlier rule.
 - After the power loss, the backlog began to settle 14-15 s after the restart. The client of that commit took a stall's backlog for an overload, which is the likely cause of the expiries.
+
+## Against eb550a5 on the same machines
+
+**Question for many machines.** The last three answers came from three sets of machines, and none ran eb550a5. How large is the gain on the same ones? Do the later changes hold at this size:
+the client's drain of a backlog after a power loss, the hottest payer's committee, and `weak` machines that follow the root in batches?
