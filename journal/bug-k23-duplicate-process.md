@@ -62,3 +62,13 @@ Later finds: [operator-5](bug-operator-5-second-process-with-wrong-clock.md), [l
   a clone with a new or outdated `data/`, and a clone of the running process has no start at all.
 
 `TestSecondProcessSignsNothingWithAClonedLock` shows the immediate clone, and is expected to fail.
+
+## Several second processes at once
+
+An independent tester (a model) started second processes of two or three of 4 or 7 validators together. In 8 of 68 trials one caught up beside its original, and 5 were penalized.
+
+My first guess was the tester's: one stale report ended the wait. Requiring one from every connected witness protects against a faulty witness (`TestOneWitnessCannotShowThatTheFirstProcessHasStopped`), but the script still failed.
+A trace showed the cause. A small root has only two relays, so a validator's witnesses were itself and one other, and that one's second process had taken its connections. No honest validator got the original's renewals.
+Each validator now has four witnesses other than itself: its relays, and then the head poll's collectors. The script then missed none in 73 trials (measured).
+
+A start on another machine within 15 s of the stop now waits 15 s instead of 3 s if a witness is connected but silent.

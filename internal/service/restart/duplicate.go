@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -62,7 +63,7 @@ func (r *LeaseReport) Code(c *codec.Codec) { codec.List(c, &r.Leases, storedLeas
 // Each process renews a signed lease at its witnesses, some root relays of its group. A witness that sees two
 // processes of one validator reports both leases. A new process exits once an older one has signed its ID, which
 // proves that both run. It signs nothing for challengeDuration after the first report, whatever the clocks say, and
-// until a report shows that the other lease is old and no longer renewed. No peer can forge a lease, so the wait ends.
+// until every connected witness shows that the other lease is old and no longer renewed. No peer can forge a lease, so the wait ends.
 // A restart needs no wait for the leases that were signed under the same lock.
 type duplicateDetector struct {
 	loop   host.Host
@@ -84,14 +85,15 @@ type duplicateDetector struct {
 	challengeDuration time.Duration
 	// renewalEnd is challengeDuration after a witness last reported a renewal by another process.
 	renewalEnd time.Duration
-	reporter   protocol.ValidatorID // That witness.
+	// awaited holds that witness and the others, until each answers after renewalEnd. One alone may be faulty, or a duplicate itself.
+	awaited []protocol.ValidatorID
 	// renewalTimes is otherTimes for the reports of witnesses, which those of other peers may precede.
 	renewalTimes map[uint64]protocol.Timestamp
 	// otherTimes holds the newest timestamp of each other process, by its ID. Only this validator's key can add an
 	// entry. The first arrived at detectionTime.
 	otherTimes    map[uint64]protocol.Timestamp
 	detectionTime time.Duration
-	// suspicionEnd is later than now if the observed lease was current or renewed at the latest report. Only another report clears it
+	// suspicionEnd is later than now if the observed lease was current or renewed at the latest report. Only further reports clear it
 	// early, because the other process may have taken the connection to the witness.
 	suspicionEnd time.Duration
 	// witnessed holds the recent leases of each validator at most.
@@ -138,9 +140,18 @@ func (d *duplicateDetector) signLease() bool {
 	return true
 }
 
+// ListWitnesses returns the first of the relays of self. In a small network those are too few, so the collectors of opening's epoch follow.
+func ListWitnesses(opening *rootchain.State, relays []protocol.ValidatorID, self protocol.ValidatorID) (witnesses []protocol.ValidatorID) {
+	for _, id := range slices.Concat(relays, ListCollectors(opening)) {
+		if id != self && len(witnesses) < witnessCount && !slices.Contains(witnesses, id) {
+			witnesses = append(witnesses, id)
+		}
+	}
+	return witnesses
+}
+
 func (d *duplicateDetector) listWitnesses() []protocol.ValidatorID {
-	relays := d.config.Chain.ListRelays()
-	return relays[:min(len(relays), witnessCount)]
+	return ListWitnesses(d.config.Chain.GetOpening(), d.config.Chain.ListRelays(), d.signer.ID())
 }
 
 func (d *duplicateDetector) renewLease() {
@@ -148,18 +159,14 @@ func (d *duplicateDetector) renewLease() {
 		return
 	}
 	d.loop.Send(&LeaseRenewal{d.own}, d.listWitnesses()...)
-	d.queryReporter()
+	d.queryAwaited()
 }
 
-// queryReporter gets an answer even if the reporter has forgotten the other lease, or is no witness in this epoch.
-func (d *duplicateDetector) queryReporter() {
-	if d.isAwaitingReporter() {
-		d.loop.Send(&LeaseQuery{d.own}, d.reporter)
+// queryAwaited gets an answer even from a witness that has forgotten the other lease, or is none in this epoch.
+func (d *duplicateDetector) queryAwaited() {
+	if d.loop.Elapsed() < d.suspicionEnd {
+		d.loop.Send(&LeaseQuery{d.own}, d.awaited...)
 	}
-}
-
-func (d *duplicateDetector) isAwaitingReporter() bool {
-	return d.renewalEnd > 0 && d.loop.Elapsed() < d.suspicionEnd
 }
 
 func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *LeaseRenewal, mustReport bool) error {
@@ -177,8 +184,8 @@ func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *Le
 }
 
 func (d *duplicateDetector) handleReport(from protocol.ValidatorID, report *LeaseReport) error {
-	isReporter := from == d.reporter && d.isAwaitingReporter()
-	isWitness := isReporter || slices.Contains(d.listWitnesses(), from)
+	isAwaited := d.loop.Elapsed() < d.suspicionEnd && slices.Contains(d.awaited, from)
+	isWitness := isAwaited || slices.Contains(d.listWitnesses(), from)
 	hasOtherLease := false
 	for _, other := range report.Leases {
 		if other.ProcessID == d.own.ProcessID || other.LockID == d.own.LockID && other.Timestamp <= d.predecessorTime {
@@ -201,9 +208,13 @@ func (d *duplicateDetector) handleReport(from protocol.ValidatorID, report *Leas
 			return nil
 		}
 	}
-	if now := d.loop.Elapsed(); isReporter || hasOtherLease {
-		if d.suspicionEnd = 0; now < d.renewalEnd || d.isCurrent(d.otherTimes[d.own.ObservedID]) {
-			d.suspicionEnd = now + witnessDuration
+	switch now := d.loop.Elapsed(); {
+	case !isAwaited && !hasOtherLease:
+	case now < d.renewalEnd || d.isCurrent(d.otherTimes[d.own.ObservedID]):
+		d.suspicionEnd = now + witnessDuration
+	default:
+		if d.awaited = slices.DeleteFunc(d.awaited, func(id protocol.ValidatorID) bool { return id == from }); !slices.ContainsFunc(d.awaited, d.config.isConnected) {
+			d.suspicionEnd = 0
 		}
 	}
 	return nil
@@ -225,8 +236,9 @@ func (d *duplicateDetector) recordLease(other *protocol.Lease, from protocol.Val
 		}
 	}
 	if isFromWitness && other.Timestamp > max(d.replayLimit, d.renewalTimes[other.ProcessID]) {
-		d.renewalTimes[other.ProcessID], d.renewalEnd, d.reporter = other.Timestamp, d.loop.Elapsed()+d.challengeDuration, from
-		d.loop.After(d.challengeDuration, d.queryReporter)
+		d.renewalTimes[other.ProcessID], d.renewalEnd = other.Timestamp, d.loop.Elapsed()+d.challengeDuration
+		d.awaited = slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.listWitnesses(), []protocol.ValidatorID{from}))))
+		d.loop.After(d.challengeDuration, d.queryAwaited)
 	}
 }
 

@@ -75,6 +75,10 @@ type Config struct {
 	OnUpdate func(*rootchain.Update)
 }
 
+func (c *Config) isConnected(peer protocol.ValidatorID) bool {
+	return peer == c.Signer.ID() || c.IsPeerConnected != nil && c.IsPeerConnected(peer)
+}
+
 // Guard is the restart safety of one validator. Its methods must run on Config.Loop.
 type Guard struct {
 	*headTracker

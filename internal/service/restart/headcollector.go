@@ -209,9 +209,9 @@ func (c *headCollector) updateAwaited(batch *headBatch) (isKnown bool) {
 	now, expired := c.loop.Elapsed(), []protocol.ValidatorID(nil)
 	batch.result.Awaited, isKnown = batch.wait.listAwaited(now, batch.missing, func(id protocol.ValidatorID) bool {
 		switch deadline, isSet := c.answerDeadlines[id]; {
-		case !c.isConnected(id) && now >= deadline: // Before that, a watchdog may be restarting a hung holder.
+		case !c.config.isConnected(id) && now >= deadline: // Before that, a watchdog may be restarting a hung holder.
 			delete(c.answerDeadlines, id)
-		case !isSet || c.LacksBlocks() && c.isConnected(id):
+		case !isSet || c.LacksBlocks() && c.config.isConnected(id):
 			c.answerDeadlines[id] = now + batch.answerTimeout
 		case now >= deadline:
 			expired = append(expired, id)

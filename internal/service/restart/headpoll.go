@@ -98,7 +98,7 @@ func (p *headPoller) recordOutcome() {
 	poll := p.poll
 	poll.confirmedPosition, poll.confirmationTime = new(p.engine.GetNotarizedPosition()), p.loop.Elapsed()
 	poll.recheckCollectors = slices.DeleteFunc(slices.Clone(p.collectors), func(id protocol.ValidatorID) bool {
-		return poll.results[id] == nil && p.isConnected(id)
+		return poll.results[id] == nil && p.config.isConnected(id)
 	})
 }
 
@@ -192,7 +192,7 @@ func (p *headPoller) hasQuorum(hasLostVotes bool) bool {
 // isWaitOver needs no collector once every validator has voted, because none can have omitted anybody.
 func (p *headPoller) isWaitOver() bool {
 	wait := newPeerWait(p.poll.startTime, p.poll.askTime, p.poll.answerTimeout, p.getRound(), p.isFirstStart())
-	return wait.isOver(p.loop.Elapsed(), p.poll.pending, p.isConnected) || len(listMissingVoters(p.chain.GetHead(), p.poll.voters)) == 0
+	return wait.isOver(p.loop.Elapsed(), p.poll.pending, p.config.isConnected) || len(listMissingVoters(p.chain.GetHead(), p.poll.voters)) == 0
 }
 
 func (p *headPoller) describeWait(hasLostVotes bool) string {

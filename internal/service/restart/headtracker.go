@@ -86,10 +86,6 @@ func (t *headTracker) LacksBlocks() bool {
 	return t.engine.GetNotarizedPosition() != t.getKnownPosition()
 }
 
-func (t *headTracker) isConnected(peer protocol.ValidatorID) bool {
-	return peer == t.signer.ID() || t.config.IsPeerConnected != nil && t.config.IsPeerConnected(peer)
-}
-
 func (t *headTracker) listAllCollectors() []protocol.ValidatorID {
 	if spare := getSpareCollector(t.chain.GetOpening(), t.loop.Now()); !slices.Contains(t.collectors, spare) {
 		return append(slices.Clone(t.collectors), spare)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -121,6 +122,24 @@ func TestReplayedAndForgedLeasesDoNotStopARestartedValidator(t *testing.T) {
 	})
 	c.waitUntilSynced(5 * time.Second)
 	require.ErrorIs(t, c.world.GetHandlerErrors()[0].Err, protocol.ErrInvalidSignature)
+}
+
+// One witness reports an old lease, because it is faulty or a second process itself. The first process gets the others' reports.
+func TestOneWitnessCannotShowThatTheFirstProcessHasStopped(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, time.Hour)))
+	v := c.validators[0]
+	c.world.RunFor(2 * restart.LeaseInterval)
+	witness := listWitnesses(c.head, v.id)[0]
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		return packet.Kind == restart.KindLeaseReport && packet.From != witness
+	})
+	v.lockID, v.fs, v.isRestored = 1, storagetest.NewMemoryFS(), true
+	c.startValidators(v)
+	c.world.RunFor(12 * time.Second)
+	require.Zero(t, v.last.SyncedHeight)
+	c.world.SetLinkHook(nil)
+	c.waitUntilSynced(5 * time.Second)
 }
 
 // A witness sends its reports on one connection, which the first process can take back at any time.

@@ -19,8 +19,7 @@ import (
 )
 
 func listWitnesses(state *rootchain.State, id protocol.ValidatorID) []protocol.ValidatorID {
-	relays := listConnectedRelays(state.Assignment, id)
-	return slices.Clone(relays[:min(len(relays), 4)])
+	return restart.ListWitnesses(state, listConnectedRelays(state.Assignment, id), id)
 }
 
 // The replacement is only its leases, which it sends under the ID of the first process.
