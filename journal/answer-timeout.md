@@ -68,6 +68,10 @@ Two changes followed. The reduced timeout now includes the voters' 2 s, so among
 And a member's clock for its shard leader's progress now starts after the root blocks that a restarted leader waits: 214 members had voted against a first block that was on its way.
 In the [simulation of busy hosts](restart-at-scale.md#busy-hosts), the last committee then settled after 6.6 s instead of 8.6, and a payment from after the restart after 7.3 s instead of 9.4 (one run each).
 
+A second real run, at c2a278e4 on slower hosts, **missed 10 s** although the restart itself was faster: confirmed after 5.0 s, caught up after 7.3 s, and leaders from 7.6 s.
+The root then finalized nothing from about 10.5 to 14 s, while three leaders in a row timed out, and the first settlements reached the clients after 14-15 s. Shard blocks took up to 1.2 s to build meanwhile,
+so the backlog of a million payments had probably saturated the hosts that the root shares. That run also had a fault in the client's resends, and 112,873 payments expired.
+
 ## One wait for all members
 
 Without [the record in shared memory](restart-recheck.md), seed 200121 of `simulate` missed its 60 s. Armed I/O errors restarted members until 37 s after the healing, and each waited its own 30 s for the silent attacker.
