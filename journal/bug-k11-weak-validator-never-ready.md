@@ -56,7 +56,7 @@ Measured with 20 `mixed` validators in 2 committees, a root of 8, `wan` and 3,00
 
 **What remains.** Readiness needs a recent root block, and a root seat alone takes about all of a weak machine's CPU. The original script gives all 8 validators root seats, and still
 failed with the first version: `/ready` timed out, also without load. It was not repeated. In the run of 1,000, weak machines fell behind the root before their first download, and
-the second version has not run there. A committee with fewer than five relays sends whole blocks to every member, light or not.
+the second version has not run there. A committee with fewer than five relays sends whole blocks to every member, light or not. [The next step](light-validator-budget.md) was to follow the root in batches.
 
 **Tests.** `TestSlowValidatorIsLightUnderLoadAndCatchesUpWithoutIt`, `TestDownloadThatOutlastsItsSeatSuspendsTheNextOne`, `TestSlowDownloadAtAWeakCapacityEndsSyncsWithoutLoad`,
 `TestLightValidatorIsReadyWithoutItsShard` and `TestEpochDoesNotWaitForWeakMoversUnderLoad`.
