@@ -95,11 +95,14 @@ p99 3.53, 3.85, 3.02 and 3.11 (simulated, 60 s, before the limit for root height
 - On slow hosts the hot committee is the worst, at 4-7 s under `desktop` leaders, and its limits are those of a saturated one. Leaders from its fastest third would help, but attackers could then be 60% of them. Not built.
 - Two lying leaders can still make their committee `slow`, which shortens epochs. It no longer makes payments `busy` (K27).
 
-## Real processes (measured on 4 cores without AVX-512, one run each, at 4e6dbd7e)
+## Small scenarios (measured on 4 cores without AVX-512)
+
+The first run of each row but the second is from 4e6dbd7e, and the others have all changes of this page.
 
 | Scenario | Result |
 |---|---|
-| `cut-off-wide-small` | Passes: 1.35 |
-| `kill-tenth-wide-small`, with 0.5% of the packets dropped | Passes: 1.34. It used BBR and emulated delays, because the kernel had no `netem` and refused CUBIC. |
-| `slow-service-fifth-small` | 3.03, within its limit. **It fails** on terms: attackers led 6, and as many honest validators 5.8. In 75 s a validator has about one turn, so its record cannot act. |
+| `cut-off-wide-small` | Passes: 1.35, 1.70, 1.45 |
+| `kill-tenth-wide-small` | Passes: 1.00 |
+| The same, with 0.5% of the packets dropped | Passes: 1.34, 1.10. It used BBR and emulated delays, because the kernel had no `netem` and refused CUBIC. |
+| `slow-service-fifth-small` | 3.03, **3.65**, 1.94. **The first two fail** on terms: attackers led 6 and 8, and as many honest validators 5.8 and 4.8. In 75 s a validator has about one turn, so its record cannot act. |
 | `live-upgrade-defectors` | 3.16. The root has no quorum until two validators have restarted, and their head poll takes 2 s. |
