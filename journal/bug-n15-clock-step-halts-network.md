@@ -23,6 +23,9 @@ by any validator. The network then waits for that time or for a move to a new ge
 chain confirms it. But a host that sleeps stops its virtual machines' monotonic clocks too, and all of them then see a right step that no block
 confirms. They would refuse every payment until a restart, which is a more common fault than the one prevented.
 
+Also judged on paper: follow a step only after it has lasted as long as its size, so that a wrong one halts the network for no longer than it lasted. A machine that boots with an old clock, and the sleeping
+virtual machines, would then be wrong for hours. Each needs an exception, and a wrong time at the start remains.
+
 **Tried and rejected: continue from the wrong time.** In `bug-n15-follow-block-time.patch`, a validator's clock continues from a final block that is over a minute ahead.
 Four real processes started two days ahead, and were restarted with the right time (one run each):
 

@@ -373,6 +373,7 @@ Nobody else has checked these.
 | `TestSilentFifthDoesNotDelayARestartOfAllProcesses`, the script `continuity`, and the first case of `...KilledBesideASilentValidator` | Deleted with the record in shared memory. **Weaker** for time: in a small network, K30 applies to a restart of the processes again. |
 | `kill-all-wide` and its small variant | The action `power-loss` only cleared that record, so they use `kill`. |
 | The script `duplicate` | The head poll confirms the process that the record had confirmed. |
+| `TestFaultyFifthDelaysARestartByAtMostTheAnswerTimeout` | Its liars' later epoch has a timestamp, because one that is older than the head is now dropped. |
 | `TestS6PollResultMustBeFreshAndSigned` | It checks `VerifyResult`, which is now apart from `ApplyResult`, and also a valid result. |
 - A root of all seats now omits up to two non-voters. `TestS15SlownessAndStallsCostNoSeat` counts seats instead of root members, `TestRootGrowsWhenValidatorsJoin` waits for the joiner's vote,
   `TestS12StrataAreFixedBeforeTheStayersAreKnown` compares the shard committees, and `TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay` compares IDs instead of seats.
