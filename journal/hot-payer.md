@@ -65,6 +65,7 @@ Measured on 1,000 processes at d0c91f20, which has the first four changes and ot
 | The client's window by the reported queue age alone | The overload settled 4,250 instead of 4,570/s, because its excess also waits at members. Applied to all flows, one flood throttled the other payers. |
 | Faster growth of a payer's window while the shard is idle | The flood overshot at its start: a median of 10% late instead of 3%. |
 | A term that starts at 1.5 times the proven rate | 3.0% late in the flood instead of 1.6% (medians of 10 seeds) |
+| A term that starts at its predecessor's reported limit, up to twice the proven rate ([patch](hot-payer-first-limit.patch) for 4a6b0a5e) | The hot payer's median p99 fell from 2.46 to 2.31 s, but the flood had 4.1% late instead of 2.2%, and a cheater could overload its successor. |
 | A term that starts below 4,096/s if measured capacities are lower | More payments expired in the test of [K15](bug-k15-committee-falls-behind.md). |
 | The half share only while certificates are slow | The hot payer's median p50 was 3.3 s, against 2.5 s without any. |
 | A target of two rounds above the lowest latency | A saturated committee certified in 660-790 ms, nearly the original limit of K29. The hot payer's median p50 rose by 0.06-0.15 s. |
