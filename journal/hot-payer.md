@@ -30,6 +30,11 @@ All further figures are simulated, with 2 committees, unless noted. A list has o
 deleted that rule, because the load report seemed to suffice. But slow hosts always report some load, so after a power loss on 1,000 processes 8,742 payments expired beside short queues (the likely cause).
 Now a gap of 2 s suspends the latency target for three times its length; with 1 s, takeovers kept an overloaded committee saturated. After a simulated outage of 16 s, the worst p99 was 19.9, 19.7 and 20.3 s instead of 19.1, 27.7 and 32.2 s.
 
+**Catching up is no flood.** On slower hosts at c2a278e4, a slow leader kept a short queue for 12 s, which closed the payer's window. Its successor refused 2,527 transfers, and one second's
+payments then took 11-14 s beside an empty queue: they yielded to newer ones in a window with no room. Now a payer is limited only while its backlog exceeds 4 s of the proven rate or 12,000 transfers.
+A smaller backlog is sent as soon as the queue is empty. In the client's model the longest wait fell from 10.7 to 7.7 s, of which the refusals and the root take 6.8; the simulator did not reproduce the episode.
+With only the bound of 6 s, a burst of 18,000/s raised the other payers' p99 to 3.3 s, instead of at most 2.3.
+
 ## Floods without the rule of one half
 
 A slow leader spent a third of its CPU on receiving the flood's backlog, which each takeover sent again. So one payer's window now follows the
@@ -69,3 +74,14 @@ Measured on 1,000 processes at d0c91f20, which has the first four changes and ot
 | A term that starts below 4,096/s if measured capacities are lower | More payments expired in the test of [K15](bug-k15-committee-falls-behind.md). |
 | The half share only while certificates are slow | The hot payer's median p50 was 3.3 s, against 2.5 s without any. |
 | A target of two rounds above the lowest latency | A saturated committee certified in 660-790 ms, nearly the original limit of K29. The hot payer's median p50 rose by 0.06-0.15 s. |
+
+## Scenarios
+
+Small copies on 4 shared cores without AVX-512, measured once each. None violated P1-P5. The full files were not run.
+
+| Scenario | Copy | Result |
+|---|---|---|
+| `payer-burst` | 1 x 10, and a burst of 18,000/s | Passed |
+| `hot-payee` | 2 x 10 | **5.4 s**. Simulated with 2 x 20: 2.3, 2.7 and 3.0 s, against 2.0, 4.9 and over 30 s at 3fb24e1b |
+| `flooding-payer` | 2 x 10 | **4.7 s** |
+| `drain-hot-payer` | 2 x 10, whose quorum needs a `home` machine once a leader pauses | **23.5 s**. A shorter simulation with 2 x 25 had 4.7-5.0 s. |

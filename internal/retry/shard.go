@@ -186,7 +186,7 @@ func (s *shard) sendFlows(load int, now time.Duration) (hasWaiting bool) {
 		s.sendQueued(f, &f.expiring, load, now)
 	}
 	for _, f := range s.flows {
-		f.window.finishFlush(f.getWaitDuration(now), now)
+		f.window.finishFlush(f.countQueued(), f.getWaitDuration(now), now)
 		hasWaiting = hasWaiting || f.countQueued() > 0
 	}
 	return hasWaiting

@@ -385,3 +385,21 @@ func TestL6BacklogOfAStallIsNoOverload(t *testing.T) {
 	f.runUntilDone()
 	require.Less(t, f.maxLatencies["payer"], 2*stallDuration)
 }
+
+// For 12 s a leader on a slow host keeps a short queue. The handover then refuses the transfers of one second.
+func TestPayerCatchesUpAtOnceAfterASlowLeader(t *testing.T) {
+	f := newFixture(t)
+	f.finalityDelay, f.certifyMillis = 1500*time.Millisecond, 600
+	blockLimit := f.blockLimit
+	f.After(5*time.Second, func() { f.blockLimit, f.finalityDelay = 720, 2500*time.Millisecond })
+	f.After(17*time.Second, func() { f.blockLimit = blockLimit })
+	f.getBusyReason = func(transfer *Transfer) salvorav1.BusyReason {
+		if transfer.startTime > 15*time.Second && transfer.startTime < 16*time.Second && f.Elapsed() < 19*time.Second+round {
+			return salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE
+		}
+		return 0
+	}
+	f.addLoad("payer", 3300, 0, 40*time.Second)
+	f.runUntilDone()
+	require.Less(t, f.maxLatencies["payer"], 8*time.Second)
+}

@@ -28,6 +28,8 @@ const (
 	// New transfers may always have probeGain times the proven rate in flight, in a lasting overload or of one payer up to a latency
 	// of probeFactor times the base. So the leader's queue stays filled, and refuses only that probe.
 	probeGain, probeFactor = 1.05, 2
+	// A payer floods if its backlog exceeds floodDuration of the proven rate, or floodCount, which a leader's queue still holds.
+	floodDuration, floodCount = 4 * time.Second, 12_000
 	// drainFactor is the time in which a committee at three quarters of its peak drains the backlog of a stall, in stalls.
 	drainFactor = 3
 	// refusalDuration is the time constant of window.refusedCount.
@@ -42,6 +44,7 @@ type window struct {
 	size                                float64
 	inFlightCount, backlogInFlightCount int
 	flushedCount                        int // In flight after the latest flush.
+	openCount                           int // In flight or queued, after the latest flush.
 	waitingRefusalCount                 int // Since the flow's queue was last empty.
 	isOverloaded, isOfOnePayer          bool
 	drainEndTime                        time.Duration // Until then, the backlog is that of a stall.
@@ -78,13 +81,18 @@ func (w *window) addInFlight(transfer *Transfer, delta int) {
 	}
 }
 
+// isFlooding tells a payer that sends more than its shard carries from one that catches up after a slow leader.
+func (w *window) isFlooding() bool {
+	return float64(w.openCount) > w.proofRate*w.baseLatency.Seconds()+min(w.proofRate*floodDuration.Seconds(), floodCount)
+}
+
 // isLimitedBy reports whether load shows that the shard, and not the root, causes the latency. A false report does no more
-// than false refusals do. One payer's backlog belongs in its client even without a refusal: a leader would have to
+// than false refusals do. One payer's flood belongs in its client even without a refusal: a leader would have to
 // receive it again in each term.
 func (w *window) isLimitedBy(load *protocol.ShardLoad, hedgeDelay time.Duration) bool {
 	delay := (time.Duration(load.QueueAgeMillis) + time.Duration(load.CertifyMillis)) * time.Millisecond
 	if w.isOfOnePayer {
-		return delay > hedgeDelay && load.QueuedPayments > 0
+		return delay > hedgeDelay && load.QueuedPayments > 0 && w.isFlooding()
 	}
 	return delay > hedgeDelay/2 && w.isOverloaded // The excess of many payers also waits at members, which report nothing.
 }
@@ -93,8 +101,12 @@ func (w *window) isLimitedBy(load *protocol.ShardLoad, hedgeDelay time.Duration)
 // attempt and so measures no latency, but counts as late.
 func (w *window) recordProof(transfer *Transfer, load *protocol.ShardLoad, now time.Duration) {
 	isLimited := now >= w.drainEndTime && w.isLimitedBy(load, transfer.flow.hedgeDelay)
-	if w.isOfOnePayer && load.QueuedPayments == 0 && time.Duration(load.CertifyMillis)*time.Millisecond <= transfer.flow.hedgeDelay {
-		w.outdateRefusals()
+	if w.isOfOnePayer && load.QueuedPayments == 0 {
+		if !w.isFlooding() {
+			w.size = min(max(w.size, float64(w.openCount)), maxWindow)
+		} else if time.Duration(load.CertifyMillis)*time.Millisecond <= transfer.flow.hedgeDelay {
+			w.outdateRefusals() // They may have lowered the proven rate.
+		}
 	}
 	if !isLimited {
 		w.size = min(w.size+windowGrowth, maxWindow)
@@ -131,7 +143,7 @@ func (w *window) recordSilence() {
 	}
 }
 
-// outdateRefusals follows a new term, because the earlier leader's may have been false (L6), or a report of spare capacity.
+// outdateRefusals follows a new term, because the earlier leader's may have been false (L6), a stall, or a report of spare capacity.
 // Late proofs still count, because a handover is the worst time for a burst.
 func (w *window) outdateRefusals() {
 	if w.isUnproven {
@@ -151,8 +163,9 @@ func (w *window) recordStall(gap, now time.Duration) {
 	w.outdateRefusals()
 }
 
-// finishFlush takes the age of the oldest transfer that still waits, or 0 if none does.
-func (w *window) finishFlush(waitDuration, now time.Duration) {
+// finishFlush takes the number of transfers that still wait, and the age of the oldest, or 0 if none does.
+func (w *window) finishFlush(queuedCount int, waitDuration, now time.Duration) {
+	w.openCount = w.inFlightCount + queuedCount
 	elapsed := float64(now - w.rateTime)
 	w.proofRate *= max(1-elapsed/float64(rateDuration), 0)
 	w.refusedCount *= max(1-elapsed/float64(refusalDuration), 0)
