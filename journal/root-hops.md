@@ -49,6 +49,13 @@ about 120 ms after they were sent, and the usual 32 kB after 205 ms. **So bytes 
 **Verifying ahead can backfire.** With threefold CPU costs and 70 ms more round trip, the p50 was 1.78 s without it, and 1.86 s when a leader verified every header
 while it waited for a notarization: that leader fell behind and lost its run. Starting from the expected notarization gave 1.76 s (simulated, one run each).
 
+The full size, 40 x 100 with a root of 600 at 60,000/s, simulated for 13 s with one reshuffle. A trial build preset the capacities: without them the first epoch took 68 s.
+
+| Shard blocks in a round | p50, s | Worst committee's p99, s | Reshuffle |
+|---|---|---|---|
+| Two | 1.19 | 1.83 | Invisible |
+| One | 1.33 | 2.12 | Visible |
+
 ## Check groups
 
 A group checks a part of each block, and a notarization needs 59% of each group. The probabilities are computed for 4,000 validators, a fifth of them cheating.

@@ -18,7 +18,7 @@
 // collector.go decides who turns votes into certificates.
 //
 // No leader is excluded from later runs, so none can have another excluded (L4). The times grow only while
-// nearly all leaders are slow, or three in a row fail (L5). journal/root-failure-handling.md has the reasons.
+// nearly all leaders are slow, or three in a row fail (L5). journal/root-{failure-handling,hops}.md have the reasons.
 package rootengine
 
 import (
