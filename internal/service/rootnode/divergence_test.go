@@ -161,3 +161,16 @@ func TestS4AncestryResultForAnEarlierHeadInstallsNoCheckpoint(t *testing.T) {
 	c.waitUntil("a new head", time.Second, func() bool { return node.store.head.state.Height > height })
 	answer()
 }
+
+func TestS4CheckpointWithoutTheHeadAsItsAncestorIsNotInstalled(t *testing.T) {
+	c := startCluster(t, 1)
+	node := c.validators[0].node
+	node.importer.commitCheckpoint = func(finalState) { t.Error("the checkpoint was installed") }
+	for isFound, cause := range map[bool]string{false: "no peer has proved", true: "is of another chain"} {
+		node.importer.findAncestor = func(_ *rootchain.State, _ protocol.RootHeight, _ protocol.ValidatorID, done func(protocol.Hash, bool)) {
+			done(protocol.Hash{1}, isFound)
+		}
+		node.importer.checkAncestry(node.store.head)
+		require.Contains(t, node.proofs.describeDivergence(), cause)
+	}
+}

@@ -149,3 +149,11 @@ func TestS13LeaderCannotReportAnHonestSender(t *testing.T) {
 	f.Commit(wrapOperation(valid))
 	require.ErrorContains(t, f.State.VerifySignatures(f.BLS, wrapOperation(newReport(valid))), "already penalized")
 }
+
+func TestS13ForgerIsReportedOnce(t *testing.T) {
+	const leader, sender = 0, 1
+	f, _ := newForgeryFixture()
+	report := wrapOperation(f.signAction(leader, &rootchain.InvalidOperation{Operation: *f.signAction(sender, f.newConflict(2, true))}))
+	require.Len(t, f.Commit(report).Block.Body.Operations, 1)
+	require.ErrorContains(t, f.State.VerifySignatures(f.BLS, report), "already recorded")
+}
