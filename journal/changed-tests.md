@@ -441,6 +441,7 @@ The originals in this table ran once against the new code.
 | `TestL3RefusalsForAnIntermittentlyBusyShard...` | With 20 and 24 it gets no refusal | Accepted: only its precondition fails. |
 | `TestL6LateCertificatesAfterAPause...` | The limit does not fall | Accepted, likewise. |
 | `TestLeaderThatProposesNothingOrPushesFalseCredits...` | K28 still occurs | **Weaker:** with two shards and short links, false pushes still cost no work share. That case is an expected failure and a known issue again. |
+| `TestL3LeaderThatWithholdsBlocksOrCredits...` with links of 50 ms | Late and false pushes cost no work share | **Weaker:** its links became 80 ms after it had failed. Late pushes at 50 ms are now an expected failure of K28. |
 | `TestL6OnePayerFillsBlocksAfterAStall` | The block is larger than half | Accepted: the rule is gone. |
 | `TestS12StrataAreFixed...`, `TestS15SlownessAndStallsCostNoSeat` | The root omits a seat | Accepted: S15 now allows that. |
 | `TestL4CollectorsThatInformOnlyTheLeader...`, `TestNoMemberOfALargeRootCollects...` | Pass | Their replacements are stricter. |
@@ -450,4 +451,5 @@ The rest was only read:
 - `TestS30RacingCapturesNeverExceedTheirHolds` could skip its last audit after `pruned`. It **repeats it again.**
 - The deleted tests of shared memory show a real loss of speed, which is K30. `TestManyAddressesCannotTakeAllSlots` and `TestL1ReportsOfLeadersAloneLimitNoCredits` are weaker as their entries say, and their remainders are no longer known issues.
 - `TestOnePendingEventAcknowledgesAWholeCall` failed at 20,000 before its change. It still needs 14 times what a node gets without acknowledgments. Accepted.
+- `TestRefusedTransfersCauseABoundedRateOfProofs` measures one member's budget, so it must keep that member. Accepted.
 - Without an entry, and as strict: `TestSilentFifthDelaysTheRestartOfASmallNetwork` (renamed, 8 s without power instead of 3) and `TestRootLeadersThatNeverProposeCostOneViewTimeout` (no expected failure).

@@ -54,7 +54,12 @@ root proposal, and the nonce of a suspended member. Two mutants remain:
 - The registry size in `checkValidators`, which an earlier check repeats.
 - The refusal in `openHold` of a hold that a genesis has carried over. It has no test.
 
-S27 has no entry.
+## Rerun for check groups, hints, origins and grouped proofs
+
+Measured, by an independent reviewer (a model). Every entry still matched code. Only the 69 mutants of the new and changed rules ran, and a test now fails for each.
+Eight survived at first: the body hash in the signature cache, the kind of a root conflict, four checks of a gateway's block page, and two results of an ancestry check,
+those perhaps by a timeout. Five more got a test before they had a result: the proof of a later chain, invalid votes in a check group, an ancestry result for an earlier head,
+the view of a root conflict, and a second report of one forger. All checks were present and correct.
 
 ## Limits
 

@@ -146,24 +146,40 @@ func TestLeaderThatPushesFalseCreditsToTheOnlyOtherShardLosesWorkShare(t *testin
 	knownbug.Expect(t, "K28", func(t testing.TB) { require.Less(t, n.getRoot().Validators[leader].WorkShare, reputation.MaxTrust) })
 }
 
+// losesWorkShare runs a leader with behavior in one of three shards, under load.
+func losesWorkShare(t *testing.T, behavior string, seed uint64, linkDelay time.Duration) bool {
+	n := startNetwork(t, options{behaviors: []string{behavior}, validatorCount: 18, shardCount: 3, seed: seed, linkDelay: linkDelay, epochDuration: 24 * time.Second})
+	n.awaitSecondTerm()
+	leader := n.getTerm().Leader
+	require.True(t, n.isColluder(leader))
+	for index := range 800 {
+		n.submitPayment(n.accounts[index%accountCount])
+		n.world.RunFor(5 * time.Millisecond)
+	}
+	n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
+	for _, id := range n.honest {
+		require.Zero(t, n.getRoot().Evidence.GetEvidence(id).FailedTerms, "validator %d", id)
+	}
+	return n.getRoot().Validators[leader].WorkShare < reputation.MaxTrust
+}
+
+// About half of the seeds fail, because a pull ends before the root shows the delay.
+func TestLeaderThatDelaysCreditsOnShortLinksLosesWorkShare(t *testing.T) {
+	t.Parallel()
+	isPenalized := true
+	for seed := uint64(0); seed < 12 && isPenalized; seed++ {
+		isPenalized = losesWorkShare(t, "delay-credits=2s", seed, 50*time.Millisecond)
+	}
+	knownbug.Expect(t, "K28", func(t testing.TB) { require.True(t, isPenalized) })
+}
+
 // Late credits are the fault of either end, so only a third shard shows which. On short links, a pull would hide them.
 func TestL3LeaderThatWithholdsBlocksOrCreditsLosesWorkShare(t *testing.T) {
 	for _, behavior := range []string{"withhold-proposals", "push-false-credits", "delay-credits=2s", "withhold-certificates"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
-			n := startNetwork(t, options{behaviors: []string{behavior}, validatorCount: 18, shardCount: 3, linkDelay: 80 * time.Millisecond, epochDuration: 24 * time.Second})
-			n.awaitSecondTerm()
-			leader := n.getTerm().Leader
-			require.True(t, n.isColluder(leader))
-			for index := range 800 {
-				n.submitPayment(n.accounts[index%accountCount])
-				n.world.RunFor(5 * time.Millisecond)
-			}
-			n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
-			for _, id := range n.honest {
-				require.Zero(t, n.getRoot().Evidence.GetEvidence(id).FailedTerms, "validator %d", id)
-			}
-			checkWorkShare := func(t testing.TB) { require.Less(t, n.getRoot().Validators[leader].WorkShare, reputation.MaxTrust) }
+			isPenalized := losesWorkShare(t, behavior, 0, 80*time.Millisecond)
+			checkWorkShare := func(t testing.TB) { require.True(t, isPenalized) }
 			if behavior == "withhold-certificates" {
 				knownbug.Expect(t, "K28", checkWorkShare)
 			} else {
