@@ -64,6 +64,16 @@ out while their first large blocks were in transit. A successor now starts at th
 With all three, that seed had 8.45 s, and a third seed 4.84 (70 s). **Both miss the goal of 3.5 s.** In the first, all three leaders of one shard's first epoch were attackers, so 52 of 74 `home`
 machines were candidates in the second. Keeping the two highest measurements when few leaders are fast changed nothing in eight seeds, and was dropped. `cheating-fifth` had 7.3 and 3.7 s before these changes.
 
+## Faults at full size (simulated at e96a3871, 40 x 25, 60,000/s, seed 1)
+
+| Fault, with the root leader and a shard leader | Load | p50 | Worst 10 s window | Worst committee |
+|---|---|---|---|---|
+| 10% killed | 14 s; 18 s | 1.27; 1.26 | 1.86; 1.91 | 3.33; 3.43 |
+| 8% cut off | 14 s | 1.26 | 2.31 | 3.40 |
+
+The windows meet their limit of 3 s, and **the worst committee misses 2.7 s**. The worst second is the 14th in all three runs, 9 s after the fault, and the run with a log has no takeover near it.
+A slot move from the hot shard is the suspect, but was not isolated.
+
 ## On 1,000 processes (measured, one run each, 60,000/s)
 
 | Commit | Hosts | p50 | Worst p99 | Takeovers | Note |
