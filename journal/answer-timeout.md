@@ -77,6 +77,7 @@ so the backlog of a million payments had probably saturated the hosts that the r
 Without [the record in shared memory](restart-recheck.md), seed 200121 of `simulate` missed its 60 s. Armed I/O errors restarted members until 37 s after the healing, and each waited its own 30 s for the silent attacker.
 A collector now keeps one deadline for each silent connection, across all requests, and lists the validators that have missed it. A member stops waiting for one that over a third of the root lists, because an honest collector is among those.
 That needs a root of at most 50, which is where the timeout is long. A majority of the 17 collectors would work at any size, but cheaters get one far more often than all 17.
+Of 10,000 new seeds, run in four batches on successive builds, one failed: in seed 230491, four members restart 30-37 s after the healing, and too few collectors remain that have timed out.
 A cheater that answers or reconnects every 29 s still costs each start the whole timeout.
 
 ## Slow collectors

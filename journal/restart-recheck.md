@@ -55,3 +55,6 @@ An independent tester (a model) showed each on real processes. Its scripts pass 
 | After a fork, the returned holder halted the next restart for good | Its block at the next height had the members' votes, which showed a loss before the parent was checked | The block is applied first. |
 | The same with a holder in a later epoch | A lookup's state counted as a later position, although it was older than the head | Such evidence is dropped whenever the head is as new. |
 | Moving the holder's data aside did not help | Its epoch marker kept the lost position | The marker has the block's timestamp, and follows a newer head at a lower position. |
+
+**Open: copied-lost-chain.** In 2 of the tester's 20 wipes after a fork, the wiped validator synchronized from the running holder, and stayed on the lost chain. From the genesis both chains verify.
+Its epoch marker is newer than that whole chain, which shows that the copy is no record worth keeping. Discarding a store at run time was not built.

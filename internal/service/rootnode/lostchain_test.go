@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -128,6 +129,24 @@ func TestWipedHolderOfALostChainVotesInTheSecondChain(t *testing.T) {
 		c.startValidators(holder, c.validators[1]) // The latter needs every validator's head vote.
 		c.waitUntilSynced(15 * time.Second)
 	}
+}
+
+// From the genesis both chains verify, and the holder answers first.
+func TestWipedValidatorOfTheSecondChainRecoversBesideAHolderOfALostChain(t *testing.T) {
+	t.Parallel()
+	c, holder := startSecondChain(t, 1, time.Hour, 10*time.Second)
+	c.restartHolder(holder)
+	wiped := c.validators[1]
+	c.crashValidators(wiped)
+	wiped.fs, wiped.isRestored, wiped.isOnLostChain = storagetest.NewMemoryFS(), true, true
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == wiped.id && packet.From != holder.id })
+	c.startValidators(wiped)
+	c.waitUntil("the lost chain is copied", 30*time.Second, func() bool {
+		return wiped.node.store.head.state.BlockHash == holder.node.store.head.state.BlockHash
+	})
+	c.world.SetLinkHook(nil)
+	c.world.RunFor(time.Minute)
+	knownbug.Expect(t, "copied-lost-chain", func(t testing.TB) { require.True(t, wiped.node.engine.IsCaughtUp()) })
 }
 
 // The holder gets blocks, a checkpoint whose state has the hash at its height, or one whose state lacks it.
