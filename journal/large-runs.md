@@ -225,3 +225,19 @@ to each block. Which is faster on busy hosts? The simulator has neither their bu
 
 **Question for many machines.** The last three answers came from three sets of machines, and none ran eb550a5. How large is the gain on the same ones? Do the later changes hold at this size:
 the client's drain of a backlog after a power loss, the hottest payer's committee, and `weak` machines that follow the root in batches?
+
+**Answer: faster, but the comparison is spoiled.** Measured once each on the same 24 machines of 8 AMD EPYC (Zen 4) virtual cores with AVX-512 off, at 60,000/s. Nine lost 15-52% of their time to other tenants,
+and the load generator's machine 35%.
+
+| Commit | Fault | Seconds | p50, s | p99, s | Worst committee's p99, s | Generator's lag, s | CPU per transfer and member, µs | Expired |
+|---|---|---|---|---|---|---|---|---|
+| eb550a5 | None | 70 | 2.62 | 9.1 | 17.5 | At least 2.7 | 76 | 0 |
+| ca07caef | None | 70 | 2.02 | 8.2 | 10.9 | 5.3 at p99 | 69 | 0 |
+| ca07caef | 10% killed at once; the root leader was no target | 60 | 1.75 | 3.5 | 4.2 | 1.4 at p99 | 69 | 0 |
+| ca07caef | Power loss for 7 s; 2 machines stay down | 50 | 5.5 | 31 | 41 | 0.2 at p99 | | 19,635 |
+
+- **`GOGC=400` was a mistake.** The generator's heap grew to 12 GB, and its lag coincides with system time of 30% before its first collection, which suggests first touches of that memory on a contended host.
+  Both builds had that setting, and both worst windows follow the lag. Outside them, the 10 s windows had a p50 of 1.7-2.1 s against 2.2-3.1 s. Use the default `GOGC`, and reject a run whose send lag is high.
+- After the power loss, the median payment of the backlog settled 11-12 s after the restart. All but 152 of the expiries were in the hottest payer's committee. The goal of 10 s is missed at this load.
+- 77 of the 100 `weak` machines were ready at the end of the fault-free run, and only 266 of the 300 `home` machines answered as ready.
+- 87 `home` and 14 `desktop` machines also followed the root in batches for a while, nearly all in the first minute, before capacities were measured. They cast no root votes meanwhile.
