@@ -226,7 +226,7 @@ to each block. Which is faster on busy hosts? The simulator has neither their bu
 **Question for many machines.** The last three answers came from three sets of machines, and none ran eb550a5. How large is the gain on the same ones? Do the later changes hold at this size:
 the client's drain of a backlog after a power loss, the hottest payer's committee, and `weak` machines that follow the root in batches?
 
-**Answer: faster, but the comparison is spoiled.** Measured once each on the same 24 machines of 8 AMD EPYC (Zen 4) virtual cores with AVX-512 off, at 60,000/s. Nine lost 15-52% of their time to other tenants,
+**Answer: faster, but the comparison is spoiled.** Measured once each on the same 24 machines of 8 AMD EPYC (Zen 4) virtual cores with AVX-512 off, at 60,000/s. Ten lost 15-52% of their time to other tenants,
 and the load generator's machine 35%.
 
 | Commit | Fault | Seconds | p50, s | p99, s | Worst committee's p99, s | Generator's lag, s | CPU per transfer and member, µs | Expired |
