@@ -32,18 +32,7 @@ func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state
 		if err != nil {
 			return err
 		}
-		transition, err := c.history.fetchTransition(ctx, node, epoch-1)
-		if err != nil {
-			return err
-		}
-		closing := &transition.Proof.Header
-		// Without a limit on the age, a new client also reads a halted network whose nodes prove no heads.
-		if c.verifier.maxAge != receipt.UnlimitedAge || c.verifier.chain.getTip().header != nil {
-			if err := c.verifier.acceptRoot(ctx, node, closing); err != nil {
-				return err
-			}
-		}
-		state, err = decodeEpochState(response, closing)
+		state, err = c.verifyEpochState(ctx, node, epoch, response)
 		return err
 	})
 	r.timeout *= bulkTimeoutFactor
@@ -54,7 +43,19 @@ func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state
 	return state, nil
 }
 
-func decodeEpochState(response *salvorav1.GetEpochStateResponse, closing *protocol.RootHeader) (*EpochState, error) {
+// verifyEpochState decodes node's response, and checks that it is the state of epoch in the client's chain.
+func (c *Client) verifyEpochState(ctx context.Context, node *endpoint, epoch protocol.Epoch, response *salvorav1.GetEpochStateResponse) (*EpochState, error) {
+	transition, err := c.history.fetchTransition(ctx, node, epoch-1)
+	if err != nil {
+		return nil, err
+	}
+	closing := &transition.Proof.Header
+	// Without a limit on the age, a new client also reads a halted network whose nodes prove no heads.
+	if c.verifier.maxAge != receipt.UnlimitedAge || c.verifier.chain.getTip().header != nil {
+		if err := c.verifier.acceptRoot(ctx, node, closing); err != nil {
+			return nil, err
+		}
+	}
 	state, err := schedule.DecodeState(response.GetState(), closing)
 	if err != nil {
 		return nil, err

@@ -29,15 +29,11 @@ func (r relay) GetEpochTransitions(ctx context.Context, request *salvorav1.GetEp
 }
 
 func (r relay) GetEpochState(ctx context.Context, request *salvorav1.GetEpochStateRequest) (response *salvorav1.GetEpochStateResponse, err error) {
-	closedEpoch := protocol.Epoch(request.GetEpoch()) - 1
 	err = r.runRead(ctx, r.confirmRefusal(func(ctx context.Context, node *endpoint) (err error) {
 		if response, err = node.getService().GetEpochState(ctx, request); err != nil {
 			return err
 		}
-		transition, err := r.client.history.fetchTransition(ctx, node, closedEpoch)
-		if err == nil {
-			_, err = decodeEpochState(response, &transition.Proof.Header)
-		}
+		_, err = r.client.verifyEpochState(ctx, node, protocol.Epoch(request.GetEpoch()), response)
 		return err
 	}), refusalCodes...)
 	return response, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,15 +15,15 @@ import (
 )
 
 // transitionHistory supplies the verified transitions since the initial checkpoint. It follows the epochs again for those
-// that the verifier has retired, and keeps about 4 KiB for each. It is safe for concurrent use.
+// that the verifier has retired, accepts only those of the verifier's chain, and keeps about 4 KiB for each. It is safe for concurrent use.
 type transitionHistory struct {
 	recent *verifier
 	bls    crypto.BLS
-	light  *receipt.LightClient                // At the epoch after entries.
 	past   atomic.Pointer[receipt.LightClient] // At the epoch of the last retired proof.
 
 	mutex   sync.Mutex
-	entries []historyEntry // From recent.initial.Epoch.
+	light   *receipt.LightClient // At the epoch after entries.
+	entries []historyEntry       // From recent.initial.Epoch.
 	keys    []crypto.BLSPublicKey
 	indices map[crypto.BLSPublicKey]uint32 // In keys.
 }
@@ -68,7 +69,11 @@ func (h *transitionHistory) verifyRetiredHeader(ctx context.Context, node *endpo
 		past = receipt.NewLightClient(h.bls, checkpoint)
 		h.past.Store(past)
 	}
-	return past.VerifyPastHeader(proof)
+	err := past.VerifyPastHeader(proof)
+	if err != nil {
+		h.past.Store(nil) // The verifier may have left the chain of that committee.
+	}
+	return err
 }
 
 // fetchTransition returns the one that closes epoch.
@@ -81,9 +86,19 @@ func (h *transitionHistory) fetchTransition(ctx context.Context, node *endpoint,
 		if transition := h.findTransition(epoch); transition != nil {
 			return transition, nil
 		}
-		err = fetchTransitions(ctx, node, h, h.light.GetEpoch(), math.MaxUint64)
+		err = fetchTransitions(ctx, node, h, h.discardReplacedEntries(), math.MaxUint64)
 	}
 	return nil, err
+}
+
+// discardReplacedEntries empties the history if verifyBranch has replaced one of its transitions. It returns the epoch after entries.
+func (h *transitionHistory) discardReplacedEntries() protocol.Epoch {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if slices.ContainsFunc(h.entries, func(entry historyEntry) bool { return !h.recent.light.MatchesTransition(&entry.proof.Header) }) {
+		h.entries, h.light = nil, receipt.NewLightClient(h.bls, h.recent.initial)
+	}
+	return h.light.GetEpoch()
 }
 
 // ApplyTransition implements transitionApplier.
@@ -91,6 +106,9 @@ func (h *transitionHistory) ApplyTransition(transition *protocol.EpochTransition
 	header := &transition.Proof.Header
 	if header.Epoch >= h.recent.light.GetEpoch() || h.recent.light.FindTransition(header.Epoch) != nil { // A fork may replace those.
 		return nil
+	}
+	if !h.recent.light.MatchesTransition(header) {
+		return fmt.Errorf("%w: the transition of epoch %d is of another chain", protocol.ErrInvalidProof, header.Epoch)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -116,7 +134,7 @@ func (h *transitionHistory) findTransition(epoch protocol.Epoch) *protocol.Epoch
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	position := epoch - h.recent.initial.Epoch
-	if position >= protocol.Epoch(len(h.entries)) {
+	if position >= protocol.Epoch(len(h.entries)) || !h.recent.light.MatchesTransition(&h.entries[position].proof.Header) {
 		return nil
 	}
 	entry := &h.entries[position]

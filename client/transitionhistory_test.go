@@ -8,7 +8,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/core/voting"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -19,28 +18,56 @@ func newCommitteeOfOne(seed byte) (protocol.Committee, *crypto.BLSSecretKey) {
 	return protocol.Committee{Members: []protocol.ValidatorID{0}, Keys: []crypto.BLSPublicKey{key.Public()}}, key
 }
 
-// signTransition closes an epoch of one hour with the key of seed 0.
-func signTransition(epoch protocol.Epoch, next protocol.Committee) *protocol.EpochTransition {
+// signTransition closes an epoch of one hour, later by delay, with the key of seed 0.
+func signTransition(epoch protocol.Epoch, next protocol.Committee, delay time.Duration) *protocol.EpochTransition {
 	committee, key := newCommitteeOfOne(0)
 	header := protocol.RootHeader{
 		Epoch: epoch, Height: protocol.RootHeight(epoch + 1), Kind: protocol.RootClosing, NextCommittee: next.Hash(),
-		Timestamp: protocol.Timestamp(0).Add(time.Duration(epoch+1) * time.Hour),
+		Timestamp: protocol.Timestamp(0).Add(time.Duration(epoch+1)*time.Hour + delay),
 	}
 	certificate, _ := voting.NewSingleCertificate(&committee, 0, key.Sign(header.GetStatement(protocol.RootFinalize).GetMessage(header.Network, epoch)))
 	return &protocol.EpochTransition{Proof: protocol.RootProof{Header: header, Certificate: certificate}, Next: next}
 }
 
+// retireFirstEpoch returns a light client that has applied first, and so many later transitions that it has retired epoch 0.
+func retireFirstEpoch(t *testing.T, initial Checkpoint, first *protocol.EpochTransition) *receipt.LightClient {
+	light := receipt.NewLightClient(crypto.NewBLS(), initial)
+	require.NoError(t, light.ApplyTransition(first))
+	for light.FindCheckpoint(0) != nil {
+		require.NoError(t, light.ApplyTransition(signTransition(light.GetEpoch(), initial.Committee, 0)))
+	}
+	return light
+}
+
 // Both chains of a fork have closed epoch 0, which the client has retired. A faulty node answers first.
 func TestHistoryKeepsNoTransitionOfALostChain(t *testing.T) {
-	live, _ := newCommitteeOfOne(0)
-	lost, _ := newCommitteeOfOne(1)
-	initial := Checkpoint{Committee: live}
-	recent := &verifier{initial: initial, light: receipt.NewLightClient(crypto.NewBLS(), initial)}
-	for epoch := protocol.Epoch(0); recent.light.FindCheckpoint(0) != nil; epoch++ {
-		require.NoError(t, recent.light.ApplyTransition(signTransition(epoch, live)))
-	}
-	history := newTransitionHistory(recent)
-	_ = history.ApplyTransition(signTransition(0, lost)) // A fix may refuse it.
-	require.NoError(t, history.ApplyTransition(signTransition(0, live)))
-	knownbug.Expect(t, "lost-transition", func(t testing.TB) { require.Equal(t, live, history.findTransition(0).Next) })
+	committee, _ := newCommitteeOfOne(0)
+	other, _ := newCommitteeOfOne(1)
+	initial, live := Checkpoint{Committee: committee}, signTransition(0, committee, time.Minute)
+	history := newTransitionHistory(&verifier{initial: initial, light: retireFirstEpoch(t, initial, live)})
+	require.ErrorIs(t, history.ApplyTransition(signTransition(0, other, time.Minute)), protocol.ErrInvalidProof)
+	require.ErrorIs(t, history.ApplyTransition(signTransition(0, committee, 0)), protocol.ErrInvalidProof)
+	require.NoError(t, history.ApplyTransition(live))
+	require.Equal(t, live, history.findTransition(0))
+}
+
+// Both chains have the same committees, so the light client has passed the lost transition without an error.
+func TestHistoryAcceptsTheLiveTransitionAfterTheLightClientAppliedALostOne(t *testing.T) {
+	committee, _ := newCommitteeOfOne(0)
+	initial, live := Checkpoint{Committee: committee}, signTransition(0, committee, time.Minute)
+	history := newTransitionHistory(&verifier{initial: initial, light: retireFirstEpoch(t, initial, signTransition(0, committee, 0))})
+	require.NoError(t, history.ApplyTransition(live))
+	require.Equal(t, live, history.findTransition(0))
+}
+
+func TestHistoryDiscardsTheTransitionsOfAReplacedBranch(t *testing.T) {
+	committee, _ := newCommitteeOfOne(0)
+	initial, lost, live := Checkpoint{Committee: committee}, signTransition(0, committee, 0), signTransition(0, committee, time.Minute)
+	history := newTransitionHistory(&verifier{initial: initial, light: retireFirstEpoch(t, initial, lost)})
+	require.NoError(t, history.ApplyTransition(lost))
+	history.recent.light.Replace(retireFirstEpoch(t, initial, live))
+	require.Nil(t, history.findTransition(0))
+	require.Zero(t, history.discardReplacedEntries())
+	require.NoError(t, history.ApplyTransition(live))
+	require.Equal(t, live, history.findTransition(0))
 }

@@ -49,6 +49,19 @@ A checkpoint of a lost epoch cannot verify the live chain at all. The client the
 
 A forked gateway keeps its database, which may be the only record of the undone payments. It still forwards the calls that prove the fork, so a client that reaches nothing else gets a verified error.
 
+## A lost transition in the history
+
+A client downloads a transition again after it has retired it, 25 hours later. An independent reviewer (a model) showed that the first valid answer was kept, even a lost chain's.
+
+| Option | Result |
+|---|---|
+| Prove each closing block against the tip | It fails beyond the horizon and during a halt, when a gateway must still serve transitions. |
+| Keep every transition | 4 KiB for each epoch, in every client |
+| Keep each closing block's hash | A new client that was given a lost transition to the same committee would refuse the live one for good, and so every later one. |
+| **Keep the next committee's hash and the timestamp** | 40 bytes for each epoch. Another committee or an older block is refused. With reverted clocks, a lost transition to the same committee can still pass. |
+
+A gateway also proves an epoch state's closing block against its tip, as the Go client already did.
+
 ## A holder that returns after the fork
 
 An independent tester (a model) started the only holder of a lost chain after the fork, and the live chain halted for good in the epoch in which the lost one had ended. A root vote names the epoch's number

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -93,8 +94,15 @@ type LightClient struct {
 	mutex         sync.Mutex // Held during a certificate check, so that concurrent callers do not repeat it.
 	epoch         protocol.Epoch
 	committees    map[protocol.Epoch]*protocol.Committee
-	transitions   []*protocol.EpochTransition  // That close the epochs of committees before epoch.
-	verifiedRoots [rootCacheSize]protocol.Hash // Of whole root proofs, because callers store them. Indexed by a prefix.
+	transitions   []*protocol.EpochTransition       // That close the epochs of committees before epoch.
+	verifiedRoots [rootCacheSize]protocol.Hash      // Of whole root proofs, because callers store them. Indexed by a prefix.
+	closings      map[protocol.Epoch]closingSummary // Of every applied transition, also after its retirement.
+}
+
+// closingSummary identifies the chain of a transition.
+type closingSummary struct {
+	timestamp     protocol.Timestamp
+	nextCommittee protocol.Hash
 }
 
 // NewLightClient returns a LightClient that trusts checkpoint.
@@ -102,6 +110,7 @@ func NewLightClient(bls crypto.BLS, checkpoint Checkpoint) *LightClient {
 	return &LightClient{
 		bls: bls, network: checkpoint.Network, epoch: checkpoint.Epoch,
 		committees: map[protocol.Epoch]*protocol.Committee{checkpoint.Epoch: &checkpoint.Committee},
+		closings:   map[protocol.Epoch]closingSummary{},
 	}
 }
 
@@ -145,6 +154,7 @@ func (l *LightClient) Replace(branch *LightClient) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.epoch, l.committees, l.transitions, l.verifiedRoots = branch.epoch, branch.committees, branch.transitions, branch.verifiedRoots
+	maps.Copy(l.closings, branch.closings)
 }
 
 // ApplyTransition verifies the transition that closes the newest known epoch, and enters the next. It
@@ -162,6 +172,7 @@ func (l *LightClient) ApplyTransition(transition *protocol.EpochTransition) erro
 	if err := transition.Verify(l.bls, l.network, l.committees[l.epoch]); err != nil {
 		return err
 	}
+	l.closings[l.epoch] = closingSummary{header.Timestamp, header.NextCommittee}
 	l.epoch++
 	l.committees[l.epoch] = &transition.Next
 	l.transitions = append(l.transitions, transition)
@@ -194,6 +205,15 @@ func (l *LightClient) findTransition(epoch protocol.Epoch) *protocol.EpochTransi
 		return nil
 	}
 	return l.transitions[len(l.transitions)-int(l.epoch-epoch)]
+}
+
+// MatchesTransition reports whether closing names the same committee as the transition that l has applied for its epoch, and
+// is not older. Of two closing blocks of one epoch, the older is of a lost chain. It verifies no certificate.
+func (l *LightClient) MatchesTransition(closing *protocol.RootHeader) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	applied, isApplied := l.closings[closing.Epoch]
+	return isApplied && closing.Epoch < l.epoch && closing.NextCommittee == applied.nextCommittee && closing.Timestamp >= applied.timestamp
 }
 
 // VerifyHeader checks that proof.Header is final. It verifies each distinct root proof once.
