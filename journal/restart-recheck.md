@@ -57,4 +57,11 @@ An independent tester (a model) showed each on real processes. Its scripts pass 
 | Moving the holder's data aside did not help | Its epoch marker kept the lost position | The marker has the block's timestamp, and follows a newer head at a lower position. |
 
 **Open: copied-lost-chain.** In 2 of the tester's 20 wipes after a fork, the wiped validator synchronized from the running holder, and stayed on the lost chain. From the genesis both chains verify.
-Its epoch marker is newer than that whole chain, which shows that the copy is no record worth keeping. Discarding a store at run time was not built.
+None of these options was built, and none was tested:
+
+| Option | Objection |
+|---|---|
+| Discard a chain that is older than the epoch marker | The marker shows that the chain is a copy, but its source may have been wiped since. The copy is then the only record of the lost payments. A joiner has no marker. |
+| Discard it once a newer block of another chain is final | That also discards the original holder's, and with reverted clocks a cheater can turn it against the live chain. |
+| Import nothing until a block as new as the marker proves its ancestry | It discards nothing. But if the live chain's newest blocks are lost too, the validator never gets a head, and a restart needs its vote. |
+| Rename the stores, and synchronize again | It keeps the record, and is the most promising. It must keep the vote logs and the marker, bound the number of copies, and skip the holder on the next attempt. |
