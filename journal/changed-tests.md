@@ -436,7 +436,7 @@ The originals in this table ran once against the new code.
 | Original | Result | Verdict |
 |---|---|---|
 | `TestS13LeaderCannotReportAnHonestSender` | Passes | It was deleted without an entry or a reason. **Restored.** |
-| `TestS13NoReplayMakesARevertedValidatorSignAConflict` | Fails its precondition: since replayed final blocks repeat the poll, no member signs the view again | It keeps those cases without the precondition, and adds a replay of notarizations with it. Nobody else has checked that. |
+| `TestS13NoReplayMakesARevertedValidatorSignAConflict` | Fails its precondition: since replayed final blocks repeat the poll, no member signs the view again | It keeps those cases without the precondition, and adds a replay of notarizations with it. See the second review below. |
 | `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | Passes | Accepted. A limit on 30 random terms fails by chance, and the new check is exact. |
 | `TestL3RefusalsForAnIntermittentlyBusyShard...` | With 20 and 24 it gets no refusal | Accepted: only its precondition fails. |
 | `TestL6LateCertificatesAfterAPause...` | The limit does not fall | Accepted, likewise. |
@@ -453,3 +453,13 @@ The rest was only read:
 - `TestOnePendingEventAcknowledgesAWholeCall` failed at 20,000 before its change. It still needs 14 times what a node gets without acknowledgments. Accepted.
 - `TestRefusedTransfersCauseABoundedRateOfProofs` measures one member's budget, so it must keep that member. Accepted.
 - Without an entry, and as strict: `TestSilentFifthDelaysTheRestartOfASmallNetwork` (renamed, 8 s without power instead of 3) and `TestRootLeadersThatNeverProposeCostOneViewTimeout` (no expected failure).
+
+## Second review
+
+By a second reviewer (a model), of the first reviewer's own changes.
+
+- `TestS13NoReplayMakesARevertedValidatorSignAConflict` is **as strict as before.** The two old cases keep every assertion but the precondition, and two new cases have all of them.
+  With the voter's check for stale blocks disabled, the new case with a faulty leader fails with 12 conflicts. The old cases pass then, so they no longer guard that rule.
+- The [refusal of headers within a halt](headers-of-a-lost-chain.md) refuses no honest header, whose timestamp is that of a root block of the same chain. The list has at most 34 entries, of which at most 25 are long,
+  so one can always be evicted. Both are by reading. **No bypass was found.** Faulty leaders can cause short halts until the revert's is evicted, but a shard without a header loses all its published terms
+  before that (`TestS3TermOfALostHeaderEndsBeforeItsHaltIsEvicted`). Not tested: after about 17 halts of over an hour within one day of history, so few short ones suffice that the term may still be open.

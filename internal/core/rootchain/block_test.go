@@ -281,3 +281,21 @@ func TestS3HeaderOnARootBlockOfALostChainIsRefused(t *testing.T) {
 	live.requireRefused(newHeaderBody(lost.Certify(destination)), "no root block has the timestamp")
 	require.Len(t, live.CommitHeaders(inFlight).Block.Body.Headers, 1)
 }
+
+// Faulty root leaders cause short halts with old timestamps, until the revert's halt is evicted from the state.
+func TestS3TermOfALostHeaderEndsBeforeItsHaltIsEvicted(t *testing.T) {
+	live := newDriver(t, newNetwork(12, 3))
+	lost := &driver{Chain: new(*live.Chain), t: t}
+	lost.CommitHeaders(lost.newNextHeader(1))
+	header := lost.Certify(lost.newNextHeader(0))
+
+	live.CommitAt(lost.State.Timestamp.Add(protocol.MaxConflictInterval), new(protocol.RootBody))
+	for range 40 {
+		live.CommitAt(live.State.Timestamp.Add(protocol.MaxConflictInterval+time.Second), new(protocol.RootBody))
+		cause := "no root block has the timestamp"
+		if live.State.Shards[0].IsEnded(header.Header.Term) {
+			cause = "neither published"
+		}
+		live.requireRefused(newHeaderBody(header), cause)
+	}
+}
