@@ -241,3 +241,12 @@ and the load generator's machine 35%.
 - After the power loss, the median payment of the backlog settled 11-12 s after the restart. All but 152 of the expiries were in the hottest payer's committee. The goal of 10 s is missed at this load.
 - 77 of the 100 `weak` machines were ready at the end of the fault-free run, and only 266 of the 300 `home` machines answered as ready.
 - 87 `home` and 14 `desktop` machines also followed the root in batches for a while, nearly all in the first minute, before capacities were measured. They cast no root votes meanwhile.
+
+**On one quiet machine** of 32 cores with AVX-512 off: 4 x 25, `mixed`, `wan`, `retail` at 12,000/s for 45 s with one reshuffle. The builds ran alternately, with the same three seeds, and nothing expired (measured).
+
+| Commit | p50, ms | Worst committee's p99, ms | CPU per transfer and member, µs |
+|---|---|---|---|
+| eb550a5 | 1,019, 1,009, 1,029 | 1,695, 1,508, 3,948 | 53.6, 49.7, 49.2 |
+| 56e7738c | 970, 978, 984 | 1,217, 1,319, 1,278 | 39.0, 39.1, 36.9 |
+
+At 56e7738c, 3,999 of 4,000 new simulator seeds passed. Seed 502553 broke no invariant, but missed the 60 s limit of recovery after every validator had stopped beside two adversaries.
