@@ -35,7 +35,7 @@ A fit of the first two rows gives about 10 cores of fixed cost and 63 us for eac
 
 ## Later commits
 
-[speed-gains.md](speed-gains.md) has the total gain, measured on an idle machine.
+[speed-gains.md](experiments/speed-gains.md) has the total gain, measured on an idle machine.
 
 Commit `68b30ec` adds vectorized signature checks, batched pairings and paced handover. It was timed
 alternately with the baseline, 33 s for each rate. The host was contended: the machine's processors waited

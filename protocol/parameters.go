@@ -39,7 +39,7 @@ type Parameters struct {
 	Bond             Amount   `json:"bond"`               // The price of a seat (S13).
 	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unsettled final credits above which a destination is busy.
 	// FragmentSize is the share of one block that a connection carries. The default fits in TCP's initial
-	// window, so it needs no second round trip (journal/block-dissemination.md).
+	// window, so it needs no second round trip (journal/decisions/block-dissemination.md).
 	FragmentSize  int `json:"fragment_size"`
 	MaxEpochMoves int `json:"max_epoch_moves"` // Slot moves that may start in one epoch.
 	MinHotRate    int `json:"min_hot_rate"`    // Transfers per second below which a shard keeps its slots.
@@ -71,7 +71,7 @@ const MaxDefaultTermDuration = 20 * time.Second
 const (
 	defaultRound = 250 * time.Millisecond
 	// roundHeaderCount is what a root on ordinary CPUs records in one round. Twice as many slow it down by more than
-	// the shorter wait for a block gains (journal/large-runs.md).
+	// the shorter wait for a block gains (journal/experiments/large-runs.md).
 	roundHeaderCount = 40
 )
 

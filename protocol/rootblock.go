@@ -6,7 +6,7 @@ import (
 )
 
 // RootRunLength is the number of consecutive views that one root leader serves. A faulty leader loses the rest
-// of its run, so long runs give most of the time to leaders that work (journal/root-long-runs.md).
+// of its run, so long runs give most of the time to leaders that work (journal/decisions/root-long-runs.md).
 const RootRunLength = 16
 
 // GetRun returns the number of the leader's run that holds v. Runs count from 1, and view 0 is in run 0.

@@ -39,7 +39,7 @@ const (
 	replayKeySize  = 16
 )
 
-// GetLayout returns the record and leaf sizes of the table. journal/member-cost.md has the
+// GetLayout returns the record and leaf sizes of the table. journal/experiments/member-cost.md has the
 // measurements behind the partition bits and the leaf capacities.
 func (t Table) GetLayout() trie.Layout {
 	return [TableCount]trie.Layout{

@@ -12,7 +12,7 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 )
 
-// Needs of an idle cluster, averaged over a rotation; journal/memory-and-disk.md has the measurements.
+// Needs of an idle cluster, averaged over a rotation; journal/experiments/memory-and-disk.md has the measurements.
 const (
 	validatorMemoryBytes = 28 << 20
 	validatorDiskBytes   = 8 << 20

@@ -10,7 +10,7 @@ import (
 
 // timerSlack is how late the kernel may end a validator's timed sleeps. After each wakeup of a process,
 // the Go runtime's monitor thread polls every 20 us, which costs a sixth of an idle validator's CPU time
-// (journal/root-fixed-cost.md).
+// (journal/decisions/root-fixed-cost.md).
 const timerSlack = 2 * time.Millisecond
 
 // startWithTimerSlack starts command. A process inherits the timer slack of the thread that created it.

@@ -35,5 +35,5 @@
 // For 34 or more in 40 committees of 100, at p = 20%, that is 2.95% of epochs. Attackers who behave perfectly reach
 // it. The argument does not cover joins and exits, a partial stratum, or the first seven epochs, whose stratum
 // scores are newer. Simulations found no gain from the first two, and 3.08% with the latest scores
-// (journal/assignment-attacks.md). Step 4 adds at most its own probability, which is M * 2^-seats if half have an address.
+// (journal/experiments/assignment-attacks.md). Step 4 adds at most its own probability, which is M * 2^-seats if half have an address.
 package assignment

@@ -9,7 +9,7 @@ import (
 )
 
 // partialImportSize is what a block imports while more than protocol.MaxImportSize remains. A committee
-// of home connections certifies it about 50 ms later than an ordinary block (journal/slot-moves.md).
+// of home connections certifies it about 50 ms later than an ordinary block (journal/decisions/slot-moves.md).
 const partialImportSize = protocol.MaxImportSize / 2
 
 // buildImport returns the next step from the records that s holds toward target, or nil if there is none.

@@ -7,7 +7,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// journal/slot-moves.md has the measurements behind these values.
+// journal/decisions/slot-moves.md has the measurements behind these values.
 const (
 	// A shard becomes hot after hotWindowThreshold consecutive load windows above startPercent of the mean
 	// rate, and stays hot until one window is at or below stopPercent.

@@ -2,7 +2,7 @@
 //
 // A validator wakes hundreds of times per second for microseconds of work. Each runtime timer and each ordinary system
 // call also wakes the runtime's monitor thread twice, which AfterFunc and WrapConn avoid on Linux. That thread preempts
-// goroutines, so their users call EnablePreemption before long work. journal/validator-cpu.md has the measurements.
+// goroutines, so their users call EnablePreemption before long work. journal/experiments/validator-cpu.md has the measurements.
 package realtime
 
 import (

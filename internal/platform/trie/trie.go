@@ -5,7 +5,7 @@
 // is a sorted array of records with a Merkle tree. An update adds a run and merges runs of similar size,
 // so it copies and hashes memory sequentially, and the garbage collector has few objects to mark. A
 // record supersedes those with its key in older runs. The root depends on the sequence of updates, not
-// only on the contents. journal/ledger-state.md has the measurements.
+// only on the contents. journal/decisions/ledger-state.md has the measurements.
 //
 // Records are returned as strings because they alias runs that many versions of a trie share.
 package trie

@@ -158,7 +158,7 @@ func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // Keys and signatures do not compress.
-	// Transfer groups go to blob files, which compaction does not rewrite (journal/gateway.md).
+	// Transfer groups go to blob files, which compaction does not rewrite (journal/decisions/gateway.md).
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: maxBlobDepth,

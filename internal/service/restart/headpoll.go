@@ -28,7 +28,7 @@ const maxListedValidators = 16
 //     faulty collector cannot omit a holder that an honest one can connect to. Their votes may come through any collector.
 //  3. No later block is known.
 //
-// journal/head-poll.md has the proofs, and headmodel_test.go the model.
+// journal/decisions/head-poll.md has the proofs, and headmodel_test.go the model.
 type headPoller struct {
 	*headTracker
 	evidence *evidence

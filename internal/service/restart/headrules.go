@@ -37,7 +37,7 @@ func getVoteTime(startTime, now, round time.Duration, isFirstStart bool) time.Du
 // computeAnswerTimeout weighs a faulty validator's silence against a paused holder's, which no protocol can tell apart.
 //
 // The wait matters only if two thirds of the seats were reverted to the same block, and no other holder answers. That takes
-// more machines the larger the network is, and all of them within haltDuration (journal/answer-timeout.md).
+// more machines the larger the network is, and all of them within haltDuration (journal/decisions/answer-timeout.md).
 func computeAnswerTimeout(seatCount int, haltDuration time.Duration) time.Duration {
 	bySize, byHalt := AnswerTimeout*fullTimeoutSeatCount/time.Duration(seatCount), haltDuration/(fullTimeoutHalt/AnswerTimeout)
 	return min(max(DialTimeout, bySize, byHalt), AnswerTimeout)

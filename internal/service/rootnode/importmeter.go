@@ -13,7 +13,7 @@ import (
 const decisiveSampleCount = 3
 
 // importMeter measures whether this machine is too slow to check a certificate for every block, let alone to vote on it
-// (journal/light-validator-budget.md). A validator whose committed capacity is not weak never is: its overload is
+// (journal/decisions/light-validator-budget.md). A validator whose committed capacity is not weak never is: its overload is
 // temporary, and the root's quorum counts on it.
 type importMeter struct {
 	loop     host.Host

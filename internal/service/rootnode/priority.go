@@ -12,7 +12,7 @@ import (
 const MaxPriorityDelay = 150 * time.Millisecond
 
 // NeedsPriority reports whether the root loop of self should precede its other loops on one processor. Every shard
-// waits for the root's leaders, relays and collectors, and for the slowest voter of its quorum (journal/root-overload.md).
+// waits for the root's leaders, relays and collectors, and for the slowest voter of its quorum (journal/experiments/root-overload.md).
 func NeedsPriority(update *rootchain.Update, self protocol.ValidatorID) bool {
 	return update.State.Assignment.Root.HasMember(self) && !update.IsSlow
 }

@@ -42,7 +42,7 @@ func measureRestartBesideASilentFifth(t *testing.T, validatorCount int) time.Dur
 	return c.world.Elapsed() - startTime
 }
 
-// Each machine has the same inputs as after a revert beside paused holders (journal/answer-timeout.md).
+// Each machine has the same inputs as after a revert beside paused holders (journal/decisions/answer-timeout.md).
 func TestSilentFifthDelaysTheRestartOfASmallNetwork(t *testing.T) {
 	t.Parallel()
 	duration := measureRestartBesideASilentFifth(t, 20)

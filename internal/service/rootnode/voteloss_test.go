@@ -192,7 +192,7 @@ func TestS6OwnVoteInACertificateRevealsASnapshot(t *testing.T) {
 }
 
 // Each validator in turn is the only one without a revert. If it were reverted too, the run would equal one with a
-// power loss at the time of the snapshots (journal/head-poll.md).
+// power loss at the time of the snapshots (journal/decisions/head-poll.md).
 func TestS6SnapshotsOfAllButOneValidatorKeepFinalBlocks(t *testing.T) {
 	t.Parallel()
 	for id := range testValidatorCount {

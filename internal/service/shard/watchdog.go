@@ -9,7 +9,7 @@ import (
 )
 
 // A member judges its leader in ticks. It counts only the ticks that its own loop runs, so a starved member waits
-// longer instead of blaming the leader. journal/leader-takeover.md has the measurements.
+// longer instead of blaming the leader. journal/decisions/leader-takeover.md has the measurements.
 const (
 	ticksPerLeaderTimeout = 16
 	// responseTicks is the time for a message to arrive (L3).

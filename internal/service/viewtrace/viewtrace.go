@@ -1,5 +1,5 @@
 // Package viewtrace owns the debug log line that times the steps of one root view at one validator.
-// journal/root-trace.py merges the lines of all validators into the duration of each hop.
+// journal/experiments/root-trace.py merges the lines of all validators into the duration of each hop.
 package viewtrace
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// CPU times on one core without AVX-512, from journal/root-pace.md.
+// CPU times on one core without AVX-512, from journal/decisions/root-pace.md.
 const (
 	// A message includes TLS, its system call and the wakeup of a thread.
 	sendCost         = 30 * time.Microsecond

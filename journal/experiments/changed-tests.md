@@ -1,0 +1,465 @@
+# Tests that format 3 replaced
+
+## `TestS13JoinersEnterOneInEachEpoch`
+
+It required that joiners enter only the smallest cohort, which is the rule that made admission skip three of four epochs (N59). It now requires
+consecutive epochs, and that each joiner enters the cohort that moves in its epoch, so three joiners still enter three cohorts.
+
+## `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership`
+
+It required that a lying fifth lead at most 45% of the terms in each of three runs. With an intermediate genesis version, and so other draws, one run had 15 of 32.
+A run has only about 35 terms, so here are the shares over more seeds; L2 bounds the expected share at 40%.
+
+| Behaviors | Seeds | The fifth's share of terms (simulated) |
+|---|---|---|
+| None | 60 | 22.8%; the colluders are chosen to include an early leader |
+| `fake-capacity` | 40 | 22.9% |
+| `false-load` | 40 | 22.3% |
+| `false-delays` | 40 | 27.0% |
+| All three | 60 | 29.6%, with one run over 45% |
+
+That false delay reports gain terms at all belongs to K28.
+
+The test was wrong, not the system: in 32 further seeds the share was 28.1%, and one run had 13 of 28. The test now also limits the sum of eight runs to 38%. The first three runs keep their limit of 45%.
+
+| True share | Old test fails (binomial, 33 terms a run) | The limit on the sum fails |
+|---|---|---|
+| 28% | 7% | 0.02% |
+| 35% | 37% | 15% |
+| 40%, the bound of L2 | 68% | 74% |
+| 45% | 91% | 99% |
+
+## Tests that depend on the lifetime of an outcome
+
+K5 raised `ReplayGraceTime` from 60 s to 121 s. These values follow from it:
+
+| Test | Change |
+|---|---|
+| `TestS7ClockJumpKeepsOutcomesForBothGracePeriods` | The bound on pruning was 512 blocks. It is now the exact one, a sweep after both grace periods: 613 blocks at 250 ms, and 257 at the two longer intervals. The old bound was 143 blocks above the exact one for 60 s, so a late sweep now shows sooner. |
+| `TestUnknownReportedAsFailed` in `ingress` | It waits 6 sweeps instead of 4, and still requires `pruned`. |
+| `TestS7BodyThatOutlivesTheOtherOutcomeIsOnlyRefused` | The second `valid_until` is `ReplayGraceTime` later instead of 60 s. |
+| `prunedAge` in `client/lateoutcome_test.go` | `ReplayGraceTime` plus 50 s instead of 110 s. |
+
+For K6, `TestS11SubmitAfterTokenSpendsTheCredit` freezes the payee's shard until the early spend is refused. A refusal now waits
+for a root block, in which the credit would arrive.
+
+## `TestL3OmittedPaymentToASlowCommitteeIsNoFault`
+
+It required that a leader may ignore a payment to a slow committee although the credit window was empty, which is K27. It now fills the
+window first, and fails without the exemption. The old case is `TestL3OmittedPaymentBesideAFreeCreditWindowIsAFault`.
+
+## Tests of a move
+
+| Test | Change |
+|---|---|
+| `TestMigrationCarriesTheRegistryAndTheTreasury`, `TestSettledRegistryCanStartANetwork` | A validator with a pending exit keeps its seat, its bond and its request, instead of getting a refund. |
+| `TestFormat2ExportsAsItsOwnReleaseDid` | The expected outcomes file gets the slots' watermark records, which b671b9f did not write. |
+| `TestHistoryCompletesAnEmptyStoreOrNamesTheMissingBlocks` | It deletes the archives, which now fill its gap. |
+| `TestReadRowsAcceptsNumericReferences` | `120,101 Main St` needs quotes. |
+
+## Two tests that other draws broke
+
+A new field of the root state ([load-1](../bugs/bug-load-1-unready-stayers.md)) changed the seeded runs.
+
+| Test | Failure | Change |
+|---|---|---|
+| `TestL3OmittedPaymentToASlowCommitteeIsNoFault` | Its setup never filled the credit window, because the destination settled each push in time. | The setup also drops pushes until the window is full. It still fails without the exemption. |
+| `TestPromisesHoldUnderEveryFaultKind`, seed 8 | Of seven validators, one was a silent attacker, and two lost their disks within 3 s. The root then waited for `validator resume`, as it must since K1. | A smaller fault budget hid the case, and is undone. See [lead-4](../bugs/bug-lead-4-silent-member-blocks-restore.md). |
+
+## `TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust`
+
+New start-up messages ([K1](../bugs/bug-k1-rollback-forks.md)) changed its draws, and it failed. Before that change it failed for 14 of 40 other seeds.
+Its shard had about 16 payers, and escalations served most of them every few blocks. Members excuse the omitted transfers of a served payer, so the leader
+stayed for 1.5 to 8.5 s, against a limit of 3 s. That is [fixed](../bugs/bug-ledger-6-served-payer-excuses-omissions.md). The test has its original 32 payers, rate, limit and seed,
+and also runs with 8 and 512 payers.
+
+## `TestRootLeadersThatNeverProposeCostOneViewTimeout`
+
+The same change broke it, and before that it failed for 16 of 40 other seeds. Each faulty run costs 0.5 s as stated, but the limit of 1 s assumed that the
+schedule has no two in a row. As many payments as are sent during such a second timeout now get that time added, by rank. The original limit stays in the test, as an expected failure (K29).
+
+## An audit of every changed test
+
+An independent tester (a model) compared the tests of b671b9f and 603b52f. None was gone, and no scenario had changed. Besides the limit above, six checks had been lost, and all pass now that they are back:
+
+| Test | Restored check |
+|---|---|
+| The simulator's S17 test | No seed needs `validator resume` |
+| The archive's fixture | Responses to an outbound-only node need a relay; no caller's attempt stays open; a query at a block's exact time |
+| `TestL3OmittedPaymentToASlowCommitteeIsNoFault` | Nobody is excluded |
+| `TestTimeoutBacksOffAndRecovers` | 48 blocks in 15 s, beside the recovery within 30 |
+| `TestHeaderWithoutPayloadHoldsNoReceiveBudget` | A peer that sends only a header |
+| The test of equal payments | No stray file of any name |
+
+Three more changed with their rules. The archive's retention test advances the local clock too, because root time alone no longer prunes. The root's test of claims has a larger
+network, because senders need seats. The simulator's twins send no leases, or one would exit and end the attack.
+
+## The expected failure of K26
+
+`TestS13ForgedProofsDelayNoValidOne` required a valid proof in the first block among the forgeries, and never passed. The fix searches in the background, so it needs a second block.
+`TestS13ForgedProofsDelayAValidOneByOneBlock` requires that, and is therefore weaker than the expected failure that it replaced. An independent tester (a model) confirmed the difference.
+
+## `TestMigrationContinuesAfterACrashAtEachRename`
+
+It required every file to equal that of an uninterrupted migration. Since operator-32, `first-start` holds its own file ID, so a repeated migration writes other bytes.
+The test now requires that the same `first-start` files exist, and that each is valid. All other files are compared as before.
+
+## The search for an aborted slot move
+
+`TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove` runs seeds in order until it has seen every fault, a completed move and an aborted one. After the fix of members-33,
+which added a registry field, no seed below its bound of 500 aborted a move. Of the 72 eligible seeds below 1,200, five did, and none violated a promise. At that rate, any change of the
+draws fails the test with an estimated probability of 9%. The bound for the abort is now 2,000; the faults and the completed move keep 500. The test runs the same seeds with the same assertions.
+An independent tester (a model) accepted the change. Of the eligible seeds up to about 1,620, 8 of 124 aborted a move before that fix and 6 of 123 after it, with no violation.
+
+## The two scripts of N31
+
+Their set-up waits until peers refuse an exited founder. Since [members-33](../bugs/bug-members-33-replayed-heartbeats.md) that takes a day, so both end with a set-up error.
+The replacements drop the founder's peer traffic after its bond lock, and keep every assertion. Both fail on b671b9f and pass on eb96e66. An independent tester (a model) found them as strict.
+
+## `TestHandoverOutlastsExhaustedUploads`
+
+It replaced an expected failure, with 300 MiB instead of 1 GiB, and now allows a copy in flight during its reads. Two independent testers (models) found it looser in these respects.
+It checks all history, and requires no gap and no open attempt afterwards.
+
+# Tests that format 4 replaced
+
+An independent tester (a model) read every test and scenario of eb550a5 that has since changed or gone, and gave each group one result: **as strict**, **obsolete** with its
+mechanism, or **weaker**. Changes of only a name, a type, an error text or a vector are not listed. The tester ran the restored tests, and no scenario.
+
+## Format 4's transfer
+
+| Test | Change | Result |
+|---|---|---|
+| Eight tests of dated ids, in Go and TypeScript | Deleted. That of the outcomes file moved to `wallet`. | Obsolete. Orders with a key have their own model and tests. |
+| `TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays`, `TestIDReusedAfterPruningHasOneOutcome` (K5) | `TestS7BodyThatIsAnchoredBeforeAnExecutionOfItsIDNeverPays` tests the rule on which orders rest. | **Weaker** for a raw id. A second body that was refused once never paid; one anchored 30 s after the execution now pays if it is resent. The API states this. |
+| `TestConflictOfAnUndatedIDNeverBecomesExpired` (K5) | `TestS7BodyInConflictNeverPaysWhileItIsResent` | **Weaker**: it requires the expiry that the expected failure forbade. The body still never pays. |
+| Four tests of the recorded conflict | `TestS7BodyThatOutlivesTheOtherOutcomeIsRefusedAndCostsNothing`, `TestS7DebitCountAndOutcomeReachTheDestinationOfASlotMove` | Obsolete: no block records a conflict. |
+| The tests of a debit's body proof | They alter the debit's account price, which is in the transfer group. | As strict |
+| `colluders-*.toml`, `TestCommittedTransfersSurviveTheCrashOfAllValidators` | Validity 55 s instead of 100, because the window is 60 s | Stricter: none allows an expiry. |
+| `TestEachExitingHolderIsReplaced`, `TestExitedCopierSuppliesTheLastCopy` | After other draws, they count the seated validators and take the first copier. Every other disk is still erased. | As strict |
+| `TestPendingTransferSurvivesEviction` | The routing node cannot reach the leader, which with the new draw refused before `PENDING`. | As strict |
+| `TestUnboundedGrowthOverEpochs` | 7 payloads for a state and 41 for the rest, against 50 for two states and the rest. The rest takes 671,545 bytes, and took 671,249. | **Weaker**: the sum may be 55, for larger slot and replay records. |
+
+## Account prices (S23)
+
+| Test | Change | Result |
+|---|---|---|
+| `TestS23DeferralTableIsBoundedAndAuthenticated` | Deleted. Witnesses and the payees table have their own tests. | Obsolete |
+| `TestS23FinalDeferralAllowsNoRejection`, and the tests of staged credits | A proof of absence replaces the final deferral. | As strict |
+| `TestS23LeaderOnAnOldRootBlockCannotChargeForASettledPayee` | Both shards, and a payee that had settled at the anchor instead of before sending | **Weaker** for a transfer with an earlier anchor and a `max_charge` above the fees. The Go client anchors such a transfer after every settled credit, and a test requires it. |
+| The tests of a moved payee, and of the benchmark's replay | They allow no account price for an existing payee. | Stricter |
+
+## The head poll
+
+| Test | Change | Result |
+|---|---|---|
+| `TestS6SnapshotsOfAQuorumKeepFinalBlocks` (K1) | `TestS6SnapshotsOfAllButOneValidatorKeepFinalBlocks` keeps each validator in turn. | **Weaker** than the expected failure, which reverted every holder. [No protocol survives that](../decisions/head-poll.md#what-no-protocol-can-do); the S25 tests require `forked`. |
+| `TestS6QuickRevertWaitsForTheDialOfAJoiner` (K1) | An ordinary test, also with a later dial | Stricter |
+| `TestRestartedQuorumResumesWithoutWaitingForAnAbsentMember` (operator-9) | `TestAbsentMemberAddsLittleToTheRestartOfAQuorum` allows 2.25 s, and 2.75 s with an absent member. Both limits were 2 s. | **Weaker** twice. The halts take 2.06 and 2.34 s (simulated), so the first case no longer meets its old limit, and the second still does not. |
+| `TestS6HeadCheckWaitsForAPendingLookupUntilItsTimeout` | `TestS6RestartWaitsForTheDialTimeoutAlthoughEveryValidatorAnswers` | Stricter for safety. **Weaker** for time: a restart without a lookup had to take under 2 s. |
+| `TestS6RelayCannotForgeOrReplayAReport`, `TestL7RelaysForwardNoFlood`, four fuzz tests | `TestS6CollectorCannotForgeOrReplayAVote`, `TestL7FloodOfHeadMessagesCostsBoundedWork`, and a fuzz test for each new message | Obsolete: nothing is forwarded. |
+| The S6 tests of faulty collectors, an early poll and an outbound-only holder | They inject their faults into the poll. Seeds, lags and limits are the same. | As strict |
+| The expected failures of cheaters-10 and cheaters-11 | Six seeds instead of one. Seed 3 no longer shows cheaters-11. | As strict. The ordinary cases beside them now use the six seeds too. |
+| The expected failure of K14 | Its seed meets the limit, and is an ordinary case. The expected failure has twice the delay. | Stricter. No test shows the 1 seed in 60 that still fails at the old delay. |
+
+## Trust and penalties
+
+| Test | Change | Result |
+|---|---|---|
+| `TestSecondProcessSignsNothingWithAClonedLock`, `TestProcessThatWasCutOffDuringAHaltAsksItsWitnesses` (K23) | Deleted. Both cases are assumptions, and `TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond` bounds the cost. | **Weaker**: the clone still signs. |
+| The tests of bans, and of the window after conflicting votes | An equivocation costs the seat and a share of the bond. | Obsolete; the S13 tests cover the new rule. |
+| K21, members-12 and three more tests of a distant leader, `TestS15ShortEpochWithoutAVoteCostsNoTrust`, `TestS15HeartbeatsKeepTrustButEarnNoReward`, `TestS15HeartbeatMayBeEpochsLate` | They require full trust, which no delay can lower. The last is deleted. | **Weaker** for the score that sets candidacy. In 8 of the 10 cases of a distant leader, its work share falls to 5,555; 7 of those cost nothing before. They now also allow one failed term at most. |
+| `TestUnfairScoreOnlyWithholdingCostsALeaderTrust` | `TestUnfairScoreTimeoutsCostOnlyTheLeadersWorkShare` | **Weaker** likewise: a timeout or resignation costs an honest leader work share. The row "consecutive leaders fail" was dropped, and is restored. |
+| `max_attacker_term_share` in scenarios | Honest validators may have failed terms, at a lower rate than the attackers. They could have none. | **Weaker** |
+| `min_trust = 9000` in three scenarios | `min_trust = 10_000` and `min_work_share = 9000` | Stricter |
+| `TestS13OutboundOnlyValidatorJoinsEarnsAndExitsUnderLoad` | Trust was at least 9,000 at a fixed epoch. It must now never fall, and be full within a further window. | **Weaker** in time: 5,000 passes at that epoch. |
+| The other tests of scores, and K28 | They check the work share. One case of K28 is an ordinary test. | As strict |
+
+## Reads, feeds and histories
+
+| Test | Change | Result |
+|---|---|---|
+| N31, K7, N58 | Ordinary tests. N31 and K7 require the exact error. | Stricter |
+| Four tests of reads that succeed with a wrong clock or in a halt; the TypeScript tests of the survey and the 90 s bound | Such a read is `stale`. | Obsolete |
+| The three tests of a payer with a wrong clock, in Go and TypeScript | A clock that is 45 s or an hour behind paid. It now needs a larger `MaxAge`. | **Weaker** for availability |
+| `TestNewClientLeavesANodeThatReplaysAnOldEpoch`, `TestBlockDownloadLeavesAFrozenNode`, `TestConcurrentReadDoesNotMakeAnOldAnswerRecent` | They set `MaxAge` to 2 s, and the first two wait that long. | **Weaker**: by default, a client accepts a replay for 10 s, and did for 2 s. A restored test covers the default. |
+| The tests of a sampled balance, in Go and TypeScript | Every subset of omitted events is refused, and no cursor passes one. | Stricter |
+| `TestS11BalanceReflectsACreditOfTheFeed` | It became a test of the history. | Restored |
+| The TypeScript test of the bond address | Deleted | **Weaker**. Go refuses that address, and now has a test. TypeScript has no such check. |
+| The TypeScript test of the order of epochs | Ancestor proofs verify old events. | Obsolete |
+
+## Payments, payouts and moves
+
+| Test | Change | Result |
+|---|---|---|
+| K3, and the tests of lost, copied, truncated and damaged records, the index and its locks | `TestS7OrdersAndAPayoutFromThreeDirectoriesPayExactlyOnce`, `TestS7FaultsAndStaleReadsPayEveryRowOnce` and the order tests | Obsolete. One name pays once without any file. |
+| `TestOverlappingRunsPayEachRowOnce` | Deleted | **Weaker**: restored as the expected failure reviewer-1. |
+| `TestUnreadableRecordStopsAPayoutOfAnotherName`, `TestLostRecordOfAnUnfinishedPayoutStopsAPayoutOfAnotherName`, `TestOutdatedGenesisKeepsTheUnfinishedMarker` | Deleted | **Weaker**: if the journal's entry of an unfinished payout is lost or damaged, another name pays its rows again. |
+| The tests of stored expiries and lost payments | They moved to `payerrecord` and `wallet`. | As strict |
+| K8 | `TestPaymentOfFormat1WithoutItsBlockStopsWithTheNextStep` | **Weaker** than the expected failure, which required `committed`. Another test follows the named step. |
+| clients-14 | `TestPayoutExpiryOfAnUnknownSourceIsUnknown` | **Weaker** than the expected failure, which required the payment. The payout stops. |
+| `TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove` | It expects `expired` if only a root block after the validity is missing. | As strict |
+| The exports of format 2, and the tests of moves and old proofs | They cover formats 1 to 3. | Stricter |
+| `TestReadRowsAcceptsNumericReferences` | `120,17` needs quotes. | Obsolete: the row is ambiguous. |
+
+## Restored tests
+
+| Case | Test |
+|---|---|
+| Rows removed, added or corrected | `TestEditedFilePaysNobodyTwice`, `TestRemovedDuplicateIsNotResent`, `TestChangedRowIsNotResent` |
+| A payout's cost overflows, or its lock is held | `TestCostAboveTheLargestAmountDoesNotWrapAround`, `TestRunThatLosesTheWaitForTheLockReportsUnknownRows` |
+| A single payment's statuses | `TestUnknownIsNeverReportedAsFailed` in `wallet` |
+| Two networks, an outdated genesis, a predecessor's tokens | `TestOneJournalPaysOnTwoUnrelatedNetworks`, `TestRepetitionAfterAMoveReportsNoPaidRowAsUnpaidAndNoOldToken` |
+| A replaying node under default settings | `TestClientWithTheDefaultMaxAgeLeavesANodeThatReplaysItsAnswers` |
+| Feeds | `TestS11BalanceReflectsACreditOfTheFeed`, `TestBondAddressHasNoFeedAndNoHistory` |
+| Honest validators' work share | `TestUnfairScoreConsecutiveTimeoutsCostOnlyThoseLeadersWorkShare`, and a check in the L2 test |
+| Two payouts overlap | `TestOverlappingRunsPayEachRowOnce` |
+
+All pass but the last (reviewer-1). A payout sees only another's committed rows, so one without a name pays a row that an unfinished payout has yet to send, and that one then pays it too.
+That is [fixed](../decisions/pay-by-key.md#what-the-ledger-cannot-know), and the test is an ordinary one.
+On real processes, the payee got 1,000 instead of 500, and both commands exited with 0. eb550a5 stopped the second (measured, one run each).
+
+`TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` failed at this check: with format 4's draws, the fifth leads 13 of 28 terms in seed 1, against 45%.
+Seeds 0 to 31 give 29.5%, and no other run over 45% (simulated), so the share is as before. Its limits and seeds stay. Seed 1's limit is an expected failure (K28), which is **weaker** for that seed,
+and seed 3 now has the limit too, so three runs still must meet it. The tester wrote this change, and nobody else has checked it.
+
+The TypeScript feed now refuses the bond address as the Go client does ("the bond address has no feed"). A second model checked the change of
+`TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership`: at the measured share of 29.5%, 13 or more of 28 terms have a probability of about 4% (computed).
+
+Three tests changed with [long halts](../decisions/long-halts.md) and [damaged files](../decisions/damaged-shard-files.md). The two tests of a day's retention take 24 steps of an hour,
+because one jump is now a halt. `TestUnreadableSnapshotIsKeptUntilItIsReplaced` also damages a chunk. A second model read the changes, and found their limits unchanged.
+
+`TestS6PartitionedMembersCannotConfirmAReplayedPrefix` drops the holder's responses instead of the requests to it, with the same seeds and limits.
+The simulator takes a peer whose requests are dropped for disconnected, which the new poll treats differently.
+
+The dashboard's chart test has a validity of 55 s instead of 90, because of the window. It allows no expiry, so that is stricter.
+
+## Confirm, then sign
+
+| Test | Change |
+|---|---|
+| `TestS6PartialResultMustBeFreshAndHaveAnHonestSigner`, `TestS6MemberBelowTheFoundPositionSignsNoPollAsUnblocked` | Their mechanisms are gone. `TestS6UnconfirmedMemberSignsNoPoll` and `TestS6UnconfirmedMemberDoesNotResumeFromItsLog` replace them. |
+| `TestS6LoggedFillerDoesNotShowThatTheChainRuns` | It expects no poll vote, instead of only the blocked one. |
+| `TestS6NextRootCannotSkipTheHeadCheck` | It signed a blocked result with the reverted members' keys. They now run, and it requires that they sign none. |
+| `TestS6EarlyHeadCheckConfirmsNoLaterStart` | It delayed the quorum by dropping poll votes, which no longer delays the head poll. A third of the root now starts late. |
+| `TestS6ResumedValidatorHandlesItsQueuedBlocksBeforeItVotes` | It expects a vote for the queued block, instead of no vote. |
+| `TestL7FloodOfHeadMessagesCostsBoundedWork` | A collector of a running chain gets one vote instead of none. The flood of requests lasts ten times as long. |
+| `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | The new start redrew seed 1, which now meets the limit that it was expected to miss (K28). |
+
+The [new leader queue](../decisions/leader-queue.md) has no background verifier, so its tests no longer block one. Their other changes:
+
+| Test | Change |
+|---|---|
+| `TestL4OneBlockDoesNotVerifyAWholeFloodOfInadmissibleTransfers` | Passes, with a limit of 512 signatures instead of 2,048. |
+| `TestL4ReplacementsSkipTheBacklogOfAPayerInTheBlock` | Replaced by `TestL4BodiesWithOneIDDelayNoOtherPayerAndCostAtMostTwoBlocks`, in which the other payers arrive before the block starts. |
+| `TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond` | Its first block has room for three transfers, because only `Build` now finds the inadmissible ones. |
+| `TestHonestLeaderCanRefuseAPayersExcessWithoutAFullBlock` | Deleted. It showed an effect of slow background verification. |
+| The two tests of members that fill in turn | They fill by fixed amounts, because the queue now trims at `Flush` instead of refusing on arrival. |
+| The tests of a slow leader's backlog and of the delay target | Their counts no longer include one verified batch. |
+| `TestS5NotarizationOfAnInvalidBlockStopsTheValidator` | A certified block that conflicts with a final one no longer stops a member, because it may be of a lost chain. `TestS5CertificateThatDoesNotConnectIsNoProgress` has that case. |
+| `TestTimeoutRecoversWithTheSecondTimelyRun` | It counts the runs whose first view the member has entered. One that waits for a block now holds the later certificates, and can skip that view (2 of 40 seeds). |
+
+[Live upgrades](../decisions/live-upgrades.md) changed these:
+
+| Test | Change |
+|---|---|
+| `TestUnboundedGrowthOverEpochs` | Its 40 blocks had one payload of slack for their headers, 410 bytes each, which the rules in a header exceeded by 3. It now allows 512 bytes for each. A 41st block still fails it. |
+| `TestDecodeStateRefusesOtherData` | A state of newer rules now decodes, because wallets read it. A validator stops in `rootnode` instead. |
+| `TestDepositAbortsTheMoveOfItsSlot` | Now `TestDepositFollowsTheMoveOfItsSlot`. An unclaimed deposit no longer pins its slot, because that would let one bond [veto a retirement](../decisions/committee-count.md). |
+
+## Takeover inside the committee
+
+[The change](../decisions/leader-takeover.md) removed nominees, declines, standbys, exclusions, escalations and timeouts at the root.
+
+| Test | Change |
+|---|---|
+| The tests of those mechanisms in `rootchain`, `rootnode`, `rootengine`, `schedule`, `ingress` and `shard`, among them all of `successor_test.go`, `slowness_test.go` and `censorship_test.go` | Deleted. New tests cover the published order, takeovers, backups and `inclusionMonitor`. |
+| Tests that sent an `Escalation` | They send every member the transfer as a `Submit`, with the same limits. |
+| Tests that ended a term with a timeout certificate in a root block | They record the successor's first header. |
+| `TestS6RestartedLeaderResigns` | Now `TestS6RestartedLeaderResumesNoAttempt`, with the same assertions. |
+| `TestS3SuccessorOfAnotherClosingBlockResigns` | Stricter: the successor must build on the other block, and no term may fail. |
+| `TestS1TermStartsOnlyWhereItsPredecessorEnds` | Now `TestS1BlockFollowsOnlyAParentThatTheRootCanRecord`. A successor may follow any block of an open term. |
+| `TestS9CreditOfDroppedBlockIsNeverFinal` | It also drops the votes to the backups, which would otherwise save the block. |
+| `TestL3OmittedPaymentToASlowCommitteeIsNoFault` | **Weaker:** the credit window stays full. The excuse used to last 3 s after that, and now lasts 6 blocks. |
+| `TestMemberWithoutRootBlocksDeclinesProposals` | It ignores the pauses at start-up, because the first leader no longer resigns. |
+| `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | Stricter: every seed must meet the limit. |
+| The leader that serves only escalated transfers | It now takes one forward in each block interval. Its refusing variant is no longer an expected failure. |
+| `TestS3CommitteeThatCertifiesTwoChainsDoesNotFork` | **Weaker:** two certified chains are required only without `equivocate-root`, whose penalty now precedes the colluders' first term. The combination still runs with all invariants. |
+| `TestOmittedHeaderNeedsAValidCertificate` | Members verify later, so it requires their timeout vote instead of a handler error. |
+| The adversary tests | Their network silences the first leader, which used to resign. |
+
+`TestManyAddressesCannotTakeAllSlots` and its neighbors use the prefixes of one IPv6 site, because [addresses of other networks now get shares](../decisions/limiters.md).
+The fake connection of `TestLargePageOfTransitionsCrossesASlowLink` treats an unset deadline as none. `TestFairQueuePopFuncSkipsIneligibleOwners` went with that method.
+| `TestS6UnusedKeysFileAppliesToNoCopyAndNoOtherKeys` | Its cases are in `restart/testdata/scripts/first-start`. `TestS6RewrittenFileHasAnotherID` keeps the part that needs a real filesystem. |
+| `TestS6RevertedQuorumWaitsForAConnectedHolder`, `TestFaultyFifthDelaysARestartByAtMostTheAnswerTimeout`, `TestS6CollectorCannotForgeOrReplayAVote` | They set private fields of what is now another package. The holder restarts at its unregistered address, the liars claim a later epoch, and results arrive as packets. |
+| `TestEveryShardResumesAfterAllValidatorsAreKilled` and its variants | A kill now keeps the machine's memory, so they also or instead cut the power. K30's expected failure is the power loss. |
+
+## The root's pace
+
+| Test | Change |
+|---|---|
+| `TestS3NotarizedBlockWithAForgedBodyIsNeitherFinalizedNorExtended`, `TestS3NotarizationCountsOnlyWithValidSignaturesInTheBody` | Signatures are now checked before the vote. `TestS3BlockWithAForgedBodyIsNotNotarized` and `TestS3EveryQuorumHasAsManyCheckersAsAForkNeeds` replace them. |
+| `TestTrafficIsLinearAndPaced` | **Weaker** for a large root, which has a third collector: 15 messages per member and block instead of 13. |
+| `TestRootBodyCodesSharedValuesOnce` | Split into `TestRootBodyCodesRepeatedClaimsOnce` and `TestUnchangedStreamsTakeNoBytes`. |
+| `TestFastBlocks...SuspendNoMember` | No longer expected failures. The faulty leader's monotonic clock runs fast too, or its honest code would limit its rate. **Weaker:** 3 seeds instead of 6, and a fast run must yield 2 s of blocks instead of 8 blocks. `TestNoSequenceOfBlocksOutrunsTheClock` and `TestWithheldFinalizationsWithRoundsOfOneSecondSuspendNoMember` are new. |
+| `TestTimeoutBacksOffAndRecovers`, `TestTimeoutRecoversWithTheSecondTimelyRun` | The timeout must exceed 4 s within the same 2 minutes, and no longer at the tenth block, which now comes sooner. |
+| `TestBlocksThatOnlySuspendedValidatorsStoredAreChecked` | Its seed draws other faults after any change of timing, and no longer reaches height 367. It now requires that the checker sees every height. **Weaker:** nothing shows that the seed still has the original fault. |
+
+## Holds
+
+| Test | Change |
+|---|---|
+| "the pay-per-request example accepts each payment once" | Its example is gone. `holds.test.js` replays vouchers concurrently and after a kill. |
+| `TestS17AlteredRecordsGiveAnotherDigest` | The fifth table is empty in its fixture, so it adds a record there instead of removing one. |
+
+## State layout and light validators
+
+| Test | Change |
+|---|---|
+| `TestSlowValidatorReachesTheHeadUnderLoad` | It expected a failure that no policy removes. `TestSlowValidatorIsLightUnderLoadAndCatchesUpWithoutIt` replaces it, with the same machine. |
+| `TestEveryVersionMatchesMapModel` | **Weaker:** for insert-only layouts it keeps their documented promise, that a deletion uncovers no older record. Only large partitions used to rely on it. |
+| `TestDownloadResumesAfterRestart` | Stricter: a newer checkpoint no longer discards the chunks. |
+| `TestS23PayeesTableIsBounded`, `TestOversizedSlotIsNotCopied` | They fill the new partition and the new limit. The second uses accounts instead of replay entries. |
+
+## Review of the changes since 7f7894a
+
+An independent reviewer (a model) read the diff of every changed or deleted test function, and reran several originals.
+A test that this section does not name is as strict, or went with its mechanism. That includes the other S6 tests.
+
+| Weaker test | What it no longer shows |
+|---|---|
+| `TestS6EarlyHeadCheckConfirmsNoLaterStart` | **Its original fails in 6 of 6 cases: the root starts a second chain.** A confirmation does not expire during a halt, so a holder that returns after the head poll, but before the root resumes, is not asked. The guarantee covers only holders at the poll's start. |
+| `TestS6NextRootCannotSkipTheHeadCheck` | Its original fails. The next root trusts a blocked result of the reverted quorum, so only that quorum's refusal to sign protects it. |
+| `TestS3BlockWithAForgedBodyIsNotNotarized` | Nobody checks a body after its notarization, so attackers that can fork the root can also record a forged certificate. |
+| `TestL4ResignationsReachHalfOfTheSeatsBeforeAnyRepeats` | Deleted. With 20 seats and only failed terms, a leader now returns after 7 others, not 10. `TestL4TakeoversReachOverAFifthOfTheSeatsBeforeAnyRepeats` requires 4. |
+| `TestL3OnlyALargeBlockExcusesThePayersBacklog` | A large block of the payer also excuses an ignored transfer, not only a refused one. |
+| `TestL3RefusedTransferWithAWitnessIsShared` | It allows 3 s. The deleted `TestL3IgnoredAndRefusedTransfersAreOverdueAfterTwoRounds` required 490-640 ms. |
+| `TestUnfairScoreDisconnectedCommitteeLosesOnlyItsLeadersWorkShare` | It requires a subset of the leaders, instead of exactly the failed ones. |
+| `TestMemberSubmitsEachHeaderOnce` | It lost the case of full root blocks. |
+| `TestSharedTransfersDoNotDeposeAnHonestLeader` | Its largest batch pays the payer, because the ledger model counts only a transfer's first payment. |
+| `TestSlowValidatorIsLightUnderLoadAndCatchesUpWithoutIt` | K11's goal, to reach the head under load, is dropped and not met. |
+| `TestUnboundedGrowthOverEpochs` | Its slack is larger. |
+| `TestL3OmittedPaymentToASlowCommitteeIsNoFault`, `TestS3CommitteeThatCertifiesTwoChainsDoesNotFork`, `TestTrafficIsLinearAndPaced`, `TestBlocksThatOnlySuspendedValidatorsStoredAreChecked`, `TestEveryVersionMatchesMapModel` | As their rows above say. |
+| The history checker | It accepts a staged batch that a later claim proves (S19), which seed 2379 required. |
+
+Restored, and passing:
+
+- `TestFastBlocks...SuspendNoMember` has 6 seeds and requires 8 blocks again.
+- `TestS6QuorumResumedFromMemoryContinuesTheChainOfOneHolder` had replaced its visible clock step with a hidden one. It runs both.
+- `TestL4AbsentSuccessorsExtendNoTermBeyond30Seconds` keeps the limit of the test of silent nominees.
+- `TestL4TwoColludersEndNoHonestTermAfterTheLoadHasFallen` is K27's deleted expected failure.
+
+Each open bug that had an expected failure still has one. K28's covers only credit pushes, not withheld certificates.
+The [mutations](safety-mutations.md#rerun-after-the-redesign) were rerun.
+
+## After that review
+
+Nobody else has checked these.
+
+- `TestS6EarlyHeadCheckConfirmsNoLaterStart` has its original body again, and passes since fc5a4dc0. The weaker variant stays as `TestS6EarlyHeadCheckConfirmsNoLateMember`.
+- `TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond` repeats `validator join` while that reads an old state, for up to the maximum read age.
+- The fixture of `TestLedgerDetectsViolations` sets its account price where the checker now reads it.
+- `TestAgentContinuesAfterAProxyRepeatsARequest` and its TypeScript twin required the double charge. They now require one charge (`TestRequestThatAProxyRepeatsIsServedAndPaidOnce`).
+  `TestServerClosesAHoldBeforeItsExpiry` expects a 402 before `ErrNoHold`, because a request pays from one hold.
+- K32's two expected failures are plain assertions. The two `TestHolderOfA...` tests expect a report instead of an exit, and the same stored head.
+- `TestValidatorOfTheLiveChainInstallsACheckpointAfterItsAncestryCheck` no longer expects an installation without a proof. It expects the old head until a page arrives.
+
+## The recheck moves to the members
+
+| Test | Change |
+|---|---|
+| `TestS6NextRootCannotSkipTheHeadCheck` | It has its original body again. The weaker variant stays as `TestS6RevertedRootSignsNoPollForTheNextRoot`. |
+| `TestS6MemoryConfirmsNoRevertedMember` | Now `TestS6BriefRevertWaitsForAPausedHolder`, with the same cases and no shared memory. |
+| `TestSilentFifthDoesNotDelayARestartOfAllProcesses`, the script `continuity`, and the first case of `...KilledBesideASilentValidator` | Deleted with the record in shared memory. **Weaker** for time: in a small network, K30 applies to a restart of the processes again. |
+| `kill-all-wide` and its small variant | The action `power-loss` only cleared that record, so they use `kill`. |
+| The script `duplicate` | The head poll confirms the process that the record had confirmed. |
+| `TestFaultyFifthDelaysARestartByAtMostTheAnswerTimeout` | Its liars' later epoch has a timestamp, because one that is older than the head is now dropped. |
+| `TestS6PollResultMustBeFreshAndSigned` | It checks `VerifyResult`, which is now apart from `ApplyResult`, and also a valid result. |
+- A root of all seats now omits up to two non-voters. `TestS15SlownessAndStallsCostNoSeat` counts seats instead of root members, `TestRootGrowsWhenValidatorsJoin` waits for the joiner's vote,
+  `TestS12StrataAreFixedBeforeTheStayersAreKnown` compares the shard committees, and `TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay` compares IDs instead of seats.
+- `TestS13FifthThatAlternatesHeartbeatsBlocksNoAdmission` expects the seat at once, instead of after 16 epochs. Three tests that named the wait for a release are renamed, with the same bodies.
+- The expected failures of members-23, members-36 and K26 are plain assertions. K26's is `TestS13ForgeriesDelayNoAddressChange`, and runs the leader's background checks.
+- `TestNewJoinerCompletesARootQuorumAtItsFirstStart` has 9 founders instead of 8, so that the joiner is a root member before its start.
+
+
+## Check groups and rotating collectors
+
+| Test | Change |
+|---|---|
+| `TestS3EveryQuorumHasAsManyCheckersAsAForkNeeds` | Its largest roots have 200 and 260 seats instead of 400 and 600, which now have check groups. `checkgroups_test.go` covers those. |
+| `TestL4CollectorsThatInformOnlyTheLeaderCostNoView` | Now `TestL4FaultyCollectorsCostNoView`, with the same limits. All collectors are faulty instead of two, and a second case silences them. |
+| `TestNoMemberOfALargeRootCollectsBothVotesOfAView` | Now `TestLargeRootSparesItsLeaderAndSharesTheCollectionOfVotes`, with half the limit. |
+| `TestTrafficIsLinearAndPaced` | A large root may send 14 messages per member and block instead of 15. |
+
+## Slow committees under load
+
+| Test | Change |
+|---|---|
+| `TestExtraBlockIntervalFollowsOnlyASustainedSlowdown`, `TestExtraIntervalKeepsTheRateWithFewerBlocks` | Deleted with their mechanism. |
+| `TestL3RefusalsForAnIntermittentlyBusyShardCauseNoVoteAgainstTheLeader` | Its backlog limits are 2, 5 and 10 instead of 10, 20 and 24, which staged credits no longer reach. It still requires refusals. |
+| `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | One run of 28 terms exceeded 45% by chance after a redraw. Each run now checks L2 itself, 40% of the candidates, in every second. The limit of 38% for all terms stays. |
+| `TestLeaderThatProposesNothingOrPushesFalseCreditsLosesWorkShare` | Now `TestL3LeaderThatWithholdsBlocksOrCreditsLosesWorkShare`, with three shards, links of 80 ms and more load. False and late pushes pass. Withheld certificates are K28's expected failure. |
+| `TestRefusedTransfersCauseABoundedRateOfProofs` | It keeps one member. A redrawn change of leader had moved it to a second one, with a budget of its own. |
+| `TestReportsOfLeadersAloneMakeNoCommitteeSlow` (K27) | Now `TestL1ReportsOfLeadersAloneLimitNoCredits`. **Weaker:** the committee is still called slow, which shortens epochs, but it gets no credit window. |
+
+## No half share for a busy payer
+
+| Test | Change |
+|---|---|
+| `TestFloodTakesHalfOfWhatOtherPayersLeave`, `TestL6OnePayerFillsBlocksAfterAStall` | [The rule is gone](hot-payer.md). `TestL6BusyPayerTakesWhatOtherPayersLeave` requires a full block with all other payers, and `TestFloodOfOnePayerWaitsInItsClient` a short queue. |
+| `TestOnePendingEventAcknowledgesAWholeCall` | 7,000 transfers instead of 20,000. Its server sends no proof, and one payer's first window is now 8,000. Without acknowledgments a node gets 512. |
+| `TestL6LateCertificatesAfterAPauseKeepTheQueueCapacity` | A pause no longer lowers the limit, so a slower quorum does that in `TestL6LateCertificatesKeepTheQueueCapacity`. |
+
+## Root logs without compression
+
+| Test | Change |
+|---|---|
+| `TestDeltaCoderDecodesExactlyTheRecordsWhoseGroupIsIntact` | Deleted with the encoder. The tests of package `migrate` cover the decoder. |
+| `TestUnboundedGrowthBlocksArePruned`, `TestLongEpochBoundsTheLogTheReplayAndTheDownload` | They expect the log to start right after the saved state, instead of at the start of its group of 32 blocks. |
+- `TestOversizedSlotIsNotCopied` is now the expected failure `TestOversizedSlotCanLeaveARetiringShard`. `TestS30RacingCapturesNeverExceedTheirHolds` audits each new root height instead of every 50 ms, and skips a pruned one.
+- One simulator seed in five now sends holds, which redraws it. The three `-faults` scenarios of upgrades and committees, and `settled-cheating-leaders`, also send holds.
+
+## One requester
+
+| Test | Change |
+|---|---|
+| `TestOnlyTheLastBlockOfAResponseMayBeLarge` | No unproved body is decoded now, which `TestResponseKeepsABodyEncodedUntilItsHashMatches` checks. |
+| `TestRetryAfterAlteredTransitionsGetsAnotherValidator` (clients-16) | Now the eight cases of `TestReadsThroughAGatewayOutlastAFaultyValidator`. |
+| `TestForwardedCall...`, `TestForwardedGRPCCall...` | They call `PinState` instead of `GetEpochState`, whose empty answer no longer passes. `TestStateChunksComeFromOneValidatorUntilItIsPaused` answers with a well-formed message. |
+| `TestManyAddressesCannotTakeAllSlots` (K25) | **Weaker:** it required a slot at once and no ended call, which 96 slots cannot give 97 clients. The new client now waits 4 s, and one call ends. |
+
+## Independent check of the changes since 3fb24e1b
+
+By an independent reviewer (a model), who compared the diff of all tests and scenarios with the entries above. No seed or scenario limit has changed.
+The originals in this table ran once against the new code.
+
+| Original | Result | Verdict |
+|---|---|---|
+| `TestS13LeaderCannotReportAnHonestSender` | Passes | It was deleted without an entry or a reason. **Restored.** |
+| `TestS13NoReplayMakesARevertedValidatorSignAConflict` | Fails its precondition: since replayed final blocks repeat the poll, no member signs the view again | It keeps those cases without the precondition, and adds a replay of notarizations with it. See the second review below. |
+| `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership` | Passes | Accepted. A limit on 30 random terms fails by chance, and the new check is exact. |
+| `TestL3RefusalsForAnIntermittentlyBusyShard...` | With 20 and 24 it gets no refusal | Accepted: only its precondition fails. |
+| `TestL6LateCertificatesAfterAPause...` | The limit does not fall | Accepted, likewise. |
+| `TestLeaderThatProposesNothingOrPushesFalseCredits...` | K28 still occurs | **Weaker:** with two shards and short links, false pushes still cost no work share. That case is an expected failure and a known issue again. |
+| `TestL3LeaderThatWithholdsBlocksOrCredits...` with links of 50 ms | Late and false pushes cost no work share | **Weaker:** its links became 80 ms after it had failed. Late pushes at 50 ms are now an expected failure of K28. |
+| `TestL6OnePayerFillsBlocksAfterAStall` | The block is larger than half | Accepted: the rule is gone. |
+| `TestS12StrataAreFixed...`, `TestS15SlownessAndStallsCostNoSeat` | The root omits a seat | Accepted: S15 now allows that. |
+| `TestL4CollectorsThatInformOnlyTheLeader...`, `TestNoMemberOfALargeRootCollects...` | Pass | Their replacements are stricter. |
+
+The rest was only read:
+
+- `TestS30RacingCapturesNeverExceedTheirHolds` could skip its last audit after `pruned`. It **repeats it again.**
+- The deleted tests of shared memory show a real loss of speed, which is K30. `TestManyAddressesCannotTakeAllSlots` and `TestL1ReportsOfLeadersAloneLimitNoCredits` are weaker as their entries say, and their remainders are no longer known issues.
+- `TestOnePendingEventAcknowledgesAWholeCall` failed at 20,000 before its change. It still needs 14 times what a node gets without acknowledgments. Accepted.
+- `TestRefusedTransfersCauseABoundedRateOfProofs` measures one member's budget, so it must keep that member. Accepted.
+- Without an entry, and as strict: `TestSilentFifthDelaysTheRestartOfASmallNetwork` (renamed, 8 s without power instead of 3) and `TestRootLeadersThatNeverProposeCostOneViewTimeout` (no expected failure).
+
+## Second review
+
+By a second reviewer (a model), of the first reviewer's own changes.
+
+- `TestS13NoReplayMakesARevertedValidatorSignAConflict` is **as strict as before.** The two old cases keep every assertion but the precondition, and two new cases have all of them.
+  With the voter's check for stale blocks disabled, the new case with a faulty leader fails with 12 conflicts. The old cases pass then, so they no longer guard that rule.
+- The [refusal of headers within a halt](../decisions/headers-of-a-lost-chain.md) refuses no honest header, whose timestamp is that of a root block of the same chain. The list has at most 34 entries, of which at most 25 are long,
+  so one can always be evicted. Both are by reading. **No bypass was found.** Faulty leaders can cause short halts until the revert's is evicted, but a shard without a header loses all its published terms
+  before that (`TestS3TermOfALostHeaderEndsBeforeItsHaltIsEvicted`). Not tested: after about 17 halts of over an hour within one day of history, so few short ones suffice that the term may still be open.
