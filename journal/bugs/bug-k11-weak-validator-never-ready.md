@@ -60,3 +60,7 @@ the second version has not run there. A committee with fewer than five relays se
 
 **Tests.** `TestSlowValidatorIsLightUnderLoadAndCatchesUpWithoutIt`, `TestDownloadThatOutlastsItsSeatSuspendsTheNextOne`, `TestSlowDownloadAtAWeakCapacityEndsSyncsWithoutLoad`,
 `TestLightValidatorIsReadyWithoutItsShard` and `TestEpochDoesNotWaitForWeakMoversUnderLoad`.
+
+## Open
+
+Among 1,000 validators at 60,000/s, 23 of the 100 machines with 0.03 cores were not ready (one run).
