@@ -250,3 +250,8 @@ and the load generator's machine 35%.
 | 56e7738c | 970, 978, 984 | 1,217, 1,319, 1,278 | 39.0, 39.1, 36.9 |
 
 At 56e7738c, 3,999 of 4,000 new simulator seeds passed. Seed 502553 broke no invariant, but missed the 60 s limit of recovery after every validator had stopped beside two adversaries.
+
+## The time breakdown and the limits
+
+**Question for many machines.** At 60,000/s on 1,000 processes, which phase and which machines take a payment's time, and how far is that from the hardware's limit?
+What breaks first at twice and three times that load, with `uniform` traffic, and in committees of 100? One machine holds 200 validators, so it has neither the root of 400 nor the 40 loaded committees.
