@@ -36,6 +36,7 @@ linters:
             - pkg: github.com/salvora/salvora/internal/command
             - pkg: github.com/salvora/salvora/internal/legacy
             - pkg: github.com/salvora/salvora/client
+            - pkg: github.com/salvora/salvora/internal/client
         # Validity and signing rules depend on no performance rule and no old format.
         core:
           files:
@@ -48,6 +49,7 @@ linters:
             - pkg: github.com/salvora/salvora/internal/command
             - pkg: github.com/salvora/salvora/internal/legacy
             - pkg: github.com/salvora/salvora/client
+            - pkg: github.com/salvora/salvora/internal/client
         schedule:
           files:
             - "!$test"
@@ -57,10 +59,11 @@ linters:
             - pkg: github.com/salvora/salvora/internal/command
             - pkg: github.com/salvora/salvora/internal/legacy
             - pkg: github.com/salvora/salvora/client
+            - pkg: github.com/salvora/salvora/internal/client
         client:
           files:
             - "!$test"
-            - "${base-path}/client/**"
+            - "${base-path}/{client,internal/client}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/service
             - pkg: github.com/salvora/salvora/internal/command

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -27,24 +28,26 @@ func (e *ChargeError) Error() string {
 		e.Limit, e.Required)
 }
 
-// payeeCache holds addresses that are proved to have an account, which is never deleted. It is safe for concurrent use.
-type payeeCache struct {
+// chargeCalculator computes the charges of payments. It caches the addresses that are proved to have an account, which is never deleted.
+// It is safe for concurrent use.
+type chargeCalculator struct {
+	reader    *reader.Reader
 	readSlots *semaphore.Weighted
 	mutex     sync.Mutex
 	existing  map[protocol.Address]bool
 }
 
-func newPayeeCache() *payeeCache {
-	return &payeeCache{readSlots: semaphore.NewWeighted(maxPayeeReads), existing: make(map[protocol.Address]bool)}
+func newChargeCalculator(reads *reader.Reader) *chargeCalculator {
+	return &chargeCalculator{reader: reads, readSlots: semaphore.NewWeighted(maxPayeeReads), existing: make(map[protocol.Address]bool)}
 }
 
-func (c *payeeCache) hasPayee(payee protocol.Address) bool {
+func (c *chargeCalculator) hasPayee(payee protocol.Address) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.existing[payee]
 }
 
-func (c *payeeCache) addPayee(payee protocol.Address) {
+func (c *chargeCalculator) addPayee(payee protocol.Address) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.existing) == maxKnownPayees {
@@ -59,12 +62,12 @@ func (c *Client) GetRequiredCharge(ctx context.Context, payments ...protocol.Pay
 	if err := c.RefreshPrices(ctx); err != nil {
 		return 0, err
 	}
-	return c.getCharge(ctx, c.GetPriceLimits(), payments)
+	return c.charges.getCharge(ctx, c.GetPriceLimits(), payments)
 }
 
-func (c *Client) getCharge(ctx context.Context, prices protocol.RuleSet, payments []protocol.Payment) (protocol.Amount, error) {
+func (c *chargeCalculator) getCharge(ctx context.Context, prices protocol.RuleSet, payments []protocol.Payment) (protocol.Amount, error) {
 	reads, ctx := errgroup.WithContext(ctx)
-	payees := slices.DeleteFunc(listSmallPayees(prices, payments), c.payees.hasPayee)
+	payees := slices.DeleteFunc(listSmallPayees(prices, payments), c.hasPayee)
 	exists := make([]bool, len(payees))
 	for index, payee := range payees {
 		reads.Go(func() (err error) {
@@ -85,23 +88,23 @@ func (c *Client) getLimitedCharge(ctx context.Context, limit protocol.Amount, pa
 	if charge <= limit {
 		return charge, err
 	}
-	if charge, err = c.getCharge(ctx, c.GetRules(), payments); charge > limit {
+	if charge, err = c.charges.getCharge(ctx, c.GetRules(), payments); charge > limit {
 		return 0, &ChargeError{Required: charge, Limit: limit}
 	}
 	return limit, err
 }
 
-func (c *Client) readExistence(ctx context.Context, payee protocol.Address) (bool, error) {
-	if c.payees.readSlots.Acquire(ctx, 1) != nil {
+func (c *chargeCalculator) readExistence(ctx context.Context, payee protocol.Address) (bool, error) {
+	if c.readSlots.Acquire(ctx, 1) != nil {
 		return false, context.Cause(ctx)
 	}
-	defer c.payees.readSlots.Release(1)
-	if c.payees.hasPayee(payee) {
+	defer c.readSlots.Release(1)
+	if c.hasPayee(payee) {
 		return true, nil
 	}
-	balance, err := c.GetBalance(ctx, payee)
+	balance, err := c.reader.GetBalance(ctx, payee)
 	if balance.Exists {
-		c.payees.addPayee(payee)
+		c.addPayee(payee)
 	}
 	return balance.Exists, err
 }
@@ -127,4 +130,32 @@ func (c *Client) listPossibleCharges(payments []protocol.Payment) (charges []pro
 
 func computeCharge(prices protocol.RuleSet, paymentCount, newPayeeCount int) protocol.Amount {
 	return prices.Fee*protocol.Amount(paymentCount) + prices.AccountPrice*protocol.Amount(newPayeeCount)
+}
+
+// GetFees returns the protocol.Transfer.MaxCharge that covers paymentCount payments to existing accounts, by GetPriceLimits.
+func (c *Client) GetFees(paymentCount int) protocol.Amount {
+	return c.GetPriceLimits().Fee * protocol.Amount(paymentCount)
+}
+
+// GetRules returns the protocol version and the prices of the newest block that the client has verified, or of the genesis.
+func (c *Client) GetRules() protocol.RuleSet {
+	return c.verifier.GetRules()
+}
+
+// GetPriceLimits is GetRules with the higher of each price while an upgrade is scheduled. A transfer that allows those stays
+// valid across the activation, and costs only the prices of its block.
+func (c *Client) GetPriceLimits() protocol.RuleSet {
+	return c.verifier.GetPriceLimits()
+}
+
+// RefreshPrices reads a recent block if the prices of GetRules may be outdated. The calls that sign a transfer do so themselves.
+func (c *Client) RefreshPrices(ctx context.Context) error {
+	return c.verifier.RefreshPrices(ctx)
+}
+
+// withPrices returns the parameters of the genesis with the prices of rules.
+func (c *Client) withPrices(rules protocol.RuleSet) *protocol.Parameters {
+	current := c.genesis.GetRules()
+	current.SetRuleSet(rules)
+	return &current.Parameters
 }

@@ -5,17 +5,15 @@
 package client
 
 import (
-	"context"
-	"crypto/rand"
-	"errors"
+	"cmp"
 	"fmt"
 	"net"
-	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
+	"github.com/salvora/salvora/internal/client/nodepool"
+	"github.com/salvora/salvora/internal/client/reader"
+	"github.com/salvora/salvora/internal/client/submitter"
+	"github.com/salvora/salvora/internal/client/verifier"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/protocol"
 )
@@ -28,7 +26,7 @@ const (
 )
 
 // ErrClosed reports a call on a closed Client, or a transfer that was unresolved at Close.
-var ErrClosed = errors.New("client is closed")
+var ErrClosed = nodepool.ErrClosed
 
 // Checkpoint is a root of trust: the root committee of one epoch. It can be stored as JSON.
 type Checkpoint = receipt.Checkpoint
@@ -58,137 +56,45 @@ type Options struct {
 
 // Client accesses one network. It is safe for concurrent use.
 type Client struct {
-	network           protocol.NetworkID
-	shardCount        int
-	genesis           *protocol.Genesis
-	initialCheckpoint Checkpoint
-
-	session     *receipt.Session
-	verifier    *verifier
-	directory   *directory
-	tracker     *tracker
-	history     *transitionHistory
-	segments    *segmentCache
-	payees      *payeeCache
-	tokenChecks singleflight.Group
-
-	getAccountReader func() *Client // Calls newAccountReader once.
+	network   protocol.NetworkID
+	genesis   *protocol.Genesis
+	session   *receipt.Session
+	verifier  *verifier.Verifier
+	reader    *reader.Reader
+	submitter *submitter.Submitter
+	charges   *chargeCalculator
 }
 
 // New returns a Client without waiting for the network. The caller must Close it.
 func New(options Options) (*Client, error) {
-	genesis := options.Genesis
-	if genesis == nil {
-		return nil, errors.New("the Genesis option is required")
-	}
 	if options.MaxPending < 0 {
 		return nil, fmt.Errorf("the MaxPending option is %d, expected 0 or more", options.MaxPending)
 	}
-	if options.MaxAge < 0 {
-		return nil, fmt.Errorf("the MaxAge option is %v, expected 0 or more", options.MaxAge)
-	}
-	if err := genesis.Validate(); err != nil {
-		return nil, fmt.Errorf("invalid genesis: %w", err)
-	}
-	checkpoint := options.Checkpoint
-	if checkpoint == nil {
-		checkpoint = new(receipt.NewGenesisCheckpoint(genesis))
-	} else if err := checkpoint.Validate(genesis.NetworkID()); err != nil {
-		return nil, err
-	}
-
-	ctx, cancel := context.WithCancelCause(context.Background())
-	nodes, err := newDirectory(ctx, options)
+	reads, err := reader.New(reader.Options{
+		Genesis: options.Genesis, Checkpoint: options.Checkpoint, URLs: options.URLs, DisableDirect: options.DisableDirect,
+		MaxAge: options.MaxAge, AcceptFrozen: options.AcceptFrozen, OnStale: options.OnStale, LocalAddress: options.LocalAddress,
+	})
 	if err != nil {
-		cancel(err)
 		return nil, err
 	}
-	shardCount := genesis.Parameters.ShardCount
-	c := &Client{
-		network: checkpoint.Network, shardCount: shardCount,
-		genesis: genesis, initialCheckpoint: *checkpoint,
-		session: receipt.NewGenesisSession(&genesis.Parameters), directory: nodes,
-	}
-	c.verifier = newVerifier(c, options, cancel)
-	nodes.verifier, nodes.fetchLaterState, nodes.registryEpoch = c.verifier, c.fetchNewEpochState, checkpoint.Epoch
-	c.ResumeSession(checkpoint.RootBlock)
-	c.history, c.segments = newTransitionHistory(c.verifier), newSegmentCache(c)
-	c.payees = newPayeeCache()
-	c.getAccountReader = sync.OnceValue(c.newAccountReader)
-	c.tracker = startTracker(ctx, c, options.MaxPending)
-	return c, nil
+	return &Client{
+		network: reads.Network, genesis: reads.Genesis, session: reads.Session, verifier: reads.Verifier, reader: reads,
+		submitter: submitter.Start(reads, cmp.Or(options.MaxPending, DefaultMaxPending)), charges: newChargeCalculator(reads),
+	}, nil
 }
 
 // Close ends every unresolved transfer with ErrClosed, and closes all connections. Those transfers may
 // still commit.
 func (c *Client) Close() {
-	c.verifier.closeClient(ErrClosed)
-	<-c.tracker.stopped
-	c.directory.httpClient.CloseIdleConnections()
-}
-
-// GetCheckpoint returns the newest verified root committee and root block, from which a later Client can start.
-func (c *Client) GetCheckpoint() Checkpoint {
-	root := c.GetRootBlock() // Read first, so that the committee is not older.
-	checkpoint := c.verifier.light.GetCheckpoint()
-	checkpoint.RootBlock, checkpoint.GenesisCommittee = root, new(c.verifier.getGenesisCheckpoint().Committee).Hash()
-	checkpoint.SetGenesisFields(c.genesis)
-	checkpoint.SetRules(c.GetRules())
-	return checkpoint
+	c.reader.Close()
+	c.submitter.WaitUntilStopped()
 }
 
 // GetNetworkID returns the value for protocol.Transfer.Network.
 func (c *Client) GetNetworkID() protocol.NetworkID { return c.network }
 
-// GetFees returns the protocol.Transfer.MaxCharge that covers paymentCount payments to existing accounts, by GetPriceLimits.
-func (c *Client) GetFees(paymentCount int) protocol.Amount {
-	return c.GetPriceLimits().Fee * protocol.Amount(paymentCount)
-}
-
 // GetShard returns the shard that holds the account of address, as far as this client knows. It learns
 // of a slot move from the next proof about an account of that slot.
 func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
 	return c.session.GetOwner(address)
-}
-
-// NewTransfer returns a signed transfer with a random id, valid for DefaultValidity, that may cost only its fees. To survive a crash
-// without paying twice, store it before submitting it. Until the client has verified a recent block, the call
-// waits a few seconds for one: the anchor follows block time, and a local clock beyond Options.MaxAge of it gives ErrStale.
-func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
-	c.awaitPrices()
-	return c.NewTransferWithCharge(key, c.GetFees(len(payments)), reference, payments...)
-}
-
-// NewTransferWithCharge is NewTransfer for a transfer that may cost maxCharge, such as the result of GetRequiredCharge.
-// If that exceeds the fees, the transfer is anchored at the present and so valid for protocol.ExecutionWindow: a faulty
-// leader could prove a payee absent at any time from the anchor on (S23).
-func (c *Client) NewTransferWithCharge(
-	key *protocol.SigningKey, maxCharge protocol.Amount, reference []byte, payments ...protocol.Payment,
-) (*protocol.Transfer, error) {
-	transfer := &protocol.Transfer{Network: c.network, Payer: key.Public(), Reference: slices.Clone(reference), Payments: slices.Clone(payments)}
-	if err := transfer.Validate(c.network); err != nil {
-		return nil, err
-	}
-	if _, err := c.setOwnFields(transfer, len(payments), maxCharge); err != nil {
-		return nil, err
-	}
-	transfer.Sign(key)
-	return transfer, nil
-}
-
-// setOwnFields gives a new transfer that costs feeCount fees its id, anchor and MaxCharge. It returns the block time.
-func (c *Client) setOwnFields(transfer *protocol.Transfer, feeCount int, maxCharge protocol.Amount) (protocol.Timestamp, error) {
-	if fees := c.GetRules().Fee * protocol.Amount(feeCount); maxCharge < fees {
-		return 0, &ChargeError{Required: fees, Limit: maxCharge}
-	}
-	now, err := c.getSigningTime()
-	if err != nil {
-		return 0, err
-	}
-	transfer.AnchorTime, transfer.MaxCharge = protocol.GetAnchorTime(now.Add(DefaultValidity)), maxCharge
-	if maxCharge > c.GetFees(feeCount) {
-		transfer.AnchorTime = now
-	}
-	rand.Read(transfer.ID[:])
-	return now, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/client/nodepool"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
@@ -26,8 +27,8 @@ func (g *Gateway) ReadDebits(ctx context.Context, payer protocol.Address, firstI
 		case len(events) > 0:
 			err = onPage(events)
 			lastIndex, attempt, progressTime = lastIndex-protocol.DebitIndex(len(events)), 0, time.Now()
-		case time.Since(progressTime) >= debitWaitTimeouts*g.client.directory.answerTimeout || !realtime.Sleep(ctx, computeRetryDelay(attempt)):
-			err = fmt.Errorf("%w: %s does not prove debit %d", ErrIncomplete, g.node.url, lastIndex)
+		case time.Since(progressTime) >= debitWaitTimeouts*g.reader.Nodes.AnswerTimeout || !realtime.Sleep(ctx, nodepool.ComputeRetryDelay(attempt)):
+			err = fmt.Errorf("%w: %s does not prove debit %d", ErrIncomplete, g.node.URL, lastIndex)
 		}
 		if err != nil {
 			return fmt.Errorf("read the debits of %s: %w", payer, err)
@@ -44,20 +45,20 @@ func (g *Gateway) fetchDebits(ctx context.Context, payer protocol.Address, first
 		if err != nil {
 			return err
 		}
-		verifier := newPageVerifier(g, payer, nil, true)
+		page := newPageVerifier(g, payer, nil, true)
 		events = nil
-		_, err = verifyEach(ctx, verifier, response.GetGroups(), func(message *salvorav1.DebitGroup) (_ struct{}, err error) {
+		_, err = verifyEach(ctx, page, response.GetGroups(), func(message *salvorav1.DebitGroup) (_ struct{}, err error) {
 			var group protocol.TransferGroup
 			if err := codec.Decode(message.GetTransferProof(), &group); err != nil {
 				return struct{}{}, err
 			}
 			groupStart := (group.Path.Index - 1) * protocol.TransferGroupSize
-			if _, _, err := group.VerifyTransfer(verifier.header, groupStart+len(group.Transfers)-1); err != nil {
+			if _, _, err := group.VerifyTransfer(page.header, groupStart+len(group.Transfers)-1); err != nil {
 				return struct{}{}, err
 			}
 			for index, transfer := range slices.Backward(group.Transfers) {
 				if next := lastIndex - protocol.DebitIndex(len(events)); transfer.Payer == payer && group.Debits[index].Index == next && next >= firstIndex {
-					events = append(events, *verifier.newTransferEvent(transfer, group.Debits[index], groupStart+index).payment)
+					events = append(events, *page.newTransferEvent(transfer, group.Debits[index], groupStart+index).payment)
 				}
 			}
 			return struct{}{}, nil

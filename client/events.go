@@ -157,7 +157,7 @@ func verifyEach[Message interface{ GetBlockProof() []byte }, Event any](
 			roots = append(roots, &proofs[index].Final.Root.Header)
 		}
 	}
-	v.gateway.client.getAccountReader().verifier.prefetchAncestors(ctx, v.gateway.node, roots)
+	v.gateway.reader.GetAccountReader().Verifier.PrefetchAncestors(ctx, v.gateway.node, roots)
 	for index, message := range messages {
 		if proofs[index] != nil {
 			v.header, err = v.verifyBlock(ctx, proofs[index])
@@ -182,7 +182,7 @@ func (v *pageVerifier) checkNextCursor(next protocol.FeedCursor) error {
 	if !isBeyond(v.cursor) {
 		return fmt.Errorf("%w: %s would repeat events up to %s", protocol.ErrInvalidCursor, next, v.cursor)
 	}
-	return next.CheckNetwork(v.gateway.client.network)
+	return next.CheckNetwork(v.gateway.reader.Network)
 }
 
 // checkStart refuses the response to another read, which would skip events although each of its proofs is valid.
@@ -213,7 +213,7 @@ func (v *pageVerifier) verifyError(err error) error {
 }
 
 func (v *pageVerifier) verifyBlock(ctx context.Context, proof *protocol.BlockProof) (*protocol.ShardHeader, error) {
-	if err := v.gateway.client.history.verifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
+	if err := v.gateway.reader.History.VerifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
 		return nil, err
 	}
 	v.root, v.body = &proof.Final.Root.Header, nil
@@ -226,7 +226,7 @@ func (v *pageVerifier) verifyBlock(ctx context.Context, proof *protocol.BlockPro
 
 // recordWrite makes the client's later reads reflect the latest event's block, and its credits of payments (S11).
 func (v *pageVerifier) recordWrite(payments []protocol.Payment) {
-	session := v.gateway.client.session
+	session := v.gateway.reader.Session
 	session.AddTokens(session.GetBlockTokens(v.header, v.root, payments))
 }
 

@@ -62,7 +62,7 @@ func (f *feed) setStart(ctx context.Context, cursor protocol.FeedCursor) (err er
 	switch account := cursor.GetAccount(); {
 	case cursor.IsGenesis():
 		f.position = cursor
-		f.start = f.gateway.client.newGenesisCursor().WithAccount(&protocol.AccountCursor{Kind: protocol.CursorFeed, Tag: protocol.GetAccountTag(f.address)})
+		f.start = f.gateway.reader.NewGenesisCursor().WithAccount(&protocol.AccountCursor{Kind: protocol.CursorFeed, Tag: protocol.GetAccountTag(f.address)})
 		return nil
 	case account == nil:
 		cursor, err = f.scanBlocks(ctx, cursor)
@@ -116,7 +116,7 @@ func (f *feed) addMessage(ctx context.Context, message *salvorav1.WatchPaymentsR
 	if f.buffer == nil {
 		if !f.hasOpening {
 			account := *f.start.GetAccount()
-			if account.AccountTotals, f.hasOpening, err = verifyOpeningTotals(f.gateway.client.genesis, f.address, message.GetOpeningProof()); err != nil {
+			if account.AccountTotals, f.hasOpening, err = verifyOpeningTotals(f.gateway.reader.Genesis, f.address, message.GetOpeningProof()); err != nil {
 				return err
 			}
 			f.start = f.start.WithAccount(&account)
@@ -163,7 +163,7 @@ func (f *feed) readTarget(ctx context.Context) error {
 	defer cancel()
 	start := f.buffer.delivered.GetAccount()
 	minHeight := start.RootBlock.Height + protocol.RootHeight(min(len(f.buffer.later), 1))
-	target, err := f.gateway.client.GetAccountCursor(readCtx, f.address, receipt.NewHeightToken(minHeight, 0, 0))
+	target, err := f.gateway.reader.GetAccountCursor(readCtx, f.address, receipt.NewHeightToken(minHeight, 0, 0))
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	} else if err != nil {
@@ -178,18 +178,18 @@ func (f *feed) readTarget(ctx context.Context) error {
 
 // checkShortfall returns nil while the missing events may still arrive.
 func (f *feed) checkShortfall(ctx context.Context) error {
-	c, target, waitTime := f.gateway.client, f.buffer.targets[0].GetAccount(), time.Since(f.progressTime)
-	if f.end == nil && waitTime >= c.directory.answerTimeout {
-		ctx, cancel := context.WithTimeout(ctx, c.directory.answerTimeout)
+	reads, target, waitTime := f.gateway.reader, f.buffer.targets[0].GetAccount(), time.Since(f.progressTime)
+	if f.end == nil && waitTime >= reads.Nodes.AnswerTimeout {
+		ctx, cancel := context.WithTimeout(ctx, reads.Nodes.AnswerTimeout)
 		defer cancel()
-		f.end, _ = c.readEndCursor(ctx, target.RootBlock.Height, nil) // Without it, the failure only takes longer.
+		f.end, _ = reads.ReadEndCursor(ctx, target.RootBlock.Height, nil) // Without it, the failure only takes longer.
 	}
 	hasPassed, shortfall := f.end != nil && f.position.Covers(f.end), f.buffer.getShortfall()
 	if !hasPassed && waitTime < f.gateway.timeout {
 		return nil
 	}
 	reason := fmt.Sprintf("up to root height %d, %s", target.RootBlock.Height, describeShortfall(shortfall, f.hasOpening))
-	switch url := f.gateway.node.url; {
+	switch url := f.gateway.node.URL; {
 	case shortfall.DebitCount < 0 || shortfall.DebitCount == 0 && shortfall.Balance.Sign() < 0:
 		return fmt.Errorf("%w: the events exceed the account's proof; it was edited, or skips a gap that this gateway does not have", protocol.ErrInvalidCursor)
 	case hasPassed && f.gap != nil: // Otherwise the events may only be late.

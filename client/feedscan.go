@@ -14,19 +14,19 @@ import (
 // scanBlocks delivers the events from a cursor that holds only offsets up to the heads, and returns the account's cursor
 // there. No node proves a past balance, so only whole blocks show that none of these events is missing.
 func (f *feed) scanBlocks(ctx context.Context, position protocol.FeedCursor) (protocol.FeedCursor, error) {
-	c := f.gateway.client
+	reads := f.gateway.reader
 	readCtx, cancel := context.WithTimeout(ctx, f.gateway.getReadTimeout())
 	defer cancel()
-	proved, err := c.GetAccountCursor(readCtx, f.address)
+	proved, err := reads.GetAccountCursor(readCtx, f.address)
 	if err != nil {
 		return nil, err
 	}
 	account := *proved.GetAccount()
-	if account.Bound, err = c.readEndCursor(readCtx, account.RootBlock.Height, position); err != nil {
+	if account.Bound, err = reads.ReadEndCursor(readCtx, account.RootBlock.Height, position); err != nil {
 		return nil, fmt.Errorf("no validator has proved the cursor: %w", err)
 	}
 	end := proved.WithAccount(&account)
-	position = position.WithNetwork(c.network)
+	position = position.WithNetwork(reads.Network)
 	for !position.Covers(account.Bound) {
 		page, err := f.scanPage(ctx, position, account.Bound)
 		if errors.Is(err, ErrPruned) {
@@ -69,25 +69,25 @@ func (f *feed) scanPage(ctx context.Context, position, end protocol.FeedCursor) 
 
 // scanShard returns the events in the next blocks from offset, below endHeight, and advances offset beyond those blocks.
 func (f *feed) scanShard(ctx context.Context, shard protocol.ShardID, offset *protocol.TransferOffset, endHeight protocol.Height) (events []accountEvent, err error) {
-	c, height := f.gateway.client, offset.GetHeight()
+	reads, height := f.gateway.reader, offset.GetHeight()
 	var blocks []*protocol.ShardBlock
 	var final *protocol.HeaderProof
 	if endHeight-height <= protocol.MaxSegmentBlocks { // The archive lacks the newest blocks.
-		if blocks, final, err = c.GetProvenBlocks(ctx, shard, height); err != nil && !errors.Is(err, ErrPruned) {
+		if blocks, final, err = reads.GetProvenBlocks(ctx, shard, height); err != nil && !errors.Is(err, ErrPruned) {
 			return nil, err
 		}
 	}
 	if len(blocks) == 0 {
-		segment, err := c.GetSegment(ctx, protocol.SegmentQuery{Shard: shard, Height: height})
+		segment, err := reads.GetSegment(ctx, protocol.SegmentQuery{Shard: shard, Height: height})
 		if err != nil {
 			return nil, err
 		}
 		blocks, final = segment.Blocks, &segment.Proof.Final
 	}
-	verifier := &pageVerifier{gateway: f.gateway, address: f.address, root: &final.Root.Header}
+	page := &pageVerifier{gateway: f.gateway, address: f.address, root: &final.Root.Header}
 	for _, block := range blocks {
-		if verifier.header = &block.Header; block.Header.Height >= height && block.Header.Height < endHeight {
-			events = append(events, slices.DeleteFunc(verifier.listEvents(&block.Body), func(event accountEvent) bool { return event.Offset < *offset })...)
+		if page.header = &block.Header; block.Header.Height >= height && block.Header.Height < endHeight {
+			events = append(events, slices.DeleteFunc(page.listEvents(&block.Body), func(event accountEvent) bool { return event.Offset < *offset })...)
 			*offset = protocol.NewTransferOffset(block.Header.Height+1, 0)
 		}
 	}

@@ -53,7 +53,7 @@ func (h *history) readEmptyPage(ctx context.Context, genesis protocol.FeedCursor
 	if err != nil {
 		return nil, err
 	}
-	opening, hasOpening, err := verifyOpeningTotals(h.gateway.client.genesis, h.address, proof)
+	opening, hasOpening, err := verifyOpeningTotals(h.gateway.reader.Genesis, h.address, proof)
 	if h.page.IsBalanceChecked = true; hasOpening {
 		h.page.OpeningBalance = new(protocol.Amount(opening.Balance.Uint64()))
 	}
@@ -62,13 +62,13 @@ func (h *history) readEmptyPage(ctx context.Context, genesis protocol.FeedCursor
 
 // setStart begins a new history at the heads, because a proof of the account can count events up to them.
 func (h *history) setStart(ctx context.Context, cursor protocol.FeedCursor) (err error) {
-	c := h.gateway.client
+	reads := h.gateway.reader
 	ctx, cancel := context.WithTimeout(ctx, h.gateway.getReadTimeout())
 	defer cancel()
 	proved, kind, offsets := cursor, protocol.CursorFeedHistory, cursor.WithAccount(nil)
 	if account := cursor.GetAccount(); account == nil {
 		kind = protocol.CursorHistory
-		if proved, err = c.GetAccountCursor(ctx, h.address); err != nil {
+		if proved, err = reads.GetAccountCursor(ctx, h.address); err != nil {
 			return err
 		}
 	} else if account.Kind != protocol.CursorFeed {
@@ -77,7 +77,7 @@ func (h *history) setStart(ctx context.Context, cursor protocol.FeedCursor) (err
 	}
 	h.account = *proved.GetAccount()
 	h.account.Kind, h.account.Bound = kind, offsets
-	h.position, err = c.readEndCursor(ctx, h.account.RootBlock.Height, offsets)
+	h.position, err = reads.ReadEndCursor(ctx, h.account.RootBlock.Height, offsets)
 	return err
 }
 
@@ -141,7 +141,7 @@ func (h *history) handleError(err error) (*PaymentPage, error) {
 }
 
 func (h *history) checkOpening(proof []byte) error {
-	opening, hasOpening, err := verifyOpeningTotals(h.gateway.client.genesis, h.address, proof)
+	opening, hasOpening, err := verifyOpeningTotals(h.gateway.reader.Genesis, h.address, proof)
 	if err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (h *history) checkOpening(proof []byte) error {
 	if h.page.IsBalanceChecked = shortfall.IsZero(); hasOpening || shortfall.IsZero() {
 		h.page.OpeningBalance = new(protocol.Amount(opening.Balance.Uint64()))
 	}
-	switch url, reason := h.gateway.node.url, describeShortfall(shortfall, hasOpening); {
+	switch url, reason := h.gateway.node.URL, describeShortfall(shortfall, hasOpening); {
 	case shortfall.IsZero() || h.account.HasGap:
 		return nil
 	case hasOpening:
@@ -165,19 +165,19 @@ func (g *Gateway) fetchHistoryPage(
 ) (events []accountEvent, next protocol.FeedCursor, openingProof []byte, err error) {
 	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: address.String()}, Cursor: position.String(), Limit: limit}
 	request.Reference = reference
-	var verifier *pageVerifier
+	var page *pageVerifier
 	err = g.retryCall(ctx, func(ctx context.Context, _ *silenceTimer) error {
-		verifier = newPageVerifier(g, address, slices.Clone(position), true)
-		verifier.reference = reference
+		page = newPageVerifier(g, address, slices.Clone(position), true)
+		page.reference = reference
 		response, err := g.service.GetHistory(ctx, request)
 		if err != nil {
-			return verifier.verifyError(err)
+			return page.verifyError(err)
 		}
 		openingProof = response.GetOpeningProof()
-		events, next, err = verifier.verifyPage(ctx, response, response.GetNextCursor())
+		events, next, err = page.verifyPage(ctx, response, response.GetNextCursor())
 		return err
 	})
-	if count := uint32(verifier.verifiedCount); errors.Is(err, receipt.ErrRetiredEpoch) && count > 0 && count < limit {
+	if count := uint32(page.verifiedCount); errors.Is(err, receipt.ErrRetiredEpoch) && count > 0 && count < limit {
 		return g.fetchHistoryPage(ctx, address, reference, position, count) // This page ends at the checkpoint, and only the next fails.
 	}
 	return events, next, openingProof, err

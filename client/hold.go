@@ -61,7 +61,7 @@ func (c *Client) GetHold(ctx context.Context, hold *protocol.Hold, after ...prot
 	if err := hold.Validate(); err != nil {
 		return HoldState{}, err
 	}
-	balance, err := c.readAccount(ctx, hold.Payer, hold, after)
+	balance, err := c.reader.ReadAccount(ctx, hold.Payer, hold, after)
 	return HoldState{balance.Hold, balance}, err
 }
 
@@ -71,7 +71,7 @@ func (c *Client) NewOpen(key *protocol.SigningKey, options HoldOptions) (*protoc
 		return nil, fmt.Errorf("%w: %d payees and a duration of %s, expected at least 1 and from 1ms to %s",
 			protocol.ErrInvalidHold, len(options.Payees), options.Duration, maxHoldDuration)
 	}
-	c.awaitPrices()
+	c.verifier.AwaitPrices()
 	transfer := &protocol.Transfer{Network: c.network, Payer: key.Public(), Reference: slices.Clone(options.Reference)}
 	now, err := c.setOwnFields(transfer, 1, c.GetFees(1))
 	if err != nil {
@@ -94,7 +94,7 @@ const maxHoldDuration = protocol.MaxHoldDuration - 24*time.Hour
 
 // NewCapture is NewTransfer for a capture. key must be the hold's capture key.
 func (c *Client) NewCapture(key *protocol.SigningKey, hold *protocol.Hold, capture Capture) (*protocol.Transfer, error) {
-	c.awaitPrices()
+	c.verifier.AwaitPrices()
 	transfer, fees := c.newHoldTransfer(protocol.KindCapture, hold), c.GetFees(len(capture.Payments))
 	transfer.Payments, transfer.Reference = slices.Clone(capture.Payments), slices.Clone(capture.Reference)
 	transfer.Hold.IsFinal, transfer.Hold.Voucher, transfer.Hold.MaxCaptured = capture.IsFinal, capture.Voucher, capture.getMaxCaptured(hold)
@@ -197,7 +197,7 @@ func (c *Client) AwaitHold(ctx context.Context, hold *protocol.Hold, after ...pr
 		if err != nil || state.IsOpen() || state.Payer.Timestamp > callTime || state.Payer.BlockTime > hold.OpenTime.Add(protocol.ExecutionWindow) {
 			break
 		}
-		state, err = c.GetHold(ctx, hold, c.getRootToken(state.Payer.RootHeight+1))
+		state, err = c.GetHold(ctx, hold, c.reader.GetRootToken(state.Payer.RootHeight+1))
 	}
 	return state, err
 }
@@ -212,9 +212,4 @@ func (c *Client) readOpenHold(ctx context.Context, hold *protocol.Hold, after []
 			ErrHoldNotOpen, state.Payer.Timestamp.Time().Format(time.RFC3339))
 	}
 	return state, err
-}
-
-// submitInSession is SubmitAndWait after everything that the client has seen of the payer's shard.
-func (c *Client) submitInSession(ctx context.Context, transfer *protocol.Transfer, until Status) (Receipt, error) {
-	return c.SubmitAndWait(ctx, transfer, until, c.session.GetTokens(c.GetShard(transfer.Payer))...)
 }

@@ -82,7 +82,7 @@ func (o *Order) buildTransfer(network protocol.NetworkID, payer protocol.Address
 
 // getEarliestTime returns the lowest block time at which an order that was created at createdAt can have executed. blockTime
 // is a proved one.
-func (c *Client) getEarliestTime(createdAt time.Time, blockTime protocol.Timestamp) (protocol.Timestamp, error) {
+func getEarliestTime(genesis *protocol.Genesis, createdAt time.Time, blockTime protocol.Timestamp) (protocol.Timestamp, error) {
 	if createdAt.IsZero() {
 		return 0, nil
 	}
@@ -90,10 +90,10 @@ func (c *Client) getEarliestTime(createdAt time.Time, blockTime protocol.Timesta
 	if !orders.IsCreationTimeValid(timestamp, protocol.NewTimestamp(time.Now()), blockTime) {
 		return 0, fmt.Errorf("%w: the creation time %s is in the future", ErrInvalidOrder, createdAt.Format(time.RFC3339))
 	}
-	if timestamp < c.genesis.GetKeyedSince() {
+	if timestamp < genesis.GetKeyedSince() {
 		return 0, fmt.Errorf("%w: the creation time %s precedes the upgrade of %s, before which payments had no keys; "+
 			"check the old network's history for the payment, and state a later creation time if it is unpaid",
-			ErrInvalidOrder, createdAt.Format(time.RFC3339), c.genesis.Timestamp.Time().Format(time.RFC3339))
+			ErrInvalidOrder, createdAt.Format(time.RFC3339), genesis.Timestamp.Time().Format(time.RFC3339))
 	}
 	return orders.GetEarliestTime(timestamp), nil
 }

@@ -78,7 +78,7 @@ func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) 
 		client: c, payer: key.Public(), gateways: options.Gateways, journal: newJournalWriter(c, key, options.Journal), readEarlierDebits: options.ReadEarlierDebits,
 		readLock: semaphore.NewWeighted(1), downloadLock: semaphore.NewWeighted(1), watchers: make(map[protocol.TransferID][]*context.CancelCauseFunc),
 	}
-	t.ctx, t.cancel = context.WithCancel(c.directory.ctx)
+	t.ctx, t.cancel = context.WithCancel(c.reader.Nodes.Context)
 	t.loadJournal = sync.OnceValues(func() (protocol.RootReference, error) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -126,7 +126,7 @@ func (t *debitTracker) evaluateQuery(query debitQuery, account *Balance) (check 
 	return check, isAnswered || check.debit != nil
 }
 
-// readAccount returns an account proof that log holds as a boundary.
+// ReadAccount returns an account proof that log holds as a boundary.
 func (t *debitTracker) readAccount(ctx context.Context, query debitQuery) (*Balance, error) {
 	// A proof that arrives during the call is recent enough, however long its read has taken.
 	minReadTime := query.minReadTime

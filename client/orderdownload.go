@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/salvora/salvora/internal/client/nodepool"
 	"github.com/salvora/salvora/internal/core/orders"
-	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
@@ -30,8 +30,8 @@ func (d *debitDownload) run(ctx context.Context) error {
 		for _, gateway := range d.tracker.gateways {
 			failures = append(failures, d.readGateway(ctx, gateway))
 		}
-		reader := &debitSegmentReader{segmentReader: segmentReader{ctx: ctx, client: d.tracker.client}}
-		err := d.scanArchive(reader)
+		segments := d.tracker.client.reader.NewSegmentReader(ctx)
+		err := d.scanArchive(ctx, segments)
 		if err != nil {
 			failures = append(failures, d.readPredecessors(ctx), d.tracker.journal.uncheckedErr)
 		}
@@ -39,7 +39,7 @@ func (d *debitDownload) run(ctx context.Context) error {
 			return nil
 		}
 		_, remaining := d.tracker.getGap(d.account)
-		if remaining == lastMissing && !reader.wasUnavailable || !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
+		if remaining == lastMissing && !segments.WasUnavailable || !realtime.Sleep(ctx, nodepool.ComputeRetryDelay(attempt)) {
 			return errors.Join(append(failures, err)...)
 		}
 	}
@@ -84,11 +84,11 @@ func (d *debitDownload) readGateway(ctx context.Context, gateway *Gateway) (err 
 	return err
 }
 
-func (d *debitDownload) scanArchive(reader *debitSegmentReader) error {
+func (d *debitDownload) scanArchive(ctx context.Context, segments orders.SegmentReader) error {
 	t, c := d.tracker, d.tracker.client
-	for scan := orders.NewScan(reader, t.payer, d.account, c.shardCount, c.genesis.Timestamp); !d.isComplete(); {
+	for scan := orders.NewScan(segments, t.payer, d.account, c.reader.ShardCount, c.genesis.Timestamp); !d.isComplete(); {
 		debits, start, err := scan.ReadBefore(t.getStart(d.account))
-		if err := errors.Join(err, context.Cause(reader.ctx)); err != nil {
+		if err := errors.Join(err, context.Cause(ctx)); err != nil {
 			return fmt.Errorf("scan the archive: %w", err)
 		}
 		t.addDebits(debits...)
@@ -100,21 +100,4 @@ func (d *debitDownload) scanArchive(reader *debitSegmentReader) error {
 func (d *debitDownload) newError(cause error) *UncheckedOrderError {
 	first, last := d.tracker.getGap(d.account)
 	return &UncheckedOrderError{FirstMissing: first, LastMissing: last, Cause: cause}
-}
-
-// debitSegmentReader implements orders.SegmentReader for one scan.
-type debitSegmentReader struct{ segmentReader }
-
-func (r *debitSegmentReader) ReadThrough(shard protocol.ShardID, timestamp protocol.Timestamp) (*receipt.IndexedSegment, error) {
-	head, err := r.getHead(shard)
-	if err != nil {
-		return nil, err
-	}
-	if head.IsInactive() && (head.Height == 0 || head.Timestamp < timestamp) {
-		return nil, &orders.InactiveError{Head: head}
-	}
-	if head.Timestamp.Sub(timestamp) > receipt.SegmentTimeResolution {
-		return r.ReadAfter(shard, timestamp)
-	}
-	return r.getSegment(segmentRequest{SegmentQuery: protocol.SegmentQuery{Shard: shard, Height: head.Height}, hash: head.Hash()})
 }

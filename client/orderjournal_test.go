@@ -48,10 +48,10 @@ func TestJournalOfAPredecessorCountsUpToItsLastBlock(t *testing.T) {
 
 func TestCreationTimeBeforeTheUpgradeToKeysIsRefused(t *testing.T) {
 	for version, expected := range map[int]error{3: ErrInvalidOrder, 4: nil} {
-		c := &Client{genesis: &protocol.Genesis{Timestamp: 1000, Predecessors: []protocol.Predecessor{{Version: version}}}}
-		_, err := c.getEarliestTime(time.UnixMilli(999), 1000)
+		genesis := &protocol.Genesis{Timestamp: 1000, Predecessors: []protocol.Predecessor{{Version: version}}}
+		_, err := getEarliestTime(genesis, time.UnixMilli(999), 1000)
 		require.ErrorIs(t, err, expected)
-		_, err = c.getEarliestTime(time.UnixMilli(1000), 1000)
+		_, err = getEarliestTime(genesis, time.UnixMilli(1000), 1000)
 		require.NoError(t, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/client/nodepool"
 	"github.com/salvora/salvora/internal/core/orders"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/realtime"
@@ -52,7 +53,7 @@ func (p *Payer) Close() error { return p.debits.close() }
 // is signed again, until ctx ends. The payer's shard takes the transfer once it reflects after and every credit that the
 // client has seen committed.
 func (p *Payer) PayOrder(ctx context.Context, order Order, until Status, after ...protocol.Token) (OrderResult, error) {
-	if err := cmp.Or(checkUntil(until), receipt.ValidateTokens(after, p.client.shardCount)); err != nil {
+	if err := cmp.Or(checkUntil(until), receipt.ValidateTokens(after, p.client.reader.ShardCount)); err != nil {
 		return newUnknownResult(nil), err
 	}
 	call, err := p.startCall(ctx, &order, after)
@@ -82,7 +83,7 @@ func (p *Payer) PayOrder(ctx context.Context, order Order, until Status, after .
 			return call.resolveConflict(ctx, outcome)
 		case StatusExpired, StatusPruned:
 			call.lastReason, call.query.minReadTime = submitted.Reason, time.Now()
-			realtime.Sleep(ctx, computeRetryDelay(attempt))
+			realtime.Sleep(ctx, nodepool.ComputeRetryDelay(attempt))
 		default:
 			return OrderResult{Receipt: submitted}, err
 		}
@@ -113,7 +114,7 @@ func (p *Payer) ListDebits(ctx context.Context, createdAt time.Time) ([]Debit, e
 	query := debitQuery{minReadTime: time.Now(), needsAll: true}
 	account, err := p.debits.readAccount(ctx, query)
 	if err == nil {
-		query.earliest, err = p.client.getEarliestTime(createdAt, account.BlockTime)
+		query.earliest, err = getEarliestTime(p.client.genesis, createdAt, account.BlockTime)
 	}
 	if err == nil {
 		_, err = p.debits.checkOrder(ctx, query)
@@ -156,7 +157,7 @@ func (p *Payer) startCall(ctx context.Context, order *Order, after []protocol.To
 		call.query.earliest = account.BlockTime
 		return call, nil
 	}
-	call.query.earliest, err = p.client.getEarliestTime(order.CreatedAt, account.BlockTime)
+	call.query.earliest, err = getEarliestTime(p.client.genesis, order.CreatedAt, account.BlockTime)
 	return call, err
 }
 
@@ -171,7 +172,7 @@ func (c *orderCall) prepareTransfer(ctx context.Context) (*Debit, *protocol.Tran
 		spendable, fees := parameters.GetSpendableAmount(check.account.Amount), parameters.GetFees(len(c.template.Payments))
 		switch blockTime := check.account.BlockTime; {
 		case !orders.IsProofRecent(blockTime, protocol.NewTimestamp(time.Now())):
-			if !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
+			if !realtime.Sleep(ctx, nodepool.ComputeRetryDelay(attempt)) {
 				return nil, nil, fmt.Errorf("%w (the newest block of the payer's shard is %v old; check the local clock)",
 					context.Cause(ctx), time.Since(blockTime.Time()).Round(time.Second))
 			}

@@ -42,18 +42,18 @@ func (w *settlementWatcher) awaitStatus(ctx context.Context, result *Receipt, un
 	for pollCount := 0; ; pollCount++ {
 		mask := w.client.session.GetDestinationMask(payments, slotVersion)
 		tokens = slices.DeleteFunc(tokens, func(token protocol.Token) bool {
-			return mask&protocol.GetDestinationBit(token.Destination) == 0 || sample.proofs[token.Destination].Reflects(token)
+			return mask&protocol.GetDestinationBit(token.Destination) == 0 || sample.Proofs[token.Destination].Reflects(token)
 		})
 		if len(tokens) == 0 && until == StatusSettled {
 			result.Status, result.SettledRootHeight = StatusSettled, sample.RootHeight
 		}
 		if result.Status == until {
-			result.Tokens = slices.Concat(protocol.GetTokens(sample.proofs[result.Shard], new(protocol.Outcome)), tokens)
+			result.Tokens = slices.Concat(protocol.GetTokens(sample.Proofs[result.Shard], new(protocol.Outcome)), tokens)
 			w.client.session.AddTokens(result.Tokens)
 			return nil
 		}
 		if pollCount == maxSettlementPolls {
-			w.client.locatePayees(ctx, payments, slotVersion)
+			w.client.reader.LocatePayees(ctx, payments, slotVersion)
 		}
 		if sample, err = w.readSample(ctx, sample.RootHeight+1); err != nil {
 			return err
@@ -73,14 +73,14 @@ func (w *settlementWatcher) readSample(ctx context.Context, minHeight protocol.R
 	if sample := w.latest.Load(); sample != nil && sample.RootHeight >= minHeight {
 		return sample, nil
 	}
-	heads, err := w.client.readHeads(ctx, []protocol.Token{{RootHeight: minHeight}})
+	heads, err := w.client.reader.ReadHeads(ctx, []protocol.Token{{RootHeight: minHeight}})
 	if err != nil {
 		return nil, err
 	}
 	sample := &settlementSample{Heads: heads}
-	for _, source := range heads.proofs {
+	for _, source := range heads.Proofs {
 		for _, token := range protocol.GetTokens(source, &protocol.Outcome{DestinationMask: math.MaxUint64}) {
-			if !heads.proofs[token.Destination].Reflects(token) {
+			if !heads.Proofs[token.Destination].Reflects(token) {
 				sample.unsettled = append(sample.unsettled, token)
 			}
 		}

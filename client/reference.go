@@ -27,7 +27,7 @@ func (g *Gateway) FindPayments(ctx context.Context, address protocol.Address, re
 	page := &PaymentPage{Cursor: next}
 	for _, event := range events {
 		if event.payment == nil || !bytes.Equal(event.payment.Transfer.Reference, reference) {
-			return nil, fmt.Errorf("%w: %s has returned an event with another reference", protocol.ErrInvalidProof, g.node.url)
+			return nil, fmt.Errorf("%w: %s has returned an event with another reference", protocol.ErrInvalidProof, g.node.URL)
 		}
 		page.addEvent(&event)
 	}

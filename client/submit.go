@@ -6,9 +6,13 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/salvora/salvora/internal/client/nodepool"
+	"github.com/salvora/salvora/internal/client/reader"
+	"github.com/salvora/salvora/internal/client/submitter"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/retry"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -36,7 +40,7 @@ const (
 
 // Errors of Submit, SubmitAndWait and Pay. Only ErrRejected and ErrExpired prove that nobody was paid.
 var (
-	ErrTooManyPending = errors.New("too many unresolved transfers")
+	ErrTooManyPending = submitter.ErrTooManyPending
 	ErrRejected       = errors.New("transfer was rejected")
 	ErrExpired        = errors.New("transfer expired")
 	ErrConflict       = errors.New("transfer id conflict")
@@ -74,17 +78,16 @@ type Receipt struct {
 // commits, and last a Receipt with Done. All callbacks run on one goroutine: they must not block, and may
 // call Submit but no blocking method.
 func (c *Client) Submit(ctx context.Context, transfer *protocol.Transfer, onReceipt func(Receipt), after ...protocol.Token) error {
-	if err := cmp.Or(transfer.Validate(c.network), receipt.ValidateTokens(after, c.shardCount)); err != nil {
-		return err
-	}
-	s := &submission{
-		Transfer: retry.Transfer{Subject: receipt.NewSubject(transfer), Signed: transfer, Shard: c.GetShard(transfer.Payer)},
-		ctx:      ctx, onReceipt: onReceipt,
-	}
-	c.watchTokens(s, after)
-	s.Owner = s
-	codec.WithEncoding(transfer.Code, func(encoding []byte) { s.encoding = append(s.encoding, encoding...) })
-	return c.tracker.enqueue(s)
+	return c.submitter.Submit(ctx, transfer, receiptObserver(onReceipt), after)
+}
+
+// receiptObserver implements submitter.Observer.
+type receiptObserver func(Receipt)
+
+func (onReceipt receiptObserver) HandleUpdate(transfer *retry.Transfer, isDone bool, err error) {
+	latest := Receipt{Transfer: transfer.Signed, Done: isDone, Err: err, Shard: transfer.Shard, SettledRootHeight: transfer.SettledRootHeight}
+	latest.setResult(transfer.Result, transfer.Final)
+	onReceipt(latest)
 }
 
 // SubmitAndWait submits transfer and waits for until, which is StatusCommitted or StatusSettled. The
@@ -113,7 +116,7 @@ func (c *Client) SubmitAndWait(ctx context.Context, transfer *protocol.Transfer,
 // Pay pays amount to payee and waits until the payment is settled. It can spend every credit that this
 // client has seen committed. The errors are those of SubmitAndWait, and a ChargeError if it would cost an account price.
 func (c *Client) Pay(ctx context.Context, key *protocol.SigningKey, payee protocol.Address, amount protocol.Amount) (Receipt, error) {
-	if _, isKnown := c.verifier.clock.computeLead(); !isKnown || c.arePricesStale() { // Following many epochs takes longer than NewTransfer waits.
+	if c.verifier.NeedsRecentBlock() { // Following many epochs takes longer than NewTransfer waits.
 		if _, err := c.GetBalance(ctx, key.Public()); err != nil {
 			return Receipt{Status: StatusUnknown}, err
 		}
@@ -169,9 +172,58 @@ func (r *Receipt) getError(until Status) error {
 	return fmt.Errorf("%w: %w (last attempt: %s)", ErrOutcomeUnknown, r.Err, cmp.Or(r.Reason, "no answer"))
 }
 
-func formatTokens(tokens []protocol.Token) (texts []string) {
-	for _, token := range tokens {
-		texts = append(texts, token.String())
+// SubmitInOneCall is SubmitAndWait until StatusSettled in the way of a simple wallet: one call of the API's
+// Submit method, whose answer holds the whole proof. It also returns the URL of the node that answered. It
+// asks another node only after a failure or a timeout of several seconds, so prefer SubmitAndWait.
+func (c *Client) SubmitInOneCall(ctx context.Context, transfer *protocol.Transfer) (latest Receipt, nodeURL string, err error) {
+	latest = Receipt{Transfer: transfer, Status: StatusUnknown, Done: true}
+	if err := transfer.Validate(c.network); err != nil {
+		return latest, "", err
 	}
-	return texts
+	request := &salvorav1.SubmitRequest{
+		Form:    &salvorav1.SubmitRequest_EncodedTransfer{EncodedTransfer: codec.Encode(transfer)},
+		WaitFor: salvorav1.Status_STATUS_SETTLED, TimeoutMs: uint32(reader.MaxNodeWait.Milliseconds()),
+	}
+	r := c.reader.Nodes.NewShardRead(c.GetShard(transfer.Payer), func(ctx context.Context, node *nodepool.Endpoint) error {
+		response, err := node.GetService().Submit(ctx, request)
+		if err != nil {
+			return err
+		}
+		nodeURL = node.URL
+		return c.verifySettlement(ctx, node, response.GetResult(), &latest)
+	})
+	r.Timeout += reader.MaxNodeWait
+	latest.Err = c.reader.Nodes.RunRead(ctx, r)
+	return latest, nodeURL, latest.getError(StatusSettled)
+}
+
+// verifySettlement stores what claim proves in latest. It fails unless that ends the transfer.
+func (c *Client) verifySettlement(ctx context.Context, node *nodepool.Endpoint, claim *salvorav1.TransferStatus, latest *Receipt) error {
+	if claim.GetStatus() < salvorav1.Status_STATUS_COMMITTED {
+		return fmt.Errorf("%w: the transfer is %s: %s", receipt.ErrBehind, Status(claim.GetStatus()), claim.GetReason())
+	}
+	result, final, err := c.verifier.VerifyOutcome(ctx, node, claim, latest.Transfer)
+	if err != nil {
+		return err
+	}
+	if latest.Status != StatusCommitted { // A later proof may show only that the outcome is pruned.
+		c.session.AddTokens(result.Tokens)
+		latest.setResult(result, final)
+	}
+	var positions receipt.SettledPositions
+	if _, err := c.verifier.VerifySettledHeads(ctx, node, claim.GetHeads(), &positions); err != nil {
+		return err
+	}
+	if latest.Status == StatusCommitted {
+		if destination, isUnsettled := receipt.FindUnsettled(latest.Tokens, positions.Get); isUnsettled {
+			return fmt.Errorf("%w: shard %d has not settled the credit", receipt.ErrBehind, destination)
+		}
+		latest.Status = StatusSettled
+	}
+	return nil
+}
+
+// submitInSession is SubmitAndWait after everything that the client has seen of the payer's shard.
+func (c *Client) submitInSession(ctx context.Context, transfer *protocol.Transfer, until Status) (Receipt, error) {
+	return c.SubmitAndWait(ctx, transfer, until, c.session.GetTokens(c.GetShard(transfer.Payer))...)
 }

@@ -15,13 +15,13 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// StatusRelay gets verified statuses from validators. client.StatusRelay implements and documents it.
-type StatusRelay interface {
+// StatusSource gets verified statuses from validators. ledgerproxy.StatusProxy implements and documents it.
+type StatusSource interface {
 	FetchStatus(ctx context.Context, transfer *protocol.Transfer, timeout time.Duration, checksSignature bool,
 		call func(context.Context, salvorav1connect.LedgerServiceClient) (*salvorav1.TransferStatus, error)) (*salvorav1.TransferStatus, error)
-	RelayBatch(ctx context.Context, transfers []*protocol.Transfer, options *salvorav1.SubmitStreamRequest,
+	ForwardBatch(ctx context.Context, transfers []*protocol.Transfer, options *salvorav1.SubmitStreamRequest,
 		reserve func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent), send func(*salvorav1.SubmitStreamResponse)) error
-	RelayStream(ctx context.Context, receive func() (*salvorav1.SubmitStreamRequest, []*protocol.Transfer, error),
+	ForwardStream(ctx context.Context, receive func() (*salvorav1.SubmitStreamRequest, []*protocol.Transfer, error),
 		reserve func(*protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent), send func(*salvorav1.SubmitStreamResponse) error) error
 	CheckTokens(ctx context.Context, tokens []protocol.Token) error
 	GetShard(address protocol.Address) protocol.ShardID
@@ -29,7 +29,7 @@ type StatusRelay interface {
 
 // NewStatusProxy adds GetGenesis, Submit, AwaitStatus, SubmitBatch and SubmitStream to reads. It validates requests as a
 // validator does, so that relay need not trust a node's invalid_argument.
-func NewStatusProxy(reads salvorav1connect.LedgerServiceHandler, relay StatusRelay, genesis *protocol.Genesis) salvorav1connect.LedgerServiceHandler {
+func NewStatusProxy(reads salvorav1connect.LedgerServiceHandler, relay StatusSource, genesis *protocol.Genesis) salvorav1connect.LedgerServiceHandler {
 	return &statusProxy{
 		LedgerServiceHandler: reads, relay: relay, shardCount: len(genesis.Shards), getGenesis: newGenesisResponse(genesis),
 		quota: newRelayQuota(maxRelayedBytes, genesis.Parameters.GetInitialShardCount()),
@@ -38,7 +38,7 @@ func NewStatusProxy(reads salvorav1connect.LedgerServiceHandler, relay StatusRel
 
 type statusProxy struct {
 	salvorav1connect.LedgerServiceHandler
-	relay      StatusRelay
+	relay      StatusSource
 	shardCount int
 	quota      *relayQuota
 	getGenesis func() (*salvorav1.GetGenesisResponse, error)
@@ -127,7 +127,7 @@ func (p *statusProxy) SubmitStream(ctx context.Context, stream *submitStream) er
 	reserve := func(transfer *protocol.Transfer) (func(), *salvorav1.TransferEvent) {
 		return p.reserveTransfer(ctx, transfer)
 	}
-	return p.relay.RelayStream(ctx, receiveBatch, reserve, stream.Send)
+	return p.relay.ForwardStream(ctx, receiveBatch, reserve, stream.Send)
 }
 
 func (p *statusProxy) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
@@ -146,7 +146,7 @@ func (p *statusProxy) SubmitBatch(ctx context.Context, request *salvorav1.Submit
 		return p.reserveTransfer(ctx, transfer)
 	}
 	request.Transfers = nil
-	return p.relay.RelayBatch(ctx, transfers, request, reserve, send)
+	return p.relay.ForwardBatch(ctx, transfers, request, reserve, send)
 }
 
 func (p *statusProxy) checkBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest) ([]*protocol.Transfer, error) {

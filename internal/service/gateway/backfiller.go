@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/nodepool"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/protocol"
@@ -84,7 +84,7 @@ func (b *backfiller) fillGaps(ctx context.Context) error {
 					}
 					continue
 				}
-				if failure.refusalCount++; !errors.Is(cause, client.ErrPruned) {
+				if failure.refusalCount++; !errors.Is(cause, nodepool.ErrPruned) {
 					failure.refusalCount = 0
 				}
 				failure = gapFailure{
@@ -114,7 +114,7 @@ func (b *backfiller) downloadSegment(ctx context.Context, firstHeight protocol.H
 	defer downloads.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cause, answers := client.ErrPruned, make(chan answer, len(b.sources))
+	cause, answers := nodepool.ErrPruned, make(chan answer, len(b.sources))
 	for startedCount, failedCount := 0, 0; failedCount < len(b.sources); {
 		if index := (b.sourceIndex + startedCount) % len(b.sources); startedCount < len(b.sources) {
 			startedCount++
@@ -132,7 +132,7 @@ func (b *backfiller) downloadSegment(ctx context.Context, firstHeight protocol.H
 				b.sourceIndex = received.sourceIndex
 				return received.segment, ctx.Err()
 			}
-			if failedCount++; !errors.Is(received.err, client.ErrPruned) {
+			if failedCount++; !errors.Is(received.err, nodepool.ErrPruned) {
 				cause = received.err
 			}
 		}

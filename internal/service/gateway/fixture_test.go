@@ -16,10 +16,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/gateway"
+	"github.com/salvora/salvora/internal/service/ledgerproxy"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
@@ -194,7 +196,7 @@ func (g faultyGateway) WatchPayments(
 
 func (f *fixture) startFaultyGateway(getMessage messageSource) (url string) {
 	listener, url := f.openListener()
-	proxy := api.NewLedgerHandler(f.ledger.NewRelay(func(protocol.RootReference) error { return nil }))
+	proxy := api.NewLedgerHandler(ledgerproxy.NewReadProxy(apitest.NewReader(f.t, reader.Options{Genesis: f.network.Genesis}), func(protocol.RootReference) error { return nil }))
 	handler := api.NewGatewayMux(faultyGateway{getMessage: getMessage}, proxy)
 	f.t.Cleanup(node.ServeHTTP(listener, handler, node.Access{}, slog.New(slog.DiscardHandler), func(err error) { f.t.Error(err) }))
 	return url

@@ -9,7 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/nodepool"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
@@ -44,7 +45,7 @@ func (d download) computeWeight() (byteCount int64) {
 // shard nor, within the bounds of its queue, for the store.
 type follower struct {
 	config      *Config
-	ledger      *client.Client
+	ledger      *reader.Reader
 	queuedBytes *semaphore.Weighted // Of maxQueuedBytes, shared by all followers.
 	shard       protocol.ShardID
 
@@ -103,7 +104,7 @@ func (f *follower) downloadBlocks(ctx context.Context) download {
 	if err == nil {
 		next.blocks, next.head, err = f.ledger.GetProvenBlocks(downloadCtx, f.shard, f.nextHeight)
 	}
-	if f.isPruned = errors.Is(err, client.ErrPruned); err == nil {
+	if f.isPruned = errors.Is(err, nodepool.ErrPruned); err == nil {
 		if time.Since(f.successTime) >= maxReadyLag { // A pause or an outage can also begin after skipBacklog.
 			next.blocks = slices.Clone(next.blocks[max(len(next.blocks)-maxBacklogBlocks-1, 0):])
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
@@ -22,7 +22,7 @@ import (
 func TestFeedGapDownloadsContinueWhileTheStoreIsBlocked(t *testing.T) {
 	t.Parallel()
 	genesis := apitest.NewNetwork(t, apitest.Options{}).Genesis
-	ledger := apitest.NewClient(t, client.Options{Genesis: genesis})
+	ledger := apitest.NewReader(t, reader.Options{Genesis: genesis})
 	config := &Config{Genesis: genesis, Logger: slog.New(slog.DiscardHandler)}
 	f := &follower{config: config, ledger: ledger, queuedBytes: semaphore.NewWeighted(maxQueuedBytes), nextHeight: 1}
 
@@ -59,7 +59,7 @@ func TestDownloadThatAnOutageHasDelayedLeavesOldBlocksToTheBackfiller(t *testing
 			next.ServeHTTP(writer, request)
 		})
 	}})
-	ledger := apitest.NewClient(t, client.Options{Genesis: network.Genesis, AcceptFrozen: true})
+	ledger := apitest.NewReader(t, reader.Options{Genesis: network.Genesis, AcceptFrozen: true})
 	f := &follower{config: &Config{Genesis: network.Genesis, Logger: slog.New(slog.DiscardHandler)}, ledger: ledger, nextHeight: 1}
 	next := f.downloadBlocks(t.Context())
 	require.Equal(t, next.head.Header.Height-maxBacklogBlocks, next.blocks[0].Header.Height)

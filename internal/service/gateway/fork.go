@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
@@ -16,12 +16,12 @@ import (
 func (g *gateway) serveFork(ctx context.Context, cause error) error {
 	g.Logger.Error("the database holds a lost chain; keep it as the record of the undone payments, and restart with an empty data directory",
 		"directory", g.DataDirectory, "error", cause)
-	live, err := client.New(client.Options{Genesis: g.Genesis, URLs: g.URLs, DisableDirect: len(g.URLs) > 0})
+	live, err := reader.New(reader.Options{Genesis: g.Genesis, URLs: g.URLs, DisableDirect: len(g.URLs) > 0})
 	if err != nil {
 		return err
 	}
 	defer live.Close()
-	refusal := fmt.Errorf("%w: this gateway's database holds a lost chain, up to root block %s", client.ErrForked, g.ledger.GetRootBlock())
+	refusal := fmt.Errorf("%w: this gateway's database holds a lost chain, up to root block %s", protocol.ErrForked, g.ledger.Verifier.GetRootBlock())
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) { api.WriteError(writer, request, refusal) })
 	mux.HandleFunc("GET /ready", func(writer http.ResponseWriter, _ *http.Request) {

@@ -22,7 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/dashboard"
@@ -56,7 +56,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	sourceURLs := append([][]string{config.URLs}, slices.Collect(slices.Chunk(config.PeerURLs, 1))...)
 	for index, urls := range sourceURLs {
 		// A gateway serves its history during a halt. Its callers judge the age of each proof.
-		source, err := client.New(client.Options{Genesis: config.Genesis, URLs: urls, DisableDirect: len(urls) > 0, AcceptFrozen: true})
+		source, err := reader.New(reader.Options{Genesis: config.Genesis, URLs: urls, DisableDirect: len(urls) > 0, AcceptFrozen: true})
 		if err != nil {
 			return err
 		}
@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 			store, damage, err = g.openStore(err)
 		}
 	}
-	if errors.Is(err, client.ErrForked) {
+	if errors.Is(err, protocol.ErrForked) {
 		err = g.serveFork(runCtx, err)
 	}
 	if ctx.Err() != nil {
@@ -102,7 +102,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 // gateway holds what outlives the replacement of a damaged store.
 type gateway struct {
 	Config
-	ledger  *client.Client
+	ledger  *reader.Reader
 	sources []blockSource // Of the validators, and then of each peer.
 	handler drainingHandler
 }
@@ -181,7 +181,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 // resumeSession keeps the gateway's reads from being older than those of an earlier process, or of another chain than its store.
 func (g *gateway) resumeSession(store *paymentstore.Store) error {
 	root, err := store.GetRootBlock()
-	g.ledger.ResumeSession(root)
+	g.ledger.Verifier.ResumeSession(root)
 	return err
 }
 

@@ -4,17 +4,19 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/nodepool"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/service/api"
+	"github.com/salvora/salvora/internal/service/ledgerproxy"
 	"github.com/salvora/salvora/protocol"
 )
 
 // newLedgerProxy serves LedgerService from validators. No read of the present is older than the root blocks that
 // storeSession has received, also after a restart.
-func newLedgerProxy(ledger *client.Client, storeSession func(protocol.RootReference) error, genesis *protocol.Genesis) http.Handler {
-	relay := api.NewLedgerHandler(api.NewStatusProxy(ledger.NewRelay(storeSession), ledger.NewStatusRelay(storeSession), genesis))
+func newLedgerProxy(ledger *reader.Reader, storeSession func(protocol.RootReference) error, genesis *protocol.Genesis) http.Handler {
+	proxy := api.NewLedgerHandler(api.NewStatusProxy(ledgerproxy.NewReadProxy(ledger, storeSession), ledgerproxy.NewStatusProxy(ledger, storeSession), genesis))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		host, _, _ := net.SplitHostPort(request.RemoteAddr)
-		relay.ServeHTTP(writer, request.WithContext(client.WithCallerAddress(request.Context(), host)))
+		proxy.ServeHTTP(writer, request.WithContext(nodepool.WithCallerAddress(request.Context(), host)))
 	})
 }

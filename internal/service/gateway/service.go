@@ -13,7 +13,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/nodepool"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/realtime"
@@ -42,7 +43,7 @@ type service struct {
 	*Config
 	backfillers []*backfiller // By shard.
 	openings    *openingBalances
-	ledger      *client.Client
+	ledger      *reader.Reader
 	store       *paymentstore.Store
 	timeline    *timeline
 	isSalvaged  atomic.Bool // No damaged database waits to be copied.
@@ -211,7 +212,7 @@ func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery)
 	if err == nil && segment == nil {
 		segment, err = s.ledger.PollSegment(ctx, query)
 	}
-	if errors.Is(err, client.ErrPruned) {
+	if errors.Is(err, nodepool.ErrPruned) {
 		if !isSalvaged {
 			return nil, newDownloadingError()
 		}

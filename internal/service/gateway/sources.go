@@ -4,26 +4,27 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/nodepool"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/protocol"
 )
 
 // blockSource supplies verified blocks for a gap.
 type blockSource interface {
 	// downloadSegment returns some of the blocks from firstHeight to the parent of child. The error is
-	// client.ErrPruned only if the source has said that it lacks them.
+	// nodepool.ErrPruned only if the source has said that it lacks them.
 	downloadSegment(ctx context.Context, firstHeight protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error)
 }
 
 // archiveSource is the validators' archive, which deletes its oldest blocks first.
-type archiveSource struct{ *client.Client }
+type archiveSource struct{ *reader.Reader }
 
 func (s archiveSource) downloadSegment(ctx context.Context, _ protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error) {
 	return s.GetSegmentBefore(ctx, child)
 }
 
 // peerSource is another gateway, whose store can have gaps.
-type peerSource struct{ *client.Client }
+type peerSource struct{ *reader.Reader }
 
 func (s peerSource) downloadSegment(ctx context.Context, firstHeight protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error) {
 	findCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
@@ -33,7 +34,7 @@ func (s peerSource) downloadSegment(ctx context.Context, firstHeight protocol.He
 		return nil, fmt.Errorf("a peer may have the blocks; start it, or remove its --peer flag: %w", err)
 	}
 	if height < firstHeight {
-		return nil, client.ErrPruned
+		return nil, nodepool.ErrPruned
 	}
 	return s.GetSegment(ctx, protocol.SegmentQuery{Shard: child.Shard, Height: height})
 }

@@ -15,9 +15,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/ledgerproxy"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
@@ -74,8 +76,8 @@ func startRelay(t *testing.T, options apitest.Options, procedure string, apply f
 		})
 	}
 	f = newFixture(t, options)
-	ledger := f.newClient(client.Options{URLs: []string{f.network.GetURL(0), f.network.GetURL(1)}, DisableDirect: true})
-	server := httptest.NewUnstartedServer(api.NewLedgerHandler(ledger.NewRelay(func(protocol.RootReference) error { return nil })))
+	ledger := apitest.NewReader(t, reader.Options{Genesis: f.network.Genesis, URLs: []string{f.network.GetURL(0), f.network.GetURL(1)}, DisableDirect: true})
+	server := httptest.NewUnstartedServer(api.NewLedgerHandler(ledgerproxy.NewReadProxy(ledger, func(protocol.RootReference) error { return nil })))
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)

@@ -1,0 +1,112 @@
+package verifier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/client/nodepool"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// GetRootBlock implements client.Client.GetRootBlock.
+func (v *Verifier) GetRootBlock() protocol.RootReference { return v.chain.getTip().getNewest() }
+
+// ResumeSession implements client.Client.ResumeSession.
+func (v *Verifier) ResumeSession(root protocol.RootReference) {
+	v.chain.requireBlock(root)
+	v.session.RaiseRootHeight(root.Height)
+}
+
+// CheckRootBlock implements client.Client.CheckRootBlock.
+func (v *Verifier) CheckRootBlock(ctx context.Context, references ...protocol.RootReference) error {
+	var newestTime protocol.Timestamp
+	if references = slices.DeleteFunc(slices.Clone(references), protocol.RootReference.IsZero); len(references) == 0 {
+		return nil
+	}
+	for _, reference := range references {
+		newestTime = max(newestTime, reference.Timestamp)
+	}
+	var result error
+	err := v.nodes.RunRead(ctx, v.nodes.NewRootRead(v.nodes.SelectAny, func(ctx context.Context, node *nodepool.Endpoint) error {
+		if !v.chain.getTip().covers(newestTime) || !v.isTipRecent(min(v.maxAge, v.defaultMaxAge)) {
+			if err := v.fetchTip(ctx, node); err != nil {
+				return err
+			}
+		}
+		tip := v.chain.getTip()
+		if !tip.covers(newestTime) {
+			return fmt.Errorf("%w: root height is %d, expected a block of time %d or later", receipt.ErrBehind, tip.newest.Height, newestTime)
+		}
+		if result = v.checkAncestors(ctx, node, tip, references...); errors.Is(result, protocol.ErrForked) || errors.Is(result, receipt.ErrBeyondHorizon) {
+			return nil
+		}
+		return result
+	}))
+	if err != nil {
+		return err
+	}
+	return result
+}
+
+// ProbeFork takes the error of a request to node. A node of a shorter chain refuses each request that names the session's
+// heights, so it would never send the proof of the fork by itself. A recent tip also shows that the local clock is right.
+func (v *Verifier) ProbeFork(ctx context.Context, node *nodepool.Endpoint, err error) {
+	if connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeResourceExhausted && !v.isTipRecent(v.nodes.AnswerTimeout) {
+		_ = v.GetPresent().fetchTip(ctx, node) // A fork closes the client.
+	}
+}
+
+// verifyBranch takes a proof that the light client has refused with cause. After a fork, the epochs that the light client has
+// followed may be those of the lost chain, so the proof is tried with node's own transitions.
+//
+// From the epoch of the tip, which the client trusts anyway, they replace the light client's. From the genesis, whose keys
+// may have leaked since, they can show a fork but make no proof valid.
+func (v *Verifier) verifyBranch(ctx context.Context, node *nodepool.Endpoint, proof *protocol.HeaderProof, cause error) error {
+	tip, header := v.chain.getTip(), &proof.Root.Header
+	if header.Timestamp <= tip.getNewest().Timestamp || v.isTipRecent(v.nodes.AnswerTimeout) || v.checkReadAge(ctx, header.Timestamp, time.Now()) != nil {
+		return cause
+	}
+	origin := &v.initial
+	if tip.header != nil {
+		origin = v.light.FindCheckpoint(tip.header.Epoch)
+	}
+	if origin != nil && origin.Epoch < v.light.GetEpoch() {
+		if branch := followBranch(ctx, node, *origin, proof); branch != nil {
+			err := v.checkDescent(ctx, node, tip, header)
+			if err == nil {
+				v.light.Replace(branch)
+			}
+			return err
+		}
+	}
+	if !tip.getNewest().IsZero() && v.light.GetEpoch() > 0 && followBranch(ctx, node, v.getGenesisCheckpoint(), proof) != nil {
+		if err := v.checkDescent(ctx, node, tip, header); err != nil {
+			return err
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err() // The next attempt gets more time.
+	}
+	return cause
+}
+
+// followBranch returns a light client that has verified proof with node's transitions from origin, or nil.
+func followBranch(ctx context.Context, node *nodepool.Endpoint, origin receipt.Checkpoint, proof *protocol.HeaderProof) *receipt.LightClient {
+	branch, target := receipt.NewLightClient(crypto.NewBLS(), origin), proof.Root.Header.Epoch
+	for branch.GetEpoch() < target {
+		if fetchTransitions(ctx, node, branch, branch.GetEpoch(), target) != nil {
+			return nil
+		}
+	}
+	if branch.VerifyHeader(proof) != nil {
+		return nil
+	}
+	return branch
+}
