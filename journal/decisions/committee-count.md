@@ -132,3 +132,13 @@ One payer can make such a slot (computed): with about 73,000 open holds, whose d
 | Copy and import key ranges | One payer's holds share their prefix, so no range splits them. A hot slot's replay records can grow faster than the import. |
 | Freeze first, for as long as the import takes | It would end, but the slot's other accounts wait for minutes, and no hold expires meanwhile. Each new leader of the destination must get the records again. |
 | Limit the holds of a slot | One payer could then deny holds to all accounts of its slot |
+
+## Time to a takeover
+
+If one party takes every new seat and nobody leaves (computed):
+
+| Seats | A third, from no seats | A third, from a fifth |
+|---|---|---|
+| 64 | 16 hours | 7 hours |
+| 1,000 | 10 days | 4 days |
+| 4,000 | 42 days | 17 days |

@@ -33,3 +33,16 @@ expanding the bitmaps 7% and parsing the signatures 6%, so no single step gives 
 
 WebAssembly does not reach the aim either. `mcl-wasm` 2.4.1 took 3.4 ms for a sum of 400 keys, 1.4 ms for a Miller loop and 0.9 ms for the other steps: about 1.9 s for 336 epochs
 (extrapolated), and 600 kB more code. It was not adopted.
+
+## Result
+
+Measured in Chromium until a verified balance, after 336 epochs with a root of 600. The chain is synthetic, and the AMD EPYC machine was busy:
+
+| Validators | With the cache | Without |
+|---|---|---|
+| 1,000 | 175 kB, 3.1 s | 214 kB, 3.7 s |
+| 4,000 | 301 kB, 2.9 s | 630 kB, 4.3 s |
+
+```sh
+WALLET_SHAPE="4000 600 336" node --test --test-name-pattern=returning sdk/typescript/test/browser.test.js
+```

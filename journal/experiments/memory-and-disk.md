@@ -94,3 +94,17 @@ warm-up. It was not run again.
 Taking over any of 2^32 accounts needs 2^128 hashes, the security level of Ed25519. A collision between two addresses of one owner
 needs 2^80. The executor used to identify accounts by address, so such a pair could have spent one balance twice in a block. It now
 hashes first and identifies them by key, and the pair merely shares a balance. No test can construct that case.
+
+## Basis of the hardware estimates
+
+A validator needs about 120 MiB, plus 80 bytes for each account of its shard and 150 for each outcome of the last 3 minutes, and twice that during a move.
+On disk, a shard of 750,000 accounts needs 5 GB, and the hashes of past root blocks up to 2.2 GB (estimates).
+
+Measured once per validator, with 40 shards of 750,000 accounts:
+
+| Load | Disk writes | Traffic |
+|---|---|---|
+| Idle: `cluster up --validators 40 --committees 40 --production-defaults --round 500ms`, within an epoch | 44 kB/s, or 3.8 GB a day | 33 kB/s sent |
+| 1,500 transfers/s per committee, with 30 s epochs (`wide`) | 1.2 MB/s median; up to 2.6 MB/s | 0.9 MB/s received by the median; 3.5 MB/s sent by the busiest |
+
+Snapshots at epoch switches add up to 1.3 GB a day to the idle figure (computed). Rounds of 250 ms nearly double the rest.

@@ -26,7 +26,7 @@ const (
 	columnCount
 )
 
-// ReadTrace parses CSV with the columns time_us, from, to and amount; docs/payers.md lists the accepted
+// ReadTrace parses CSV with the columns time_us, from, to and amount; package csvtable lists the accepted
 // forms. Rows keep the file's order, and the earliest one gets offset 0.
 func ReadTrace(reader io.Reader, accountCount uint64) (Schedule, error) {
 	schema := csvtable.Schema{Columns: strings.Split(traceHeader, ","), IsHeaderOptional: true, IsRow: isTraceRow, MaxBytes: maxTraceBytes}

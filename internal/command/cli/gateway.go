@@ -39,7 +39,12 @@ func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "gateway (--dir D | --genesis FILE --data DIRECTORY)",
 		Short: "Run a non-voting node with account history, payment feeds and a dashboard",
-		Args:  cobra.NoArgs,
+		Long: `Run a non-voting node with account history, payment feeds and a dashboard.
+
+--retention counts block time, of which a halt of the network uses at most an hour.
+With --account, the gateway still downloads every block. It refuses reads of other accounts,
+and cannot be a --peer. Removing an account makes its stored history unreadable.`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := checkPositiveFlags(command, "retention"); err != nil {
 				return err

@@ -33,7 +33,12 @@ than all directories, --root-height is required.
 
 The blocks in their archives go to the directory FILE.archives. Keep it beside FILE: it gives
 the outcomes and proofs of the last 24 hours after the move. The command stops if those blocks
-are incomplete, or if a file shows that the network ran on after the exported ledger.`,
+are incomplete, or if a file shows that the network ran on after the exported ledger.
+
+Of a root member, root/, simplex/ and ancestry/ suffice. In epoch 0, keep genesis-state beside
+the genesis file. The new network id does not depend on the archives. To shorten the stop,
+convert without them and with --accept-unknown-outcomes, and later publish the archives/ of
+a second conversion.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, dataDirectories []string) error {
 			if err := storage.CheckAbsent(request.OutputPath, request.OutputPath+storage.TemporarySuffix); err != nil {
@@ -77,7 +82,13 @@ func newImportCommand() *cobra.Command {
 Publish the whole directory. Each validator keeps its key file, and sets genesis_file,
 genesis_state_directory and an empty data_directory; then it runs "salvora validator
 first-start" and starts. A gateway needs an empty --data. A client needs genesis.json,
-with the .outcomes files and archives/ beside it to finish or prove an earlier payment.`,
+with the .outcomes files and archives/ beside it to finish or prove an earlier payment.
+Those files never expire; delete an archive's segments/ once its payments are resolved.
+
+Validators that have exited get no seat, so ids can shift. If the seats are too few, or none
+has a peer address, released validators get seats; pass --remove-validator for dead ones.
+A production network may continue with under 64 validators. If the import is refused for
+its risk or its outbound-only validators, lower --committees.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ledger, err := readExport(arguments[0])

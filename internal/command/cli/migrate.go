@@ -71,7 +71,12 @@ func newMigrateCommand() *cobra.Command {
 
 The ledger continues under a new genesis and network id, and the old cluster moves to
 D/predecessors. A cluster of the current format changes only if a flag sets a new
-parameter. After an interruption, repeat the command.`,
+parameter. After an interruption, repeat the command.
+
+A cluster with --hosts, or with other validators in its genesis or as a root quorum,
+needs --from on each machine. Copy D only before this command or after "cluster up":
+in a copy from between them, each validator needs "validator first-start", and the
+original must never start.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			var exported *export.Ledger

@@ -57,7 +57,14 @@ Until then, an equal payment without a name stops with exit code %[1]d, unless i
 With --file, exit code 0 means that every row is paid. Exit code 1 means that the
 command stopped for the cause that it names, and some rows may be paid. Exit code %[1]d
 means that a row's outcome is unknown. Repeating the command pays only the unpaid rows,
-and --timeout applies to each wait.`, exitCodeOutcomeUnknown, exitCodeNoProof)
+and --timeout applies to each wait.
+
+The journal of earlier payments is the directory KEYFILE.journal, at about 250 bytes for
+each. If that is not writable, it is in salvora/journals in the user's configuration
+directory, or else in $TMPDIR or /var/tmp. It can be deleted, or restored from a backup.
+
+With --record, ./a is the same name as a. Any other spelling of that path is another name,
+and stops with exit code 3 while the journal exists, unless the command has --new.`, exitCodeOutcomeUnknown, exitCodeNoProof)
 	f.classifyFailures(command)
 	f.addAfterFlag(command)
 	flags := command.Flags()

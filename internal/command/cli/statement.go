@@ -54,6 +54,11 @@ func newStatementCommand() *cobra.Command {
 			}
 			return printStatementResult(command, proved, r.asJSON)
 		})
+	command.Long = command.Short + `.
+
+The column type is opening, received, sent, rejected, payout, hold_open, hold_void or closing.
+balance includes held funds. A batch has a row for each payee, and its charges in the first.
+reference and id are quoted, so that a spreadsheet takes them for text.`
 	command.Flags().StringVar(&fromText, "from", "", "start of the period: a UTC date such as 2027-01-01, or an RFC 3339 `time` (default: the cursor)")
 	command.Flags().StringVar(&toText, "to", "", "end of the period: its last UTC date, or the RFC 3339 `time` after it (default: now)")
 	command.Flags().StringVar(&path, "out", "", "CSV `file` to write (default: standard output)")

@@ -1,5 +1,9 @@
 // Package csvtable quotes text for spreadsheets, and reads CSV files as people and spreadsheets save them: with any common delimiter, line
 // ending and column order, with titles and with empty rows. Its errors name the line.
+//
+// It accepts UTF-8, or UTF-16 with a byte order mark; a comma, semicolon, tab or | as the delimiter; headers in any letter
+// case; extra columns; repeated headers; comments that start with "# "; and the amounts 25.0 and 25.00. It refuses thousands
+// separators, fractions, exponents, units, empty amounts, and rows that have two readings.
 package csvtable
 
 import (

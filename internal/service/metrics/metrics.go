@@ -1,4 +1,4 @@
-// Package metrics owns a validator's Prometheus metrics. docs/operations.md summarizes them.
+// Package metrics owns a validator's Prometheus metrics. Each one's help text describes it.
 package metrics
 
 import (

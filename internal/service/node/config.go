@@ -21,7 +21,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Config is a validator's configuration file. docs/operations.md describes each key.
+// Config is a validator's configuration file. deploy/config.toml describes each key.
 type Config struct {
 	GenesisFile           string `toml:"genesis_file"`
 	GenesisStateDirectory string `toml:"genesis_state_directory,omitempty"`

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"os"
+	"reflect"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +15,18 @@ func TestParseConfigResolvesRelativePaths(t *testing.T) {
 	config, err := parseConfig([]byte("\uFEFF"+minimalConfig), "/srv/validator")
 	require.NoError(t, err)
 	require.Equal(t, &Config{GenesisFile: "/srv/genesis.json", KeyFile: "/keys/validator.json", DataDirectory: "/srv/validator/data"}, config)
+}
+
+func TestExampleConfigIsValidAndHasEveryKey(t *testing.T) {
+	example, err := os.ReadFile("../../../deploy/config.toml")
+	require.NoError(t, err)
+	_, err = parseConfig(example, ".")
+	require.NoError(t, err)
+	config, err := parseConfig(regexp.MustCompile(`(?m)^# (\w+ = )`).ReplaceAll(example, []byte("$1")), ".")
+	require.NoError(t, err)
+	for field, value := range reflect.ValueOf(*config).Fields() {
+		require.False(t, value.IsZero(), "deploy/config.toml lacks %s", field.Name)
+	}
 }
 
 func TestParseConfigErrorsNameTheKey(t *testing.T) {
