@@ -165,7 +165,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	if r.chains, err = newSpendChains(r); err != nil {
 		return nil, nil, err
 	}
-	defer r.chains.reader.Close()
+	defer r.chains.close()
 	c := r.options.Cluster
 	// A slow validator's answer must not delay the load.
 	var startUsage usageSample
@@ -205,7 +205,10 @@ func (r *runner) checkLedger(ctx context.Context, report *Report, before *audit.
 	if !r.options.SkipReplay {
 		expected := replayOutcomes(before.Balances, r.options.Schedule, outcomes, r.firstFee, r.client.GetRules().Fee)
 		for funder, debit := range r.chains.funderDebits {
-			expected[funder].lowest -= debit
+			expected[funder].lowest -= debit.amount
+			for range debit.feeCount {
+				expected[funder].subtractFee(r.firstFee, r.client.GetRules().Fee)
+			}
 		}
 		report.addViolations(checkBalances(expected, after.Balances))
 	}

@@ -34,6 +34,12 @@ func (r *balanceRange) addWidth(amount protocol.Amount) {
 	r.width += min(amount, protocol.MaxAmount-r.width)
 }
 
+// subtractFee takes one of the fees from before and after an upgrade.
+func (r *balanceRange) subtractFee(firstFee, lastFee protocol.Amount) {
+	r.lowest -= max(firstFee, lastFee)
+	r.addWidth(max(firstFee, lastFee) - min(firstFee, lastFee))
+}
+
 // replayOutcomes returns the possible balances of each account after the outcomes, each of which has cost one of two fees.
 func replayOutcomes(initial []protocol.Amount, schedule Schedule, outcomes []Outcome, firstFee, lastFee protocol.Amount) []balanceRange {
 	ranges, fee := make([]balanceRange, len(initial)), max(firstFee, lastFee)
@@ -45,12 +51,11 @@ func replayOutcomes(initial []protocol.Amount, schedule Schedule, outcomes []Out
 		result := &outcomes[row]
 		switch {
 		case result.isPaid():
-			payer.lowest -= entry.Amount + fee
+			payer.lowest -= entry.Amount
 			payee.lowest += entry.Amount
-			payer.addWidth(fee - min(firstFee, lastFee))
+			payer.subtractFee(firstFee, lastFee)
 		case result.Status == client.StatusRejected:
-			payer.lowest -= fee
-			payer.addWidth(fee - min(firstFee, lastFee))
+			payer.subtractFee(firstFee, lastFee)
 		case result.Status != client.StatusExpired:
 			debit := entry.Amount + min(fee, protocol.MaxAmount-entry.Amount)
 			payer.lowest -= debit

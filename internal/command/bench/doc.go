@@ -12,8 +12,8 @@
 //   - A key whose value is zero, false or empty is omitted.
 //   - A token is t1.ROOT_HEIGHT.SOURCE.DESTINATION.POSITION[.SLOT_VERSION].
 //
-// The order is start, the first audit, then send, status and read as they happen, then the second audit, account,
-// assignment and end. A transfer's send precedes its statuses. A file without end is from an interrupted run.
+// The order is start, the first audit, then send, status, read and order as they happen, then the second audit,
+// account, assignment and end. A transfer's send precedes its statuses. A file without end is from an interrupted run.
 //
 // Type start:
 //
@@ -56,9 +56,17 @@
 //     answered.
 //   - row, tokens: That transfer, and its tokens, which the read had to reflect.
 //   - balance, height, root_height: The balance in the shard's state at height, with its confirmed staged credits.
+//   - held: The part of balance that holds reserve.
 //   - confirmed: By source, the staged credits after the block's cursors that the balance includes.
 //   - client, without_tokens: The reader, and whether it withheld the tokens of row.
 //   - error: Set if the read failed; then there is no balance.
+//
+// Type order, for each call of PayOrder:
+//
+//   - row, client, start_us, time_us: Number of the call, its client, and when it started and returned.
+//   - from, name, to, amount, more_payments: The payer, the idempotency key and the payments.
+//   - status, settled_root_height, error: The result, as in type status.
+//   - debit_index, valid_until_ms: Of the execution that the call reports.
 //
 // Type account:
 //
@@ -73,7 +81,7 @@
 //
 //   - time_us: The run is complete.
 //
-// No reader is the client that sends the transfers. Reads overlap in time. The transfers of --spend-chains and --hold-chains
-// have the rows after the workload's, and use accounts from index account_count on, which start empty. The send record of a
-// hold's transfer has kind, and capture_key if that key signs it.
+// No reader is the client that sends the transfers. Reads overlap in time. The transfers of --spend-chains, --hold-chains and
+// --order-chains have the rows after the workload's, and use accounts from index account_count on, which start empty. The send
+// record of a hold's transfer has kind, and capture_key if that key signs it.
 package bench

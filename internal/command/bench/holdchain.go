@@ -21,26 +21,23 @@ const (
 	// raceValidity bounds the wait for the loser of a race, which ends only by its expiry.
 	raceValidity = 5 * time.Second
 	maxVoidDelay = 500 * time.Millisecond
+	// One hold in expiringHoldPeriod gets no void, so that the ledger releases it.
+	expiringHoldPeriod = 4
 )
 
 // runHoldChain funds a new account, which then opens one hold after the other. The history checker judges the outcomes.
 func (c *spendChains) runHoldChain(ctx context.Context, endTime time.Time) error {
-	accountCount := c.options.Cluster.Genesis.DevelopmentAccountCount
-	payer := accountCount + rand.Uint64N(1<<52)
-	_, _, err := c.sendPayments(ctx, chainPayer{index: rand.Uint64N(accountCount), funds: chainFunds}, []RecordPayment{{To: payer, Amount: chainFunds}})
+	payer, err := c.fundAccount(ctx)
 	for chargeReserve := computeChainCost(&c.options.Cluster.Genesis.Parameters); err == nil && time.Now().Before(endTime); {
 		if err = c.raceCaptures(ctx, payer, chargeReserve); errors.Is(err, client.ErrExpired) {
 			err = nil
 		}
 	}
-	if errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrRejected) { // The next chain has new funds.
-		return nil
-	}
-	return err
+	return ignoreUnpaid(err)
 }
 
-// raceCaptures opens a hold, and sends its split captures and its void without waiting for each other. It returns the error
-// of the open, or else any but an expiry.
+// raceCaptures opens a hold, and sends its split captures, its void and a payment of held funds without waiting for each
+// other. It returns the error of the open, or else any but an expiry and the rejection of that payment.
 func (c *spendChains) raceCaptures(ctx context.Context, payer uint64, chargeReserve protocol.Amount) error {
 	key, merchant := protocol.DeriveDevelopmentKey(payer), protocol.DeriveDevelopmentKey(payer+1)
 	open := c.newTransfer(key.Public(), nil, c.options.Validity)
@@ -54,11 +51,14 @@ func (c *spendChains) raceCaptures(ctx context.Context, payer uint64, chargeRese
 		terms.Payees = append(terms.Payees, protocol.DeriveDevelopmentKey(split[index].To).Public())
 	}
 	open.Hold = &protocol.HoldAction{Kind: protocol.KindOpen, Terms: terms}
-	if _, row, err := c.sendTransfer(ctx, open, key, &Record{From: payer}, nil); err != nil {
+	opened, row, err := c.sendTransfer(ctx, open, key, &Record{From: payer}, nil)
+	if err != nil {
 		return fmt.Errorf("row %d, the open of a hold: %w", row, err)
 	}
 	var racers sync.WaitGroup
-	errs := make([]error, racingCaptureCount+1)
+	var spendErr error
+	racers.Go(func() { spendErr = c.spendHeldFunds(ctx, payer, row, opened.Tokens) })
+	errs := make([]error, racingCaptureCount+min(rand.IntN(expiringHoldPeriod), 1))
 	for index := range errs {
 		action, payments := &protocol.HoldAction{Kind: protocol.KindCapture, Terms: terms, MaxCaptured: terms.Amount}, split
 		if index == racingCaptureCount {
@@ -74,5 +74,23 @@ func (c *spendChains) raceCaptures(ctx context.Context, payer uint64, chargeRese
 		})
 	}
 	racers.Wait()
-	return errors.Join(errs...)
+	return errors.Join(append(errs, spendErr)...)
+}
+
+// spendHeldFunds reads the balance of payer after the open in row, and pays itself more than is spendable. That must be
+// rejected unless a hold has ended meanwhile.
+func (c *spendChains) spendHeldFunds(ctx context.Context, payer uint64, row int, tokens []protocol.Token) error {
+	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	key := protocol.DeriveDevelopmentKey(payer)
+	balance, err := recordRead(readCtx, c.reader, c.history, key.Public(), &Record{Client: chainReaderID, Row: row, Account: payer, Tokens: tokens})
+	if err != nil {
+		return nil //nolint:nilerr // A read may fail during a fault, and the history has its error.
+	}
+	payments := []RecordPayment{{To: payer, Amount: balance.Amount + 1}}
+	_, row, err = c.sendTransfer(ctx, c.newTransfer(key.Public(), payments, raceValidity), key, &Record{From: payer}, payments)
+	if err = ignoreUnpaid(err); err != nil {
+		return fmt.Errorf("row %d, a payment of held funds: %w", row, err)
+	}
+	return nil
 }

@@ -57,7 +57,9 @@ type Options struct {
 	SpendChainCount int
 	// HoldChainCount is the number of payers, outside Schedule, that each race captures against one hold after the other.
 	HoldChainCount int
-	OnSettled      SettlementHook
+	// OrderChainCount is the number of payers, outside Schedule, that each repeat one order after the other from several clients.
+	OrderChainCount int
+	OnSettled       SettlementHook
 
 	// SelectStartTime is called after the first audit, and returns the time of offset 0 of the schedule. The default
 	// and the zero time mean as soon as possible.
@@ -96,8 +98,10 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("spend chain count is %d, expected 0 to %d", o.SpendChainCount, MaxSpendChains)
 	case o.HoldChainCount < 0 || o.HoldChainCount > MaxSpendChains:
 		return fmt.Errorf("hold chain count is %d, expected 0 to %d", o.HoldChainCount, MaxSpendChains)
-	case o.SpendChainCount+o.HoldChainCount > 0 && computeChainCost(&o.Cluster.Genesis.Parameters) >= chainFunds/4:
-		return fmt.Errorf("the fee and the account price are too high for spend chains and hold chains, which start with %d units", chainFunds)
+	case o.OrderChainCount < 0 || o.OrderChainCount > MaxSpendChains:
+		return fmt.Errorf("order chain count is %d, expected 0 to %d", o.OrderChainCount, MaxSpendChains)
+	case o.SpendChainCount+o.HoldChainCount+o.OrderChainCount > 0 && computeChainCost(&o.Cluster.Genesis.Parameters) >= chainFunds/4:
+		return fmt.Errorf("the fee and the account price are too high for spend, hold and order chains, which start with %d units", chainFunds)
 	}
 	return o.Schedule.validate(o.Cluster.Genesis.DevelopmentAccountCount)
 }

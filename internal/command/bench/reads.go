@@ -63,7 +63,7 @@ func (s *readSampler) readBalance(row int, account uint32, tokens []protocol.Tok
 func recordRead(ctx context.Context, reader *client.Client, history *historyWriter, address protocol.Address, record *Record) (client.Balance, error) {
 	record.Type, record.StartMicros = RecordRead, history.getMicros(time.Now())
 	balance, err := reader.GetBalance(ctx, address, record.Tokens...)
-	record.Balance, record.Confirmed, record.Error = balance.Amount+balance.Held, balance.Confirmed, formatError(err)
+	record.Balance, record.Held, record.Confirmed, record.Error = balance.Amount+balance.Held, balance.Held, balance.Confirmed, formatError(err)
 	record.Shard, record.Height, record.RootHeight = balance.Shard, balance.Height, balance.RootHeight
 	history.writeRecord(record)
 	return balance, err

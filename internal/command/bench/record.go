@@ -15,6 +15,7 @@ const (
 	RecordSend       RecordType = "send"
 	RecordStatus     RecordType = "status"
 	RecordRead       RecordType = "read"
+	RecordOrder      RecordType = "order"
 	RecordAccount    RecordType = "account"
 	RecordAssignment RecordType = "assignment"
 	RecordEnd        RecordType = "end"
@@ -69,6 +70,9 @@ type Record struct {
 	CaptureKey      *protocol.Address   `json:"capture_key,omitzero"`
 	SpendsCredit    bool                `json:"spends_credit,omitzero"`
 
+	Name       string              `json:"name,omitzero"`
+	DebitIndex protocol.DebitIndex `json:"debit_index,omitzero"`
+
 	Status      string              `json:"status,omitzero"`
 	Reason      string              `json:"reason,omitzero"`
 	Done        bool                `json:"done,omitzero"`
@@ -87,6 +91,7 @@ type Record struct {
 
 	InitialBalance protocol.Amount `json:"initial_balance,omitzero"`
 	Balance        protocol.Amount `json:"balance,omitzero"`
+	Held           protocol.Amount `json:"held,omitzero"`
 
 	Epoch      protocol.Epoch `json:"epoch,omitzero"`
 	Hash       string         `json:"hash,omitzero"`

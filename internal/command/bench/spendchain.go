@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// MaxSpendChains bounds Options.SpendChainCount and Options.HoldChainCount.
+	// MaxSpendChains bounds Options.SpendChainCount, Options.HoldChainCount and Options.OrderChainCount.
 	MaxSpendChains = 4096
 	// chainFunds is what a chain takes from a genesis account. It starts again when fees have consumed half.
 	chainFunds = protocol.DevelopmentBalance / 10
@@ -40,13 +40,20 @@ type SettlementHook func(payerShard protocol.ShardID) (onSpent func(error))
 // The accounts have development keys beyond those of the genesis, so they hold nothing else.
 type spendChains struct {
 	*runner
-	reader *client.Client
-	tasks  sync.WaitGroup
+	reader       *client.Client
+	orderClients []*client.Client
+	tasks        sync.WaitGroup
 
 	mutex        sync.Mutex
 	nextRow      int
-	funderDebits map[uint32]protocol.Amount // By genesis account.
-	err          error                      // The first violation.
+	funderDebits map[uint32]funderDebit // By genesis account.
+	err          error                  // The first violation.
+}
+
+// funderDebit is what the chains have taken from a genesis account. An upgrade may change the fee meanwhile.
+type funderDebit struct {
+	amount   protocol.Amount
+	feeCount int
 }
 
 // chainPayer is the account that holds a chain's funds.
@@ -58,8 +65,21 @@ type chainPayer struct {
 }
 
 func newSpendChains(r *runner) (*spendChains, error) {
-	reader, err := client.New(client.Options{Genesis: r.options.Cluster.Genesis})
-	return &spendChains{runner: r, reader: reader, nextRow: len(r.options.Schedule), funderDebits: make(map[uint32]protocol.Amount)}, err
+	clients := make([]*client.Client, 1+min(r.options.OrderChainCount, 1)*orderClientCount)
+	for index := range clients {
+		var err error
+		if clients[index], err = client.New(client.Options{Genesis: r.options.Cluster.Genesis}); err != nil {
+			return nil, err // Only the first can fail, because all have the same options.
+		}
+	}
+	return &spendChains{runner: r, reader: clients[0], orderClients: clients[1:], nextRow: len(r.options.Schedule), funderDebits: make(map[uint32]funderDebit)}, nil
+}
+
+func (c *spendChains) close() {
+	c.reader.Close()
+	for _, orderClient := range c.orderClients {
+		orderClient.Close()
+	}
 }
 
 // computeChainCost bounds what a transfer of a chain withholds from its first payee. It leaves the payer the fees of another.
@@ -69,11 +89,14 @@ func computeChainCost(parameters *protocol.Parameters) protocol.Amount {
 
 // startChains sends transfers until endTime. ctx bounds the wait for their outcomes.
 func (c *spendChains) startChains(ctx context.Context, endTime time.Time) {
-	for index := range c.options.SpendChainCount + c.options.HoldChainCount {
-		runChain := c.runChain
-		if index >= c.options.SpendChainCount {
-			runChain = c.runHoldChain
-		}
+	c.repeatChain(ctx, endTime, c.options.SpendChainCount, c.runChain)
+	c.repeatChain(ctx, endTime, c.options.HoldChainCount, c.runHoldChain)
+	c.repeatChain(ctx, endTime, c.options.OrderChainCount, c.runOrderChain)
+}
+
+// repeatChain starts count tasks that each call runChain until endTime or an error.
+func (c *spendChains) repeatChain(ctx context.Context, endTime time.Time, count int, runChain func(context.Context, time.Time) error) {
+	for range count {
 		c.tasks.Go(func() {
 			var err error
 			for err == nil && time.Now().Before(endTime) {
@@ -157,15 +180,41 @@ func (c *spendChains) sendPayments(ctx context.Context, payer chainPayer, record
 }
 
 func (c *spendChains) newTransfer(payer protocol.Address, recorded []RecordPayment, validity time.Duration) *protocol.Transfer {
-	transfer := &protocol.Transfer{
-		Network: c.client.GetNetworkID(), Payer: payer, ID: newRandomID(),
+	return &protocol.Transfer{
+		Network: c.client.GetNetworkID(), Payer: payer, ID: newRandomID(), Payments: convertPayments(recorded),
 		AnchorTime: protocol.GetAnchorTime(protocol.NewTimestamp(time.Now()).Add(validity)),
 		MaxCharge:  protocol.MaxAmount, // A chain creates accounts.
 	}
+}
+
+func convertPayments(recorded []RecordPayment) (payments []protocol.Payment) {
 	for _, payment := range recorded {
-		transfer.Payments = append(transfer.Payments, protocol.Payment{Payee: protocol.DeriveDevelopmentKey(payment.To).Public(), Amount: payment.Amount})
+		payments = append(payments, protocol.Payment{Payee: protocol.DeriveDevelopmentKey(payment.To).Public(), Amount: payment.Amount})
 	}
-	return transfer
+	return payments
+}
+
+// fundAccount pays chainFunds from a genesis account to a new one, and returns the index of that.
+func (c *spendChains) fundAccount(ctx context.Context) (uint64, error) {
+	accountCount := c.options.Cluster.Genesis.DevelopmentAccountCount
+	account := accountCount + rand.Uint64N(1<<52)
+	_, _, err := c.sendPayments(ctx, chainPayer{index: rand.Uint64N(accountCount), funds: chainFunds}, []RecordPayment{{To: account, Amount: chainFunds}})
+	return account, err
+}
+
+// ignoreUnpaid returns nil for an expiry and a rejection, after which the next chain has new funds.
+func ignoreUnpaid(err error) error {
+	if errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrRejected) {
+		return nil
+	}
+	return err
+}
+
+func (c *spendChains) allocateRow() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nextRow++
+	return c.nextRow - 1
 }
 
 // sendTransfer signs transfer, completes its record, and returns nil once it is settled.
@@ -173,9 +222,7 @@ func (c *spendChains) sendTransfer(
 	ctx context.Context, transfer *protocol.Transfer, key *protocol.SigningKey, record *Record, recorded []RecordPayment,
 ) (receipt client.Receipt, row int, err error) {
 	transfer.Sign(key)
-	c.mutex.Lock()
-	row, c.nextRow = c.nextRow, c.nextRow+1
-	c.mutex.Unlock()
+	row = c.allocateRow()
 	record.Type, record.Row, record.ID, record.ValidUntil, record.FromShard = RecordSend, row, transfer.ID, transfer.GetValidUntil(), c.client.GetShard(transfer.Payer)
 	if len(recorded) > 0 {
 		record.To, record.ToShard, record.Amount, record.MorePayments = recorded[0].To, c.client.GetShard(transfer.Payments[0].Payee), recorded[0].Amount, recorded[1:]
@@ -190,17 +237,16 @@ func (c *spendChains) sendTransfer(
 }
 
 func (c *spendChains) recordFunding(funder chainPayer, status client.Status) {
-	var debit protocol.Amount
-	result := Outcome{Status: status}
-	if result.isExecuted() {
-		debit = c.client.GetRules().Fee
-	}
-	if result.isPaid() {
-		debit += funder.funds
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.funderDebits[uint32(funder.index)] += debit
+	debit, result := c.funderDebits[uint32(funder.index)], Outcome{Status: status}
+	if result.isExecuted() {
+		debit.feeCount++
+	}
+	if result.isPaid() {
+		debit.amount += funder.funds
+	}
+	c.funderDebits[uint32(funder.index)] = debit
 }
 
 // readCredit reads the balance of holder until the proof is from the root height of its settled credit, or a later one.

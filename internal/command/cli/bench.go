@@ -44,6 +44,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&f.options.AuditTimeout, "audit-timeout", bench.DefaultAuditTimeout, "time for each of the two audits")
 	flags.Float64Var(&f.options.ReadRate, "read-rate", 0, fmt.Sprintf("sampled balance reads per second (default %d with --history)", defaultHistoryReadRate))
 	flags.IntVar(&f.options.HoldChainCount, "hold-chains", 0, "further payers that race split captures and a void against one hold after the other")
+	flags.IntVar(&f.options.OrderChainCount, "order-chains", 0, "further payers that repeat orders with idempotency keys from several clients")
 	flags.IntVar(&f.options.SpendChainCount, "spend-chains", 0, "further chains of batches that read and spend each credit as soon as it is settled")
 	flags.BoolVar(&f.options.SkipReplay, "skip-replay", false, "do not compare balances with the outcomes, because other clients pay during the run")
 	command.MarkFlagsOneRequired("rate", "trace")

@@ -21,6 +21,7 @@ const (
 	Atomicity    Promise = "P4"
 	Agreement    Promise = "P5"
 	Settlement   Promise = "settled"
+	Idempotency  Promise = "orders"
 )
 
 // Violation is one observation that contradicts a promise.
@@ -43,15 +44,21 @@ type Report struct {
 	BatchCount         int    `json:"batch_count"`         // Executed transfers with several payees.
 	HoldTransferCount  int    `json:"hold_transfer_count"` // Executed opens, captures and voids.
 	AccountChargeCount uint64 `json:"account_charge_count"`
-	SpendCount         int    `json:"spend_count"`        // Executed transfers that spent a credit as soon as it was settled.
-	SettledReadCount   int    `json:"settled_read_count"` // Reads without tokens that had to include their transfer.
+	SpendCount         int    `json:"spend_count"`         // Executed transfers that spent a credit as soon as it was settled.
+	SettledReadCount   int    `json:"settled_read_count"`  // Reads without tokens that had to include their transfer.
+	HeldReadCount      int    `json:"held_read_count"`     // Reads of an account with held funds.
+	OrderCount         int    `json:"order_count"`         // Executed orders.
+	OrderOutcomeCount  int    `json:"order_outcome_count"` // Calls that returned an order's outcome, repetitions included.
+	UpgradeCount       int    `json:"upgrade_count"`
+	ShardStartCount    int    `json:"shard_start_count"`
+	ShardCloseCount    int    `json:"shard_close_count"`
 
 	ViolationCounts map[Promise]int `json:"violation_counts"`
 	Violations      []Violation     `json:"violations"` // The first MaxViolationsPerPromise of each promise.
 	Passed          bool            `json:"passed"`
 }
 
-// Check checks P1-P5 and the meaning of settled. An error means that the input is malformed or incomplete, and proves nothing.
+// Check checks P1-P5, the meaning of settled, and orders. An error means that the input is malformed or incomplete, and proves nothing.
 func Check(input Input) (*Report, error) {
 	h, err := indexHistory(input)
 	if err != nil {
@@ -67,6 +74,9 @@ func Check(input Input) (*Report, error) {
 	}
 	m := replayChains(h, chains, report)
 	checkStreams(m, report)
+	checkActiveShards(m, report)
+	checkUpgrades(h, chains, report)
+	checkOrders(h, m, report)
 	checkSubmissions(h, m, report)
 	indexSettlements(h, m)
 	checkRejections(h, m, report)
@@ -116,7 +126,9 @@ func (r *Report) WriteText(writer io.Writer) error {
 		r.TransferCount, r.ReadCount, r.BlockCount, r.AuditCount, r.EpochCount)
 	fmt.Fprintf(&text, "Among them: %d batches, %d account charges, and %d spends and %d reads of a credit that was just settled\n",
 		r.BatchCount, r.AccountChargeCount, r.SpendCount, r.SettledReadCount)
-	for _, promise := range []Promise{Durability, Conservation, Ordering, Atomicity, Agreement, Settlement} {
+	fmt.Fprintf(&text, "Also: %d hold transfers, %d outcomes of %d orders, %d upgrades, and %d starts and %d closures of a shard\n",
+		r.HoldTransferCount, r.OrderOutcomeCount, r.OrderCount, r.UpgradeCount, r.ShardStartCount, r.ShardCloseCount)
+	for _, promise := range []Promise{Durability, Conservation, Ordering, Atomicity, Agreement, Settlement, Idempotency} {
 		fmt.Fprintf(&text, "%s: %d violations\n", promise, r.ViolationCounts[promise])
 		for _, violation := range r.Violations {
 			if violation.Promise == promise {

@@ -31,6 +31,13 @@ func requireViolations(t *testing.T, promise Promise, cases []violationCase) {
 	}
 }
 
+func requirePass(t *testing.T, f *fixture) *Report {
+	report, err := Check(f.Input)
+	require.NoError(t, err)
+	require.NoError(t, report.Err())
+	return report
+}
+
 func TestCorrectRunPasses(t *testing.T) {
 	for name, mutate := range map[string]func(*fixture){
 		"unchanged":                     func(*fixture) {},
@@ -177,6 +184,7 @@ func TestIncompleteInputIsAnError(t *testing.T) {
 		{"repeated row", func(f *fixture) { f.getRecord(TypeSend, rowLocal).Row = rowSettled }, "second send record"},
 		{"unknown row", func(f *fixture) { f.getRecord(TypeRead, rowLocal).Row = 99 }, "row 99 has no send record"},
 		{"unknown status", func(f *fixture) { f.getRecord(TypeStatus, rowLocal).Status = "paid" }, `unknown status "paid"`},
+		{"unknown status of an order", func(f *fixture) { f.Records = append(f.Records, Record{Type: TypeOrder, Status: "paid"}) }, `unknown status "paid"`},
 		{"short audit", func(f *fixture) { f.appendAudit(15, 3) }, "1 heights, expected 2"},
 		{"no blocks", func(f *fixture) { f.Blocks = nil }, "block 2 of shard 0"},
 		{"gap", func(f *fixture) { f.Blocks = slices.Delete(f.Blocks, 1, 2) }, "block 3 of shard 0 is missing"},
@@ -206,6 +214,7 @@ func TestPackageImportsOnlyTheStandardLibrary(t *testing.T) {
 
 func FuzzCheck(f *testing.F) {
 	seed := newFixture()
+	seed.addOrder()
 	var history bytes.Buffer
 	for _, record := range seed.Records {
 		require.NoError(f, json.NewEncoder(&history).Encode(record))

@@ -119,3 +119,16 @@ func (f *fixture) newDeliveries(sourceHeight, start, amount uint64) []Delivery {
 func (f *fixture) appendAudit(rootHeight uint64, heights ...uint64) {
 	f.Records = append(f.Records, Record{Type: TypeAudit, RootHeight: rootHeight, Heights: heights, BalanceSum: fixtureSupply})
 }
+
+// extendChains appends empty blocks to both shards, one for each second, up to lastHeight.
+func (f *fixture) extendChains(lastHeight uint64) {
+	for height := uint64(2 + len(f.Blocks)/2); height <= lastHeight; height++ {
+		for shard := range 2 {
+			parent := f.getBlock(shard, height-1)
+			f.Blocks = append(f.Blocks, Block{
+				Shard: shard, Height: height, Hash: fmt.Sprint(shard, height), Parent: parent.Hash, TimeMillis: 1000 * height,
+				Fees: parent.Fees, Sent: slices.Clone(parent.Sent), Cursors: slices.Clone(parent.Cursors),
+			})
+		}
+	}
+}

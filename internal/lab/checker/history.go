@@ -3,6 +3,7 @@ package checker
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // submission is a transfer that a client sent, with the statuses that it received. It keeps only the
@@ -36,6 +37,7 @@ type history struct {
 	submissionByRow            map[int]*submission
 	accounts                   []accountBalances
 	reads, audits, assignments []*Record
+	orderCalls                 []*Record
 }
 
 var errNoStart = errors.New("the history does not begin with a start record")
@@ -102,6 +104,9 @@ func (h *history) addRecord(record *Record) error {
 		h.submissions, h.submissionByRow[record.Row] = append(h.submissions, sent), sent
 	case TypeStatus, TypeRead:
 		return h.addResponse(record)
+	case TypeOrder:
+		h.orderCalls = append(h.orderCalls, record)
+		return checkStatusName(record.Status)
 	case TypeAudit:
 		return h.addAudit(record)
 	case TypeAccount:
@@ -131,12 +136,15 @@ func (h *history) addResponse(record *Record) error {
 		}
 		return nil
 	}
-	switch record.Status {
-	case statusCommitted, statusSettled, statusRejected, statusExpired, statusConflict:
+	if isOutcome(record.Status) {
 		sent.statuses = append(sent.statuses, provenStatus{record.Status, record.TimeMicros, record.Shard, record.Height, record.SettledRootHeight})
-	case "pruned", "unknown", "pending", "busy", "refused", "invalid":
-	default:
-		return fmt.Errorf("unknown status %.32q", record.Status)
+	}
+	return checkStatusName(record.Status)
+}
+
+func checkStatusName(status string) error {
+	if !isOutcome(status) && !slices.Contains([]string{"pruned", "unknown", "pending", "busy", "refused", "invalid"}, status) {
+		return fmt.Errorf("unknown status %.32q", status)
 	}
 	return nil
 }

@@ -1,6 +1,10 @@
 package checker
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+	"sort"
+)
 
 // The values of HoldAction.Kind and Record.Kind.
 const (
@@ -9,8 +13,11 @@ const (
 	KindVoid    = "void"
 )
 
-// holdGraceMillis is the least block time from a hold's expiry to its release.
-const holdGraceMillis = 15_000
+// The least block time and number of blocks from a hold's expiry to its release.
+const (
+	holdGraceMillis     = 15_000
+	holdGraceBlockCount = 48
+)
 
 // HoldAction is the part of a Transfer that opens, captures or voids a hold.
 type HoldAction struct {
@@ -40,6 +47,12 @@ type openHold struct {
 	deposit           uint64
 }
 
+// holdVersion lists an account's open holds after a transfer in block.
+type holdVersion struct {
+	block *Block
+	holds []openHold
+}
+
 func (h *openHold) getHeldAmount() uint64 { return h.Amount - h.captured + h.reserve + h.deposit }
 
 func (t *Transfer) getKind() string {
@@ -64,39 +77,63 @@ func (r *replayer) getReservation(transfer *Transfer) uint64 {
 	return addSaturating(addSaturating(transfer.Hold.Amount, transfer.Hold.ChargeReserve), r.accountPrice)
 }
 
-// getHeldRange returns the held funds of payer without and with the holds that may have been released.
-func (r *replayer) getHeldRange(payer *account) (lowest, highest uint64) {
-	for _, hold := range payer.holds {
-		if highest += hold.getHeldAmount(); r.block.TimeMillis < hold.ExpiryMillis+holdGraceMillis {
+// getHeldRange returns the funds that holds reserve in block, without and with those that may have been released.
+func (m *model) getHeldRange(holds []openHold, block *Block) (lowest, highest uint64) {
+	for _, hold := range holds {
+		if highest += hold.getHeldAmount(); !m.isGraceOver(hold.ExpiryMillis, block) {
 			lowest += hold.getHeldAmount()
 		}
 	}
 	return lowest, highest
 }
 
+// isGraceOver reports whether block may release a hold with expiryMillis. Across a slot move, two shards count the
+// blocks, so only the time is checked.
+func (m *model) isGraceOver(expiryMillis uint64, block *Block) bool {
+	blocks := m.chains[block.Shard]
+	earlier := blocks.findBlock(block.Height - min(holdGraceBlockCount, block.Height-blocks.getBase().Height))
+	return block.TimeMillis >= addSaturating(expiryMillis, holdGraceMillis) && (earlier.TimeMillis >= expiryMillis || earlier.SlotVersion != block.SlotVersion)
+}
+
+// checkHeldRead requires that a read after block reports the funds of the open holds as held.
+func checkHeldRead(m *model, read *Record, holder *account, block *Block) error {
+	var holds []openHold
+	if count := sort.Search(len(holder.holdVersions), func(index int) bool { return !holder.holdVersions[index].block.isAtOrBefore(block) }); count > 0 {
+		holds = holder.holdVersions[count-1].holds
+	}
+	lowest, highest := m.getHeldRange(holds, block)
+	if holder.isInGenesis && !m.startsAtGenesis { // It may have holds from before the run.
+		highest = read.Balance
+	}
+	if read.Held < lowest || read.Held > highest {
+		return fmt.Errorf("returned %d as held, expected %d to %d", read.Held, lowest, highest)
+	}
+	return nil
+}
+
 // applyHoldAction updates the holds of payer, before the debit of an executed transfer that pays total and costs charge.
 func (r *replayer) applyHoldAction(executed *execution, payer *account, total, charge uint64) {
-	action, hold := executed.Hold, payer.holds[executed.Hold.Hash]
+	action, holds := executed.Hold, slices.Clone(payer.holds)
+	index := slices.IndexFunc(holds, func(hold openHold) bool { return hold.Hash == action.Hash })
 	r.report.HoldTransferCount++
 	switch {
 	case action.Kind == KindOpen && !executed.IsCommitted:
 	case action.Kind == KindOpen:
-		if payer.holds == nil {
-			payer.holds = map[string]*openHold{}
-		}
-		payer.holds[action.Hash] = &openHold{HoldAction: action, reserve: action.ChargeReserve, deposit: r.accountPrice}
-	case hold == nil || !executed.IsCommitted:
+		holds = append(holds, openHold{HoldAction: action, reserve: action.ChargeReserve, deposit: r.accountPrice})
+	case index < 0 || !executed.IsCommitted:
 		r.report.addViolation(Conservation, "%v holds the %s %q of %v, which is rejected or whose hold is not open", r.block, action.Kind, executed.ID, payer)
 	case action.Kind == KindVoid:
-		delete(payer.holds, action.Hash)
+		holds = slices.Delete(holds, index, index+1)
 	default:
+		hold := &holds[index]
 		fromReserve := min(charge, hold.reserve)
 		hold.captured, hold.reserve = addSaturating(hold.captured, addSaturating(total, charge-fromReserve)), hold.reserve-fromReserve
 		r.checkCapture(executed, hold)
 		if action.IsFinal || hold.captured >= hold.Amount {
-			delete(payer.holds, action.Hash)
+			holds = slices.Delete(holds, index, index+1)
 		}
 	}
+	payer.holds, payer.holdVersions = holds, append(payer.holdVersions, holdVersion{r.block, holds})
 }
 
 func (r *replayer) checkCapture(executed *execution, hold *openHold) {

@@ -40,10 +40,7 @@ func (f *fixture) addHolds() (open, capture, payment *Transfer) {
 func TestCorrectHoldsPass(t *testing.T) {
 	f := newFixture()
 	f.addHolds()
-	report, err := Check(f.Input)
-	require.NoError(t, err)
-	require.NoError(t, report.Err())
-	require.Equal(t, 2, report.HoldTransferCount)
+	require.Equal(t, 2, requirePass(t, f).HoldTransferCount)
 }
 
 func TestHoldViolationsAreDetected(t *testing.T) {
@@ -67,5 +64,59 @@ func TestHoldViolationsAreDetected(t *testing.T) {
 			open.Hold.Amount, capture.Hold.IsFinal, payment.IsCommitted = 30, true, false
 		}), `rejects transfer "q"`},
 		{"funded hold rejected", withHolds(func(open, _, _ *Transfer) { open.IsCommitted = false }), `rejects transfer "o"`},
+	})
+}
+
+// readHeldFunds continues addHolds until height, and reads localPayee there. Its hold has 5 left, and has expired at height 6.
+func (f *fixture) readHeldFunds(height, held uint64) {
+	f.addHolds()
+	f.extendChains(height)
+	f.Records = append(f.Records, Record{Type: TypeRead, StartMicros: 60, TimeMicros: 61, Row: rowOpen, Account: f.localPayee, Height: height, Balance: 46, Held: held})
+}
+
+// spendReleasedFunds continues addHolds until height, in which localPayee pays itself all that it has.
+func (f *fixture) spendReleasedFunds(height uint64) {
+	const row = rowAfterCapture + 1
+	f.addHolds()
+	f.extendChains(height)
+	f.Records = append(f.Records, Record{Type: TypeSend, TimeMicros: 60, Row: row, ID: "r", From: f.localPayee, To: f.localPayee, Amount: 45, ValidUntilMillis: 60_000})
+	f.appendTransfer(height, row, true)
+	f.getBlock(0, height).Fees++
+}
+
+const releaseHeight = 6 + holdGraceBlockCount
+
+func TestHoldMayEndAfterItsGrace(t *testing.T) {
+	for name, mutate := range map[string]func(*fixture){
+		"held before":   func(f *fixture) { f.readHeldFunds(releaseHeight-1, 5) },
+		"held after":    func(f *fixture) { f.readHeldFunds(releaseHeight, 5) },
+		"released":      func(f *fixture) { f.readHeldFunds(releaseHeight, 0) },
+		"spent at once": func(f *fixture) { f.spendReleasedFunds(releaseHeight) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			mutate(f)
+			requirePass(t, f)
+		})
+	}
+}
+
+func TestEarlyReleaseAndWrongHeldFundsAreDetected(t *testing.T) {
+	requireViolations(t, Conservation, []violationCase{
+		{"spent after a stall", func(f *fixture) { f.spendReleasedFunds(releaseHeight - 1) }, "overdraws .* takes 46"},
+		{"spent after a burst of blocks", func(f *fixture) {
+			f.spendReleasedFunds(releaseHeight)
+			for height := uint64(20); height <= releaseHeight; height++ {
+				f.getBlock(0, height).TimeMillis = 6000 + holdGraceMillis - 1
+			}
+		}, "overdraws .* takes 46"},
+	})
+	requireViolations(t, Ordering, []violationCase{
+		{"read omits a hold", func(f *fixture) { f.readHeldFunds(5, 0) }, "returned 0 as held, expected 5"},
+		{"released one block early", func(f *fixture) { f.readHeldFunds(releaseHeight-1, 0) }, "returned 0 as held, expected 5"},
+		{"read ignores a capture", func(f *fixture) {
+			f.readHeldFunds(5, 21)
+			f.Records[0].AccountCount = f.localPayee // Only an account outside the genesis is known to have no earlier hold.
+		}, "returned 21 as held, expected 5 to 5"},
 	})
 }

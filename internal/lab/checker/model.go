@@ -24,8 +24,9 @@ type account struct {
 	isInGenesis    bool
 	initialBalance uint64 // In the state of its chain's base.
 	versions       []balanceVersion
-	debitCount     uint64               // The latest debit index in the run, or 0.
-	holds          map[string]*openHold // By hash.
+	debitCount     uint64     // The latest debit index in the run, or 0.
+	holds          []openHold // Never modified in place, because holdVersions shares it.
+	holdVersions   []holdVersion
 }
 
 func (a *account) String() string { return fmt.Sprintf("account %d", a.index) }
@@ -101,6 +102,9 @@ type model struct {
 	// executionByBody has an entry for each sent transfer, which is nil until the transfer executes.
 	executionByBody map[transferBody]*execution
 	executionByKey  map[transferKey]*execution
+
+	orders     []*order // In the order of the history.
+	orderByKey map[transferKey]*order
 }
 
 func newModel(h *history, chains []chain) *model {
@@ -108,6 +112,7 @@ func newModel(h *history, chains []chain) *model {
 		accountCount: cmp.Or(h.start.AccountCount, math.MaxUint64), startsAtGenesis: h.before == nil,
 		chains: chains, accountByIndex: map[uint64]*account{}, accountByAddress: map[Address]*account{},
 		executionByBody: map[transferBody]*execution{}, executionByKey: map[transferKey]*execution{}, creditsByBlock: map[*Block][][]Payment{},
+		orderByKey: map[transferKey]*order{},
 	}
 	for range chains {
 		m.streams = append(m.streams, make([]stream, len(chains)))
@@ -115,6 +120,9 @@ func newModel(h *history, chains []chain) *model {
 	m.loadAccounts(h.submissions)
 	for _, sent := range h.submissions {
 		m.executionByBody[m.getBody(sent)] = nil
+	}
+	for _, call := range h.orderCalls {
+		m.addOrderCall(call)
 	}
 	if h.before != nil {
 		for _, record := range h.accounts {
@@ -171,11 +179,17 @@ func (m *model) loadAccounts(submissions []*submission) {
 	}
 }
 
-func (m *model) getBody(sent *submission) transferBody {
-	payments := []Payment{{m.loadAccount(sent.To).address, sent.Amount}}
-	for _, payment := range sent.MorePayments {
+// convertPayments returns the payments of a record.
+func (m *model) convertPayments(to, amount uint64, morePayments []RecordPayment) []Payment {
+	payments := []Payment{{m.loadAccount(to).address, amount}}
+	for _, payment := range morePayments {
 		payments = append(payments, Payment{m.loadAccount(payment.To).address, payment.Amount})
 	}
+	return payments
+}
+
+func (m *model) getBody(sent *submission) transferBody {
+	payments := m.convertPayments(sent.To, sent.Amount, sent.MorePayments)
 	if sent.Kind == KindOpen || sent.Kind == KindVoid {
 		payments = nil
 	}

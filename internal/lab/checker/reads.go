@@ -40,6 +40,9 @@ func checkReads(h *history, m *model, report *Report) {
 		if read.WithoutTokens && sent.isSettledAt(read.RootHeight) {
 			report.SettledReadCount++
 		}
+		if read.Held > 0 {
+			report.HeldReadCount++
+		}
 		if block := findReadBlock(m, read); block != nil {
 			if err := checkSettledRead(m, read, block); err != nil {
 				report.addViolation(Settlement, "the read of %v after %v %v", holder, block, err)
@@ -83,7 +86,7 @@ func checkRead(m *model, read *Record, sent *submission, earlierHeight, earlierV
 	case read.Balance != expected:
 		return fmt.Errorf("returned %d, expected %d", read.Balance, expected)
 	}
-	return nil
+	return checkHeldRead(m, read, holder, block)
 }
 
 // isWriteVisible reports whether the state after block, with confirmed, includes the part of write that concerns holder.

@@ -17,6 +17,7 @@ const (
 	TypeSend       = "send"
 	TypeStatus     = "status"
 	TypeRead       = "read"
+	TypeOrder      = "order"
 	TypeAccount    = "account"
 	TypeAssignment = "assignment"
 	TypeEnd        = "end"
@@ -69,6 +70,9 @@ type Record struct {
 	SettledRootHeight uint64          `json:"settled_root_height,omitzero"`
 	WithoutTokens     bool            `json:"without_tokens,omitzero"`
 
+	Name       string `json:"name,omitzero"` // The idempotency key of an order.
+	DebitIndex uint64 `json:"debit_index,omitzero"`
+
 	Status string `json:"status,omitzero"`
 	Shard  int    `json:"shard,omitzero"`
 	Height uint64 `json:"height,omitzero"`
@@ -79,6 +83,7 @@ type Record struct {
 	Account        uint64 `json:"account,omitzero"`
 	InitialBalance uint64 `json:"initial_balance,string,omitzero"`
 	Balance        uint64 `json:"balance,string,omitzero"`
+	Held           uint64 `json:"held,string,omitzero"` // The part of Balance that holds reserve.
 	// Confirmed counts, by source, the credits after the cursors at Height that a read includes.
 	Confirmed []uint64 `json:"confirmed,omitempty"`
 

@@ -28,7 +28,6 @@ func replayChains(h *history, chains []chain, report *Report) *model {
 	}
 	slices.SortStableFunc(ordered, func(a, b *Block) int { return cmp.Compare(a.SlotVersion, b.SlotVersion) })
 	m.owners = buildOwnership(h, chains, ordered, report)
-	checkUpgrades(ordered, report)
 	for _, block := range ordered {
 		fee, accountPrice := h.getPrices(block)
 		r := replayer{model: m, report: report, fee: fee, accountPrice: accountPrice, block: block, batches: map[int]*creditBatch{}}
@@ -82,7 +81,7 @@ func (r *replayer) applyCredit(credit Payment) {
 // admitTransfer checks that the block may hold transfer. It returns nil if the model cannot apply it.
 func (r *replayer) admitTransfer(transfer *Transfer) *execution {
 	body := newTransferBody(transfer)
-	if _, isSent := r.executionByBody[body]; !isSent {
+	if _, isSent := r.executionByBody[body]; !isSent && r.findFirstCall(transfer) == nil {
 		r.report.addViolation(Conservation, "%v holds transfer %q of payer %x, which no client sent", r.block, transfer.ID, transfer.Payer[:])
 		return nil
 	}
@@ -118,7 +117,7 @@ func (r *replayer) applyTransfer(executed *execution) {
 	if !executed.IsCommitted {
 		prices := min(multiplySaturating(r.accountPrice, uint64(len(unknownPayees))), executed.MaxCharge-min(fee, executed.MaxCharge))
 		// The payer must also keep one account price.
-		_, held := r.getHeldRange(payer)
+		_, held := r.getHeldRange(payer.holds, r.block)
 		required := addSaturating(addSaturating(total, fee), addSaturating(prices, r.accountPrice))
 		required = addSaturating(required, addSaturating(held, r.getReservation(executed.Transfer)))
 		if executed.shortfall = required - min(balance, required); executed.shortfall == 0 {
@@ -134,7 +133,7 @@ func (r *replayer) applyTransfer(executed *execution) {
 	if executed.Hold != nil {
 		r.applyHoldAction(executed, payer, total, fee)
 	}
-	held, _ := r.getHeldRange(payer)
+	held, _ := r.getHeldRange(payer.holds, r.block)
 	if locked := addSaturating(held, r.accountPrice); debit > balance-min(balance, locked) || held > balance {
 		spendable := balance - min(balance, locked)
 		r.report.addViolation(Conservation, "%v overdraws %v: transfer %q takes %d from a balance of %d, of which %d is spendable",

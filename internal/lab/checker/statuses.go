@@ -14,6 +14,10 @@ const (
 	statusConflict  = "conflict"
 )
 
+func isOutcome(status string) bool {
+	return slices.Contains([]string{statusCommitted, statusSettled, statusRejected, statusExpired, statusConflict}, status)
+}
+
 // checkSubmissions compares every proven status with the final blocks, and the committed order with real time.
 func checkSubmissions(h *history, m *model, report *Report) {
 	provenHeights, creditHeights := make([]heightTimeline, len(m.chains)), collectCreditHeights(h, m)

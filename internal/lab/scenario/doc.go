@@ -17,7 +17,9 @@
 //   - cluster.fee, .account_price, .outbound_only: The flags of salvora cluster up (default: 0).
 //   - cluster.committee_size, .max_committees, .bond, .upgrade_notice: The flags of salvora cluster up (default: as there).
 //   - cluster.joiners: Validators that the fault join adds (default: 0).
-//   - workload.hold_chains: Payers that race split captures and a void against one hold after the other (default: 0).
+//   - workload.hold_chains: Payers that race split captures, a void and a payment of held funds against one hold after
+//     the other (default: 0).
+//   - workload.order_chains: Payers that race three clients for each order, and repeat earlier orders without a journal (default: 0).
 //   - workload.spend_chains: Chains of batches that read and spend each credit once it is settled (default: 0).
 //   - attackers.flood_rate: Messages per second of each flooding behavior (default: 100).
 //   - client_flood.validators, .rate: The number of flooded APIs, from index 0, and the calls of each kind per
@@ -151,7 +153,7 @@
 //   - health: With limits.health: the status samples; for 5 s windows, each committee's offered and settled payments
 //     and the worst p99; for epochs, each committee's slow_members (under 0.1 cores or 10 Mbit/s down) and
 //     slow_members_behind (not caught up at the epoch's end).
-//   - checker: How many blocks, transfers, reads, audits and epochs were checked.
+//   - checker: How many blocks, transfers, reads, audits, epochs, orders, upgrades and changes of shards were checked.
 //   - offenders, max_penalty_delay_ms: The attackers that left a proof, and the longest time until a penalty.
 //   - attackers, attacker_seats, penalized: Their indices; their number in each committee, by epoch; the penalized
 //     validators.

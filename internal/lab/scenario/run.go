@@ -235,6 +235,7 @@ func (r *runner) runLoad(ctx context.Context, observer *client.Client, history i
 		Validity:          r.scenario.Workload.Validity.Duration,
 		ReadRate:          float64(r.scenario.Workload.ReadRate),
 		HoldChainCount:    r.scenario.Workload.HoldChainCount,
+		OrderChainCount:   r.scenario.Workload.OrderChainCount,
 		SpendChainCount:   r.scenario.Workload.SpendChainCount,
 		OnSettled:         r.settlements.reportSettlement,
 		SelectStartTime:   r.selectLoadTime,

@@ -77,6 +77,7 @@ type Workload struct {
 
 	SpendChainCount int `toml:"spend_chains"`
 	HoldChainCount  int `toml:"hold_chains"`
+	OrderChainCount int `toml:"order_chains"`
 }
 
 // Duration is a time.Duration written as text, such as "2.5s".
@@ -153,6 +154,7 @@ func (w *Workload) validate() error {
 		checkRange("workload.duration", w.Duration.Duration, time.Second, maxDuration),
 		checkRange("workload.read_rate", w.ReadRate, 0, maxRate),
 		checkRange("workload.hold_chains", w.HoldChainCount, 0, bench.MaxSpendChains),
+		checkRange("workload.order_chains", w.OrderChainCount, 0, bench.MaxSpendChains),
 		checkRange("workload.spend_chains", w.SpendChainCount, 0, bench.MaxSpendChains),
 		checkRange("workload.start_epoch", w.StartEpoch, 0, maxStartEpoch),
 		checkRange("workload.validity", w.Validity.Duration, 0, protocol.ExecutionWindow),

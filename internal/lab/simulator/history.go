@@ -69,7 +69,7 @@ func (h *history) recordRead(read balanceRead, balance receipt.Balance) {
 			h.addRecord(checker.Record{
 				Type: checker.TypeRead, Row: write.row, Client: read.clientIndex, StartMicros: read.startTime.Microseconds(),
 				Account: read.holder.index, Shard: int(balance.Shard), Height: uint64(balance.Height), Balance: uint64(balance.Amount + balance.Held),
-				RootHeight: uint64(balance.RootHeight), Confirmed: blockrecord.ConvertIntegers[uint64](balance.Confirmed),
+				Held: uint64(balance.Held), RootHeight: uint64(balance.RootHeight), Confirmed: blockrecord.ConvertIntegers[uint64](balance.Confirmed),
 			})
 		}
 	}
