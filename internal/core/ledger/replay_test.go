@@ -163,5 +163,8 @@ func TestReplayTableLevelsOffUnderAnOverload(t *testing.T) {
 		recordSums[elapsed/period] += float64(n.CommitBlock(0, transfers...).State.CountRecords(protocol.TableReplay))
 	}
 	require.InEpsilon(t, recordSums[3], recordSums[5], 0.01)
-	knownbug.Expect(t, "K13", func(t testing.TB) { require.LessOrEqual(t, recordSums[3]/recordSums[1], maxGrowth) })
+	knownbug.Expect(t, "K13", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.LessOrEqual(t, recordSums[3]/recordSums[1], maxGrowth) },
+		Bound: func(t testing.TB) { require.LessOrEqual(t, recordSums[3]/recordSums[1], 1.3) },
+	})
 }

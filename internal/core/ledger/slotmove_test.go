@@ -281,7 +281,12 @@ func TestCopyOfChangesNeedsTheSameOldestRun(t *testing.T) {
 func TestOversizedSlotCanLeaveARetiringShard(t *testing.T) {
 	f := startLargeMove(t, protocol.MaxMoveSize)
 	_, fits := f.States[0].CopySlots(f.move.Slots)
-	knownbug.Expect(t, "oversized-slot", func(t testing.TB) { require.True(t, fits) })
+	smaller := startLargeMove(t, protocol.MaxMoveSize*99/100)
+	_, smallerFits := smaller.States[0].CopySlots(smaller.move.Slots)
+	knownbug.Expect(t, "oversized-slot", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.True(t, fits) },
+		Bound: func(t testing.TB) { require.True(t, smallerFits) },
+	})
 }
 
 func TestHeadersReportEachTransferOnceDespitePruning(t *testing.T) {

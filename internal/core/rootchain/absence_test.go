@@ -96,6 +96,15 @@ func (d membershipDriver) closeEpochWithHeartbeats(senders ...protocol.Validator
 	d.closeEpoch()
 }
 
+// requireExitOnceAllVote checks that a blocked exit is only delayed.
+func (d membershipDriver) requireExitOnceAllVote(t testing.TB, leaver protocol.ValidatorID) {
+	clear(d.IsDown)
+	for range d.State.Parameters.CohortCount + 1 {
+		d.closeEpoch()
+	}
+	require.Equal(t, rootchain.Exited, d.getMembership(leaver).Status)
+}
+
 // The fifth avoids its release with a heartbeat in every heartbeatPeriod epochs.
 func TestS13SlowMembersAndAFifthThatWithholdsVotesBlockNoExit(t *testing.T) {
 	const leaver = 19
@@ -113,7 +122,10 @@ func TestS13SlowMembersAndAFifthThatWithholdsVotesBlockNoExit(t *testing.T) {
 			}
 			d.closeEpochWithHeartbeats(senders...)
 		}
-		knownbug.Expect(t, "members-13", func(t testing.TB) { require.False(t, d.hasSeat(leaver)) })
+		knownbug.Expect(t, "members-13", knownbug.Checks{
+			Fixed: func(t testing.TB) { require.False(t, d.hasSeat(leaver)) },
+			Bound: func(t testing.TB) { d.requireExitOnceAllVote(t, leaver) },
+		})
 	}
 }
 
@@ -132,7 +144,10 @@ func TestS13SilentFifthBlocksNoExitAmongOutboundOnlyValidators(t *testing.T) {
 		d.closeEpochWithHeartbeats()
 		d.closeEpochWithHeartbeats(faulty...)
 	}
-	knownbug.Expect(t, "members-13", func(t testing.TB) { require.False(t, d.hasSeat(leaver)) })
+	knownbug.Expect(t, "members-13", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.False(t, d.hasSeat(leaver)) },
+		Bound: func(t testing.TB) { d.requireExitOnceAllVote(t, leaver) },
+	})
 }
 
 func TestS13HeartbeatAfterARestartHidesNoLaterFailure(t *testing.T) {

@@ -22,9 +22,10 @@ func startMove(t *testing.T, editHeader func(*protocol.ShardHeader)) *loadDriver
 	return d
 }
 
+// The move of startMove starts after three load windows of 16 blocks, and is frozen one block later.
+const freezeHeight = 49
+
 func TestS17MoveCompletesOnlyAfterEveryStep(t *testing.T) {
-	// The move starts after three load windows of 16 blocks, and is frozen one block later.
-	const freezeHeight = 49
 	withholdCredit := func(source, destination protocol.ShardID, rootHeight protocol.RootHeight) func(*protocol.ShardHeader) {
 		return func(header *protocol.ShardHeader) {
 			if header.Shard == source && header.RootHeight == freezeHeight && header.Height == freezeHeight+1 {
@@ -68,7 +69,13 @@ func TestMoveDoesNotWaitForAnUnrelatedShard(t *testing.T) {
 	d := startMove(t, nil)
 	d.isDisconnected[3] = true
 	d.runLoadUntil(func() bool { return len(d.State.Slots.Moves) == 0 })
-	knownbug.Expect(t, "K16", func(t testing.TB) { require.Equal(t, rootchain.MoveCounts{Completed: 1}, d.State.MoveCounts) })
+	knownbug.Expect(t, "K16", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Equal(t, rootchain.MoveCounts{Completed: 1}, d.State.MoveCounts) },
+		Bound: func(t testing.TB) {
+			require.Equal(t, rootchain.MoveCounts{Aborted: 1}, d.State.MoveCounts)
+			require.LessOrEqual(t, d.State.Height, protocol.RootHeight(freezeHeight+12), "the end of the freeze")
+		},
+	})
 }
 
 func TestFreezeWaitsForAChangeOfLeader(t *testing.T) {

@@ -141,13 +141,17 @@ func TestLeaderThatPushesFalseCreditsToTheOnlyOtherShardLosesWorkShare(t *testin
 	n.awaitSecondTerm()
 	leader := n.getTerm().Leader
 	require.True(t, n.isColluder(leader))
-	n.runPayments(6 * time.Second)
+	maxLatency := n.runPayments(6 * time.Second)
 	n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
-	knownbug.Expect(t, "K28", func(t testing.TB) { require.Less(t, n.getRoot().Validators[leader].WorkShare, reputation.MaxTrust) })
+	knownbug.Expect(t, "K28", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Less(t, n.getRoot().Validators[leader].WorkShare, reputation.MaxTrust) },
+		Bound: func(t testing.TB) { require.Less(t, maxLatency, 750*time.Millisecond) },
+	})
 }
 
 // losesWorkShare runs a leader with behavior in one of three shards, under load.
-func losesWorkShare(t *testing.T, behavior string, seed uint64, linkDelay time.Duration) bool {
+// runFaultyLeader reports whether the leader loses work share, and the largest latency of the payments, which must all settle.
+func runFaultyLeader(t *testing.T, behavior string, seed uint64, linkDelay time.Duration) (isPenalized bool, maxLatency time.Duration) {
 	n := startNetwork(t, options{behaviors: []string{behavior}, validatorCount: 18, shardCount: 3, seed: seed, linkDelay: linkDelay, epochDuration: 24 * time.Second})
 	n.awaitSecondTerm()
 	leader := n.getTerm().Leader
@@ -160,17 +164,23 @@ func losesWorkShare(t *testing.T, behavior string, seed uint64, linkDelay time.D
 	for _, id := range n.honest {
 		require.Zero(t, n.getRoot().Evidence.GetEvidence(id).FailedTerms, "validator %d", id)
 	}
-	return n.getRoot().Validators[leader].WorkShare < reputation.MaxTrust
+	require.True(t, n.isSettled())
+	return n.getRoot().Validators[leader].WorkShare < reputation.MaxTrust, slices.Max(n.latencies)
 }
 
 // About half of the seeds fail, because a pull ends before the root shows the delay.
 func TestLeaderThatDelaysCreditsOnShortLinksLosesWorkShare(t *testing.T) {
 	t.Parallel()
-	isPenalized := true
+	isPenalized, maxLatency := true, time.Duration(0)
 	for seed := uint64(0); seed < 12 && isPenalized; seed++ {
-		isPenalized = losesWorkShare(t, "delay-credits=2s", seed, 50*time.Millisecond)
+		isPenalized, maxLatency = runFaultyLeader(t, "delay-credits=2s", seed, 50*time.Millisecond)
 	}
-	knownbug.Expect(t, "K28", func(t testing.TB) { require.True(t, isPenalized) })
+	knownbug.Expect(t, "K28", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.True(t, isPenalized) },
+		Bound: func(t testing.TB) {
+			require.Less(t, maxLatency, 2500*time.Millisecond, "the delay plus one settlement")
+		},
+	})
 }
 
 // Late credits are the fault of either end, so only a third shard shows which. On short links, a pull would hide them.
@@ -178,10 +188,13 @@ func TestL3LeaderThatWithholdsBlocksOrCreditsLosesWorkShare(t *testing.T) {
 	for _, behavior := range []string{"withhold-proposals", "push-false-credits", "delay-credits=2s", "withhold-certificates"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
-			isPenalized := losesWorkShare(t, behavior, 0, 80*time.Millisecond)
+			isPenalized, maxLatency := runFaultyLeader(t, behavior, 0, 80*time.Millisecond)
 			checkWorkShare := func(t testing.TB) { require.True(t, isPenalized) }
 			if behavior == "withhold-certificates" {
-				knownbug.Expect(t, "K28", checkWorkShare)
+				knownbug.Expect(t, "K28", knownbug.Checks{
+					Fixed: checkWorkShare,
+					Bound: func(t testing.TB) { require.Less(t, maxLatency, 4*time.Second) },
+				})
 			} else {
 				checkWorkShare(t)
 			}

@@ -6,10 +6,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestExpectFailsOnlyOnceTheCheckPasses(t *testing.T) {
-	for _, isFixed := range []bool{false, true} {
+func TestExpectPassesOnlyForAnOpenBugWithinItsBound(t *testing.T) {
+	pass, fail := func(testing.TB) {}, func(t testing.TB) { require.Fail(t, "planted") }
+	for name, checks := range map[string]Checks{
+		"open":                {Fixed: fail, Bound: pass},
+		"fixed":               {Fixed: pass, Bound: pass},
+		"worse":               {Fixed: fail, Bound: fail},
+		"no bound":            {Fixed: fail},
+		"no check of the fix": {Bound: pass},
+	} {
 		outer := &failureRecorder{TB: t}
-		Expect(outer, "N0", func(t testing.TB) { require.True(t, isFixed) })
-		require.Equal(t, isFixed, outer.Failed())
+		Expect(outer, "N0", checks)
+		require.Equal(t, name != "open", outer.Failed(), name)
 	}
 }

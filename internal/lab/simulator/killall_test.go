@@ -30,16 +30,20 @@ func TestEveryShardResumesAfterAllValidatorsAreKilledOnAWideAreaNetwork(t *testi
 	t.Parallel()
 	require.Less(t, measureResumeTime(t, 27, 50*time.Millisecond, injectPowerLoss), killAllResumeLimit)
 	resumeTime := measureResumeTime(t, 27, 100*time.Millisecond, injectPowerLoss)
-	require.Less(t, resumeTime, 2*killAllResumeLimit)
-	knownbug.Expect(t, "K14", func(t testing.TB) { require.Less(t, resumeTime, killAllResumeLimit) })
+	knownbug.Expect(t, "K14", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Less(t, resumeTime, killAllResumeLimit) },
+		Bound: func(t testing.TB) { require.Less(t, resumeTime, 2*killAllResumeLimit) },
+	})
 }
 
 // The validator accepts connections and answers nothing, as a paused holder of a later block does.
 func TestEveryShardResumesAfterAllValidatorsAreKilledBesideASilentValidator(t *testing.T) {
 	t.Parallel()
 	resumeTime := measureResumeTime(t, 1, 10*time.Millisecond, injectPowerLoss, 0)
-	require.Less(t, resumeTime, 30*time.Second+killAllResumeLimit)
-	knownbug.Expect(t, "K30", func(t testing.TB) { require.Less(t, resumeTime, killAllResumeLimit) })
+	knownbug.Expect(t, "K30", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Less(t, resumeTime, killAllResumeLimit) },
+		Bound: func(t testing.TB) { require.Less(t, resumeTime, 30*time.Second+killAllResumeLimit) },
+	})
 }
 
 const killAllResumeLimit = 5 * time.Second

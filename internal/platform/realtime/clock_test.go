@@ -31,11 +31,20 @@ func TestClockFollowsOnlyALastingStep(t *testing.T) {
 
 // A root quorum that follows this step puts block time a day ahead, and no block follows until then.
 func TestClockIgnoresAWrongStepOfTwoMinutes(t *testing.T) {
-	origin := time.Unix(1_800_000_000, 0)
-	filter := stepFilter{origin: origin}
-	var actual time.Time
-	for _, elapsed := range []time.Duration{0, 2 * time.Minute} {
-		actual = filter.filterTime(origin.Add(elapsed+24*time.Hour), elapsed, func() time.Duration { return 0 })
+	measureOffset := func(stepDuration time.Duration) time.Duration {
+		origin := time.Unix(1_800_000_000, 0)
+		filter := stepFilter{origin: origin}
+		var actual time.Time
+		for _, elapsed := range []time.Duration{0, stepDuration} {
+			actual = filter.filterTime(origin.Add(elapsed+24*time.Hour), elapsed, func() time.Duration { return 0 })
+		}
+		return actual.Sub(origin) - stepDuration
 	}
-	knownbug.Expect(t, "N15", func(t testing.TB) { require.Equal(t, 2*time.Minute, actual.Sub(origin)) })
+	knownbug.Expect(t, "N15", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Zero(t, measureOffset(2*time.Minute)) },
+		Bound: func(t testing.TB) {
+			require.Zero(t, measureOffset(time.Minute-time.Millisecond))
+			require.Equal(t, 24*time.Hour, measureOffset(2*time.Minute))
+		},
+	})
 }

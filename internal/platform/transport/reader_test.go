@@ -14,7 +14,7 @@ import (
 type attack struct{ peerCount, askedCount, messageCount, messageSize int }
 
 // evictsMessage runs the attack during an honest message of size bytes.
-func (a attack) evictsMessage(t *testing.T, size int, isDownload bool) bool {
+func (a attack) evictsMessage(t testing.TB, size int, isDownload bool) bool {
 	newPeer := func(isAsked bool) *peer {
 		p := new(peer)
 		if isAsked {
@@ -60,5 +60,11 @@ func TestFaultyFifthCannotEvictADownloadOrASmallMessage(t *testing.T) {
 
 func TestSixteenPeersCannotEvictAnHonestMessage(t *testing.T) {
 	isEvicted := attack{16, 0, 1, protocol.MaxMessageSize}.evictsMessage(t, 1<<20, false)
-	knownbug.Expect(t, "N51", func(t testing.TB) { require.False(t, isEvicted) })
+	knownbug.Expect(t, "N51", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.False(t, isEvicted) },
+		Bound: func(t testing.TB) {
+			require.False(t, attack{15, 0, 1, protocol.MaxMessageSize}.evictsMessage(t, 1<<20, false))
+			require.False(t, attack{16, 0, 1, protocol.MaxMessageSize}.evictsMessage(t, 128<<10, false))
+		},
+	})
 }

@@ -59,7 +59,13 @@ func TestLostBlockIsPrunedDespiteOneHolderThatClaimsToBeBusy(t *testing.T) {
 		}
 	}
 	_, err := f.fetchOnce(query)
-	knownbug.Expect(t, "merchant-6", func(t testing.TB) { require.ErrorIs(t, err, ErrNotFound) })
+	knownbug.Expect(t, "merchant-6", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.ErrorIs(t, err, ErrNotFound) },
+		Bound: func(t testing.TB) {
+			require.ErrorIs(t, err, ErrUnavailable)
+			require.ErrorContains(t, err, "validators [2]")
+		},
+	})
 }
 
 // claimEmptyHistory makes a HolderResponse say that no block precedes any requested epoch.
@@ -201,7 +207,14 @@ func TestHolderThatClaimsPrunedBlocksIsNamedAndHidesNoOtherBlock(t *testing.T) {
 			f.requireNoFileInGaps(0)
 			_, err := f.fetchOnce(query)
 			require.ErrorContains(t, err, fmt.Sprintf("validators [%d]", faultyID))
-			knownbug.Expect(t, "merchant-6", func(t testing.TB) { require.True(t, f.nodes[0].service.isComplete) })
+			knownbug.Expect(t, "merchant-6", knownbug.Checks{
+				Fixed: func(t testing.TB) { require.True(t, f.nodes[0].service.isComplete) },
+				Bound: func(t testing.TB) {
+					f.nodes[faultyID].editMessage = nil
+					f.runRounds(probeCount << maxRetryDoublings) // One attempt at each probe, after the longest delay.
+					require.True(t, f.nodes[0].service.isComplete, "once the claim has ended")
+				},
+			})
 		})
 	}
 }

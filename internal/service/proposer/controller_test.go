@@ -72,10 +72,12 @@ func TestLimitFollowsTheCapacityOfTheQuorum(t *testing.T) {
 	for _, capacity := range []int{20_000, 6000, 2000, 40_000} {
 		m.measureRate(10*time.Second, capacity)
 		require.InEpsilon(t, capacity, m.measureRate(10*time.Second, capacity), 0.05)
-		require.Less(t, m.controller.GetLatency(), time.Second, "the target latency plus one block")
 		maxLatency = max(maxLatency, m.controller.GetLatency())
 	}
-	knownbug.Expect(t, "K29", func(t testing.TB) { require.Less(t, maxLatency, 750*time.Millisecond) })
+	knownbug.Expect(t, "K29", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Less(t, maxLatency, 750*time.Millisecond) },
+		Bound: func(t testing.TB) { require.Less(t, maxLatency, time.Second, "the target latency plus one block") },
+	})
 }
 
 func TestL6StallsDoNotLowerTheRate(t *testing.T) {

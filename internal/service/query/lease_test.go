@@ -63,7 +63,15 @@ func TestRoutedRequestsCannotTakeTheLeaseOfADirectClient(t *testing.T) {
 func TestClientOfManyNodesCannotTakeTheLeaseOfARoutedClient(t *testing.T) {
 	f := querytest.NewFixture(t, querytest.Options{})
 	err := readBesideDownloads(t, f, f.NonMember, f.GetMembers(1)[1:]...)
-	knownbug.Expect(t, "K25", func(t testing.TB) { require.NoError(t, err) })
+	other := querytest.NewFixture(t, querytest.Options{})
+	twoNodesErr := readBesideDownloads(t, other, other.NonMember, other.GetMembers(1)[1:3]...)
+	knownbug.Expect(t, "K25", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.NoError(t, err) },
+		Bound: func(t testing.TB) {
+			require.ErrorIs(t, err, query.ErrPruned)
+			require.NoError(t, twoNodesErr)
+		},
+	})
 }
 
 // readFromFaultyHolder reads a chunk of one state repeatedly through a routing node, and returns the first error. The

@@ -163,7 +163,10 @@ func TestUnfinalizedBlocksFitInAProofAfterALongHalt(t *testing.T) {
 			c.requireProgress(4, duration/3)
 			// After a short halt, the root resumes within about two runs.
 			resumeTime := c.Elapsed() - startTime
-			knownbug.Expect(t, "operator-16", func(t testing.TB) { require.Less(t, resumeTime, 3*runDuration) })
+			knownbug.Expect(t, "operator-16", knownbug.Checks{
+				Fixed: func(t testing.TB) { require.Less(t, resumeTime, 3*runDuration) },
+				Bound: func(t testing.TB) { require.Less(t, resumeTime, 5*runDuration) },
+			})
 		})
 	}
 }

@@ -136,7 +136,10 @@ func TestS13NoReplayMakesARevertedValidatorSignAConflict(t *testing.T) {
 func TestNoReplayMakesAValidatorWithARevertedClockSignAConflict(t *testing.T) {
 	t.Parallel()
 	conflictCount := countConflictsAfterAReplay(t, replayOptions{revertsClocks: true})
-	knownbug.Expect(t, "reverted-clocks", func(t testing.TB) { require.Zero(t, conflictCount) })
+	knownbug.Expect(t, "reverted-clocks", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Zero(t, conflictCount) },
+		Bound: func(t testing.TB) { require.LessOrEqual(t, conflictCount, 20) },
+	})
 }
 
 func TestS4ForgedBlockOfALaterChainIsRefused(t *testing.T) {

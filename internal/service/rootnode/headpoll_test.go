@@ -176,8 +176,10 @@ func TestAbsentMemberAddsLittleToTheRestartOfAQuorum(t *testing.T) {
 	}
 	require.Less(t, measureHalt(false), restart.DialTimeout+testRound)
 	haltDuration := measureHalt(true)
-	require.Less(t, haltDuration, restart.DialTimeout+3*testRound)
-	knownbug.Expect(t, "operator-9", func(t testing.TB) { require.Less(t, haltDuration, 2*time.Second) })
+	knownbug.Expect(t, "operator-9", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Less(t, haltDuration, 2*time.Second) },
+		Bound: func(t testing.TB) { require.Less(t, haltDuration, restart.DialTimeout+3*testRound) },
+	})
 }
 
 // The closing block becomes final after the restart, so the next root needs a root poll of its own, but no second head poll.

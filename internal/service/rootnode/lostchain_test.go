@@ -146,7 +146,12 @@ func TestWipedValidatorOfTheSecondChainRecoversBesideAHolderOfALostChain(t *test
 	})
 	c.world.SetLinkHook(nil)
 	c.world.RunFor(time.Minute)
-	knownbug.Expect(t, "copied-lost-chain", func(t testing.TB) { require.True(t, wiped.node.engine.IsCaughtUp()) })
+	knownbug.Expect(t, "copied-lost-chain", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.True(t, wiped.node.engine.IsCaughtUp()) },
+		Bound: func(t testing.TB) {
+			require.True(t, c.validators[2].node.engine.IsCaughtUp())
+		},
+	})
 }
 
 // The holder gets blocks, a checkpoint whose state has the hash at its height, or one whose state lacks it.

@@ -46,8 +46,10 @@ func measureRestartBesideASilentFifth(t *testing.T, validatorCount int) time.Dur
 func TestSilentFifthDelaysTheRestartOfASmallNetwork(t *testing.T) {
 	t.Parallel()
 	duration := measureRestartBesideASilentFifth(t, 20)
-	require.Less(t, duration, restart.AnswerTimeout+5*time.Second)
-	knownbug.Expect(t, "K30", func(t testing.TB) { require.Less(t, duration, 10*time.Second) })
+	knownbug.Expect(t, "K30", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Less(t, duration, 10*time.Second) },
+		Bound: func(t testing.TB) { require.Less(t, duration, restart.AnswerTimeout+5*time.Second) },
+	})
 }
 
 // The root needs the member that starts last.

@@ -27,10 +27,16 @@ func TestRootResumesWithASilentMemberAndAThirdWiped(t *testing.T) {
 	}
 	c.startValidators(c.listOthers(silent)...)
 	c.world.RunFor(time.Minute)
-	knownbug.Expect(t, "lead-4", func(t testing.TB) { require.NotZero(t, wiped[0].last.SyncedHeight) })
+	knownbug.Expect(t, "lead-4", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.NotZero(t, wiped[0].last.SyncedHeight) },
+		Bound: func(t testing.TB) {
+			for _, v := range wiped {
+				require.Contains(t, v.wait, "salvora validator resume")
+			}
+		},
+	})
 
 	for _, v := range wiped {
-		require.Contains(t, v.wait, "salvora validator resume")
 		require.NoError(t, restart.PermitResume(v.getData(), &restart.ResumePermit{Height: c.head.Height, Excluded: []protocol.ValidatorID{silent.id}}))
 	}
 	c.waitUntilSynced(30 * time.Second)

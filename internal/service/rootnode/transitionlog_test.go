@@ -42,7 +42,10 @@ func TestUnboundedGrowthTransitionLogLevelsOff(t *testing.T) {
 	appendTransitions(t, fs, genesis, epochsPerYear)
 	firstSize := fs.GetUsage().ByteCount
 	appendTransitions(t, fs, genesis, epochsPerYear)
-	knownbug.Expect(t, "K18", func(t testing.TB) { require.Less(t, fs.GetUsage().ByteCount, firstSize*3/2) })
+	knownbug.Expect(t, "K18", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Less(t, fs.GetUsage().ByteCount, firstSize*3/2) },
+		Bound: func(t testing.TB) { require.Less(t, fs.GetUsage().ByteCount, 2*6_000_000, "6 MB a year") },
+	})
 }
 
 func TestTransitionLogStoresAJoinersKeyOnce(t *testing.T) {

@@ -44,7 +44,10 @@ func TestCommitteeThatFallsBehindLetsNoPaymentExpire(t *testing.T) {
 	options.WarmUp, options.Duration, options.DrainTimeout = 16*time.Second, 12*time.Second, 35*time.Second
 	report := runOnDesktops(t, options, func(id int) float64 { return 0.03 * float64(min(id%5, 1)) })
 	require.Positive(t, report.Settled)
-	knownbug.Expect(t, "K15", func(t testing.TB) { require.Equal(t, report.Submitted, report.Settled) })
+	knownbug.Expect(t, "K15", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Equal(t, report.Submitted, report.Settled) },
+		Bound: func(t testing.TB) { require.Greater(t, float64(report.Settled), 0.45*float64(report.Submitted)) },
+	})
 }
 
 // The committee sustains about 1,700 transfers/s. The step to the overload and one handover are part of the time.
