@@ -15,7 +15,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// drawSpecifiedRoot transcribes the pseudocode in the Genesis section of docs/protocol.md.
+// drawSpecifiedRoot transcribes the pseudocode in the package comment.
 func drawSpecifiedRoot(genesis *protocol.Genesis) []protocol.ValidatorID {
 	network, label := genesis.NetworkID(), binary.BigEndian.AppendUint64(nil, 1)
 	epochSeed := crypto.Sum(24, network[:])

@@ -12,8 +12,8 @@
 //
 // # State
 //
-// docs/protocol.md specifies the five tables and the streams. The state stores no addresses, and an account is never
-// deleted.
+// protocol.Table lists the five tables, and docs/protocol.md specifies their proofs. The state stores no addresses, and an
+// account is never deleted.
 //
 // Each partition of a table is a list of sorted runs, newest first, and a record supersedes
 // older ones with its key. A block adds one run to each partition that it changes. The merge rules determine the state
@@ -68,7 +68,8 @@
 //
 // The state decides whether a payee is new only if the shard owns its slot and has no staged credit for it, or if the
 // payees table has it. For each other payee of a small payment, the transfer's protocol.Witness has a proof under a
-// recent head of the payee's shard. Validate checks these proofs, and Execute uses their results.
+// recent head of the payee's shard. Validate checks these proofs, and Execute uses their results. The head is that
+// of one of the last 32 root blocks, and its shard has gained no slot since.
 //
 // At every root height, account balances + the treasury + outbox credits beyond their destination's cursor = supply.
 //

@@ -32,6 +32,25 @@
 // A leader whose blocks can no longer become final starts another attempt. That has a higher term number, so its
 // blocks conflict with no earlier ones.
 //
+// # Timeouts (L3, L5)
+//
+// Times are for rounds of 250 ms, by the member's own clock. A member votes to end a term when the leader:
+//
+//   - has no connection, or is silent for 500 ms;
+//   - passes over a transfer or a root height for 625 ms, or a credit for 1 s;
+//   - has no certificate or block for 1.5 s, or no block for 750 ms under load; large blocks get up to twice as long;
+//   - has staged the credits of under half of the sources for 2 s, or has pushed its own late to most shards.
+//
+// A refusal is no excuse. Root stalls and their backlog, inadmissible transfers, and the backlog of a payer that large
+// blocks serve do not count.
+//
+// The timeouts grow, up to four times, from the second consecutive term without a block. Those for blocks also grow
+// after three short terms. The limit for a transfer doubles from the second consecutive late term, and falls again with
+// faster service. It is six times as long, and refusals do not count, while blocks carry two thirds of the committee's
+// measured capacity. After a false suspicion, a member doubles its silence timeout for that term. That timeout is also
+// at least the last interval between root blocks, up to 2 s. The root's own deadline for a header ends no term in its
+// first 16 root blocks.
+//
 // # Restarts
 //
 // Shard votes are not logged. A restarted validator first catches up with the root (S6). An attempt names the root

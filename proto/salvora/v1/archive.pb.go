@@ -167,7 +167,7 @@ func (x *BlockTransfers) GetDebits() [][]byte {
 
 type GetSegmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A Segment.
+	// A protocol.Segment, which holds whole blocks.
 	Segment []byte            `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	Blocks  []*BlockTransfers `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// A BlockProof of the last of blocks.

@@ -1051,7 +1051,10 @@ type TransferEvent struct {
 	Reason       string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// A TransferProof against the message's header_proof. STATUS_SETTLED is proved by heads instead.
-	// An outcome's path omits the siblings that the message's previous outcome path determines.
+	//
+	// Only a message's first outcome path is complete. A later path with index i, after one with index p, has only the
+	// siblings below level L, where L is the highest bit in which i and p differ, and leaves are level 0. They must lead
+	// to the sibling that the complete path of p has at level L. If i = p, it has none, and the leaves must be equal.
 	TransferProof []byte     `protobuf:"bytes,5,opt,name=transfer_proof,json=transferProof,proto3" json:"transfer_proof,omitempty"`
 	BusyReason    BusyReason `protobuf:"varint,6,opt,name=busy_reason,json=busyReason,proto3,enum=salvora.v1.BusyReason" json:"busy_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1201,7 +1204,8 @@ type GetBalanceRequest struct {
 	After []string `protobuf:"bytes,2,rep,name=after,proto3" json:"after,omitempty"`
 	// The default is 10,000 and the limit 30,000.
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// The call fails with `stale` if as_of_ms is further than this from the node's clock. The default is 10,000.
+	// The call fails with `stale` if as_of_ms is further than this from the node's clock. The default is 10,000, or 12
+	// rounds if that is longer.
 	MaxAgeMs uint64 `protobuf:"varint,4,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	// The id of a hold of the address, to read as well.
 	Hold          string `protobuf:"bytes,5,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -2823,6 +2827,8 @@ type GetEpochTransitionsResponse struct {
 	// The EpochTransition that closes from_epoch, then its successors: at most 16.
 	Transitions [][]byte `protobuf:"bytes,1,rep,name=transitions,proto3" json:"transitions,omitempty"`
 	// With is_compact, at most 64 CompactTransitions instead. Each omits the keys that the caller or an earlier one has.
+	// Its encoding is proof: RootProof, members: bytes(8192), key_seats: bytes(512), keys: list(BLSKey, 4096).
+	// members is a bitmap of the next committee's validator ids, and keys are those of the seats in the bitmap key_seats.
 	CompactTransitions [][]byte `protobuf:"bytes,2,rep,name=compact_transitions,json=compactTransitions,proto3" json:"compact_transitions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

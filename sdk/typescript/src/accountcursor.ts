@@ -1,4 +1,4 @@
-// The cursor of a verified feed. docs/protocol.md specifies its text and its coverage.
+// The cursor of a verified feed. docs/protocol.md specifies its coverage, and protocol/doc.go its text.
 import { hex } from "@scure/base";
 
 import { formatOffsets, GENESIS_OFFSET, parseOffsetList } from "./cursor.js";

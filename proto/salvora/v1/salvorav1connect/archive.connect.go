@@ -41,7 +41,8 @@ const (
 // ArchiveServiceClient is a client for the salvora.v1.ArchiveService service.
 type ArchiveServiceClient interface {
 	// GetSegment returns consecutive final blocks with a proof. The node does not verify them, and a repeated
-	// call reaches another holder. It fails with not_found if no holder has returned them.
+	// call reaches another holder. It fails with not_found only if the block has expired, or every holder that still has
+	// a seat denies it. Otherwise it fails with unavailable, and the caller retries.
 	GetSegment(context.Context, *v1.GetSegmentRequest) (*v1.GetSegmentResponse, error)
 }
 
@@ -83,7 +84,8 @@ func (c *archiveServiceClient) GetSegment(ctx context.Context, req *v1.GetSegmen
 // ArchiveServiceHandler is an implementation of the salvora.v1.ArchiveService service.
 type ArchiveServiceHandler interface {
 	// GetSegment returns consecutive final blocks with a proof. The node does not verify them, and a repeated
-	// call reaches another holder. It fails with not_found if no holder has returned them.
+	// call reaches another holder. It fails with not_found only if the block has expired, or every holder that still has
+	// a seat denies it. Otherwise it fails with unavailable, and the caller retries.
 	GetSegment(context.Context, *v1.GetSegmentRequest) (*v1.GetSegmentResponse, error)
 }
 

@@ -80,8 +80,17 @@ const (
 // LedgerServiceClient is a client for the salvora.v1.LedgerService service.
 type LedgerServiceClient interface {
 	// Submit submits one transfer. Repeating it with the same transfer never pays twice.
+	//
+	// The node forwards an accepted transfer for 30 s, even if the caller disconnects or the node moves to another
+	// committee. A caller that still waits gets a later STATUS_BUSY, and must resend; once it has left, the node resends.
+	// A node without capacity for that omits STATUS_PENDING, and still reports the outcome.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// SubmitStream takes batches of transfers and returns batches of status events. It needs HTTP/2.
+	//
+	// STATUS_COMMITTED is followed by STATUS_SETTLED, or by STATUS_UNKNOWN if settlement takes over 30 s. A copy of a
+	// transfer that awaits its outcome on the same stream is ignored. After the caller closes its side, the stream ends
+	// with the last event. A malformed message ends it with invalid_argument, and none of its transfers is submitted.
+	// The node closes a stream after 65,536 unread events, a write that blocks for 10 s, or 60 to 70 s without data.
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[v1.SubmitStreamRequest, v1.SubmitStreamResponse], error)
 	// SubmitBatch is SubmitStream with a single request message of at most 128 KiB. It also works over HTTP/1.1 and through proxies.
 	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
@@ -89,14 +98,18 @@ type LedgerServiceClient interface {
 	SubmitBatch(context.Context, *v1.SubmitStreamRequest) (*connect.ServerStreamForClient[v1.SubmitStreamResponse], error)
 	// SubmitMembership asks the node to carry a validator's join, address change or exit to the root
 	// chain. It fails with failed_precondition if a join lacks only its deposit.
+	// A node takes 4 requests per second. Clients wait in turn, and a second concurrent request of one is `busy`.
 	SubmitMembership(context.Context, *v1.SubmitMembershipRequest) (*v1.SubmitMembershipResponse, error)
-	// AwaitStatus reports the status of a transfer without submitting it.
+	// AwaitStatus reports the status of a transfer without submitting it. It takes the whole transfer, because a
+	// status depends on the whole body. The state proves a status for at least 61 s after the execution window.
 	AwaitStatus(context.Context, *v1.AwaitStatusRequest) (*v1.AwaitStatusResponse, error)
-	// GetBalance reads a balance from final state.
+	// GetBalance reads a balance from final state. Without tokens, it reflects every block that the node knows to be
+	// final. A node that has not caught up, or whose shard state trails by over 4 root blocks, asks other members.
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
-	// GetNetworkStatus returns the node's own view of the network, without proof.
+	// GetNetworkStatus returns the node's own view of the network, without proof. This call and GET /ready share 500
+	// calls per second, for all clients in turn; further calls wait. Each 100 listed validators count as one more call.
 	GetNetworkStatus(context.Context, *v1.GetNetworkStatusRequest) (*v1.GetNetworkStatusResponse, error)
-	// GetGenesis returns the genesis file.
+	// GetGenesis returns the genesis file. Compare its network id with a trusted source.
 	GetGenesis(context.Context, *v1.GetGenesisRequest) (*v1.GetGenesisResponse, error)
 	// GetEpochTransitions returns the proofs that lead from one root committee to the next.
 	GetEpochTransitions(context.Context, *v1.GetEpochTransitionsRequest) (*v1.GetEpochTransitionsResponse, error)
@@ -107,11 +120,17 @@ type LedgerServiceClient interface {
 	// GetRootAncestors proves which blocks a root header has as its ancestors.
 	GetRootAncestors(context.Context, *v1.GetRootAncestorsRequest) (*v1.GetRootAncestorsResponse, error)
 	// GetStateChunk returns one chunk of a recent final state, and pins that state for later calls.
+	//
+	// A member pins at most 3 states, and 2 for one client. A pin ends after 60 s without use, or after 30 minutes.
+	// Another download takes it once it has been idle for 3 s, or at once if that client has no pin and this one has two.
+	// Against a client that calls the member itself, all clients of other nodes count as one. A node outside the committee
+	// pins the state at 4 members, and leaves one that sends a corrupt chunk. The caller must still verify each chunk.
 	GetStateChunk(context.Context, *v1.GetStateChunkRequest) (*v1.GetStateChunkResponse, error)
 	// PinState proves to a member that is cut off from the root that a state which it holds is final, so that
 	// it answers GetStateChunk. It is not routed, and fails with not_found on a node without that state.
+	// Ask former members too, because the root rotates a stalled committee.
 	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
-	// GetFinalBlocks returns one page of a shard's final blocks.
+	// GetFinalBlocks returns one page of a shard's final blocks. The node does not verify another member's blocks.
 	GetFinalBlocks(context.Context, *v1.GetFinalBlocksRequest) (*v1.GetFinalBlocksResponse, error)
 }
 
@@ -382,8 +401,17 @@ func (c *ledgerServiceClient) GetFinalBlocks(ctx context.Context, req *v1.GetFin
 // LedgerServiceHandler is an implementation of the salvora.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// Submit submits one transfer. Repeating it with the same transfer never pays twice.
+	//
+	// The node forwards an accepted transfer for 30 s, even if the caller disconnects or the node moves to another
+	// committee. A caller that still waits gets a later STATUS_BUSY, and must resend; once it has left, the node resends.
+	// A node without capacity for that omits STATUS_PENDING, and still reports the outcome.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// SubmitStream takes batches of transfers and returns batches of status events. It needs HTTP/2.
+	//
+	// STATUS_COMMITTED is followed by STATUS_SETTLED, or by STATUS_UNKNOWN if settlement takes over 30 s. A copy of a
+	// transfer that awaits its outcome on the same stream is ignored. After the caller closes its side, the stream ends
+	// with the last event. A malformed message ends it with invalid_argument, and none of its transfers is submitted.
+	// The node closes a stream after 65,536 unread events, a write that blocks for 10 s, or 60 to 70 s without data.
 	SubmitStream(context.Context, *connect.BidiStream[v1.SubmitStreamRequest, v1.SubmitStreamResponse]) error
 	// SubmitBatch is SubmitStream with a single request message of at most 128 KiB. It also works over HTTP/1.1 and through proxies.
 	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
@@ -391,14 +419,18 @@ type LedgerServiceHandler interface {
 	SubmitBatch(context.Context, *v1.SubmitStreamRequest, *connect.ServerStream[v1.SubmitStreamResponse]) error
 	// SubmitMembership asks the node to carry a validator's join, address change or exit to the root
 	// chain. It fails with failed_precondition if a join lacks only its deposit.
+	// A node takes 4 requests per second. Clients wait in turn, and a second concurrent request of one is `busy`.
 	SubmitMembership(context.Context, *v1.SubmitMembershipRequest) (*v1.SubmitMembershipResponse, error)
-	// AwaitStatus reports the status of a transfer without submitting it.
+	// AwaitStatus reports the status of a transfer without submitting it. It takes the whole transfer, because a
+	// status depends on the whole body. The state proves a status for at least 61 s after the execution window.
 	AwaitStatus(context.Context, *v1.AwaitStatusRequest) (*v1.AwaitStatusResponse, error)
-	// GetBalance reads a balance from final state.
+	// GetBalance reads a balance from final state. Without tokens, it reflects every block that the node knows to be
+	// final. A node that has not caught up, or whose shard state trails by over 4 root blocks, asks other members.
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
-	// GetNetworkStatus returns the node's own view of the network, without proof.
+	// GetNetworkStatus returns the node's own view of the network, without proof. This call and GET /ready share 500
+	// calls per second, for all clients in turn; further calls wait. Each 100 listed validators count as one more call.
 	GetNetworkStatus(context.Context, *v1.GetNetworkStatusRequest) (*v1.GetNetworkStatusResponse, error)
-	// GetGenesis returns the genesis file.
+	// GetGenesis returns the genesis file. Compare its network id with a trusted source.
 	GetGenesis(context.Context, *v1.GetGenesisRequest) (*v1.GetGenesisResponse, error)
 	// GetEpochTransitions returns the proofs that lead from one root committee to the next.
 	GetEpochTransitions(context.Context, *v1.GetEpochTransitionsRequest) (*v1.GetEpochTransitionsResponse, error)
@@ -409,11 +441,17 @@ type LedgerServiceHandler interface {
 	// GetRootAncestors proves which blocks a root header has as its ancestors.
 	GetRootAncestors(context.Context, *v1.GetRootAncestorsRequest) (*v1.GetRootAncestorsResponse, error)
 	// GetStateChunk returns one chunk of a recent final state, and pins that state for later calls.
+	//
+	// A member pins at most 3 states, and 2 for one client. A pin ends after 60 s without use, or after 30 minutes.
+	// Another download takes it once it has been idle for 3 s, or at once if that client has no pin and this one has two.
+	// Against a client that calls the member itself, all clients of other nodes count as one. A node outside the committee
+	// pins the state at 4 members, and leaves one that sends a corrupt chunk. The caller must still verify each chunk.
 	GetStateChunk(context.Context, *v1.GetStateChunkRequest) (*v1.GetStateChunkResponse, error)
 	// PinState proves to a member that is cut off from the root that a state which it holds is final, so that
 	// it answers GetStateChunk. It is not routed, and fails with not_found on a node without that state.
+	// Ask former members too, because the root rotates a stalled committee.
 	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
-	// GetFinalBlocks returns one page of a shard's final blocks.
+	// GetFinalBlocks returns one page of a shard's final blocks. The node does not verify another member's blocks.
 	GetFinalBlocks(context.Context, *v1.GetFinalBlocksRequest) (*v1.GetFinalBlocksResponse, error)
 }
 
