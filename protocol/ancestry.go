@@ -28,6 +28,9 @@ type RootID [16]byte
 // NewRootID returns the RootID of the block with hash.
 func NewRootID(hash Hash) RootID { return RootID(hash[:len(RootID{})]) }
 
+// Code implements codec.Value.
+func (i *RootID) Code(c *codec.Codec) { c.Fixed(i[:]) }
+
 // String returns the hexadecimal form.
 func (i RootID) String() string { return hex.EncodeToString(i[:]) }
 
@@ -74,7 +77,7 @@ func (r *RootReference) UnmarshalText(text []byte) error {
 func (r *RootReference) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Height)
 	codec.Uint(c, &r.Timestamp)
-	c.Fixed(r.ID[:])
+	r.ID.Code(c)
 }
 
 // AncestorProof proves which block a root header has as its ancestor at the height Path.Index.

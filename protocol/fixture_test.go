@@ -43,7 +43,7 @@ func newExampleShardBlock() *protocol.ShardBlock {
 		Acknowledged: []protocol.Position{12, 0, 13},
 	}
 	header := protocol.ShardHeader{
-		Network: getExampleNetwork(), Shard: 1, Epoch: 2, Term: 3, Height: 4, Parent: protocol.Hash{5}, RootHeight: 6,
+		Network: getExampleNetwork(), Shard: 1, Epoch: 2, Term: 3, Height: 4, Parent: protocol.Hash{5}, RootHeight: 6, RootID: protocol.RootID{11},
 		Timestamp: 1_700_000_000_000, Closing: true, TransferCount: 1,
 		OutcomeRoot: protocol.Hash{7}, StateRoot: protocol.Hash{8}, OutboxRoot: protocol.Hash{9}, Fees: 10,
 		Sent: []protocol.Position{20, 0, 300}, Cursors: []protocol.Position{40, 0, 6},

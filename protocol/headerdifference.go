@@ -81,8 +81,9 @@ func (h *CertifiedHeader) SubtractParent(parent *ShardHeader) *CertifiedHeader {
 	}
 }
 
-// AddParent is the inverse of SubtractParent. It returns h if that has no Difference.
-func (h *CertifiedHeader) AddParent(parent *ShardHeader, parentHash Hash) (*CertifiedHeader, error) {
+// AddParent is the inverse of SubtractParent. It returns h if that has no Difference. findRootID returns the RootID at a
+// height of the recording chain, so the certificate of a header with another one does not verify.
+func (h *CertifiedHeader) AddParent(parent *ShardHeader, parentHash Hash, findRootID func(RootHeight) RootID) (*CertifiedHeader, error) {
 	if len(h.Difference) == 0 {
 		return h, nil
 	}
@@ -90,5 +91,6 @@ func (h *CertifiedHeader) AddParent(parent *ShardHeader, parentHash Hash) (*Cert
 	if err := codec.Decode(h.Difference, headerDifference{&complete.Header, parent}); err != nil {
 		return nil, fmt.Errorf("difference from shard %d height %d: %w", parent.Shard, parent.Height, err)
 	}
+	complete.Header.RootID = findRootID(complete.Header.RootHeight)
 	return complete, nil
 }

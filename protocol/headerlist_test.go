@@ -49,6 +49,10 @@ func TestRepeatedClaimsExpandNoFurtherThanAPlainMessage(t *testing.T) {
 	require.ErrorContains(t, codec.Decode(data, new(protocol.RootBody)), "listed claims")
 }
 
+func deriveRootID(height protocol.RootHeight) protocol.RootID {
+	return protocol.RootID{1, byte(height)}
+}
+
 func TestHeaderDifferenceRestoresTheHeader(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		drawHeader := func() protocol.ShardHeader {
@@ -60,13 +64,13 @@ func TestHeaderDifferenceRestoresTheHeader(t *testing.T) {
 			}
 		}
 		parent, child := drawHeader(), &protocol.CertifiedHeader{Header: drawHeader()}
-		child.Header.Parent = parent.Hash()
+		child.Header.Parent, child.Header.RootID = parent.Hash(), deriveRootID(child.Header.RootHeight)
 		listed := child.SubtractParent(&parent)
-		restored, err := listed.AddParent(&parent, parent.Hash())
+		restored, err := listed.AddParent(&parent, parent.Hash(), deriveRootID)
 		require.NoError(t, err)
 		require.Equal(t, child.Header.Hash(), restored.Header.Hash())
 		listed.Difference = listed.Difference[:len(listed.Difference)-1]
-		_, err = listed.AddParent(&parent, parent.Hash())
+		_, err = listed.AddParent(&parent, parent.Hash(), deriveRootID)
 		require.Error(t, err)
 	})
 }
@@ -86,7 +90,7 @@ func FuzzHeaderDifference(f *testing.F) {
 	f.Add(newLoadedRootBody(3).Headers[1].Difference)
 	f.Fuzz(func(t *testing.T, difference []byte) {
 		parent := &protocol.ShardHeader{Sent: []protocol.Position{1, 2, 3}}
-		if header, err := (&protocol.CertifiedHeader{Difference: difference}).AddParent(parent, protocol.Hash{}); err == nil {
+		if header, err := (&protocol.CertifiedHeader{Difference: difference}).AddParent(parent, protocol.Hash{}, deriveRootID); err == nil {
 			require.Equal(t, header.Header.Hash(), codec.Clone(&header.Header).Hash())
 		}
 	})

@@ -22,6 +22,7 @@ type ShardHeader struct {
 	Height        Height
 	Parent        Hash
 	RootHeight    RootHeight // The final root block that the block executed against.
+	RootID        RootID     // Of that block, so that no other chain can record this header (S3).
 	Timestamp     Timestamp  // Block time: the timestamp of the root block at RootHeight.
 	Closing       bool       // Marks the last block of its term.
 	PayloadRoot   Hash       // ShardBody.Hash.
@@ -51,7 +52,7 @@ func (h *ShardHeader) Code(c *codec.Codec) {
 	h.codeFields(differenceCoder{c, true}, &ShardHeader{})
 }
 
-// codeFields codes the fields after Shard. A difference also omits Parent.
+// codeFields codes the fields after Shard. A difference also omits Parent and RootID.
 func (h *ShardHeader) codeFields(d differenceCoder, parent *ShardHeader) {
 	c := d.Codec
 	codeCounter(d, &h.Epoch, parent.Epoch)
@@ -61,6 +62,9 @@ func (h *ShardHeader) codeFields(d differenceCoder, parent *ShardHeader) {
 		h.Parent.Code(c)
 	}
 	codeCounter(d, &h.RootHeight, parent.RootHeight)
+	if d.isPlain {
+		h.RootID.Code(c)
+	}
 	codeCounter(d, &h.Timestamp, parent.Timestamp)
 	c.Bool(&h.Closing)
 	codeIfChanged(d, &h.PayloadRoot, &parent.PayloadRoot)

@@ -41,6 +41,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 		Closing:    draft.Closing,
 		Load:       draft.Load,
 		RootHeight: view.GetHeight(),
+		RootID:     view.GetRootID(),
 		Timestamp:  view.GetTimestamp(),
 		Rules:      view.GetRuleSet(),
 		NextRules:  view.GetScheduledRules(),
@@ -85,6 +86,7 @@ func (t *transferSet) applyDraft(view RootView, draft *Draft) (transfers []*prot
 func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 	if err := cmp.Or(
 		compareField("root height", block.Header.RootHeight, view.GetHeight()),
+		compareField("root id", block.Header.RootID, view.GetRootID()),
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareField("rule set", block.Header.Rules, view.GetRuleSet()),
 		compareField("next rule set", block.Header.NextRules, view.GetScheduledRules()),

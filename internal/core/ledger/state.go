@@ -33,6 +33,8 @@ func NewConfig(genesis *protocol.Genesis) *Config {
 type RootView interface {
 	// GetHeight returns the root height.
 	GetHeight() protocol.RootHeight
+	// GetRootID identifies that root block.
+	GetRootID() protocol.RootID
 	// GetTimestamp returns the time of that root block.
 	GetTimestamp() protocol.Timestamp
 	// GetRuleSet returns the rules of the blocks that execute against this state.

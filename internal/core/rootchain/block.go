@@ -209,6 +209,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 		advanceTerm(t, shard)
 	}
 	recordHeads(t)
+	recordRootID(t)
 	header.HeadersRoot = newHeaderTree(s).tree.Root()
 	if header.Kind == protocol.RootClosing {
 		header.NextCommittee = s.Assignment.Root.Hash()

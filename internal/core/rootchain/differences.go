@@ -24,7 +24,10 @@ func applyListedHeader(t *transition, listed *protocol.CertifiedHeader) error {
 	if err != nil {
 		return err
 	}
-	complete, err := listed.AddParent(record.Head, record.HeadHash)
+	complete, err := listed.AddParent(record.Head, record.HeadHash, func(height protocol.RootHeight) protocol.RootID {
+		id, _ := findRootID(t.parent, height) // applyHeader refuses a height without one.
+		return id
+	})
 	if err != nil {
 		return err
 	}

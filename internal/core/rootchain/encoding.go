@@ -63,6 +63,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.PointerList(c, &s.Recorded, protocol.MaxRootBodyItems)
 	s.Ancestors.Code(c)
 	codec.PointerList(c, &s.recentHeads, protocol.MaxPayeeProofAge)
+	codec.List(c, &s.recentRootIDs, maxRecentRootIDs)
 	d.codeRegistry(c)
 	s.Evidence.Code(c)
 	codec.Uint(c, &s.RewardPool)

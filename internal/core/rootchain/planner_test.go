@@ -74,6 +74,7 @@ func (d *loadDriver) runLoadUntil(condition func() bool) {
 			d.addLoad(&certified.Header)
 			if d.editHeader != nil {
 				d.editHeader(&certified.Header)
+				certified.Header.RootID = d.Updates[certified.Header.RootHeight].State.GetRootID()
 			}
 			body.Headers[index] = d.Certify(&certified.Header, d.listOnlineMembers(d.State.Shards[certified.Header.Shard].Term.Committee)...)
 		}

@@ -165,8 +165,8 @@ func checkRootPosition(parent *State, head *protocol.ShardHeader, term *Term, he
 		return fmt.Errorf("root height and timestamp %v are outside the range from %v to %v", position, lower, upper)
 	}
 	// A lost chain's certificates stay valid, and its blocks can apply credits whose debits this chain lacks.
-	if isWithinHalt(parent, header.Timestamp) {
-		return fmt.Errorf("no root block has the timestamp %d, which is within a halt", header.Timestamp)
+	if id, isFound := findRootID(parent, header.RootHeight); !isFound || header.RootID != id {
+		return fmt.Errorf("root block %s at height %d is not a recent block of this chain", header.RootID, header.RootHeight)
 	}
 	if header.RootHeight < term.GetStartHeight() {
 		return fmt.Errorf("root height %d precedes the start of its attempt at %d", header.RootHeight, term.GetStartHeight())

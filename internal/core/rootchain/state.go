@@ -73,6 +73,7 @@ type State struct {
 	lastView          protocol.View       // 0 at the start of an epoch.
 	assignmentHashes  []AssignmentHash
 	recentHeads       []*headSnapshot   // Of the blocks up to Height.
+	recentRootIDs     []protocol.RootID // Of the blocks below Height.
 	halts             []halt            // Oldest first.
 	recentCommittees  []recentCommittee // Oldest first.
 }

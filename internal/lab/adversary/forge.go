@@ -59,7 +59,7 @@ func forgeCertificates(i *interceptor) {
 		forged := *record.Head
 		forged.Epoch, forged.Term, forged.Closing = record.Term.Epoch, record.Term.Number, false
 		forged.Height, forged.Parent, forged.ClaimsHash = forged.Height+1, record.HeadHash, protocol.Hash{}
-		forged.RootHeight, forged.Timestamp = root.Height, root.Timestamp
+		forged.RootHeight, forged.RootID, forged.Timestamp = root.Height, root.GetRootID(), root.Timestamp
 		forgeState(&forged)
 		certificate := protocol.Certificate{
 			Signers: newFullBitmap(record.Term.Committee), Signature: i.signer.SignShardVote(forged.Reference()),

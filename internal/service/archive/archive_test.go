@@ -185,7 +185,7 @@ func (f *fixture) runRound(rootTimeStep time.Duration) {
 		block := &protocol.ShardBlock{Header: *record.Head}
 		header := &block.Header
 		header.Epoch, header.Term, header.Closing = record.Term.Epoch, record.Term.Number, record.IsHandoverDue
-		header.Height, header.Parent, header.RootHeight, header.Timestamp = header.Height+1, record.HeadHash, root.Height, root.Timestamp
+		header.Height, header.Parent, header.RootHeight, header.RootID, header.Timestamp = header.Height+1, record.HeadHash, root.Height, root.GetRootID(), root.Timestamp
 		header.TransferCount = uint32(f.transferCount)
 		block.Body.Transfers, block.Body.Debits = slices.Repeat([]*protocol.Transfer{{Payments: []protocol.Payment{{Amount: 1}}}}, f.transferCount), make([]protocol.Debit, f.transferCount)
 		header.PayloadRoot, header.PayloadSize = block.Body.ComputeHashAndSize()

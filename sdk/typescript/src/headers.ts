@@ -30,6 +30,7 @@ export function readShardHeader(reader: Reader) {
       height: reader.readUint(),
       parent: reader.readHash(),
       rootHeight: reader.readUint(),
+      rootId: reader.readFixed(16),
       timestampMs: reader.readUint(),
       isClosing: reader.readEnum(1) === 1,
       payloadRoot: reader.readHash(),

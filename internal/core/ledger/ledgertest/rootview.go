@@ -58,6 +58,9 @@ func (v *RootView) AddBlock(interval time.Duration, headers ...*protocol.ShardHe
 // GetHeight implements ledger.RootView.
 func (v *RootView) GetHeight() protocol.RootHeight { return v.Height }
 
+// GetRootID implements ledger.RootView.
+func (v *RootView) GetRootID() protocol.RootID { return protocol.RootID{1, byte(v.Height)} }
+
 // GetTimestamp implements ledger.RootView.
 func (v *RootView) GetTimestamp() protocol.Timestamp { return v.Timestamp }
 

@@ -96,7 +96,7 @@ func (c *Chain) NewHeader(parent *protocol.ShardHeader) *protocol.ShardHeader {
 	}
 	return &protocol.ShardHeader{
 		Network: parent.Network, Shard: parent.Shard, Epoch: term.Epoch, Term: term.Number,
-		Height: parent.Height + 1, Parent: parent.Hash(), RootHeight: c.State.Height, Timestamp: c.State.Timestamp,
+		Height: parent.Height + 1, Parent: parent.Hash(), RootHeight: c.State.Height, RootID: c.State.GetRootID(), Timestamp: c.State.Timestamp,
 		StateRoot: parent.StateRoot, OutboxRoot: parent.OutboxRoot, Fees: parent.Fees,
 		Treasury: parent.Treasury.AddBlock(nil, 0, c.State.GetPayouts(parent.Shard, parent.Treasury.PayoutCursor)),
 		Sent:     slices.Clone(parent.Sent), Cursors: slices.Clone(parent.Cursors),
