@@ -144,6 +144,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Review of style and duplication](experiments/style-review.md)
 - [Where the slowest payments spend their time](experiments/tail-latency.md)
 - [60,000 transfers/s with 1,000 validators](experiments/throughput-at-scale.md)
+- [Where the time goes](experiments/time-breakdown.md)
 - [CPU per transfer outside the ledger](experiments/transfer-cost.md)
 - [Calls that a user waits for](experiments/user-latency.md)
 - [CPU of a validator at 40 shards](experiments/validator-cpu.md)
