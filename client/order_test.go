@@ -52,6 +52,7 @@ type orderNetwork struct {
 	isArchivePruned atomic.Bool
 	segmentCount    atomic.Int64
 	balanceCount    atomic.Int64
+	balanceDelay    atomic.Int64 // In nanoseconds.
 }
 
 func newOrderNetwork(t *testing.T, options apitest.Options) *orderNetwork {
@@ -62,6 +63,7 @@ func newOrderNetwork(t *testing.T, options apitest.Options) *orderNetwork {
 			switch request.URL.Path {
 			case salvorav1connect.LedgerServiceGetBalanceProcedure:
 				n.balanceCount.Add(1)
+				time.Sleep(time.Duration(n.balanceDelay.Load()))
 			case salvorav1connect.ArchiveServiceGetSegmentProcedure:
 				if n.segmentCount.Add(1); n.isArchivePruned.Load() {
 					_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
@@ -333,4 +335,11 @@ func TestOrderAllowsAnAccountPriceOnlyForANewPayee(t *testing.T) {
 
 	n.payer = absent // It has 10, which is below the account price.
 	n.payOrder(n.newPayer(nil), n.newOrder("unfunded", 1), client.ErrFeeNotCovered)
+}
+
+func TestOrderNeedsOneAccountProofOnASlowLink(t *testing.T) {
+	n := newOrderNetwork(t, apitest.Options{Options: querytest.Options{Round: time.Second}}) // A read then times out after 6 s.
+	n.balanceDelay.Store(int64(1100 * time.Millisecond))                                     // Longer than a proof is reused.
+	n.payOrder(n.newPayer(nil), n.newOrder("order", 1), nil)
+	require.EqualValues(t, 1, n.balanceCount.Load())
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// accountReuseTime is the time for which one account proof serves all orders.
+	// accountReuseTime is the time after its arrival for which one account proof serves all orders.
 	accountReuseTime = time.Second
 	// failureReuseTime is the time for which the orders that need the same missing debits fail without a download.
 	failureReuseTime     = time.Second
@@ -70,7 +70,8 @@ type debitTracker struct {
 	log      orders.Log
 	watchers map[protocol.TransferID][]*context.CancelCauseFunc
 	account  *Balance
-	readTime time.Time // The start of the read of account.
+	// The start and the end of the read of account.
+	readTime, receiveTime time.Time
 }
 
 func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) *debitTracker {
@@ -130,15 +131,15 @@ func (t *debitTracker) evaluateQuery(query debitQuery, account *Balance) (check 
 func (t *debitTracker) readAccount(ctx context.Context, query debitQuery) (*Balance, error) {
 	// A proof that arrives during the call is recent enough, however long its read has taken.
 	minReadTime := query.minReadTime
-	known, readTime := t.getAccount()
-	if known != nil && !readTime.Before(minReadTime) && time.Since(readTime) < accountReuseTime {
+	known, readTime, receiveTime := t.getAccount()
+	if known != nil && !readTime.Before(minReadTime) && time.Since(receiveTime) < accountReuseTime {
 		return known, nil
 	}
 	if err := t.readLock.Acquire(ctx, 1); err != nil {
 		return nil, context.Cause(ctx)
 	}
 	defer t.readLock.Release(1)
-	if account, readTime := t.getAccount(); account != known && !readTime.Before(minReadTime) {
+	if account, readTime, _ := t.getAccount(); account != known && !readTime.Before(minReadTime) {
 		return account, nil
 	}
 	readTime = time.Now()
@@ -151,7 +152,7 @@ func (t *debitTracker) readAccount(ctx context.Context, query debitQuery) (*Bala
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.account, t.readTime = &account, readTime
+	t.account, t.readTime, t.receiveTime = &account, readTime, time.Now()
 	t.log.AddBoundary(orders.Boundary{Count: account.DebitCount, Timestamp: account.BlockTime})
 	return t.account, nil
 }
@@ -176,10 +177,10 @@ func (t *debitTracker) checkJournal(ctx context.Context) error {
 	return nil
 }
 
-func (t *debitTracker) getAccount() (*Balance, time.Time) {
+func (t *debitTracker) getAccount() (account *Balance, readTime, receiveTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.account, t.readTime
+	return t.account, t.readTime, t.receiveTime
 }
 
 // completeDebits downloads debits until query has an answer with account. Its only error is an UncheckedOrderError.

@@ -8,8 +8,15 @@ import { DebitScan } from "./debitscan.js";
 import type { JournalWriter } from "./orderjournal.js";
 import { SharedCall } from "./sharedcall.js";
 
-/** The time for which one account proof serves all orders. */
+/** The time after its arrival for which one account proof serves all orders. */
 const ACCOUNT_REUSE_MS = 1_000;
+
+/** An account proof, with the start and the end of its read. */
+interface AccountRead {
+  account: Balance;
+  readTimeMs: number;
+  receiveTimeMs: number;
+}
 
 /** Missing debits may hold the order. Nothing was paid twice, and the same order can be repeated. */
 export class UncheckedOrderError extends Error {
@@ -50,9 +57,9 @@ export interface OrderCheck {
 
 export class DebitTracker {
   private readonly log = new DebitLog();
-  private readonly accountRead = new SharedCall<{ account: Balance; readTimeMs: number }>();
+  private readonly accountRead = new SharedCall<AccountRead>();
   private readonly download = new SharedCall<void>();
-  private latest?: { account: Balance; readTimeMs: number };
+  private latest?: AccountRead;
   private isJournalLoaded = false;
 
   constructor(
@@ -90,7 +97,7 @@ export class DebitTracker {
 
   /** Returns an account proof that the log holds as a boundary. */
   async readAccount(minReadTimeMs: number, signal: AbortSignal): Promise<Balance> {
-    let latest = this.latest && performance.now() - this.latest.readTimeMs < ACCOUNT_REUSE_MS ? this.latest : undefined;
+    let latest = this.latest && performance.now() - this.latest.receiveTimeMs < ACCOUNT_REUSE_MS ? this.latest : undefined;
     while (!latest || latest.readTimeMs < minReadTimeMs) latest = await this.accountRead.joinCall((sharedSignal) => this.fetchAccount(sharedSignal), signal);
     return latest.account;
   }
@@ -100,12 +107,12 @@ export class DebitTracker {
     this.journal?.addEntries({ debits: added });
   }
 
-  private async fetchAccount(signal: AbortSignal): Promise<{ account: Balance; readTimeMs: number }> {
+  private async fetchAccount(signal: AbortSignal): Promise<AccountRead> {
     const readTimeMs = performance.now();
     if (!this.isJournalLoaded) await this.loadJournal(signal);
     const account = await this.client.getBalance(this.payer, { signal });
     this.log.addBoundary({ count: account.debitCount, timestampMs: account.blockTimeMs });
-    return (this.latest = { account, readTimeMs });
+    return (this.latest = { account, readTimeMs, receiveTimeMs: performance.now() });
   }
 
   /** Throws ForkedError if the journal has debits of a lost chain. */
