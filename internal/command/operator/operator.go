@@ -15,12 +15,16 @@ import (
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxClaimAttempts bounds the nodes that are tried after a deposit, since some may not have seen it yet.
-const maxClaimAttempts = 4
+const (
+	// maxClaimAttempts bounds the nodes that are tried after a deposit, since some may not have seen it yet.
+	maxClaimAttempts = 4
+	headPollInterval = 100 * time.Millisecond
+)
 
 // Operator acts for the validator of one configuration file. The caller must Close it.
 type Operator struct {
@@ -28,6 +32,7 @@ type Operator struct {
 	keys     *keys.Validator
 	client   *client.Client
 	progress io.Writer
+	openTime protocol.Timestamp
 	// nextDepositEpoch keeps nodes that deny a deposit from causing another before it is refunded.
 	nextDepositEpoch protocol.Epoch
 }
@@ -48,7 +53,7 @@ func Open(configPath string, maxAge time.Duration, progress io.Writer) (*Operato
 	if err != nil {
 		return nil, err
 	}
-	return &Operator{config: config, keys: secrets, client: ledgerClient, progress: progress}, nil
+	return &Operator{config: config, keys: secrets, client: ledgerClient, progress: progress, openTime: protocol.NewTimestamp(time.Now())}, nil
 }
 
 // listEntryURLs returns bootstrap_urls, or else the API URLs of the founders and of this validator, which may outlast them.
@@ -133,12 +138,17 @@ func (o *Operator) findEntry(state *rootchain.State) (entry *rootchain.Validator
 
 // submitRequest fails at once if the verified state refuses request, and so before any payment.
 func (o *Operator) submitRequest(ctx context.Context, state *rootchain.State, request *protocol.MembershipRequest) error {
+	_, isRegistered := o.findEntry(state)
+	if !isRegistered { // A read may be max age old, and so precede the registration that an earlier command has reported.
+		if epoch, err := o.awaitEpochSinceOpen(ctx); err != nil || epoch > state.Epoch {
+			return err
+		}
+	}
 	request.Sign(state.Network, o.keys.Identity, o.keys.Voting)
 	err := state.CheckMembershipRequest(request)
 	if err != nil && !errors.Is(err, rootchain.ErrNoDeposit) && !errors.Is(err, rootchain.ErrRequestTooEarly) {
 		return err
 	}
-	_, isRegistered := o.findEntry(state)
 	// Only a node knows of a deposit since the start of the epoch. A needless one is refunded.
 	if err = o.client.SubmitMembershipRequest(ctx, request); errors.Is(err, client.ErrNoDeposit) && !isRegistered && state.Epoch >= o.nextDepositEpoch {
 		o.nextDepositEpoch = state.Epoch + rootchain.DepositEpochs + 1
@@ -154,6 +164,22 @@ func (o *Operator) submitRequest(ctx context.Context, state *rootchain.State, re
 	}
 	fmt.Fprintf(o.progress, "Sent the request; waiting for epoch %d, whose state can prove it\n", state.Epoch+1)
 	return nil
+}
+
+// awaitEpochSinceOpen returns the epoch of a root block that is not older than the Operator.
+func (o *Operator) awaitEpochSinceOpen(ctx context.Context) (protocol.Epoch, error) {
+	for {
+		heads, err := o.client.GetHeads(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if heads.Timestamp >= o.openTime {
+			return heads.Epoch, nil
+		}
+		if !realtime.Sleep(ctx, headPollInterval) {
+			return 0, fmt.Errorf("wait for a root block after %s: %w", o.openTime.Time().Format(time.RFC3339), context.Cause(ctx))
+		}
+	}
 }
 
 func (o *Operator) payBond(ctx context.Context, parameters *protocol.Parameters) error {

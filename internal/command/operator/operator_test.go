@@ -1,0 +1,66 @@
+package operator
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/node"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestAbsentRegistrationIsNotJudgedByAnEarlierEpoch(t *testing.T) {
+	const replayedCallCount = 4
+	var headsCallCount atomic.Int64
+	var recordOnce sync.Once
+	firstHeads := httptest.NewRecorder()
+	network := apitest.NewNetwork(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != salvorav1connect.LedgerServiceGetHeadsProcedure || headsCallCount.Add(1) > replayedCallCount {
+				next.ServeHTTP(writer, request)
+				return
+			}
+			recordOnce.Do(func() { next.ServeHTTP(firstHeads, request) })
+			maps.Copy(writer.Header(), firstHeads.Header())
+			_, _ = writer.Write(firstHeads.Body.Bytes())
+		})
+	}})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	observer := apitest.NewClient(t, client.Options{Genesis: network.Genesis})
+	oldState, err := observer.AwaitEpochState(ctx, func(*client.EpochState) (bool, error) { return true, nil })
+	require.NoError(t, err)
+	var epoch protocol.Epoch
+	require.Eventually(t, func() bool {
+		network.Do(func(simulation *querytest.Network) {
+			epoch = simulation.Chain.State.Epoch
+			simulation.IsReshuffling = epoch == oldState.Epoch
+		})
+		return epoch > oldState.Epoch
+	}, time.Minute, 10*time.Millisecond)
+
+	directory := filepath.Join(t.TempDir(), "validator")
+	_, err = CreateDirectory(directory, network.Genesis, node.Config{})
+	require.NoError(t, err)
+	o, err := Open(filepath.Join(directory, ConfigFileName), 0, io.Discard)
+	require.NoError(t, err)
+	defer o.Close()
+	request := &protocol.MembershipRequest{Info: o.keys.BuildInfo("", ""), IsExit: true}
+	require.NoError(t, o.submitRequest(ctx, oldState, request), "the caller must continue with a later state")
+
+	_, err = o.Exit(ctx)
+	require.ErrorContains(t, err, "no validator has identity")
+}
