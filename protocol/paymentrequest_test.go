@@ -1,6 +1,8 @@
 package protocol_test
 
 import (
+	"encoding/json"
+	"os"
 	"strings"
 	"testing"
 
@@ -18,16 +20,28 @@ func TestPaymentRequestHasOneMeaning(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, request, parsed)
 	require.Error(t, parsed.Validate(protocol.NetworkID{1}))
+}
 
-	for _, query := range []string{
-		"", "amount=0", "amount=1.5", "amount=1e3", "amount=1,000", "amount=-5", "amount=18446744073709551616", "amount=5&amount=6", "amount=5&expires=1",
-		"amount=5#x", "amount=5&reference=%ff", "amount=5&reference=" + strings.Repeat("x", 33),
-	} {
-		_, err := protocol.ParsePaymentRequest(prefix + "?" + network + "&" + query)
-		require.Error(t, err, query)
+// The TypeScript client checks the same file. Each valid URI asks for an amount of 5.
+func TestPaymentRequestVectors(t *testing.T) {
+	var vectors struct {
+		Payee      protocol.Address
+		Network    protocol.NetworkID
+		References map[string]string // By valid URI.
+		Invalid    []string
 	}
-	for _, uri := range []string{"bitcoin:" + payee.String() + "?amount=5&" + network, prefix + "?amount=5", prefix[:len(prefix)-1] + "?amount=5&" + network} {
-		_, err := protocol.ParsePaymentRequest(uri)
-		require.Error(t, err, uri)
+	data, err := os.ReadFile("testdata/payment_request_vectors.json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &vectors))
+	require.NotEmpty(t, vectors.References)
+	placeholders := strings.NewReplacer("PAYEE", vectors.Payee.String(), "NETWORK", vectors.Network.String())
+	for uri, reference := range vectors.References {
+		actual, err := protocol.ParsePaymentRequest(placeholders.Replace(uri))
+		require.NoError(t, err, "%q", uri)
+		require.Equal(t, protocol.PaymentRequest{Network: vectors.Network, Payment: protocol.Payment{Payee: vectors.Payee, Amount: 5}, Reference: reference}, actual, "%q", uri)
+	}
+	for _, uri := range vectors.Invalid {
+		_, err := protocol.ParsePaymentRequest(placeholders.Replace(uri))
+		require.Error(t, err, "%q", uri)
 	}
 }

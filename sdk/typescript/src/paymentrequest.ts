@@ -4,6 +4,10 @@ import { normalizeAddress } from "./keys.js";
 import { parseReference, validateBody } from "./transfer.js";
 
 const SCHEME = "salvora:";
+// The scheme, the payee and the query, as in the Go client. The URL parsers of the two languages repair and refuse different inputs.
+const URI_PATTERN = /^([A-Za-z]+:)([0-9A-Za-z]+)\?([^#\p{Cc}]*)$/u;
+// String.trim has another set of characters than Unicode and Go.
+const TRIMMED_PATTERN = /\P{White_Space}(.*\P{White_Space})?/su;
 
 export interface PaymentRequest {
   /** In hexadecimal. */
@@ -29,15 +33,27 @@ export function formatPaymentRequest(options: Omit<PaymentRequest, "reference"> 
   return `${SCHEME}${payee}?${new URLSearchParams({ amount: String(amount), network: networkId, ...(reference && { reference }) }).toString()}`;
 }
 
+function decodeParameter(name: string, value: string): string {
+  try {
+    return decodeURIComponent(value.replaceAll("+", " "));
+  } catch {
+    throw new RangeError(`the parameter "${name}" is not form-encoded UTF-8`);
+  }
+}
+
 /** Refuses an unknown or repeated parameter, whose meaning a payer would have to guess. */
 export function parsePaymentRequest(uri: string): PaymentRequest {
-  const url = URL.canParse(checkString("uri", uri)) ? new URL(uri) : undefined;
-  if (url?.protocol !== SCHEME || url.hash) throw new RangeError(`${JSON.stringify(uri.slice(0, 20))} does not start a "${SCHEME}" URI without a fragment`);
-  const { amount = "", network = "", reference = "", ...others } = Object.fromEntries(url.searchParams);
-  const names = [...url.searchParams.keys()];
-  const extra = Object.keys(others)[0] ?? names.find((name, index) => names.indexOf(name) !== index);
-  if (extra !== undefined) throw new RangeError(`the parameter ${JSON.stringify(extra)} is unknown or repeated`);
+  const [, scheme = "", payee = "", query = ""] = URI_PATTERN.exec(TRIMMED_PATTERN.exec(checkString("uri", uri))?.[0] ?? "") ?? [];
+  if (scheme.toLowerCase() !== SCHEME) {
+    throw new RangeError(`${JSON.stringify(uri.slice(0, 20))} does not start a URI of the form ${SCHEME}ADDRESS?PARAMETERS without a fragment or a control character`);
+  }
+  const values: Partial<Record<string, string>> = {};
+  for (const parameter of query.split("&").filter(Boolean)) {
+    const [name = "", ...value] = parameter.split("=");
+    if (!["amount", "network", "reference"].includes(name) || name in values) throw new RangeError(`the parameter ${JSON.stringify(name.slice(0, 40))} is unknown or repeated`);
+    values[name] = decodeParameter(name, value.join("="));
+  }
+  const { amount = "", network = "", reference = "" } = values;
   if (!/^\d+$/.test(amount)) throw new RangeError(`amount is ${JSON.stringify(amount)}, expected a decimal integer`);
-  if (reference.includes("\ufffd")) throw new RangeError("reference is not valid UTF-8");
-  return validateRequest({ networkId: network, payee: url.pathname, amount: BigInt(amount), reference });
+  return validateRequest({ networkId: network, payee, amount: BigInt(amount), reference });
 }

@@ -29,10 +29,14 @@ import { isSettled } from "../dist/settlement.js";
 import { verifyStatus } from "../dist/status.js";
 import { hasValidSignature } from "../dist/transfer.js";
 
+/** @returns {unknown} */
+function readVectorFile(/** @type {string} */ fileName) {
+  return JSON.parse(readFileSync(new URL(`../../../protocol/testdata/${fileName}`, import.meta.url), "utf8"));
+}
+
 /** @param {string} fileName */
 function loadVectors(fileName) {
-  /** @type {unknown} */
-  const vectors = JSON.parse(readFileSync(new URL(`../../../protocol/testdata/${fileName}`, import.meta.url), "utf8"));
+  const vectors = readVectorFile(fileName);
   return (/** @type {string} */ name) => Uint8Array.from(Buffer.from(/** @type {Record<string, string>} */ (vectors)[name] ?? assert.fail(name), "hex"));
 }
 
@@ -424,10 +428,8 @@ test("a payment request has one meaning, or is refused", () => {
   const request = { networkId: "ab".repeat(16), payee: SigningKey.generate().address, amount: 2n ** 53n + 1n, reference: "Bestellung 7 & größer+" };
   const uri = formatPaymentRequest(request);
   assert.deepEqual(parsePaymentRequest(` ${uri.replace(`salvora:${request.payee}`, `salvora:${request.payee}`.toUpperCase())}\n`), request);
-  const base = `salvora:${request.payee}?network=${request.networkId}`;
-  assert.equal(parsePaymentRequest(`${base}&amount=5`).reference, "");
-  for (const query of ["", "&amount=0", "&amount=1.5", "&amount=1e3", "&amount=1,000", "&amount=-5", `&amount=${2n ** 64n}`, "&amount=5&amount=6", "&amount=5&expires=1", "&amount=5#x", "&amount=5&reference=%ff", `&amount=5&reference=${"x".repeat(33)}`]) {
-    assert.throws(() => parsePaymentRequest(base + query), RangeError, query);
-  }
-  for (const other of [`bitcoin:${request.payee}?amount=5`, `salvora:${request.payee}?amount=5`, uri.replace(request.payee, request.payee.slice(0, -1))]) assert.throws(() => parsePaymentRequest(other), RangeError);
+  const { payee, network, references, invalid } = /** @type {{ payee: string, network: string, references: Record<string, string>, invalid: string[] }} */ (readVectorFile("payment_request_vectors.json"));
+  const parseTemplate = (/** @type {string} */ template) => parsePaymentRequest(template.replace("PAYEE", payee).replace("NETWORK", network));
+  for (const [template, reference] of Object.entries(references)) assert.deepEqual(parseTemplate(template), { networkId: network, payee, amount: 5n, reference }, template);
+  for (const template of invalid) assert.throws(() => parseTemplate(template), RangeError, template);
 });
