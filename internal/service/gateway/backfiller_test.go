@@ -312,3 +312,29 @@ func TestGatewayHasNoSegmentAfterTheLargestTimestamp(t *testing.T) {
 	require.Error(t, err)
 	require.Equal(t, connect.CodeOf(expected), connect.CodeOf(err))
 }
+
+// The first small payment to a payee of another shard has a witness, which is part of its block but not of its event.
+func TestBlockWithAWitnessIsServedAndCopiedByAPeer(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{Options: querytest.Options{AccountPrice: 100}, WrapHandler: faults.wrapHandler})
+	faults.isArchiveLost.Store(true)
+	f.startGateway()
+	transfer, err := f.ledger.NewTransfer(f.network.GetAccount(1, 0), nil, protocol.Payment{Payee: f.merchant, Amount: 5})
+	require.NoError(t, err)
+	_, err = f.ledger.SubmitAndWait(f.ctx, transfer, client.StatusSettled)
+	require.NoError(t, err)
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), transfer.ID)
+	page, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, f.getCursor(), 1)
+	require.NoError(t, err)
+
+	gatewayClient := f.newClient(client.Options{URLs: []string{f.url}, DisableDirect: true})
+	segment, err := gatewayClient.GetSegment(f.ctx, protocol.SegmentQuery{Shard: 1, Height: page.Events[0].Offset.GetHeight()})
+	require.NoError(t, err)
+	require.NotNil(t, segment.Blocks[len(segment.Blocks)-1].Body.Transfers[0].Witness)
+
+	faults.pruneBlockStores(f.getCursor())
+	f.directory, f.peerURLs = t.TempDir(), []string{f.url}
+	f.startGateway()
+	f.waitForReadiness(http.StatusOK, "ready")
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), transfer.ID)
+}

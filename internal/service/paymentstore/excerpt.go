@@ -42,12 +42,17 @@ type blockContents struct {
 	leaves payloadLeaves
 	body   protocol.ShardBody       // Without its transfers; only with hasBody.
 	groups []protocol.TransferGroup // By index in groupIndices.
+	// witnesses is nil unless the block is whole and has a witness.
+	witnesses blockWitnesses
 }
 
 func selectContents(block *protocol.ShardBlock, filter accountFilter) *blockContents {
 	body := &block.Body
 	contents := &blockContents{record: blockRecord{header: block.Header}, body: *body, excerpt: excerpt{hasBody: filter == nil}}
 	contents.body.Transfers = nil
+	if filter == nil && body.WitnessHash != nil {
+		contents.witnesses = body.Transfers
+	}
 	for index := 0; index < len(body.Transfers); index++ {
 		if groupIndex := index / protocol.TransferGroupSize; filter.keepsTransfer(body.Transfers[index], body.Debits[index].Result) {
 			contents.groupIndices, contents.groups = append(contents.groupIndices, groupIndex), append(contents.groups, body.GetTransferGroup(groupIndex))
@@ -85,6 +90,9 @@ func (b *blockContents) writeBlock(batch *pebble.Batch, filter accountFilter) (e
 		for index, payout := range b.body.Payouts {
 			addEntries(payout.Payee, nil, protocol.NewTransferOffset(height, protocol.FirstPayoutIndex+index))
 		}
+	}
+	if b.witnesses != nil {
+		setValue(newKey(tableWitnesses, shard, uint64(height)), codec.Encode(b.witnesses))
 	}
 	var encoding []byte
 	for position, groupIndex := range b.groupIndices {

@@ -26,6 +26,7 @@ const (
 	tableLeaves     table = 'l' // By height: payloadLeaves.
 	tableBodies     table = 'r' // By height: the ShardBody without its transfers.
 	tableGroups     table = 'g' // By height, and then group index: a TransferGroup without its path.
+	tableWitnesses  table = 'w' // By height: the blockWitnesses of a whole block that has any. Only a segment needs them.
 	tableIndex      table = 'i' // By segment, and then term and offset in the segment: no value.
 	// By segment, and then payer and the index of its first debit in a TransferGroup: that debit's offset.
 	tableDebits table = 'd'
@@ -161,6 +162,12 @@ func (l *payloadLeaves) Code(c *codec.Codec) {
 	codec.List(c, l, 1+protocol.MaxBlockPayments/protocol.TransferGroupSize)
 }
 
+// blockWitnesses codes the Witness of each transfer of a block, which a TransferGroup omits. It decodes into existing transfers.
+type blockWitnesses []*protocol.Transfer
+
+// Code implements codec.Value.
+func (w blockWitnesses) Code(c *codec.Codec) { protocol.CodeWitnesses(c, w) }
+
 // valueReader is the part of pebble.Reader that reads blocks.
 type valueReader interface {
 	Get(key []byte) ([]byte, io.Closer, error)
@@ -175,14 +182,21 @@ func readBytes(reader valueReader, key []byte) ([]byte, error) {
 	return slices.Clone(data), closer.Close()
 }
 
-func readValue[T any, P codec.Pointer[T]](reader valueReader, key []byte) (*T, error) {
-	value := new(T)
+func readInto(reader valueReader, key []byte, value codec.Value) error {
 	data, err := readBytes(reader, key)
 	if err == nil {
-		err = codec.Decode(data, P(value))
+		err = codec.Decode(data, value)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read key %x: %w", key, err)
+		return fmt.Errorf("read key %x: %w", key, err)
+	}
+	return nil
+}
+
+func readValue[T any, P codec.Pointer[T]](reader valueReader, key []byte) (*T, error) {
+	value := new(T)
+	if err := readInto(reader, key, P(value)); err != nil {
+		return nil, err
 	}
 	return value, nil
 }

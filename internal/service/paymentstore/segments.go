@@ -125,5 +125,10 @@ func assembleBlock(reader valueReader, shard protocol.ShardID, height protocol.H
 		}
 		body.Transfers = append(body.Transfers, group.Transfers...)
 	}
+	if body.WitnessHash != nil {
+		if err := readInto(reader, newKey(tableWitnesses, shard, uint64(height)), blockWitnesses(body.Transfers)); err != nil {
+			return nil, err
+		}
+	}
 	return &protocol.ShardBlock{Header: record.header, Body: *body}, nil
 }

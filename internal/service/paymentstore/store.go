@@ -163,6 +163,7 @@ func (s *Store) deleteUncovered(shard protocol.ShardID, retained *coverage) erro
 		deleteBelow(tableLeaves, uint64(oldest.first)),
 		deleteBelow(tableBodies, uint64(oldest.first)),
 		deleteBelow(tableGroups, uint64(oldest.first)),
+		deleteBelow(tableWitnesses, uint64(oldest.first)),
 		deleteBelow(tableIndex, getSegment(oldest.getStart())),
 		deleteBelow(tableDebits, getSegment(oldest.getStart())),
 		batch.Set(newKey(tableCoverage, shard, 0), codec.Encode(retained), nil),

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -70,6 +71,10 @@ func (f *fixture) appendBlocks(shard protocol.ShardID, gapSize protocol.Height, 
 				Payments: []protocol.Payment{{Payee: f.drawAddress(), Amount: 1}, {Payee: f.drawAddress(), Amount: 2}},
 			})
 			body.Debits = append(body.Debits, protocol.Debit{Result: protocol.Result(f.random.IntN(2))})
+		}
+		if index := protocol.TransferGroupSize + 1; index < len(body.Transfers) {
+			body.Transfers[index] = body.Transfers[index].WithWitness(&protocol.PayeeProof{Payee: body.Transfers[index].Payments[0].Payee})
+			body.WitnessHash = protocol.HashWitnesses(body.Transfers)
 		}
 		*head = protocol.ShardHeader{
 			Shard: shard, Height: head.Height + 1, Timestamp: protocol.Timestamp(head.Height + 1), Parent: head.Hash(), TransferCount: uint32(len(body.Transfers)),
@@ -170,6 +175,22 @@ func TestFeedGapEveryBlockIsReadOrReportedMissing(t *testing.T) {
 			require.ElementsMatch(t, feed, history, "seed %d", seed)
 			require.Equal(t, missingCount, skippedCount, "seed %d", seed)
 		}
+	}
+}
+
+func TestSegmentHasTheWitnessesOfItsBlocksUntilTheyArePruned(t *testing.T) {
+	f := newFixture(t, 1)
+	blocks := f.appendBlocks(0, 0, 16)
+	require.True(t, slices.ContainsFunc(blocks, func(block *protocol.ShardBlock) bool { return block.Body.WitnessHash != nil }))
+	segment, err := f.store.ReadSegment(0, 16)
+	require.NoError(t, err)
+	require.NoError(t, segment.VerifyBlocks())
+	require.Equal(t, codec.Encode(newSegment(blocks...)), codec.Encode(segment))
+
+	f.pruneBlocks(0, 16)
+	for height := range uint64(16) {
+		_, err := readBytes(f.store.db, newKey(tableWitnesses, 0, height))
+		require.ErrorIs(t, err, pebble.ErrNotFound)
 	}
 }
 
