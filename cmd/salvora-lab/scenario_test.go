@@ -61,7 +61,7 @@ func TestScenarioFailsWhenPartitionExceedsLimit(t *testing.T) {
 	t.Parallel()
 	arguments, _ := writeScenario(t, `
 workload = { rate = 50, duration = "5s" }
-faults = [{ action = "partition", targets = { share = 0.5 } }, { at = "5s", action = "heal" }]
+faults = [{ action = "partition", targets = { share = 0.5 } }, { delay = "5s", action = "heal" }]
 limits.latency = [{ settle_p99 = "3s" }]`)
 	output, err := clitest.NewCommand(t, append(arguments, "--json")...).Output()
 	require.EqualError(t, err, "exit status 1")

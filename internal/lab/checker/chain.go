@@ -38,7 +38,7 @@ func buildChains(h *history, blocks []Block, report *Report) ([]chain, error) {
 		baseHeight := h.getBaseHeight(shard)
 		if baseHeight == 0 {
 			positions := make([]uint64, shardCount)
-			chains[shard] = chain{{Shard: shard, Sent: positions, Cursors: positions}}
+			chains[shard] = chain{{Shard: shard, Sent: positions, Cursors: positions, IsInactive: shard >= cmp.Or(h.start.InitialShardCount, shardCount)}}
 		}
 		for _, block := range deduplicateBlocks(observed, report) {
 			expected := baseHeight + uint64(len(chains[shard]))

@@ -30,7 +30,7 @@ func buildOwnership(h *history, chains []chain, blocks []*Block, report *Report)
 	var activations []*Block
 	for _, block := range blocks {
 		parent := chains[block.Shard].findBlock(block.Height - 1)
-		if parent.IsInactive || parent.Height == 0 && block.Shard >= cmp.Or(h.start.InitialShardCount, len(chains)) {
+		if parent.IsInactive {
 			activations = append(activations, block)
 			continue
 		}

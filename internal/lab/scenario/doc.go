@@ -52,7 +52,7 @@
 // at counts from the start of the load, or from the start of epoch if the fault has that key. Such a fault fails
 // unless its epoch starts during the load and is still open at at. Faults are listed in order of time, those with an
 // epoch last. With on_settled, a fault waits until a spend chain has just proved a transfer from targets.committee
-// settled.
+// settled. delay adds a wait after at and the previous fault, such as an await.
 //
 //   - kill: required; SIGKILL. Unsynced writes survive in the page cache; the simulator drops them.
 //   - restart: optional; Kills and starts the targets. Without targets, starts every killed validator.

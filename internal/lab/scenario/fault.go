@@ -26,7 +26,8 @@ const (
 
 // Fault is one timed action.
 type Fault struct {
-	At       Duration   `toml:"at"` // since the start of Epoch, or else of the load
+	At       Duration   `toml:"at"`    // since the start of Epoch, or else of the load
+	Delay    Duration   `toml:"delay"` // after At and the previous fault, which may end at an unknown time
 	Epoch    uint64     `toml:"epoch"`
 	Action   Action     `toml:"action"`
 	Targets  *Selector  `toml:"targets"`

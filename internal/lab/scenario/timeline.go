@@ -48,6 +48,9 @@ func (t *timeline) runFaults(ctx context.Context) []FaultResult {
 		} else if !realtime.Sleep(ctx, time.Until(t.loadStart.Add(fault.At.Duration))) {
 			return results[:index]
 		}
+		if fault.Delay.Duration > 0 && !realtime.Sleep(ctx, fault.Delay.Duration) {
+			return results[:index]
+		}
 		result := &results[index]
 		result.Action, result.StartMillis = fault.Action, t.getElapsedMillis()
 		switch {
@@ -98,7 +101,7 @@ func (t *timeline) applyFault(ctx context.Context, fault *Fault, result *FaultRe
 // getTimeUntilRecovery returns auditTimeout if no recovery at a fixed time follows the fault at index.
 func (t *timeline) getTimeUntilRecovery(index int) time.Duration {
 	later := t.faults[index+1:]
-	if next := slices.IndexFunc(later, func(fault Fault) bool { return fault.Action.isRecovery() }); next >= 0 && later[next].Epoch == 0 {
+	if next := slices.IndexFunc(later, func(fault Fault) bool { return fault.Action.isRecovery() }); next >= 0 && later[next].Epoch == 0 && later[next].Delay.Duration == 0 {
 		return time.Until(t.loadStart.Add(later[next].At.Duration))
 	}
 	return auditTimeout
