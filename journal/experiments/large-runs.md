@@ -255,3 +255,10 @@ At 56e7738c, 3,999 of 4,000 new simulator seeds passed. Seed 502553 broke no inv
 
 **Question for many machines.** At 60,000/s on 1,000 processes, which phase and which machines take a payment's time, and how far is that from the hardware's limit?
 What breaks first at twice and three times that load, with `uniform` traffic, and in committees of 100? One machine holds 200 validators, so it has neither the root of 400 nor the 40 loaded committees.
+
+**Answer:** [time-breakdown.md](time-breakdown.md). The machines mostly wait, and the hottest payer's committee gives way first.
+
+## The large scenarios of format 4
+
+**Question for many machines.** 39 scenario files need 100 to 1,000 validators, and most have never run at their size on format 4. Do they keep P1-P5, and which limits do they miss?
+One machine holds none of the 25 largest, and the other 14 would occupy it for two hours. Each group of machines is released when its files have run.

@@ -52,7 +52,7 @@ In ms after the leader began to build, in the median round. The slowest 1% of th
 | It has the finalization | 394 | 550 (729) | 583 (766) | 969 (39,205) | All classes |
 | Any validator knows that it is final | 1,000 | 582 (763) | 801 (1,079) | 6,995 (29,844) | 94% `weak` |
 
-No payment waits for these long tails: a shard needs about two thirds of its members and the root two thirds, and `weak` machines follow the root in batches by design.
+No payment waits for these long tails: a shard needs 55% of its members and the root two thirds, and `weak` machines follow the root in batches by design.
 
 ### What the machines did
 
