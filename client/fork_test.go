@@ -25,12 +25,18 @@ import (
 type forkFixture struct {
 	*fixture
 	live *apitest.Network
+	// isLiveChainHidden makes every validator answer from the lost chain.
+	isLiveChainHidden atomic.Bool
+	// isLiveOutcomeOld makes the honest validators repeat liveOutcome.
+	isLiveOutcomeOld atomic.Bool
 
-	commonRoot protocol.RootReference // Of both chains.
-	paid       client.Receipt
-	proof      *client.PaymentProof
-	checkpoint client.Checkpoint
-	journal    memoryJournal // It has the payment.
+	commonRoot  protocol.RootReference // Of both chains.
+	paid        client.Receipt
+	livePaid    client.Receipt                 // Of the live chain's epoch 0, between two other accounts.
+	liveOutcome *salvorav1.AwaitStatusResponse // Of livePaid, with a root block of that epoch.
+	proof       *client.PaymentProof
+	checkpoint  client.Checkpoint
+	journal     memoryJournal // It has the payment.
 	// Each session has paid or read in the lost chain. Its first entry node is the liar, and its second one is honest.
 	sessions []*client.Client
 }
@@ -91,8 +97,12 @@ func drawForkFixture(t *testing.T, shape forkShape) *forkFixture {
 			}
 			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				handler := next
-				if live := liveHandler.Load(); live != nil && id > 0 {
-					handler = *live
+				if live := liveHandler.Load(); live != nil && id > 0 && !f.isLiveChainHidden.Load() {
+					if handler = *live; f.isLiveOutcomeOld.Load() && request.URL.Path == salvorav1connect.LedgerServiceAwaitStatusProcedure {
+						handler = connect.NewUnaryHandlerSimple(request.URL.Path, func(context.Context, *salvorav1.AwaitStatusRequest) (*salvorav1.AwaitStatusResponse, error) {
+							return f.liveOutcome, nil
+						})
+					}
 				} else if override, found := f.overrides.Load(request.URL.Path); found && id == 0 {
 					handler = override.(http.Handler)
 				}
@@ -113,10 +123,7 @@ func drawForkFixture(t *testing.T, shape forkShape) *forkFixture {
 	_, err = payer.ListDebits(ctx, time.Time{})
 	require.NoError(t, errors.Join(err, payer.Close()))
 	// The liar repeats an outcome from before the newest root block of each session.
-	outcome, err := f.newHonestService().AwaitStatus(ctx, &salvorav1.AwaitStatusRequest{
-		Form: &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: codec.Encode(f.paid.Transfer)}, WaitFor: salvorav1.Status_STATUS_COMMITTED,
-	})
-	require.NoError(t, err)
+	outcome := f.fetchOutcome(f.paid.Transfer)
 	overrideUnary(f.fixture, salvorav1connect.LedgerServiceAwaitStatusProcedure,
 		func(context.Context, *salvorav1.AwaitStatusRequest) (*salvorav1.AwaitStatusResponse, error) {
 			return outcome, nil
@@ -128,14 +135,25 @@ func drawForkFixture(t *testing.T, shape forkShape) *forkFixture {
 	}
 	f.live = f.Revert(t)
 	f.live.Do(func(simulation *querytest.Network) { simulation.Chain.ReplaceBeaconKey() })
+	f.livePaid, err = f.newShortAgeClient(1).Pay(ctx, f.GetAccount(0, 1), f.GetAccount(1, 1).Public(), 7)
+	require.NoError(t, err)
+	f.liveOutcome = f.fetchOutcome(f.livePaid.Transfer)
 	liveRoots := reshuffleUntil(t, f.live, shape.liveEpoch)
 	for index := range min(len(lostRoots), len(liveRoots)) {
-		if slices.Equal(lostRoots[index], liveRoots[index]) {
+		if shape.rootSize > 0 && slices.Equal(lostRoots[index], liveRoots[index]) {
 			return nil
 		}
 	}
 	time.Sleep(shortMaxAge)
 	return f
+}
+
+func (f *forkFixture) fetchOutcome(transfer *protocol.Transfer) *salvorav1.AwaitStatusResponse {
+	outcome, err := f.newHonestService().AwaitStatus(f.ctx, &salvorav1.AwaitStatusRequest{
+		Form: &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: codec.Encode(transfer)}, WaitFor: salvorav1.Status_STATUS_COMMITTED,
+	})
+	require.NoError(f.t, err)
+	return outcome
 }
 
 // runForkTest covers a lost chain within one epoch, one whose committees retire those of the live chain, and chains whose
@@ -146,6 +164,7 @@ func runForkTest(t *testing.T, test func(*testing.T, *forkFixture)) {
 		"same epoch":                     {},
 		"one epoch":                      {lostEpoch: 1},
 		"five epochs":                    {lostEpoch: 5},
+		"same root in a later epoch":     {lostEpoch: 2, liveEpoch: 5},
 		"other root in the same epoch":   {lostEpoch: 1, liveEpoch: 1, rootSize: 4},
 		"other root in an earlier epoch": {lostEpoch: 5, liveEpoch: 2, rootSize: 4},
 		"other root in a later epoch":    {lostEpoch: 2, liveEpoch: 5, rootSize: 4},
@@ -219,6 +238,47 @@ func TestS25EpochStateOfALostChainIsRefused(t *testing.T) {
 	f := newForkFixture(t, forkShape{lostEpoch: 1})
 	_, err := f.newShortAgeClient(0, 1).GetEpochState(f.newTimeout(2*time.Second), 1)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+// runLostTransitionTest passes test a new client whose first node has led it through the lost chain's epochs.
+func runLostTransitionTest(t *testing.T, test func(*testing.T, *forkFixture, *client.Client)) {
+	t.Parallel()
+	for name, rootSize := range map[string]int{"same root": 0, "other root": 4} {
+		t.Run(name, func(t *testing.T) {
+			f := newForkFixture(t, forkShape{lostEpoch: 1, liveEpoch: 2, rootSize: rootSize})
+			c := f.newShortAgeClient(0, 1)
+			f.isLiveChainHidden.Store(true)
+			_, err := c.AwaitOutcome(f.newTimeout(time.Second), f.paid.Transfer)
+			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+			f.isLiveChainHidden.Store(false)
+			test(t, f, c)
+		})
+	}
+}
+
+func TestS25ClientThatFollowedALostChainVerifiesLiveEpochStates(t *testing.T) {
+	runLostTransitionTest(t, func(t *testing.T, f *forkFixture, c *client.Client) {
+		f.requireBalance(c, f.payee, initialBalance)
+		for _, epoch := range []protocol.Epoch{1, 2} {
+			_, err := c.GetEpochState(f.newTimeout(10*time.Second), epoch)
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestS25ClientThatFollowedALostChainVerifiesAnOldLiveProof(t *testing.T) {
+	runLostTransitionTest(t, func(t *testing.T, f *forkFixture, c *client.Client) {
+		f.isLiveOutcomeOld.Store(true)
+		_, err := c.ProvePayment(f.newTimeout(10*time.Second), f.livePaid.Transfer)
+		require.NoError(t, err)
+	})
+}
+
+func TestS25CheckpointHoldsNoCommitteeOfALostChain(t *testing.T) {
+	runLostTransitionTest(t, func(t *testing.T, f *forkFixture, c *client.Client) {
+		require.Zero(t, c.GetCheckpoint().Epoch)
+		f.requireBalance(f.newEntryClientWith(client.Options{Checkpoint: new(c.GetCheckpoint())}, []protocol.ValidatorID{1}), f.payee, initialBalance)
+	})
 }
 
 func TestS25FalseAncestorsCauseNoFork(t *testing.T) {

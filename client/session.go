@@ -66,7 +66,7 @@ func (c *Client) CheckRootBlock(ctx context.Context, references ...protocol.Root
 	return c.verifier.CheckRootBlock(ctx, references...)
 }
 
-// GetCheckpoint returns the newest verified root committee and root block, from which a later Client can start.
+// GetCheckpoint returns the newest root block of the session and its root committee, from which a later Client can start.
 func (c *Client) GetCheckpoint() Checkpoint {
 	return c.verifier.GetCheckpoint()
 }

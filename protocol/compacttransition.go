@@ -18,8 +18,8 @@ const (
 // CompactTransition is an EpochTransition without the voting keys that its reader has. The header commits to the whole
 // committee, so a wrong cached key makes the expansion fail to verify.
 type CompactTransition struct {
-	Proof   RootProof
-	Members Bitmap // By ValidatorID. The seats of a root committee are in that order.
+	Proof   RootProof // Its encoding omits Header.NextCommittee, which the reader computes.
+	Members Bitmap    // By ValidatorID. The seats of a root committee are in that order.
 	// Keys holds, in seat order, those of the seats in KeySeats.
 	KeySeats Bitmap // Empty if Keys is.
 	Keys     []crypto.BLSPublicKey
@@ -27,7 +27,8 @@ type CompactTransition struct {
 
 // Code implements codec.Value.
 func (t *CompactTransition) Code(c *codec.Codec) {
-	t.Proof.Code(c)
+	t.Proof.Header.codeFields(c, false)
+	t.Proof.codeFinality(c)
 	c.Bytes((*[]byte)(&t.Members), getBitmapSize(MaxValidators))
 	t.KeySeats.Code(c)
 	codec.List(c, &t.Keys, MaxCommitteeSize)
@@ -95,5 +96,6 @@ func (c KeyCache) Expand(compact *CompactTransition) (*EpochTransition, error) {
 		}
 		next.Members, next.Keys = append(next.Members, id), append(next.Keys, c[id])
 	}
+	transition.Proof.Header.NextCommittee = next.Hash()
 	return transition, nil
 }

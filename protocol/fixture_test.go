@@ -67,7 +67,7 @@ func newExampleRootBlock() *protocol.RootBlock {
 		Network: getExampleNetwork(), Epoch: 2, View: 9, Height: 7, Parent: protocol.Hash{1}, ParentView: 8,
 		Timestamp: 1_700_000_000_250, Kind: protocol.RootClosing, BodyHash: body.Hash(), HeadersRoot: newExampleHeadersTree().Root(),
 		NextCommittee: newCommittee(4, 2).Hash(), StateHash: protocol.Hash{3},
-		ProtocolVersion: 4, ParametersHash: protocol.Hash{4}, AncestorsRoot: newExampleAncestors().Root(),
+		ProtocolVersion: 4, ParametersHash: protocol.Hash{4}, AncestorsRoot: newExampleAncestors().Root(), Opening: protocol.Hash{5},
 	}}
 }
 

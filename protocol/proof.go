@@ -22,6 +22,10 @@ type RootProof struct {
 // Code implements codec.Value.
 func (p *RootProof) Code(c *codec.Codec) {
 	p.Header.Code(c)
+	p.codeFinality(c)
+}
+
+func (p *RootProof) codeFinality(c *codec.Codec) {
 	codec.List(c, &p.Descendants, MaxProofDescendants)
 	p.Certificate.Code(c)
 }

@@ -46,10 +46,14 @@ type RootHeader struct {
 	ParametersHash  Hash
 	// AncestorsRoot is the list tree of the hashes of all earlier blocks, by height. Height 0 has the hash of the genesis state.
 	AncestorsRoot Hash
+	// Opening is the block that closed the previous epoch, or zero in epoch 0. So a header identifies every earlier transition.
+	Opening Hash
 }
 
 // Code implements codec.Value.
-func (h *RootHeader) Code(c *codec.Codec) {
+func (h *RootHeader) Code(c *codec.Codec) { h.codeFields(c, true) }
+
+func (h *RootHeader) codeFields(c *codec.Codec, hasNextCommittee bool) {
 	h.Network.Code(c)
 	codec.Uint(c, &h.Epoch)
 	codec.Uint(c, &h.View)
@@ -60,11 +64,14 @@ func (h *RootHeader) Code(c *codec.Codec) {
 	codec.Enum(c, &h.Kind, RootFiller)
 	h.BodyHash.Code(c)
 	h.HeadersRoot.Code(c)
-	h.NextCommittee.Code(c)
+	if hasNextCommittee {
+		h.NextCommittee.Code(c)
+	}
 	h.StateHash.Code(c)
 	codec.Uint(c, &h.ProtocolVersion)
 	h.ParametersHash.Code(c)
 	h.AncestorsRoot.Code(c)
+	h.Opening.Code(c)
 }
 
 // Hash returns the block hash.

@@ -52,6 +52,7 @@ func (v *Verifier) advanceTip(ctx context.Context, node *nodepool.Endpoint, tip 
 	err := v.checkDescent(ctx, node, tip, header)
 	if err == nil {
 		v.chain.advanceTip(tip, *header, header.GetReference())
+		v.light.ConfirmHeader(header)
 	}
 	return err
 }

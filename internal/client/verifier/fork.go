@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,35 +67,47 @@ func (v *Verifier) ProbeFork(ctx context.Context, node *nodepool.Endpoint, err e
 // verifyBranch takes a proof that the light client has refused with cause. After a fork, the epochs that the light client has
 // followed may be those of the lost chain, so the proof is tried with node's own transitions.
 //
-// From the epoch of the tip, which the client trusts anyway, they replace the light client's. From the genesis, whose keys
+// From the confirmed epoch, which the client trusts anyway, they replace the light client's. From the genesis, whose keys
 // may have leaked since, they can show a fork but make no proof valid.
 func (v *Verifier) verifyBranch(ctx context.Context, node *nodepool.Endpoint, proof *protocol.HeaderProof, cause error) error {
 	tip, header := v.chain.getTip(), &proof.Root.Header
-	if header.Timestamp <= tip.getNewest().Timestamp || v.isTipRecent(v.nodes.AnswerTimeout) || v.checkReadAge(ctx, header.Timestamp, time.Now()) != nil {
+	isNewer := header.Timestamp > tip.getNewest().Timestamp
+	if isNewer && v.isTipRecent(v.nodes.AnswerTimeout) {
 		return cause
 	}
-	origin := &v.initial
-	if tip.header != nil {
-		origin = v.light.FindCheckpoint(tip.header.Epoch)
+	if !isNewer || v.checkReadAge(ctx, header.Timestamp, time.Now()) != nil {
+		return v.verifyPastBranch(ctx, node, proof, cause)
 	}
-	if origin != nil && origin.Epoch < v.light.GetEpoch() {
-		if branch := followBranch(ctx, node, *origin, proof); branch != nil {
-			err := v.checkDescent(ctx, node, tip, header)
-			if err == nil {
-				v.light.Replace(branch)
-			}
-			return err
+	if branch := followBranch(ctx, node, v.light.GetCheckpoint(), proof); branch != nil {
+		err := v.checkDescent(ctx, node, tip, header)
+		if err == nil {
+			v.light.Replace(branch)
 		}
+		return err
 	}
 	if !tip.getNewest().IsZero() && v.light.GetEpoch() > 0 && followBranch(ctx, node, v.getGenesisCheckpoint(), proof) != nil {
 		if err := v.checkDescent(ctx, node, tip, header); err != nil {
 			return err
 		}
 	}
-	if ctx.Err() != nil {
-		return ctx.Err() // The next attempt gets more time.
+	return cmp.Or(ctx.Err(), cause) // After a timeout, the next attempt gets more time.
+}
+
+// verifyPastBranch is verifyBranch for a block that cannot become the tip, and so must be an ancestor of it.
+func (v *Verifier) verifyPastBranch(ctx context.Context, node *nodepool.Endpoint, proof *protocol.HeaderProof, cause error) error {
+	origin := v.light.GetCheckpoint()
+	if !errors.Is(cause, protocol.ErrInvalidProof) || origin.Epoch == v.light.GetEpoch() {
+		return cause
 	}
-	return cause
+	branch := followBranch(ctx, node, origin, proof)
+	if branch == nil {
+		return cmp.Or(ctx.Err(), cause)
+	}
+	err := v.GetPresent().linkRoot(ctx, node, &proof.Root.Header)
+	if err == nil {
+		v.light.Replace(branch)
+	}
+	return err
 }
 
 // followBranch returns a light client that has verified proof with node's transitions from origin, or nil.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -56,13 +55,21 @@ func (h *TransitionHistory) VerifyHeader(ctx context.Context, node *nodepool.End
 		}
 		err = h.verifyRetiredHeader(ctx, node, proof)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = h.recent.GetPresent().acceptRoot(ctx, node, &proof.Root.Header)
 	}
-	return h.recent.GetPresent().acceptRoot(ctx, node, &proof.Root.Header)
+	if err == nil {
+		h.recent.light.ConfirmHeader(&proof.Root.Header)
+	}
+	return err
 }
 
 func (h *TransitionHistory) verifyRetiredHeader(ctx context.Context, node *nodepool.Endpoint, proof *protocol.HeaderProof) error {
+	if !h.recent.isTipRecent(h.recent.maxAge) { // The tip shows whether the verifier's transitions are of the live chain.
+		if err := h.recent.fetchTip(ctx, node); err != nil {
+			return err
+		}
+	}
 	past, checkpoint := h.past.Load(), h.recent.initial
 	if checkpoint.Epoch = proof.Root.Header.Epoch; past == nil || past.GetEpoch() != checkpoint.Epoch {
 		if checkpoint.Epoch > 0 {
@@ -101,7 +108,7 @@ func (h *TransitionHistory) FetchTransition(ctx context.Context, node *nodepool.
 func (h *TransitionHistory) discardReplacedEntries() protocol.Epoch {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if slices.ContainsFunc(h.entries, func(entry historyEntry) bool { return !h.recent.light.MatchesTransition(&entry.proof.Header) }) {
+	if count := len(h.entries); count > 0 && !h.recent.light.HasTransition(&h.entries[count-1].proof.Header) {
 		h.entries, h.light = nil, receipt.NewLightClient(h.bls, h.recent.initial)
 	}
 	return h.light.GetEpoch()
@@ -113,7 +120,7 @@ func (h *TransitionHistory) ApplyTransition(transition *protocol.EpochTransition
 	if header.Epoch >= h.recent.light.GetEpoch() || h.recent.light.FindTransition(header.Epoch) != nil { // A fork may replace those.
 		return nil
 	}
-	if !h.recent.light.MatchesTransition(header) {
+	if !h.recent.light.HasTransition(header) {
 		return fmt.Errorf("%w: the transition of epoch %d is of another chain", protocol.ErrInvalidProof, header.Epoch)
 	}
 	h.mutex.Lock()
@@ -140,7 +147,7 @@ func (h *TransitionHistory) FindTransition(epoch protocol.Epoch) *protocol.Epoch
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	position := epoch - h.recent.initial.Epoch
-	if position >= protocol.Epoch(len(h.entries)) || !h.recent.light.MatchesTransition(&h.entries[position].proof.Header) {
+	if position >= protocol.Epoch(len(h.entries)) || !h.recent.light.HasTransition(&h.entries[position].proof.Header) {
 		return nil
 	}
 	entry := &h.entries[position]

@@ -122,6 +122,7 @@ func (v *Verifier) VerifyCurrentHeader(ctx context.Context, node *nodepool.Endpo
 func (v *Verifier) acceptRoot(ctx context.Context, node *nodepool.Endpoint, header *protocol.RootHeader) error {
 	err := v.linkRoot(ctx, node, header)
 	if err == nil {
+		v.light.ConfirmHeader(header)
 		v.session.RaiseRootHeight(header.Height)
 	}
 	return err

@@ -94,15 +94,12 @@ type LightClient struct {
 	mutex         sync.Mutex // Held during a certificate check, so that concurrent callers do not repeat it.
 	epoch         protocol.Epoch
 	committees    map[protocol.Epoch]*protocol.Committee
-	transitions   []*protocol.EpochTransition       // That close the epochs of committees before epoch.
-	verifiedRoots [rootCacheSize]protocol.Hash      // Of whole root proofs, because callers store them. Indexed by a prefix.
-	closings      map[protocol.Epoch]closingSummary // Of every applied transition, also after its retirement.
-}
-
-// closingSummary identifies the chain of a transition.
-type closingSummary struct {
-	timestamp     protocol.Timestamp
-	nextCommittee protocol.Hash
+	transitions   []*protocol.EpochTransition      // That close the epochs of committees before epoch.
+	verifiedRoots [rootCacheSize]protocol.Hash     // Of whole root proofs, because callers store them. Indexed by a prefix.
+	openings      map[protocol.Epoch]protocol.Hash // From every applied transition, also after its retirement.
+	// confirmed is the newest epoch that ConfirmHeader has shown to be of the caller's chain. After a fork, the later
+	// transitions may be of the other chain.
+	confirmed Checkpoint
 }
 
 // NewLightClient returns a LightClient that trusts checkpoint.
@@ -110,7 +107,8 @@ func NewLightClient(bls crypto.BLS, checkpoint Checkpoint) *LightClient {
 	return &LightClient{
 		bls: bls, network: checkpoint.Network, epoch: checkpoint.Epoch,
 		committees: map[protocol.Epoch]*protocol.Committee{checkpoint.Epoch: &checkpoint.Committee},
-		closings:   map[protocol.Epoch]closingSummary{},
+		openings:   map[protocol.Epoch]protocol.Hash{},
+		confirmed:  Checkpoint{Network: checkpoint.Network, Epoch: checkpoint.Epoch, Committee: checkpoint.Committee},
 	}
 }
 
@@ -121,40 +119,46 @@ func (l *LightClient) GetEpoch() protocol.Epoch {
 	return l.epoch
 }
 
-// GetCheckpoint returns the Checkpoint of GetEpoch.
+// GetCheckpoint returns the Checkpoint of the newest epoch that ConfirmHeader has confirmed, or else the initial one.
 func (l *LightClient) GetCheckpoint() Checkpoint {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return *l.findCheckpoint(l.epoch)
+	checkpoint := l.confirmed
+	checkpoint.Committee = protocol.Committee{Members: slices.Clone(checkpoint.Committee.Members), Keys: slices.Clone(checkpoint.Committee.Keys)}
+	return checkpoint
+}
+
+// ConfirmHeader takes a header of the caller's chain. If it names an applied transition, no branch replaces that or an earlier one.
+func (l *LightClient) ConfirmHeader(header *protocol.RootHeader) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if committee := l.committees[header.Epoch]; header.Epoch > l.confirmed.Epoch && committee != nil && l.openings[header.Epoch] == header.Opening {
+		l.confirmed.Epoch, l.confirmed.Committee = header.Epoch, *committee
+	}
 }
 
 // IsRecent reports whether the committee of epoch may prove the present.
 func (l *LightClient) IsRecent(epoch protocol.Epoch) bool { return epoch+retainedEpochs > l.GetEpoch() }
 
-// FindCheckpoint returns the Checkpoint of epoch, or nil if its committee is not retained.
-func (l *LightClient) FindCheckpoint(epoch protocol.Epoch) *Checkpoint {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.findCheckpoint(epoch)
-}
-
-func (l *LightClient) findCheckpoint(epoch protocol.Epoch) *Checkpoint {
-	committee := l.committees[epoch]
-	if committee == nil {
-		return nil
-	}
-	return &Checkpoint{
-		Network: l.network, Epoch: epoch,
-		Committee: protocol.Committee{Members: slices.Clone(committee.Members), Keys: slices.Clone(committee.Keys)},
-	}
-}
-
-// Replace makes l continue as branch, which the caller must not use afterwards.
+// Replace makes l continue as branch, which has started from GetCheckpoint, and which the caller must not use afterwards.
+// It does nothing if a later epoch has been confirmed meanwhile.
 func (l *LightClient) Replace(branch *LightClient) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	origin := branch.confirmed.Epoch
+	if origin != l.confirmed.Epoch {
+		return
+	}
+	maps.DeleteFunc(l.openings, func(epoch protocol.Epoch, _ protocol.Hash) bool { return epoch > origin })
+	maps.Copy(l.openings, branch.openings)
+	if branch.committees[origin] != nil && l.committees[origin] != nil { // The earlier committees still prove old blocks.
+		common := l.transitions[:len(l.transitions)-int(l.epoch-origin)]
+		for _, transition := range common {
+			branch.committees[transition.Proof.Header.Epoch] = l.committees[transition.Proof.Header.Epoch]
+		}
+		branch.transitions = slices.Concat(common, branch.transitions)
+	}
 	l.epoch, l.committees, l.transitions, l.verifiedRoots = branch.epoch, branch.committees, branch.transitions, branch.verifiedRoots
-	maps.Copy(l.closings, branch.closings)
 }
 
 // ApplyTransition verifies the transition that closes the newest known epoch, and enters the next. It
@@ -169,12 +173,14 @@ func (l *LightClient) ApplyTransition(transition *protocol.EpochTransition) erro
 	if header.Epoch > l.epoch {
 		return fmt.Errorf("%w: transition closes epoch %d, expected %d", protocol.ErrInvalidProof, header.Epoch, l.epoch)
 	}
+	if err := l.checkOpening(header); err != nil {
+		return err
+	}
 	if err := transition.Verify(l.bls, l.network, l.committees[l.epoch]); err != nil {
 		return err
 	}
-	l.closings[l.epoch] = closingSummary{header.Timestamp, header.NextCommittee}
 	l.epoch++
-	l.committees[l.epoch] = &transition.Next
+	l.committees[l.epoch], l.openings[l.epoch] = &transition.Next, header.Hash()
 	l.transitions = append(l.transitions, transition)
 	for len(l.transitions) >= retainedEpochs && measureAge(l.transitions) > protocol.HistoryRetention {
 		delete(l.committees, l.transitions[0].Proof.Header.Epoch)
@@ -207,13 +213,22 @@ func (l *LightClient) findTransition(epoch protocol.Epoch) *protocol.EpochTransi
 	return l.transitions[len(l.transitions)-int(l.epoch-epoch)]
 }
 
-// MatchesTransition reports whether closing names the same committee as the transition that l has applied for its epoch, and
-// is not older. Of two closing blocks of one epoch, the older is of a lost chain. It verifies no certificate.
-func (l *LightClient) MatchesTransition(closing *protocol.RootHeader) bool {
+// HasTransition reports whether l has applied the transition with the block closing, even if it has retired it since.
+func (l *LightClient) HasTransition(closing *protocol.RootHeader) bool {
+	hash := closing.Hash()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	applied, isApplied := l.closings[closing.Epoch]
-	return isApplied && closing.Epoch < l.epoch && closing.NextCommittee == applied.nextCommittee && closing.Timestamp >= applied.timestamp
+	return l.openings[closing.Epoch+1] == hash
+}
+
+// checkOpening refuses a header that follows another transition than the applied one. Both chains of a fork can have the same
+// committees, so certificates alone would let l mix their transitions.
+func (l *LightClient) checkOpening(header *protocol.RootHeader) error {
+	if expected, isKnown := l.openings[header.Epoch]; isKnown && header.Opening != expected {
+		return fmt.Errorf("%w: root height %d is of another chain: block %s opened its epoch %d, expected %s",
+			protocol.ErrInvalidProof, header.Height, header.Opening, header.Epoch, expected)
+	}
+	return nil
 }
 
 // VerifyHeader checks that proof.Header is final. It verifies each distinct root proof once.
@@ -251,6 +266,9 @@ func (l *LightClient) verifyHeader(proof *protocol.HeaderProof, epochCount proto
 		return fmt.Errorf("%w: proof is of epoch %d, and epoch %d has begun", ErrRetiredEpoch, root.Epoch, l.epoch)
 	case closing != nil && (root.Height > closing.Proof.Header.Height || root.Timestamp > closing.Proof.Header.Timestamp):
 		return fmt.Errorf("%w: root height %d at time %d is after the end of epoch %d", protocol.ErrInvalidProof, root.Height, root.Timestamp, root.Epoch)
+	}
+	if err := l.checkOpening(root); err != nil {
+		return err
 	}
 	if err := proof.Root.Verify(l.bls, l.network, committee); err != nil {
 		return err

@@ -145,6 +145,7 @@ func TestS10LightClientFollowsEpochs(t *testing.T) {
 	require.NoError(t, light.VerifyHeader(newest))
 	require.ErrorIs(t, light.VerifyHeader(f.proveHeader(0, 1)), receipt.ErrRetiredEpoch)
 
+	light.ConfirmHeader(&newest.Root.Header)
 	data, err := json.Marshal(light.GetCheckpoint())
 	require.NoError(t, err)
 	var checkpoint receipt.Checkpoint

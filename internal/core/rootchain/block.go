@@ -187,7 +187,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	header := protocol.RootHeader{
 		Network: s.Network, Epoch: s.Epoch, View: s.lastView, Height: s.Height, Timestamp: s.Timestamp,
 		Parent: t.parent.BlockHash, ParentView: parentView,
-		BodyHash: body.Hash(), AncestorsRoot: s.Ancestors.Root(),
+		BodyHash: body.Hash(), AncestorsRoot: s.Ancestors.Root(), Opening: s.Opening,
 		ProtocolVersion: t.parent.ProtocolVersion, ParametersHash: t.parent.Parameters.Hash(),
 	}
 	for shard := range protocol.ShardID(len(s.ListOpenShards())) {
@@ -217,6 +217,13 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	if header.Kind == protocol.RootClosing || s.Height%SnapshotInterval == 0 {
 		header.StateHash = s.Hash()
 	}
-	s.BlockHash = header.Hash()
+	s.setBlock(&header)
 	return header
+}
+
+// setBlock sets the fields that depend on the hash of the block at s.Height.
+func (s *State) setBlock(header *protocol.RootHeader) {
+	if s.BlockHash, s.Opening = header.Hash(), header.Opening; header.Kind == protocol.RootClosing {
+		s.Opening = s.BlockHash
+	}
 }

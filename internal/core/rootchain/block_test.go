@@ -112,6 +112,7 @@ func TestApplyChecksEveryDerivedField(t *testing.T) {
 		"state hash":     func(h *header) { h.StateHash[0]++ },
 		"version":        func(h *header) { h.ProtocolVersion++ },
 		"parameters":     func(h *header) { h.ParametersHash[0]++ },
+		"opening":        func(h *header) { h.Opening[0]++ },
 		"ancestors":      func(h *header) { h.AncestorsRoot[0]++ },
 	} {
 		block := *closing

@@ -12,7 +12,7 @@ import (
 // stateVersion is the version of the encoding of a State.
 const stateVersion = 1
 
-// Encode returns the canonical encoding of everything but BlockHash, which depends on Hash.
+// Encode returns the canonical encoding of everything but BlockHash and Opening, which depend on Hash.
 func (s *State) Encode() []byte { return codec.Encode(&stateCoder{state: s}) }
 
 // Hash returns the hash of Encode.
@@ -28,7 +28,7 @@ func DecodeState(data []byte, header *protocol.RootHeader, schedule Schedule) (*
 	if err := codec.Decode(data, &coder); err != nil {
 		return nil, err
 	}
-	coder.state.BlockHash = header.Hash()
+	coder.state.setBlock(header)
 	return coder.state.WithSchedule(schedule), nil
 }
 

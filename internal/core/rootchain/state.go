@@ -39,6 +39,7 @@ type State struct {
 	Height         protocol.RootHeight
 	Timestamp      protocol.Timestamp
 	BlockHash      protocol.Hash           // At genesis, the hash of the state.
+	Opening        protocol.Hash           // The closing block that opened Epoch, or zero.
 	Recorded       []*protocol.ShardHeader // The headers of the block at Height, in body order.
 	Ancestors      merkle.Accumulator      // Of the hashes of the blocks below Height.
 

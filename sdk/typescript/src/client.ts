@@ -107,7 +107,7 @@ export class Client {
   getCheckpoint(): Checkpoint {
     const { version, fee, accountPrice } = this.getPrices().current;
     const prices = version > FIRST_PROTOCOL_VERSION ? { protocol_version: version, fee: String(fee), account_price: String(accountPrice) } : {};
-    return { ...this.verifier.addRootBlock(this.verifier.light.getCheckpoint()), ...prices };
+    return { ...this.verifier.getCheckpoint(), ...prices };
   }
 
   /** Returns the newest root block of this client's session. Every proof that it has accepted is of that block or of an ancestor. */
@@ -326,7 +326,7 @@ export class Client {
     const { transfer, final, header, destinationMask } = verifyInclusion(proof);
     const verifyOnline = async (connection: Connection) => {
       let isInLiveEpoch = true;
-      await this.verifier.verifyFinality(connection, final, signal).catch((error: unknown) => {
+      await this.verifier.verifyPastFinality(connection, final, signal).catch((error: unknown) => {
         if (isAncestryError(error) || error instanceof RetiredProofError || !this.isValidOffline(proof, final)) throw error;
         isInLiveEpoch = false;
       });
@@ -340,10 +340,13 @@ export class Client {
   /** Returns proof with the epoch transitions that an offline check from this client's first checkpoint needs. */
   async addTransitions(proof: PaymentProof, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<PaymentProof> {
     const { final } = verifyInclusion(proof);
-    const light = new LightClient(this.initialCheckpoint, this.verifier.light.keys);
-    const transitions: string[] = [];
-    await this.tryEachNode((connection) => connection.verifyPastHeader(light, final, signal, (data) => transitions.push(base64.encode(data))), signal);
-    return { ...proof, transitions };
+    // Each node starts again, because the previous one may have sent the transitions of a lost chain.
+    return this.tryEachNode(async (connection) => {
+      const light = new LightClient(this.initialCheckpoint, this.verifier.light.keys);
+      const transitions: string[] = [];
+      await connection.verifyPastHeader(light, final, signal, (data) => transitions.push(base64.encode(data)));
+      return { ...proof, transitions };
+    }, signal);
   }
 
   /** A proof of a lost chain may be of an epoch that the live chain has closed earlier, or has not reached. */
@@ -459,7 +462,7 @@ export class Client {
   private async verifyRecentHeader(connection: Connection, proof: HeaderProof, signal: AbortSignal, answers?: StaleAnswers): Promise<void> {
     const { epoch, height } = proof.root.header;
     await (answers ? this.verifier.verifyCurrentHeader(connection, proof, signal, answers) : this.verifier.verifyPastHeaders(connection, [proof], signal));
-    assertCurrent(epoch >= this.getCheckpoint().epoch, `the answer is of retired epoch ${epoch}`);
+    assertCurrent(epoch >= this.verifier.light.getCheckpoint().epoch, `the answer is of retired epoch ${epoch}`);
     this.session.raiseRootHeight(height);
   }
 

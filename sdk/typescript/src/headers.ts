@@ -71,8 +71,9 @@ function readRuleSet(reader: Reader) {
   return { version, fee: readPrice(), accountPrice: readPrice(), bond: readPrice() };
 }
 
-function readRootHeader(reader: Reader) {
-  return readHashed(reader, Domain.RootHeader, () => ({
+/** Reads the fields of a RootHeader before next_committee. */
+function readLeadingRootFields(reader: Reader) {
+  return {
     networkId: reader.readFixed(16),
     epoch: reader.readNumber(),
     view: reader.readUint(),
@@ -83,20 +84,39 @@ function readRootHeader(reader: Reader) {
     kind: reader.readEnum(RootKind.filler),
     bodyHash: reader.readHash(),
     headersRoot: reader.readHash(),
-    nextCommittee: reader.readHash(),
+  };
+}
+
+function readTrailingRootFields(reader: Reader) {
+  return {
     stateHash: reader.readHash(),
     protocolVersion: reader.readNumber(),
     parametersHash: reader.readHash(),
     ancestorsRoot: reader.readHash(),
-  }));
+    opening: reader.readHash(),
+  };
+}
+
+function readRootHeader(reader: Reader) {
+  return readHashed(reader, Domain.RootHeader, () => ({ ...readLeadingRootFields(reader), nextCommittee: reader.readHash(), ...readTrailingRootFields(reader) }));
+}
+
+function readFinality(reader: Reader) {
+  return { descendants: reader.readList(readRootHeader), signers: reader.readBytes(), signature: reader.readFixed(BLS_SIGNATURE_SIZE) };
 }
 
 export function readRootProof(reader: Reader) {
-  return {
-    header: readRootHeader(reader),
-    descendants: reader.readList(readRootHeader),
-    signers: reader.readBytes(),
-    signature: reader.readFixed(BLS_SIGNATURE_SIZE),
+  return { header: readRootHeader(reader), ...readFinality(reader) };
+}
+
+/** Reads the proof of a CompactTransition, and returns the function that adds the omitted next_committee. */
+export function readCompactRootProof(reader: Reader): (nextCommittee: Uint8Array) => RootProof {
+  const [leading, leadingBytes] = reader.readWithEncoding(readLeadingRootFields);
+  const [trailing, trailingBytes] = reader.readWithEncoding(readTrailingRootFields);
+  const finality = readFinality(reader);
+  return (nextCommittee) => {
+    const hash = computeHash(Domain.RootHeader, leadingBytes, nextCommittee, trailingBytes);
+    return { header: { ...leading, nextCommittee, ...trailing, hash }, ...finality };
   };
 }
 

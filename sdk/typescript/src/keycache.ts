@@ -5,7 +5,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 
 import { assertValid, decodeValue, encodeUint, InvalidProofError } from "./encoding.js";
 import { Domain } from "./hashing.js";
-import { BLS_KEY_SIZE, readRootProof, type Transition } from "./headers.js";
+import { BLS_KEY_SIZE, readCompactRootProof, type Transition } from "./headers.js";
 
 const CACHE_VERSION = 1;
 const KEY_TAG_SIZE = 4;
@@ -129,8 +129,8 @@ export class KeyCache {
 }
 
 function expandTransition(data: Uint8Array, known: Map<number, VotingKey>): Transition {
-  const { proof, members, keySeats, newKeys } = decodeValue(data, (reader) => ({
-    proof: readRootProof(reader),
+  const { completeProof, members, keySeats, newKeys } = decodeValue(data, (reader) => ({
+    completeProof: readCompactRootProof(reader),
     members: listBits(reader.readBytes()),
     keySeats: listBits(reader.readBytes()),
     newKeys: reader.readList(() => reader.readFixed(BLS_KEY_SIZE), MAX_COMMITTEE_SIZE),
@@ -145,5 +145,6 @@ function expandTransition(data: Uint8Array, known: Map<number, VotingKey>): Tran
     hash.update(key.bytes);
     return key.text;
   });
-  return { proof, next: { members, keys, hash: hash.digest() } };
+  const next = { members, keys, hash: hash.digest() };
+  return { proof: completeProof(next.hash), next };
 }

@@ -89,6 +89,12 @@ export class LightClient {
     return [...this.retired.map(({ checkpoint }) => checkpoint), this.newest].find((checkpoint) => checkpoint.epoch === epoch);
   }
 
+  /** Takes over the committees of previous that precede its own. Both must be of one chain up to that epoch. */
+  adoptEarlierEpochs(previous: LightClient): void {
+    const { epoch } = this.getOldestCheckpoint();
+    if (previous.findCheckpoint(epoch)) this.retired = [...previous.retired.filter(({ checkpoint }) => checkpoint.epoch < epoch), ...this.retired];
+  }
+
   /** Ignores a transition of an earlier epoch, which a concurrent caller may have applied. */
   applyTransition(data: Uint8Array): void {
     this.applyTransitions([decodeValue(data, readTransition)]);
@@ -142,6 +148,9 @@ export class LightClient {
     const { checkpoint = this.newest, closing = last } = this.retired.find((entry) => entry.checkpoint.epoch === last.epoch) ?? {};
     if (checkpoint.epoch !== last.epoch) throw new RetiredProofError(`the proof is of epoch ${last.epoch}, expected at least ${this.getOldestCheckpoint().epoch}`);
     assertValid(last.height <= closing.height && last.timestampMs <= closing.timestampMs, `root height ${last.height} is after the end of its epoch`);
+    // Both chains of a fork can have the same committees, so certificates alone would let the client mix their transitions.
+    const opening = this.retired.find((entry) => entry.checkpoint.epoch === last.epoch - 1)?.closing;
+    if (opening) assertEqualBytes(last.opening, opening.hash, `the block that opened epoch ${last.epoch}`);
     for (const child of proof.descendants) {
       assertValid(child.epoch === last.epoch, `a descendant is of epoch ${child.epoch}, expected ${last.epoch}`);
       assertEqualBytes(child.parent, last.hash, "a descendant's parent");

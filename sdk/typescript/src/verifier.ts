@@ -55,8 +55,10 @@ export class Verifier {
     return this.newest && formatRootReference(this.newest);
   }
 
-  /** Returns checkpoint, which is of this.light, with the newest root block. */
-  addRootBlock(checkpoint: Checkpoint): Checkpoint {
+  /** Returns that of this.light with the newest root block. A committee after the tip's epoch may be of a lost chain. */
+  getCheckpoint(): Checkpoint {
+    const confirmed = (this.tip && this.light.findCheckpoint(this.tip.epoch)) ?? this.initial;
+    const checkpoint = confirmed.epoch < this.light.getCheckpoint().epoch ? confirmed : this.light.getCheckpoint();
     return this.newest ? { ...checkpoint, root_block: formatRootReference(this.newest) } : checkpoint;
   }
 
@@ -69,7 +71,7 @@ export class Verifier {
   async verifyPastHeaders(connection: Connection, proofs: HeaderProof[], signal?: AbortSignal): Promise<void> {
     // The light client discards a committee a day after its epoch, and the proofs can span more.
     const sorted = [...proofs].sort((first, second) => Number(first.root.header.timestampMs - second.root.header.timestampMs));
-    for (const proof of sorted) await this.verifyFinality(connection, proof, signal);
+    for (const proof of sorted) await this.verifyPastFinality(connection, proof, signal);
     await this.linkRoots(connection, sorted, sorted.at(-1), signal);
   }
 
@@ -103,6 +105,20 @@ export class Verifier {
       await connection.verifyPastHeader(this.light, proof, signal);
     } catch (error) {
       if (error instanceof ConnectError || !(await this.verifyBranch(connection, proof, signal))) throw error;
+    }
+  }
+
+  /** Is verifyFinality for an old block. The light client may have followed a lost chain, which only a new tip replaces. */
+  async verifyPastFinality(connection: Connection, proof: HeaderProof, signal?: AbortSignal): Promise<void> {
+    const { light } = this;
+    try {
+      await this.verifyFinality(connection, proof, signal);
+    } catch (error) {
+      if (error instanceof ConnectError || (this.tip?.epoch ?? this.initial.epoch) >= light.getEpoch()) throw error;
+      await Promise.allSettled([this.fetchTip(connection, signal)]);
+      this.assertNotFailed();
+      if (this.light === light) throw error;
+      await this.verifyFinality(connection, proof, signal);
     }
   }
 
@@ -224,9 +240,11 @@ export class Verifier {
       return branch;
     };
     const origin = this.tip ? this.light.findCheckpoint(this.tip.epoch) : this.initial;
-    const branch = origin && origin.epoch < this.light.getEpoch() && (await followBranch(origin).catch(() => undefined));
-    if (branch) this.light = branch;
-    else if (this.newest && this.light.getEpoch() > 0 && !this.failure) await Promise.allSettled([this.fetchGenesisCheckpoint(connection, signal).then(followBranch)]);
+    const branch = origin && (await followBranch(origin).catch(() => undefined));
+    if (branch) {
+      if (branch.findCheckpoint(origin.epoch)) branch.adoptEarlierEpochs(this.light);
+      this.light = branch;
+    } else if (this.newest && this.light.getEpoch() > 0 && !this.failure) await Promise.allSettled([this.fetchGenesisCheckpoint(connection, signal).then(followBranch)]);
     this.assertNotFailed();
     return Boolean(branch);
   }

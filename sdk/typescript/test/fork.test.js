@@ -12,6 +12,7 @@ import { promisify } from "node:util";
 import { Client, SigningKey, watchPayments } from "salvora";
 
 import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
+import { FaultyProxy } from "./faultyproxy.js";
 
 /** @typedef {{ tokens: string[], balance: string, cursor: string, epoch: number, as_of: string }} Output */
 
@@ -64,6 +65,14 @@ const session = new Client({ urls, checkpoint: commonCheckpoint });
 const lostReceipt = await session.settleTransfer(await session.createTransfer(payer, { payments: [{ payee, amount: 7n }] }));
 assert(lostReceipt.status === "settled");
 const lostProof = await session.addTransitions(lostReceipt.proof);
+const liar = new FaultyProxy(String(urls[0]));
+const liarURL = await liar.startServer();
+after(() => liar.stopServer());
+const recorder = new Client({ urls: [liarURL], checkpoint: commonCheckpoint });
+await recorder.getBalance(payee);
+await recorder.addTransitions(lostReceipt.proof);
+liar.freezeResponses();
+const freezeTimeMs = Date.now();
 const lostPage = await readFirstEvents({ url: gatewayURL, address: payee, checkpoint: commonCheckpoint });
 const lostCheckpoint = readCheckpoint();
 writeFileSync(join(directory, "checkpoint.json"), JSON.stringify(lostCheckpoint));
@@ -81,7 +90,8 @@ restartValidators((validators) => {
   cpSync(join(directory, "copy"), validators, { recursive: true });
 });
 const live = new Client({ urls, checkpoint: commonCheckpoint });
-assert.equal((await live.settleTransfer(await live.createTransfer(payer, { payments: [{ payee, amount: 100n }] }))).status, "settled");
+const liveReceipt = await live.settleTransfer(await live.createTransfer(payer, { payments: [{ payee, amount: 100n }] }));
+assert(liveReceipt.status === "settled");
 const liveGatewayURL = await startGateway("--data", "live-gateway");
 
 test("S25: the commands refuse a token, a checkpoint, a cursor, a proof and a journal of the lost chain", async () => {
@@ -115,6 +125,19 @@ test("S25: TypeScript refuses a session, a token, a checkpoint, a cursor and a p
   }
   await live.checkRootBlock(String(commonCheckpoint.root_block));
   assert.equal((await live.getBalance(payee)).amount, 100n);
+});
+
+test("S25: a TypeScript client whose first node sends the lost transitions keeps none of them", async () => {
+  await waitForEpoch(lostCheckpoint.epoch + 1);
+  const receipt = await live.settleTransfer(await live.createTransfer(payer, { payments: [{ payee: payer.address, amount: 1n }] }));
+  assert(receipt.status === "settled");
+  const createClient = () => new Client({ urls: [liarURL, ...urls], checkpoint: commonCheckpoint });
+  const getHeaders = (/** @type {import("salvora").PaymentProof} */ proof) => proof.transitions?.map((transition) => transition.slice(0, 128));
+  assert.deepEqual(getHeaders(await createClient().addTransitions(receipt.proof)), getHeaders(await live.addTransitions(receipt.proof)));
+  await setTimeout(Math.max(freezeTimeMs + 11_000 - Date.now(), 0)); // Until the recorded balance is older than the default maxAgeMs.
+  const client = createClient();
+  assert.equal((await client.getBalance(payee)).amount, 100n);
+  await client.verifyPayment(liveReceipt.proof);
 });
 
 test("S25: the gateway that followed the lost chain says so, and a new one serves only the live chain", async () => {

@@ -41,11 +41,15 @@ type chain struct {
 	network    protocol.NetworkID
 	secretKeys []*crypto.BLSSecretKey
 	committees []protocol.Committee // By epoch.
+	opening    protocol.Hash        // The latest closing block.
 }
 
 // signHeader returns a proof with a random quorum.
 func (c *chain) signHeader(header protocol.RootHeader) protocol.RootProof {
 	header.Network, header.View, header.Height = c.network, epochHeights, protocol.RootHeight(header.Epoch+1)*epochHeights
+	if header.Opening = c.opening; header.Kind == protocol.RootClosing {
+		c.opening = header.Hash()
+	}
 	members := c.committees[header.Epoch].Members
 	proof := protocol.RootProof{Header: header, Certificate: protocol.Certificate{Signers: protocol.NewBitmap(len(members))}}
 	var keys []*crypto.BLSSecretKey
