@@ -55,8 +55,26 @@ value separation moves them to blob files. Measured on a busy shared machine, al
 | Values in tables (18b7101) | 134,000 / 95,000 / 130,000 | 102 / 115 / 104 | 846 / 864 / 853 |
 | Values in blob files | 157,000 / 159,000 / 187,000 | 92 / 94 / 92 | 720 / 724 / 720 |
 
-At that size it saves 16% of the writes and about 10% of the CPU time, less than I expected, for 2% more disk space. It is on.
+At that size it saves 16% of the writes and about 10% of the CPU time, less than I expected, for 2% more disk space.
 With 2.25 million transfers [on an idle machine](../experiments/speed-gains.md#single-commits), it was no faster and wrote 11% more.
+
+It is off now. Pebble calls the option experimental, and only its debugging interface names the blob files, which a repair needs.
+Same benchmark, 3 cores of a shared machine with AVX-512, alternating within each pair of rows:
+
+| | Thousand transfers/s | CPU seconds | Bytes written per transfer |
+|---|---|---|---|
+| Blob files | 118 / 176 / 168 | 98 / 79 / 91 | 905 / 873 / 870 |
+| Tables, Pebble's defaults | 78 / 124 / 126 | 103 / 97 / 102 | 1,121 / 1,083 / 1,040 |
+| Blob files | 156 / 161 / 162 | 84 / 89 / 84 | 910 / 887 / 895 |
+| Tables, level 0 twice as deep, base level of 512 MiB (chosen) | 102 / 203 / 171 | 82 / 86 / 84 | 905 / 794 / 886 |
+
+A compiler shared the cores during the run of 102. In single runs, a base level of 1 GiB alone wrote 1,045 bytes, and tables of 16 MiB alone 1,273.
+Not measured: a store beyond 2 GB, where blob files may save more, the deeper level 0 with blob files, and its cost for reads.
+
+**Missing files without the debugging interface.** `DB.SSTables` fails while a table is missing, and names none. So a repair scans the keys, takes
+each missing table from the `DataCorruption` event, and continues in a view in which it is empty. Blob files exist only in the stores of earlier
+releases, which belong to an earlier network and are only read. `SSTables` gives their ids, but a rewritten file has another name, so the check compares
+counts. An obsolete blob file that a crash has left can hide a missing one; `salvora ledger history` then panics in Pebble instead of naming the damage.
 
 ### Cost to validators
 

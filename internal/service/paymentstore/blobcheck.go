@@ -17,7 +17,7 @@ import (
 var errUnreadableBlob = errors.New("unreadable blob file")
 
 // blobCheckingFS refuses to open a blob file that is missing or has a damaged footer, because Pebble 2.1 panics
-// if it finds that itself.
+// if it finds that itself. Only earlier releases write blob files (journal/decisions/gateway.md).
 type blobCheckingFS struct {
 	vfs.FS
 	onCorruption func(error)
@@ -48,23 +48,24 @@ func checkBlobFooter(path string) error {
 	return err
 }
 
-// listMissingFiles returns the paths of the tables and blob files that the manifest of db has and directory lacks. Pebble
-// does not open a blob file that it has not listed, so blobCheckingFS cannot prevent that panic. db must be read-only.
-func listMissingFiles(db *pebble.DB, directory string) ([]string, error) {
-	var paths []string
-	version := db.DebugCurrentVersion()
-	for file := range version.BlobFiles.All() {
-		paths = append(paths, filepath.Join(directory, file.Physical.FileNum.String()+".blob"))
+// checkBlobFiles returns ErrDamaged if directory has fewer blob files than the tables of db refer to. Pebble does not open
+// a blob file that it has not listed, so blobCheckingFS cannot prevent that panic. Only a count is possible, because Pebble
+// may have rewritten a file under a name that it does not publish. db must be read-only.
+func checkBlobFiles(db *pebble.DB, directory string) error {
+	levels, err := db.SSTables()
+	if err != nil {
+		return err
 	}
-	for _, level := range version.Levels {
-		for table := range level.All() {
-			paths = append(paths, filepath.Join(directory, table.TableBacking.DiskFileNum.String()+".sst"))
+	referenced := map[uint64]bool{}
+	for _, table := range slices.Concat(levels...) {
+		for _, id := range table.GetBlobReferenceFiles() {
+			referenced[uint64(id)] = true
 		}
 	}
 	names, err := vfs.Default.List(directory)
-	slices.Sort(names)
-	return slices.DeleteFunc(paths, func(path string) bool {
-		_, isListed := slices.BinarySearch(names, filepath.Base(path))
-		return isListed
-	}), err
+	names = slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != ".blob" })
+	if err == nil && len(names) < len(referenced) {
+		return fmt.Errorf("%w: %s has %d blob files, expected %d", ErrDamaged, directory, len(names), len(referenced))
+	}
+	return err
 }

@@ -16,25 +16,59 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// TestDamageLosesOnlyTheBlocksOfItsFile damages each file of a database whose tables overlap.
-func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
-	const fileBlockCount, flushCount = 40, 3
-	f, intact := newFixture(t, 1), t.TempDir()
+// enableBlobFiles makes options those of the earlier releases, which wrote large values to blob files.
+func enableBlobFiles(options *pebble.Options) {
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 100}
+	}
+}
+
+const fileBlockCount = 40
+
+// writeOverlappingTables returns a directory whose database has fileBlockCount blocks in each of tableCount tables and in its log.
+func writeOverlappingTables(t *testing.T, tableCount int) (f *fixture, intact string) {
+	f, intact = newFixture(t, 1), t.TempDir()
 	options := newOptions(f.store.Logger, func(error) {})
 	options.DisableAutomaticCompactions = true
 	db, err := pebble.Open(GetDatabasePath(intact), options)
 	require.NoError(t, err)
 	f.store = &Store{Config: f.store.Config, db: db, writeMutexes: f.store.writeMutexes}
 	require.NoError(t, db.Set(newKey(tableCoverage, 0, 0), codec.Encode(new(coverage)), nil))
-	for index := range flushCount + 1 {
+	for index := range tableCount + 1 {
 		for range fileBlockCount / 4 {
 			f.appendBlocks(0, 0, 4)
 		}
-		if index < flushCount {
+		if index < tableCount {
 			require.NoError(t, db.Flush())
 		}
 	}
 	require.NoError(t, db.Close())
+	return f, intact
+}
+
+func TestSeveralMissingTablesHideNoOtherTable(t *testing.T) {
+	const tableCount = 4
+	f, intact := writeOverlappingTables(t, tableCount)
+	for missingSet := range 1 << tableCount {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(intact)))
+		paths, err := filepath.Glob(filepath.Join(GetDatabasePath(directory), "*.sst"))
+		require.NoError(t, err)
+		require.Len(t, paths, tableCount)
+		expectedCount := len(f.blocks)
+		for index, path := range paths {
+			if missingSet>>index&1 == 1 {
+				require.NoError(t, os.Remove(path))
+				expectedCount -= fileBlockCount
+			}
+		}
+		require.Equal(t, expectedCount, countSalvagedBlocks(t, directory, 0), "missing tables %04b", missingSet)
+	}
+}
+
+// TestDamageLosesOnlyTheBlocksOfItsFile damages each file of a database whose tables overlap.
+func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
+	f, intact := writeOverlappingTables(t, 3)
 	entries, err := os.ReadDir(GetDatabasePath(intact))
 	require.NoError(t, err)
 
@@ -55,7 +89,7 @@ func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
 			return len(f.blocks) - countSalvagedBlocks(t, directory, 0)
 		}
 		extension := filepath.Ext(entry.Name())
-		maxLostCounts := map[string]int{".sst": fileBlockCount, ".blob": fileBlockCount}
+		maxLostCounts := map[string]int{".sst": fileBlockCount}
 		for _, offset := range []int{5, len(original) / 2, len(original) - 1} {
 			data := slices.Clone(original)
 			data[offset] ^= 1
@@ -117,12 +151,25 @@ func TestUnreadableBlobFileIsReportedAsDamage(t *testing.T) {
 	var err error
 	f.store, err = Open(config)
 	require.NoError(t, err)
+	require.NoError(t, f.store.db.Close())
+	options := newOptions(config.Logger, func(error) {})
+	enableBlobFiles(options)
+	f.store.db, err = pebble.Open(GetDatabasePath(config.Directory), options)
+	require.NoError(t, err)
 	segment := newSegment(&protocol.ShardBlock{Header: protocol.ShardHeader{Height: 1}})
 	segment.Proof.Final.Root.Descendants = make([]protocol.RootHeader, 8) // A large record goes to a blob file.
 	require.NoError(t, errors.Join(f.store.AddSegment(segment), f.store.db.Flush(), f.store.Close()))
 	paths, err := filepath.Glob(filepath.Join(GetDatabasePath(config.Directory), "*.blob"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
+
+	intact := t.TempDir()
+	require.NoError(t, os.CopyFS(intact, os.DirFS(config.Directory)))
+	db, err := OpenStoppedDatabase(GetDatabasePath(intact))
+	require.NoError(t, err)
+	proof, err := readBlockProof(db, 0, 1)
+	require.NoError(t, errors.Join(err, db.Close()))
+	require.Len(t, proof.Final.Root.Descendants, 8)
 
 	require.NoError(t, os.Truncate(paths[0], 0))
 	store, err := Open(config)
@@ -135,6 +182,7 @@ func TestUnreadableBlobFileIsReportedAsDamage(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 	_, _, err = ReadHistory(config.Directory, config.Network, shardCount, nil, protocol.Address{})
 	require.ErrorIs(t, err, ErrDamaged)
+	require.Zero(t, countSalvagedBlocks(t, config.Directory, 0))
 }
 
 func countSalvagedBlocks(t *testing.T, directory string, shard protocol.ShardID) (blockCount int) {

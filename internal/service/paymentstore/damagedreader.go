@@ -14,7 +14,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,28 +32,29 @@ func openDamagedReader(ctx context.Context, path string) (*damagedReader, error)
 	if err != nil {
 		return nil, err
 	}
-	openView := func(omittedTables, missingFiles []string) (*pebble.DB, error) {
-		options := newOptions(slog.New(slog.DiscardHandler), func(error) {})
-		options.FS, options.ReadOnly, options.DisableConsistencyCheck = repairingFS{options.FS, omittedTables, missingFiles}, true, true
-		return openPebble(path, options)
-	}
-	view, err := openView(nil, nil)
+	missingTables, err := listMissingTables(ctx, path, damagedTables)
 	if err != nil {
-		return nil, err
-	}
-	missingFiles, err := listMissingFiles(view, path)
-	if err := errors.Join(err, view.Close()); err != nil {
 		return nil, err
 	}
 	r := new(damagedReader)
 	for _, omittedTables := range slices.CompactFunc([][]string{damagedTables, nil}, slices.Equal) {
-		view, err := openView(omittedTables, missingFiles)
+		view, err := openView(path, omittedTables, missingTables, func(pebble.DataCorruptionInfo) {})
 		if err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
 		r.views = append(r.views, view)
 	}
+	if err := checkBlobFiles(r.views[0], path); errors.Is(err, ErrDamaged) { // Any other error is that of a missing table whose keys are deleted.
+		return nil, errors.Join(err, r.Close())
+	}
 	return r, nil
+}
+
+func openView(path string, omittedTables, missingTables []string, onCorruption func(pebble.DataCorruptionInfo)) (*pebble.DB, error) {
+	options := newOptions(slog.New(slog.DiscardHandler), func(error) {})
+	options.FS, options.ReadOnly, options.DisableConsistencyCheck = repairingFS{options.FS, omittedTables, missingTables}, true, true
+	options.EventListener.DataCorruption = onCorruption
+	return openPebble(path, options)
 }
 
 // Get implements valueReader.
@@ -109,6 +110,38 @@ func listDamagedTables(ctx context.Context, directory string) (paths []string, _
 	return paths, cmp.Or(err, ctx.Err())
 }
 
+// listMissingTables returns the paths of the tables that a read of the database needs and directory lacks. Pebble names such a table only
+// when a read reaches it, so a scan of the keys stops at each one, and continues in a view in which that table is empty.
+func listMissingTables(ctx context.Context, directory string, damagedTables []string) (paths []string, _ error) {
+	for position := []byte{}; ; {
+		var path string
+		view, err := openView(directory, damagedTables, paths, func(info pebble.DataCorruptionInfo) { path = cmp.Or(path, info.Path) })
+		if err != nil {
+			return nil, err
+		}
+		if _, lookupErr := view.SSTables(); lookupErr != nil { // It fails while a table is missing.
+			position, err = scanKeys(ctx, view, position)
+		}
+		if err := errors.Join(err, view.Close()); err != nil || path == "" || slices.Contains(paths, path) {
+			return paths, err
+		}
+		paths = append(paths, path)
+	}
+}
+
+// scanKeys reads the keys of view from position on, and returns the last one before the end or an unreadable table.
+func scanKeys(ctx context.Context, view *pebble.DB, position []byte) ([]byte, error) {
+	keys, err := view.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer keys.Close()
+	for isValid := keys.SeekGE(position); isValid && ctx.Err() == nil; isValid = keys.Next() {
+		position = append(position[:0], keys.Key()...)
+	}
+	return position, ctx.Err()
+}
+
 func checkTable(ctx context.Context, path string) error {
 	file, err := vfs.Default.Open(path)
 	if err != nil {
@@ -131,7 +164,7 @@ func checkTable(ctx context.Context, path string) error {
 type repairingFS struct {
 	vfs.FS
 	omittedTables []string
-	missingFiles  []string // Are listed nevertheless. A table among them is empty.
+	missingTables []string // Are listed nevertheless, and empty.
 }
 
 // Lock implements vfs.FS. Several views read one directory, which nothing writes.
@@ -140,19 +173,30 @@ func (repairingFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), n
 // List implements vfs.FS.
 func (f repairingFS) List(directory string) ([]string, error) {
 	names, err := f.FS.List(directory)
-	for _, path := range f.missingFiles {
+	for _, path := range f.missingTables {
 		names = append(names, filepath.Base(path))
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }), err
 }
 
+func openEmptyTable() (vfs.File, error) {
+	const name = "empty.sst"
+	memory := vfs.NewMem()
+	file, err := memory.Create(name, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: databaseFormat.MinTableFormat()}).Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return memory.Open(name)
+}
+
 // Open implements vfs.FS.
 func (f repairingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	switch {
-	case slices.Contains(f.omittedTables, path), filepath.Ext(path) == ".sst" && slices.Contains(f.missingFiles, path):
-		var table objstorage.MemObj
-		err := sstable.NewWriter(&table, sstable.WriterOptions{TableFormat: databaseFormat.MinTableFormat()}).Close()
-		return vfs.NewMemFile(table.Data()), err
+	case slices.Contains(f.omittedTables, path), slices.Contains(f.missingTables, path):
+		return openEmptyTable()
 	case isManifest(path):
 		intact, _, err := readManifest(path)
 		return vfs.NewMemFile(intact), err

@@ -31,9 +31,11 @@ const (
 	memTableBytes = 64 << 20
 	cacheBytes    = 256 << 20 // Includes the memtables.
 
-	minBlobValueBytes   = 512
-	maxBlobDepth        = 100
-	maxBlobGarbageRatio = 0.2
+	// Twice Pebble's default depth of level 0, and a base level that takes one compaction of it, save
+	// rewrites of the transfers (journal/decisions/gateway.md).
+	level0CompactionDepth = 8
+	level0MaxDepth        = 3 * level0CompactionDepth
+	baseLevelBytes        = level0CompactionDepth * memTableBytes
 )
 
 // databaseName is the entry of Config.Directory that holds the database in use.
@@ -132,11 +134,7 @@ func openDatabase(config Config, path string, isReadOnly bool) (s *Store, err er
 	if s.db, err = openPebble(path, options); err != nil || !isReadOnly {
 		return s, err
 	}
-	missingFiles, err := listMissingFiles(s.db, path)
-	if err == nil && len(missingFiles) > 0 {
-		err = fmt.Errorf("%w: %s is missing", ErrDamaged, missingFiles[0])
-	}
-	if err != nil {
+	if err := checkBlobFiles(s.db, path); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -155,16 +153,12 @@ func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 		MaxOpenFiles:               connlimit.ReadBudget().StorageFiles,
 		CacheSize:                  cacheBytes,
 		MemTableSize:               memTableBytes,
+		L0CompactionThreshold:      level0CompactionDepth,
+		L0StopWritesThreshold:      level0MaxDepth,
+		LBaseMaxBytes:              baseLevelBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // Keys and signatures do not compress.
-	// Transfer groups go to blob files, which compaction does not rewrite (journal/decisions/gateway.md).
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: maxBlobDepth,
-			TargetGarbageRatio: maxBlobGarbageRatio, RewriteMinimumAge: time.Minute,
-		}
-	}
 	return options
 }
 
