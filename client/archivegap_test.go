@@ -93,14 +93,7 @@ func requireOutcomeFromFormerShard(t *testing.T, code connect.Code) {
 	var late lateTransfers
 	network := apitest.NewNetwork(t, apitest.Options{
 		Options: querytest.Options{Round: lateRound, MovesSlots: true}, Age: prunedAge,
-		RunPast: func(simulation *querytest.Network) {
-			byPayer := make(map[protocol.Address]lateTransfers)
-			for index := range 4 {
-				payer := simulation.GetAccount(0, index)
-				byPayer[payer.Public()] = runLateTransfers(t, simulation, payer)
-			}
-			late = byPayer[simulation.StartMove().Public()]
-		},
+		RunPast:     func(simulation *querytest.Network) { late = runLateTransfersBeforeAMove(t, simulation) },
 		WrapHandler: refuseSegments(code, func(request *salvorav1.GetSegmentRequest) bool { return request.GetShard() == 1 }),
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -112,19 +112,22 @@ func TestPrunedTransfersGetOutcomesAndProofsFromTheArchive(t *testing.T) {
 	require.Equal(t, client.StatusPruned, result.Status)
 }
 
+// runLateTransfersBeforeAMove returns the transfers of a payer whose slot then leaves shard 0.
+func runLateTransfersBeforeAMove(t *testing.T, simulation *querytest.Network) lateTransfers {
+	byPayer := make(map[protocol.Address]lateTransfers)
+	for index := range 4 {
+		payer := simulation.GetAccount(0, index)
+		byPayer[payer.Public()] = runLateTransfers(t, simulation, payer)
+	}
+	return byPayer[simulation.StartMove().Public()]
+}
+
 func TestPrunedTransfersAreFoundInThePayersFormerShard(t *testing.T) {
 	t.Parallel()
 	var late lateTransfers
 	network := apitest.NewNetwork(t, apitest.Options{
 		Options: querytest.Options{Round: lateRound, MovesSlots: true}, Age: prunedAge,
-		RunPast: func(simulation *querytest.Network) {
-			byPayer := make(map[protocol.Address]lateTransfers)
-			for index := range 4 {
-				payer := simulation.GetAccount(0, index)
-				byPayer[payer.Public()] = runLateTransfers(t, simulation, payer)
-			}
-			late = byPayer[simulation.StartMove().Public()]
-		},
+		RunPast: func(simulation *querytest.Network) { late = runLateTransfersBeforeAMove(t, simulation) },
 	})
 	c := apitest.NewClient(t, client.Options{Genesis: network.Genesis})
 	balance, err := c.GetBalance(t.Context(), late.paid.Payer)

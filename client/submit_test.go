@@ -228,7 +228,7 @@ func TestParallelSendsBounceThroughReshufflesAndFailures(t *testing.T) {
 	f.requireBalance(f.newClient(client.Options{Checkpoint: &checkpoint}), f.payer, initialBalance-transferCount)
 }
 
-func TestS7SweepSeparatesExpiredFromCommittedTransfers(t *testing.T) {
+func TestS7ReplayScanSeparatesExpiredFromCommittedTransfers(t *testing.T) {
 	const transferCount = 12_000
 	f := newFixture(t, querytest.Options{Round: 100 * time.Millisecond})
 	expected := make(map[*protocol.Transfer]client.Status)
@@ -242,7 +242,7 @@ func TestS7SweepSeparatesExpiredFromCommittedTransfers(t *testing.T) {
 			}
 		}
 	})
-	f.overrideStream(nil) // Only a sweep can decide the transfers.
+	f.overrideStream(nil) // Only a scan of the replay table can decide the transfers.
 	c, receipts := f.newEntryClient(0), make(chan client.Receipt, transferCount)
 	for transfer := range expected {
 		require.NoError(t, c.Submit(f.ctx, transfer, func(latest client.Receipt) {

@@ -73,7 +73,7 @@ func CheckSuccessorSeats(parameters Parameters, validators []ValidatorInfo) erro
 	return checkSeatRisk(parameters, len(validators), 0)
 }
 
-// checkPeerAddressRisk accepts over half outbound-only validators only if the probability that an epoch deals no peer
+// checkPeerAddressRisk accepts over half outbound-only validators only if the probability that an epoch assigns no peer
 // address to the root or to some committee is within MaxEpochRisk. reachableCount must be positive.
 func checkPeerAddressRisk(parameters Parameters, validatorCount, reachableCount int) error {
 	outboundOnlyCount := validatorCount - reachableCount

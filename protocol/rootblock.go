@@ -98,7 +98,7 @@ func (b *RootBody) Code(c *codec.Codec) {
 // Hash returns the value of RootHeader.BodyHash.
 func (b *RootBody) Hash() Hash { return crypto.SumEncoding(crypto.DomainRootBody, b.Code) }
 
-// SelectPart deals the items of b to partCount bodies in turn, and returns the one at partIndex.
+// SelectPart assigns the items of b to partCount bodies in turn, and returns the one at partIndex.
 func (b *RootBody) SelectPart(partIndex, partCount int) *RootBody {
 	itemIndex := -1
 	isSelected := func() bool {

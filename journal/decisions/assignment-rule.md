@@ -28,7 +28,7 @@ Uniform random is safe and unbalanced. Greedy is balanced until it is attacked, 
 We chose strata: a score selects a validator's stratum, and the seed alone selects its committee. No rule did much
 better than the binomial bound (2.9%) against `mimic`, which is why committees certify blocks and do not finalize them.
 
-Simulated on `assignment.DealCohort` itself:
+Simulated on `assignment.AssignCohort` itself:
 
 - 100,000 epochs of `mimic`, with capacities redrawn at each deal: 2.42% of epochs had 34 or more, and the most was 41. The run took 11 s.
 - 2,000 epochs of steering (`TestS12SteeringGainsNoSeatsInTheTarget`): the target held 19.99 attackers on average.

@@ -78,10 +78,10 @@ func (r *riskResult) WriteText(output io.Writer) error {
 	}
 	writeRow("The root can be stalled", protocol.CountRootStallSeats, r.RootSize, r.RootStall)
 	writeRow("The root can fork", protocol.CountRootForkSeats, r.RootSize, r.RootFork)
-	comparison, verdict := "exceeds", "only a development network may use this shape"
+	comparison, conclusion := "exceeds", "only a development network may use this shape"
 	if r.IsProductionSafe {
-		comparison, verdict = "is within", "a production network may use this shape"
+		comparison, conclusion = "is within", "a production network may use this shape"
 	}
-	fmt.Fprintf(table, "\nAt %g%% attackers, forgery plus fork %s %.0e: %s.\n", 100*protocol.AssumedAttackerShare, comparison, protocol.MaxEpochRisk, verdict)
+	fmt.Fprintf(table, "\nAt %g%% attackers, forgery plus fork %s %.0e: %s.\n", 100*protocol.AssumedAttackerShare, comparison, protocol.MaxEpochRisk, conclusion)
 	return table.Flush()
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // SpreadAddresses gives each committee a member with a peer address, without which its members cannot connect (L8). It swaps
-// entries of shards, the deal of some movers, and only for a committee that has none. hasAddress is indexed like shards.
+// entries of shards, the assignment of some movers, and only for a committee that has none. hasAddress is indexed like shards.
 // stayerAddressCounts holds, by shard, the other members with an address.
 func SpreadAddresses(shards []protocol.ShardID, hasAddress []bool, stayerAddressCounts []int) {
 	counts := slices.Clone(stayerAddressCounts)

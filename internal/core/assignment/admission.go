@@ -5,7 +5,7 @@ import "github.com/salvora/salvora/protocol"
 // maxAdmissionPercent is the share of all seats that joiners may take in one epoch (S13).
 const maxAdmissionPercent = 1
 
-// GetMovingCohort returns the cohort that is dealt again for epoch. Only that cohort may gain or lose
+// GetMovingCohort returns the cohort that is assigned again for epoch. Only that cohort may gain or lose
 // members (S13): its seats are drawn anew in any case, so rejoining gives no additional draw.
 func GetMovingCohort(epoch protocol.Epoch, cohortCount int) int {
 	return int(epoch % protocol.Epoch(cohortCount))

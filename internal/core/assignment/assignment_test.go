@@ -26,7 +26,7 @@ func newCandidates(count int) []Candidate {
 
 func TestAssignmentDivergesFixedVectors(t *testing.T) {
 	seed, candidates := newSeed(1), newCandidates(11)
-	require.Equal(t, "[0 2 0 3 1 2 3 3 0 1 2]", fmt.Sprint(DealCohort(seed, candidates, 4, 2)))
+	require.Equal(t, "[0 2 0 3 1 2 3 3 0 1 2]", fmt.Sprint(AssignCohort(seed, candidates, 4, 2)))
 	require.Equal(t, "[5 8 9 10]", fmt.Sprint(SampleRoot(seed, candidates, 4, 0)))
 	require.Equal(t, "[3 2 7 4 5 1 0 6]", fmt.Sprint(ShuffleMembers(seed, []protocol.ValidatorID{0, 1, 2, 3, 4, 5, 6, 7})))
 }
@@ -44,7 +44,7 @@ func TestS12EachStratumCoversEveryShard(t *testing.T) {
 		}
 	}
 	for round := range 50 {
-		shards := DealCohort(newSeed(round), cohort, shardCount, round)
+		shards := AssignCohort(newSeed(round), cohort, shardCount, round)
 		for stratum := range slices.Chunk(ranked, shardCount) {
 			covered := protocol.NewBitmap(shardCount)
 			for _, id := range stratum {
@@ -60,7 +60,7 @@ func TestS12ScoreDoesNotChangeShardProbability(t *testing.T) {
 	cohort := newCandidates(2*shardCount + 1)
 	counts := make([][shardCount]float64, len(cohort))
 	for round := range roundCount {
-		for index, shard := range DealCohort(newSeed(round), cohort, shardCount, largerShard) {
+		for index, shard := range AssignCohort(newSeed(round), cohort, shardCount, largerShard) {
 			counts[index][shard]++
 		}
 	}
@@ -86,10 +86,10 @@ func TestS12SteeringGainsNoSeatsInTheTarget(t *testing.T) {
 				cohort[id].Capacity = 0
 			}
 		}
-		shards[epoch%cohortCount] = DealCohort(newSeed(epoch), cohort, shardCount, 0)
+		shards[epoch%cohortCount] = AssignCohort(newSeed(epoch), cohort, shardCount, 0)
 		var attackerCounts [shardCount]int
-		for _, dealt := range shards[:min(epoch+1, cohortCount)] {
-			for _, shard := range dealt[:attackersPerCohort] {
+		for _, assigned := range shards[:min(epoch+1, cohortCount)] {
+			for _, shard := range assigned[:attackersPerCohort] {
 				attackerCounts[shard]++
 			}
 		}
@@ -148,7 +148,7 @@ func TestS15CapacityDoesNotAffectTheRoot(t *testing.T) {
 	require.Equal(t, expected, SampleRoot(newSeed(1), registry, 40, 0))
 }
 
-// BenchmarkEpoch measures the deal and the root sample of one epoch of 4,000 validators.
+// BenchmarkEpoch measures the assignment and the root sample of one epoch of 4,000 validators.
 func BenchmarkEpoch(b *testing.B) {
 	random, registry, seed := rand.New(rand.NewPCG(1, 1)), newCandidates(4000), newSeed(1)
 	for id := range registry {
@@ -156,7 +156,7 @@ func BenchmarkEpoch(b *testing.B) {
 	}
 	for b.Loop() {
 		seed = seed.Derive(0)
-		DealCohort(seed, registry[:1000], 40, 0)
+		AssignCohort(seed, registry[:1000], 40, 0)
 		SampleRoot(seed, registry, 600, 0)
 	}
 }

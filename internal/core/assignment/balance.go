@@ -7,7 +7,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// BalanceSizes renumbers shards, the result of DealCohort for seatOffset, so that the validators that
+// BalanceSizes renumbers shards, the result of AssignCohort for seatOffset, so that the validators that
 // do not fill a stratum go to the committees with the fewest stayers. It changes nothing until a join
 // or an exit has changed a cohort's size. The renumbering is fixed before the seed, and depends on
 // the number of stayers but not on who they are (S12).

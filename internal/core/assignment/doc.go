@@ -1,10 +1,10 @@
-// Package assignment owns the seeded rules that give validators their roles: the cohort deal, the
+// Package assignment owns the seeded rules that give validators their roles: the cohort assignment, the
 // root sample and the order of a committee. Each is a pure integer function of a seed and of
 // scores that were frozen before the seed was known (S12).
 //
-// # The deal
+// # The assignment
 //
-// At genesis, validator i is in cohort i mod CohortCount (4). For epoch e, cohort e mod CohortCount is dealt again,
+// At genesis, validator i is in cohort i mod CohortCount (4). For epoch e, cohort e mod CohortCount is assigned again,
 // and everyone else stays. With M committees:
 //
 //  1. The seed picks cohort size mod M validators uniformly. They go to the committees with the fewest stayers.

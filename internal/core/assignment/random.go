@@ -29,7 +29,7 @@ func (s Seed) Derive(label uint64) Seed {
 
 // The labels keep the rules independent when they share a seed. The values are part of the protocol.
 const (
-	labelCohortDeal = iota
+	labelCohortAssignment = iota
 	labelRootSample
 	labelMemberOrder
 )

@@ -465,7 +465,7 @@ func TestL8EveryCommitteeHasAPeerAddressWithHalfOutboundOnly(t *testing.T) {
 	require.Zero(t, unreachableCount)
 }
 
-func TestS12AddressChangeAfterTheFreezeDoesNotChangeTheDeal(t *testing.T) {
+func TestS12AddressChangeAfterTheFreezeDoesNotChangeTheAssignment(t *testing.T) {
 	d := newMembershipDriver(t, 18, 6)
 	for id := range protocol.ValidatorID(9) {
 		d.closeEpoch()

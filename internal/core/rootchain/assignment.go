@@ -61,18 +61,18 @@ func deriveSeed(entropy []byte) assignment.Seed {
 	return assignment.Seed(crypto.Sum(crypto.DomainEpochSeed, entropy))
 }
 
-// dealGenesisAssignment deals every cohort. The network ID is its seed: the genesis is trusted anyway.
-func dealGenesisAssignment(s *State) *Assignment {
+// computeGenesisAssignment assigns every cohort. The network ID is its seed: the genesis is trusted anyway.
+func computeGenesisAssignment(s *State) *Assignment {
 	seed, shardByValidator := deriveSeed(s.Network[:]), make([]protocol.ShardID, len(s.Validators))
 	for cohort := range s.Parameters.CohortCount {
-		dealCohort(s, seed, cohort, make([]int, len(s.Shards)), shardByValidator)
+		assignCohort(s, seed, cohort, make([]int, len(s.Shards)), shardByValidator)
 	}
 	spreadAddresses(s, shardByValidator, func(v *Validator) (isMover, hasAddress bool) { return true, v.PeerAddress != "" })
 	return newAssignment(s, 0, seed, shardByValidator)
 }
 
-// dealNextAssignment deals one cohort, by scores that were frozen before seed was known (S12).
-func dealNextAssignment(s *State, seed assignment.Seed) *Assignment {
+// computeNextAssignment assigns one cohort, by scores that were frozen before seed was known (S12).
+func computeNextAssignment(s *State, seed assignment.Seed) *Assignment {
 	shardByValidator := make([]protocol.ShardID, len(s.Validators))
 	for shard, committee := range s.Assignment.Shards {
 		for _, id := range committee.Members {
@@ -81,7 +81,7 @@ func dealNextAssignment(s *State, seed assignment.Seed) *Assignment {
 	}
 	epoch := s.Epoch + 1
 	cohort := assignment.GetMovingCohort(epoch, s.Parameters.CohortCount)
-	dealCohort(s, seed, cohort, countStayers(s, cohort), shardByValidator)
+	assignCohort(s, seed, cohort, countStayers(s, cohort), shardByValidator)
 	spreadAddresses(s, shardByValidator, func(v *Validator) (isMover, hasAddress bool) { return v.Cohort == cohort, !v.Membership.IsOutboundOnly })
 	return newAssignment(s, epoch, seed, shardByValidator)
 }
@@ -105,8 +105,8 @@ func spreadAddresses(s *State, shardByValidator []protocol.ShardID, classify fun
 	}
 }
 
-// dealCohort overwrites the entries of shardByValidator that belong to cohort.
-func dealCohort(s *State, seed assignment.Seed, cohort int, stayerCounts []int, shardByValidator []protocol.ShardID) {
+// assignCohort overwrites the entries of shardByValidator that belong to cohort.
+func assignCohort(s *State, seed assignment.Seed, cohort int, stayerCounts []int, shardByValidator []protocol.ShardID) {
 	var members []assignment.Candidate
 	seatOffset := 0
 	for _, id := range listSeated(s) {
@@ -118,7 +118,7 @@ func dealCohort(s *State, seed assignment.Seed, cohort int, stayerCounts []int, 
 		}
 	}
 	seed = seed.Derive(labelCohorts).Derive(uint64(cohort))
-	shards := assignment.DealCohort(seed, members, s.ShardPlan.assignedCount, seatOffset)
+	shards := assignment.AssignCohort(seed, members, s.ShardPlan.assignedCount, seatOffset)
 	assignment.BalanceSizes(shards, stayerCounts[:s.ShardPlan.assignedCount], seatOffset)
 	for index, shard := range shards {
 		shardByValidator[members[index].ID] = shard

@@ -73,7 +73,7 @@
 //
 // # Seats (S13, S15)
 //
-// The block that opens epoch e changes only the cohort that is dealt for epoch e + 1. The seed of that deal is
+// The block that opens epoch e changes only the cohort that is assigned for epoch e + 1. The seed of that assignment is
 // released after the block is final, so nobody can choose a committee by timing a join or an exit. The steps are:
 //
 //  1. Remove the penalized members.

@@ -29,7 +29,7 @@ func applySeed(t *transition, signature *crypto.BLSSignature) error {
 		return fmt.Errorf("repeated seed in epoch %d", s.Epoch)
 	}
 	s.seedKey, s.seedSignature = s.Beacon.GroupKey, *signature
-	s.NextAssignment, s.epochDue = withRootRoles(s, *dealNextAssignment(s, deriveSeed(signature[:]))), s.now
+	s.NextAssignment, s.epochDue = withRootRoles(s, *computeNextAssignment(s, deriveSeed(signature[:]))), s.now
 	for shard, next := range s.NextAssignment.Shards {
 		t.editRecord(protocol.ShardID(shard)).Ready = selectSeats(next, s.Assignment.Shards[shard].HasMember)
 	}
@@ -150,7 +150,7 @@ func computeScores(s *State) []reputation.Score {
 }
 
 // isStratumScoreDue reports whether cohort's stratum scores are replaced when epoch opens. That happens
-// a full rotation before they are used, so the strata of all the deals that make up a committee are
+// a full rotation before they are used, so the strata of all the assignments that make up a committee are
 // fixed before any of their seeds is known (S12). The first rotation is exempt: genesis has no evidence.
 func isStratumScoreDue(epoch protocol.Epoch, cohort, cohortCount int) bool {
 	return cohort == assignment.GetMovingCohort(epoch, cohortCount) || epoch < protocol.Epoch(cohortCount)

@@ -77,7 +77,7 @@ func TestS12EventsAfterTheFreezeDoNotChangeTheAssignment(t *testing.T) {
 	require.Equal(t, control.State.GetAssignmentHashes(), perturbed.State.GetAssignmentHashes())
 }
 
-// Attackers who see the deals of epochs 5 to 7 must not be able to change their strata for epoch 8.
+// Attackers who see the assignments of epochs 5 to 7 must not be able to change their strata for epoch 8.
 func TestS12StrataAreFixedBeforeTheStayersAreKnown(t *testing.T) {
 	network := newNetwork(32, 2)
 	control, perturbed := newDriver(t, network), newDriver(t, network)
@@ -86,15 +86,15 @@ func TestS12StrataAreFixedBeforeTheStayersAreKnown(t *testing.T) {
 	perturbed.getDelay = func(_, voter protocol.ValidatorID) uint16 { return 39 - uint16(voter) } // Too close to shorten an epoch.
 	perturbed.IsDown[28], perturbed.IsDown[29] = true, true
 	perturbed.runEpochs(5)
-	listDeals := func(d *driver) map[protocol.Epoch][]*protocol.Committee {
-		deals := map[protocol.Epoch][]*protocol.Committee{}
+	listAssignments := func(d *driver) map[protocol.Epoch][]*protocol.Committee {
+		assignments := map[protocol.Epoch][]*protocol.Committee{}
 		for _, update := range d.Updates {
-			deals[update.State.Epoch] = update.State.Assignment.Shards
+			assignments[update.State.Epoch] = update.State.Assignment.Shards
 		}
-		delete(deals, 9)
-		return deals
+		delete(assignments, 9)
+		return assignments
 	}
-	require.Equal(t, listDeals(control), listDeals(perturbed))
+	require.Equal(t, listAssignments(control), listAssignments(perturbed))
 	require.NotEqual(t, control.State.Assignment.Shards, perturbed.State.Assignment.Shards)
 }
 

@@ -21,7 +21,7 @@ func SkipEpoch(s *State, duration time.Duration, areMovesDone bool) {
 		record.Head, record.Term.Committee = &head, committee
 		record.evidence.AddVotes(committee.Members, selectSeats(committee, func(protocol.ValidatorID) bool { return true }))
 	}
-	s.NextAssignment = dealNextAssignment(s, deriveSeed(binary.BigEndian.AppendUint64(nil, uint64(s.Epoch))))
+	s.NextAssignment = computeNextAssignment(s, deriveSeed(binary.BigEndian.AppendUint64(nil, uint64(s.Epoch))))
 	parent := *s
 	closeEpoch(&transition{parent: &parent, state: s})
 }

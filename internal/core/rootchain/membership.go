@@ -28,10 +28,10 @@ var (
 	ErrRequestTooEarly = errors.New("the previous request is too recent")
 )
 
-// MembershipStatus tells whether a validator is dealt into committees.
+// MembershipStatus tells whether a validator is assigned to committees.
 type MembershipStatus uint8
 
-// A validator becomes Seated, or ceases to be, only in the closing block before its cohort is dealt (S13).
+// A validator becomes Seated, or ceases to be, only in the closing block before its cohort is assigned (S13).
 const (
 	Seated   MembershipStatus = iota
 	Waiting                   // For admission to a cohort.
@@ -66,7 +66,7 @@ type Membership struct {
 	// IsOutdated is set from an activation that it has not signaled until it reports that version.
 	IsOutdated bool
 
-	// The next deal reads these, so they change only in a closing block (S12). SkipsRoot is set for a validator whose seat would
+	// The next assignment reads these, so they change only in a closing block (S12). SkipsRoot is set for a validator whose seat would
 	// only raise the root's quorum.
 	SkipsRoot, IsOutboundOnly bool
 }

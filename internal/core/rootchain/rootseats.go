@@ -36,8 +36,8 @@ func listNonVoters(s *State) []protocol.ValidatorID {
 	return nonVoters
 }
 
-// freezeDealInputs records what the next deal reads besides the scores, on a copy of the registry (S12).
-func freezeDealInputs(s *State) {
+// freezeAssignmentInputs records what the next assignment reads besides the scores, on a copy of the registry (S12).
+func freezeAssignmentInputs(s *State) {
 	nonVoters := listNonVoters(s)
 	for id := range s.Validators {
 		validator := &s.Validators[id]

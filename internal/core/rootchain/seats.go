@@ -24,7 +24,7 @@ func newEpochTally(s *State) *reputation.Tally {
 	return tally
 }
 
-// cohortChange removes members from, and admits members to, the cohort that is dealt for epoch.
+// cohortChange removes members from, and admits members to, the cohort that is assigned for epoch.
 type cohortChange struct {
 	state       *State
 	epoch       protocol.Epoch
@@ -38,7 +38,7 @@ type cohortChange struct {
 }
 
 // changeSeats runs in the closing block that opens s.Epoch, on its copy of the registry. The seed
-// that deals the changed cohort is released only after that block is final (S12, S13).
+// that assigns the changed cohort is released only after that block is final (S12, S13).
 func changeSeats(s *State) {
 	c := newCohortChange(s)
 	c.removeMembers(Exited, c.seatCount, func(id protocol.ValidatorID) bool { return s.Validators[id].Penalty.IsActive() })
@@ -53,7 +53,7 @@ func changeSeats(s *State) {
 	}
 	c.admitMembers()
 	s.absenteeCount = countAbsentees(s)
-	freezeDealInputs(s)
+	freezeAssignmentInputs(s)
 }
 
 // countReleasable returns how many of seatCount validators may be released (S15). Where 10% is less than a seat, it is one
@@ -154,7 +154,7 @@ func (c *cohortChange) admitMembers() {
 	}
 }
 
-// listSeated returns the validators that have a seat in the next deal.
+// listSeated returns the validators that have a seat in the next assignment.
 func listSeated(s *State) []protocol.ValidatorID {
 	seated := make([]protocol.ValidatorID, 0, len(s.Validators))
 	for id := range s.Validators {

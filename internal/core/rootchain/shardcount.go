@@ -87,7 +87,7 @@ func areSizesSafe(parameters *protocol.Parameters, seatCount int, sizes []int) b
 	return parameters.Development || protocol.ComputeForgeryRisk(seatCount, sizes, protocol.AssumedAttackerShare) <= maxRisk
 }
 
-// divideSeats returns sizes after a deal of seatCount seats, which are divided evenly, with the remainder to the smallest.
+// divideSeats returns sizes after an assignment of seatCount seats, which are divided evenly, with the remainder to the smallest.
 // Among equal ones it prefers the last, so that a committee that is filling up never raises the result of another.
 func divideSeats(sizes []int, seatCount int) []int {
 	order, divided := make([]int, len(sizes)), slices.Clone(sizes)

@@ -20,7 +20,7 @@ type Validator struct {
 	// ProbationEpochs is the number of further epochs with a correct vote after which it has full trust. Founders start at 0.
 	ProbationEpochs int
 	Penalty         Penalty
-	// StratumScore selects the validator's stratum in the next deal of its cohort.
+	// StratumScore selects the validator's stratum in the next assignment of its cohort.
 	StratumScore reputation.Score
 	Membership   Membership
 	// HasSentInvalidOperation makes root leaders verify this validator's operations after all others.
@@ -127,13 +127,13 @@ func newGenesisRegistry(genesis *protocol.Genesis) *State {
 
 // DrawGenesisRoot returns the root committee of epoch 0. genesis must be valid.
 func DrawGenesisRoot(genesis *protocol.Genesis) *protocol.Committee {
-	return dealGenesisAssignment(newGenesisRegistry(genesis)).Root
+	return computeGenesisAssignment(newGenesisRegistry(genesis)).Root
 }
 
 // NewGenesisState returns the state at height 0 of the network that genesis, which must be valid, defines.
 func NewGenesisState(genesis *protocol.Genesis, schedule Schedule) *State {
 	s := newGenesisRegistry(genesis).WithSchedule(schedule)
-	first := dealGenesisAssignment(s)
+	first := computeGenesisAssignment(s)
 	for shard := range s.Shards {
 		s.Shards[shard] = newShardRecord(genesis.GetShardHeader(protocol.ShardID(shard)), first.Shards[shard%s.CountActiveShards()])
 	}

@@ -40,7 +40,7 @@ func (s *State) VerifyScores() error {
 
 // VerifyNextAssignment checks that next follows from its seed and the scores of s (P5).
 func (s *State) VerifyNextAssignment(next *Assignment) error {
-	if actual, expected := next.Hash(), dealNextAssignment(s, next.Seed).Hash(); actual != expected {
+	if actual, expected := next.Hash(), computeNextAssignment(s, next.Seed).Hash(); actual != expected {
 		return fmt.Errorf("assignment of epoch %d has hash %s, expected %s from the state of epoch %d", next.Epoch, actual, expected, s.Epoch)
 	}
 	return nil

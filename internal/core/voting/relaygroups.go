@@ -19,7 +19,7 @@ func GetRelayCount(seatCount int) int {
 // block never waits for a connection.
 type RelayGroups [][]protocol.ValidatorID
 
-// NewRelayGroups deals relays to the groups.
+// NewRelayGroups assigns relays to the groups.
 func NewRelayGroups(relays []protocol.ValidatorID) RelayGroups {
 	groups := make(RelayGroups, max(len(relays)/RelaysPerGroup, 1))
 	for index, relay := range relays {

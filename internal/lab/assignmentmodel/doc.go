@@ -1,5 +1,5 @@
 // Package assignmentmodel owns the statistical model of committee assignment under attack. It runs the
-// product's score formulas, deal and admission rule on generated evidence, without consensus, so that
+// product's score formulas, assignment and admission rule on generated evidence, without consensus, so that
 // an epoch of 4,000 validators takes under a millisecond.
 //
 // The model generates each window of evidence from the hardware profile mixed, and a tenth of the machines
@@ -20,9 +20,9 @@
 // # Rules
 //
 //   - strata: The product's rule, and the default.
-//   - uniform: The moving cohort is dealt at random.
+//   - uniform: The moving cohort is assigned at random.
 //   - greedy: The strongest mover goes to the weakest committee.
-//   - strata-compensated: strata, but the stratum with the widest capacity range is dealt like greedy.
+//   - strata-compensated: strata, but the stratum with the widest capacity range is assigned like greedy.
 //   - strata-latest-scores: strata on the latest scores instead of stratum scores.
 //   - strata-open-admission: strata, but any number of joiners get a random committee at once.
 package assignmentmodel

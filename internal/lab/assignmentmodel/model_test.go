@@ -38,7 +38,7 @@ func TestS12NoStrategyExceedsTheBinomialBound(t *testing.T) {
 	}
 }
 
-// In committees of 32 the mean of one deal often completes a third, so the attack is visible in a short run.
+// In committees of 32 the mean of one assignment often completes a third, so the attack is visible in a short run.
 func TestS12AdaptiveStrategyNeedsTheLatestScores(t *testing.T) {
 	getShare := func(rule, strategy string) float64 {
 		options := newOptions(rule, strategy)

@@ -8,7 +8,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// noCommittee is the committee of a validator whose cohort is about to be dealt.
+// noCommittee is the committee of a validator whose cohort is about to be assigned.
 const noCommittee = -1
 
 // validator is one seat. A validator that exits and rejoins keeps its entry and loses its history.
@@ -76,8 +76,8 @@ func newNetwork(options Options, rule rule, strategy strategy) *network {
 	return n
 }
 
-// advanceEpoch deals the next moving cohort, and then scores it. As on the root chain, those scores
-// select the strata of the cohort's next deal, a full rotation later.
+// advanceEpoch assigns the next moving cohort, and then scores it. As on the root chain, those scores
+// select the strata of the cohort's next assignment, a full rotation later.
 func (n *network) advanceEpoch() {
 	n.epoch++
 	for _, cohort := range n.cohorts {
@@ -96,7 +96,7 @@ func (n *network) advanceEpoch() {
 	if n.rule.readsLatestScores {
 		n.strategy.chooseScores(n, movers)
 	}
-	n.rule.dealCohort(n, movers)
+	n.rule.assignCohort(n, movers)
 	n.updateScores(movers)
 }
 
@@ -110,7 +110,7 @@ func (n *network) updateScores(cohort []validator) {
 
 func (n *network) getMovingCohort() int { return assignment.GetMovingCohort(n.epoch, len(n.cohorts)) }
 
-// getSeatOffset returns the seatOffset of assignment.DealCohort for the moving cohort.
+// getSeatOffset returns the seatOffset of assignment.AssignCohort for the moving cohort.
 func (n *network) getSeatOffset() (offset int) {
 	for _, cohort := range n.cohorts[:n.getMovingCohort()] {
 		offset += len(cohort)

@@ -13,7 +13,7 @@ const ProductRule = "strata"
 
 // rule is a way to assign committees. Every rule moves one cohort in each epoch.
 type rule struct {
-	dealCohort func(n *network, movers []validator)
+	assignCohort func(n *network, movers []validator)
 	// readsLatestScores lets the movers choose their scores after they have seen who stays.
 	readsLatestScores bool
 	// admitsImmediately drops S13: any number of joiners get a random committee in any epoch.
@@ -22,30 +22,30 @@ type rule struct {
 
 func getRules() map[string]rule {
 	return map[string]rule{
-		ProductRule:             {dealCohort: dealStrata},
-		"strata-latest-scores":  {dealCohort: dealStrata, readsLatestScores: true},
-		"strata-open-admission": {dealCohort: dealStrata, admitsImmediately: true},
-		"strata-compensated":    {dealCohort: dealWithCompensation},
-		"uniform":               {dealCohort: dealUniformly},
-		"greedy":                {dealCohort: dealGreedily, readsLatestScores: true},
+		ProductRule:             {assignCohort: assignStrata},
+		"strata-latest-scores":  {assignCohort: assignStrata, readsLatestScores: true},
+		"strata-open-admission": {assignCohort: assignStrata, admitsImmediately: true},
+		"strata-compensated":    {assignCohort: assignWithCompensation},
+		"uniform":               {assignCohort: assignUniformly},
+		"greedy":                {assignCohort: assignGreedily, readsLatestScores: true},
 	}
 }
 
-func dealStrata(n *network, movers []validator) {
+func assignStrata(n *network, movers []validator) {
 	candidates := make([]assignment.Candidate, len(movers))
 	for index := range movers {
 		candidates[index] = assignment.Candidate{ID: protocol.ValidatorID(index), Score: movers[index].score}
 	}
 	seed := assignment.Seed{}.Derive(n.random.Uint64())
-	for index, shard := range assignment.DealCohort(seed, candidates, n.committeeCount, n.getSeatOffset()) {
+	for index, shard := range assignment.AssignCohort(seed, candidates, n.committeeCount, n.getSeatOffset()) {
 		movers[index].committee = int(shard)
 	}
 }
 
-// dealWithCompensation deals by strata, and then deals the stratum with the widest range of capacities
+// assignWithCompensation assigns by strata, and then assigns the stratum with the widest range of capacities
 // again: its strongest member goes to the weakest committee. That reads who stays, against S12.
-func dealWithCompensation(n *network, movers []validator) {
-	dealStrata(n, movers)
+func assignWithCompensation(n *network, movers []validator) {
+	assignStrata(n, movers)
 	if len(movers) == 0 || len(movers)%n.committeeCount != 0 {
 		return // The seed selected a remainder, so the strata are unknown here.
 	}
@@ -73,17 +73,17 @@ func dealWithCompensation(n *network, movers []validator) {
 	}
 }
 
-// dealUniformly fills the vacant seats in random order, without reading scores.
-func dealUniformly(n *network, movers []validator) {
+// assignUniformly fills the vacant seats in random order, without reading scores.
+func assignUniformly(n *network, movers []validator) {
 	offset := n.getSeatOffset()
 	for seat, index := range n.random.Perm(len(movers)) {
 		movers[index].committee = (offset + seat) % n.committeeCount
 	}
 }
 
-// dealGreedily gives the strongest remaining mover to the committee with the lowest total capacity
+// assignGreedily gives the strongest remaining mover to the committee with the lowest total capacity
 // that has a vacant seat.
-func dealGreedily(n *network, movers []validator) {
+func assignGreedily(n *network, movers []validator) {
 	totals, vacancies, offset := n.sumCommittees(), make([]int, n.committeeCount), n.getSeatOffset()
 	for seat := range movers {
 		vacancies[(offset+seat)%n.committeeCount]++

@@ -25,9 +25,9 @@ const (
 type strategy struct {
 	// chooseScores may overwrite the scores of the attackers in cohort.
 	chooseScores func(n *network, cohort []validator)
-	// chooseCohorts, if set, runs once before the first deal.
+	// chooseCohorts, if set, runs once before the first assignment.
 	chooseCohorts func(n *network)
-	// changeMembership, if set, runs before each deal.
+	// changeMembership, if set, runs before each assignment.
 	changeMembership func(n *network)
 }
 
@@ -112,7 +112,7 @@ func showOneOutlier(n *network, cohort []validator) {
 	}
 }
 
-// adaptScores removes the variance of cohort's deal when its mean is enough to take some committee
+// adaptScores removes the variance of cohort's assignment when its mean is enough to take some committee
 // over one third, given the attackers of the other cohorts. Otherwise it maximizes the variance.
 func adaptScores(n *network, cohort []validator) {
 	attackers, _ := splitCohort(cohort)

@@ -62,7 +62,7 @@ func (a *Attackers) selectValidators(genesis *protocol.Genesis, random *rand.Ran
 	return slices.Sorted(slices.Values(candidates[:a.Count])), nil
 }
 
-// getFirstMoveEpoch returns the first epoch whose assignment deals the validator at index again.
+// getFirstMoveEpoch returns the first epoch that assigns the validator at index again.
 func getFirstMoveEpoch(state *rootchain.State, index int) protocol.Epoch {
 	if cohort := state.Validators[index].Cohort; cohort > 0 {
 		return protocol.Epoch(cohort)

@@ -29,7 +29,7 @@
 //   - workload.read_rate: Verified balance reads per second (default: 20).
 //   - workload.validity: Time until a transfer expires (default: "30s").
 //   - workload.start_epoch: The earliest epoch of the load. With hardware, committees are balanced only after each
-//     cohort was dealt by measured capacity (default: 0).
+//     cohort was assigned by measured capacity (default: 0).
 //   - attackers.count, .behaviors, .start_epoch: Colluding validators, honest before that epoch (default: none).
 //   - attackers.committee: The committee that holds all of them in start_epoch (default: any).
 //

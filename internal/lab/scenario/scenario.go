@@ -71,7 +71,7 @@ type Workload struct {
 	Duration Duration `toml:"duration"`
 	ReadRate int      `toml:"read_rate"`
 	Validity Duration `toml:"validity"`
-	// StartEpoch delays the load, for example until every cohort has been dealt by measured capacity.
+	// StartEpoch delays the load, for example until every cohort has been assigned by measured capacity.
 	StartEpoch uint64 `toml:"start_epoch"`
 	Flows      []Flow `toml:"flows"`
 

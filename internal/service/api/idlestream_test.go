@@ -13,30 +13,14 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
-
-// pipeListener accepts in-memory connections, whose deadlines follow the clock of synctest.
-type pipeListener chan net.Conn
-
-func (l pipeListener) Accept() (net.Conn, error) {
-	if connection, isOpen := <-l; isOpen {
-		return connection, nil
-	}
-	return nil, net.ErrClosed
-}
-
-func (l pipeListener) Close() error {
-	close(l)
-	return nil
-}
-
-func (pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
 
 // startPipeServer serves handler over HTTP/2, and returns a client with receiveWindow bytes for each stream, or the
 // default for 0.
 func startPipeServer(t *testing.T, handler http.Handler, receiveWindow int) *http.Client {
-	listener, protocols := make(pipeListener), new(http.Protocols)
+	listener, protocols := make(hosttest.PipeListener), new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{Handler: handler, Protocols: protocols, ReadTimeout: IOTimeout}
 	go func() { _ = server.Serve(listener) }()

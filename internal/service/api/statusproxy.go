@@ -28,19 +28,19 @@ type StatusSource interface {
 }
 
 // NewStatusProxy adds GetGenesis, Submit, AwaitStatus, SubmitBatch and SubmitStream to reads. It validates requests as a
-// validator does, so that relay need not trust a node's invalid_argument.
-func NewStatusProxy(reads salvorav1connect.LedgerServiceHandler, relay StatusSource, genesis *protocol.Genesis) salvorav1connect.LedgerServiceHandler {
+// validator does, so that source need not trust a node's invalid_argument.
+func NewStatusProxy(reads salvorav1connect.LedgerServiceHandler, source StatusSource, genesis *protocol.Genesis) salvorav1connect.LedgerServiceHandler {
 	return &statusProxy{
-		LedgerServiceHandler: reads, relay: relay, shardCount: len(genesis.Shards), getGenesis: newGenesisResponse(genesis),
-		quota: newRelayQuota(maxRelayedBytes, genesis.Parameters.GetInitialShardCount()),
+		LedgerServiceHandler: reads, source: source, shardCount: len(genesis.Shards), getGenesis: newGenesisResponse(genesis),
+		quota: newProxyQuota(maxProxiedBytes, genesis.Parameters.GetInitialShardCount()),
 	}
 }
 
 type statusProxy struct {
 	salvorav1connect.LedgerServiceHandler
-	relay      StatusSource
+	source     StatusSource
 	shardCount int
-	quota      *relayQuota
+	quota      *proxyQuota
 	getGenesis func() (*salvorav1.GetGenesisResponse, error)
 }
 
@@ -52,7 +52,7 @@ func (p *statusProxy) GetGenesis(context.Context, *salvorav1.GetGenesisRequest) 
 func (p *statusProxy) checkTokens(ctx context.Context, tokens []protocol.Token, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := p.relay.CheckTokens(ctx, tokens)
+	err := p.source.CheckTokens(ctx, tokens)
 	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, receipt.ErrBehind) {
 		err = fmt.Errorf("%w: no validator has proved the root block of a token: %w", receipt.ErrBehind, err)
 	}
@@ -92,7 +92,7 @@ func (p *statusProxy) Submit(ctx context.Context, request *salvorav1.SubmitReque
 	if err != nil {
 		return nil, err
 	}
-	result, err := p.relay.FetchStatus(ctx, parsed.transfer, parsed.timeout, true,
+	result, err := p.source.FetchStatus(ctx, parsed.transfer, parsed.timeout, true,
 		func(ctx context.Context, node salvorav1connect.LedgerServiceClient) (*salvorav1.TransferStatus, error) {
 			response, err := node.Submit(ctx, request)
 			return response.GetResult(), err
@@ -105,7 +105,7 @@ func (p *statusProxy) AwaitStatus(ctx context.Context, request *salvorav1.AwaitS
 	if err != nil {
 		return nil, err
 	}
-	result, err := p.relay.FetchStatus(ctx, parsed.transfer, parsed.timeout, false,
+	result, err := p.source.FetchStatus(ctx, parsed.transfer, parsed.timeout, false,
 		func(ctx context.Context, node salvorav1connect.LedgerServiceClient) (*salvorav1.TransferStatus, error) {
 			response, err := node.AwaitStatus(ctx, request)
 			return response.GetResult(), err
@@ -127,7 +127,7 @@ func (p *statusProxy) SubmitStream(ctx context.Context, stream *submitStream) er
 	reserve := func(transfer *protocol.Transfer) (func(), *salvorav1.TransferEvent) {
 		return p.reserveTransfer(ctx, transfer)
 	}
-	return p.relay.ForwardStream(ctx, receiveBatch, reserve, stream.Send)
+	return p.source.ForwardStream(ctx, receiveBatch, reserve, stream.Send)
 }
 
 func (p *statusProxy) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
@@ -146,7 +146,7 @@ func (p *statusProxy) SubmitBatch(ctx context.Context, request *salvorav1.Submit
 		return p.reserveTransfer(ctx, transfer)
 	}
 	request.Transfers = nil
-	return p.relay.ForwardBatch(ctx, transfers, request, reserve, send)
+	return p.source.ForwardBatch(ctx, transfers, request, reserve, send)
 }
 
 func (p *statusProxy) checkBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest) ([]*protocol.Transfer, error) {
@@ -159,13 +159,13 @@ func (p *statusProxy) checkBatch(ctx context.Context, request *salvorav1.SubmitS
 
 // reserveTransfer returns either the function that frees the quota of transfer, or the event that refuses it.
 func (p *statusProxy) reserveTransfer(ctx context.Context, transfer *protocol.Transfer) (release func(), refusal *salvorav1.TransferEvent) {
-	byteCount := relayedTransferBytes + relayedPaymentBytes*len(transfer.Payments)
-	if release = p.quota.reserveBytes(getClient(ctx), p.relay.GetShard(transfer.Payer), byteCount); release != nil {
+	byteCount := proxiedTransferBytes + proxiedPaymentBytes*len(transfer.Payments)
+	if release = p.quota.reserveBytes(getClient(ctx), p.source.GetShard(transfer.Payer), byteCount); release != nil {
 		return release, nil
 	}
 	hash := transfer.BodyHash()
 	return nil, &salvorav1.TransferEvent{
-		BodyHash: hash[:], Status: salvorav1.Status_STATUS_BUSY, BusyReason: salvorav1.BusyReason_BUSY_REASON_NODE_FULL, RetryAfterMs: relayRetryAfterMs,
+		BodyHash: hash[:], Status: salvorav1.Status_STATUS_BUSY, BusyReason: salvorav1.BusyReason_BUSY_REASON_NODE_FULL, RetryAfterMs: proxyRetryAfterMs,
 		Reason: "the client has used up its share of the gateway's unresolved transfers of this shard",
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
 
@@ -57,7 +58,7 @@ func TestUnreadRefusalsOfOneClientAreBounded(t *testing.T) {
 func TestUnreadHTTP1ResponseEndsAfterTheTimeout(t *testing.T) {
 	for name, serveCall := range map[string]http.HandlerFunc{"refusal": refuseCall, "no body": func(http.ResponseWriter, *http.Request) {}} {
 		synctest.Test(t, func(t *testing.T) {
-			listener, server := make(pipeListener), &http.Server{Handler: LimitUnreadResponses(serveCall), ReadTimeout: time.Hour}
+			listener, server := make(hosttest.PipeListener), &http.Server{Handler: LimitUnreadResponses(serveCall), ReadTimeout: time.Hour}
 			go func() { _ = server.Serve(listener) }()
 			defer func() { require.NoError(t, server.Close()) }()
 			local, remote := net.Pipe()

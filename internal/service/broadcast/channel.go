@@ -25,7 +25,7 @@ import (
 type Participants struct {
 	Origin    protocol.ValidatorID
 	OriginKey protocol.Address
-	// IsOriginTentative excuses a manifest with another signer: its relay may know that Origin was replaced.
+	// IsOriginTentative tolerates a manifest with another signer: its relay may know that Origin was replaced.
 	IsOriginTentative bool
 	// GetRelays returns the relay candidates. A Channel does not modify them.
 	GetRelays func() voting.RelayGroups

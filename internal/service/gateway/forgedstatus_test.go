@@ -257,7 +257,7 @@ func TestGatewayPassesOnNoForgedGenesis(t *testing.T) {
 	require.JSONEq(t, string(expected), response.GetGenesisJson())
 }
 
-func TestGatewayRelaysAStreamMessageThatExceedsOneBatch(t *testing.T) {
+func TestGatewayForwardsAStreamMessageThatExceedsOneBatch(t *testing.T) {
 	const transferCount = 1000
 	liar := &lyingValidator{lie: lie{omitsHeads: true}}
 	f := newFixture(t, apitest.Options{WrapHandler: liar.wrapHandler})

@@ -55,7 +55,7 @@ func TestS25GatewayWithALostChainSaysSoAndServesNoMixture(t *testing.T) {
 	require.Equal(t, connect.CodeDataLoss, connect.CodeOf(err))
 }
 
-func TestGatewayRelaysADelayedReplayOnlyWithinMaxAge(t *testing.T) {
+func TestGatewayForwardsADelayedReplayOnlyWithinMaxAge(t *testing.T) {
 	const delay = 30 * time.Second
 	f := newFixture(t, apitest.Options{ClockOffset: -delay, Age: time.Second})
 	f.startGateway()

@@ -265,7 +265,7 @@ func TestPayerSettlesDespiteAFaultyFirstURLOfItsGateway(t *testing.T) {
 	for name, wrapFaulty := range map[string]handlerWrapper{
 		"refuses":            new(stalledValidator).wrapHandler,
 		"forges a rejection": (&lyingValidator{lie: lie{status: salvorav1.Status_STATUS_REJECTED}}).wrapHandler,
-		"answers no relayed call": func(protocol.ValidatorID, http.Handler) http.Handler {
+		"answers no proxied call": func(protocol.ValidatorID, http.Handler) http.Handler {
 			return http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 				_, _ = io.Copy(io.Discard, request.Body)
 				<-request.Context().Done()

@@ -62,8 +62,8 @@ func forgeFirstBlock(response *salvorav1.GetFinalBlocksResponse) {
 	}
 }
 
-// startRelay serves the reads of a gateway whose first validator has apply in procedure. It returns a client of that gateway.
-func startRelay(t *testing.T, options apitest.Options, procedure string, apply fault) (f *fixture, caller *client.Client, faultCount *atomic.Int64) {
+// startProxy serves the reads of a gateway whose first validator has apply in procedure. It returns a client of that gateway.
+func startProxy(t *testing.T, options apitest.Options, procedure string, apply fault) (f *fixture, caller *client.Client, faultCount *atomic.Int64) {
 	faultCount = new(atomic.Int64)
 	options.WrapHandler = func(id protocol.ValidatorID, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -103,7 +103,7 @@ func TestGatewayServesTheTransitionsThatItsClientHasDiscarded(t *testing.T) {
 		}
 	}}
 	alter := alterResponse(func(r *salvorav1.GetEpochTransitionsResponse) { flipBits(r.GetCompactTransitions()...) })
-	f, caller, _ := startRelay(t, options, salvorav1connect.LedgerServiceGetEpochTransitionsProcedure, alter)
+	f, caller, _ := startProxy(t, options, salvorav1connect.LedgerServiceGetEpochTransitionsProcedure, alter)
 	epoch, err := caller.GetCurrentEpoch(f.ctx)
 	require.NoError(t, err)
 	require.EqualValues(t, epochCount, epoch)
@@ -158,7 +158,7 @@ func TestReadsThroughAGatewayOutlastAFaultyValidator(t *testing.T) {
 		"withheld chunks":     {chunk, withhold, readState},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, caller, faultCount := startRelay(t, apitest.Options{Age: 3 * time.Second, RunPast: func(simulation *querytest.Network) { closeEpochs(simulation, 1) }}, test.procedure, test.apply)
+			f, caller, faultCount := startProxy(t, apitest.Options{Age: 3 * time.Second, RunPast: func(simulation *querytest.Network) { closeEpochs(simulation, 1) }}, test.procedure, test.apply)
 			require.NoError(t, test.read(f.ctx, caller))
 			require.Positive(t, faultCount.Load())
 		})

@@ -263,7 +263,7 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 	case reason == BusyPayerOverShare:
 		f.payerEndTimes[e.transfer.GetSigner()] = endTime
 	}
-	if f.refused == nil || f.Loop.Random().IntN(2) == 0 { // A fixed choice would let the leader show only excused payers.
+	if f.refused == nil || f.Loop.Random().IntN(2) == 0 { // A fixed choice would let the leader show only exempt payers.
 		f.refused = e.transfer
 	}
 	f.refuseEntry(e, reason)

@@ -38,8 +38,8 @@ type ProposedBlock struct {
 }
 
 // inclusionMonitor decides whether blocks serve a member's forwards late (L3). It believes only blocks, so a refusal
-// is no excuse. An overloaded shard is late under every leader. So blocks near the committee's measured capacity
-// raise the limit and excuse refusals. The limit also doubles with each consecutive late term after the first, and falls
+// is no exemption. An overloaded shard is late under every leader. So blocks near the committee's measured capacity
+// raise the limit and exempt refusals. The limit also doubles with each consecutive late term after the first, and falls
 // again while service is faster.
 type inclusionMonitor struct {
 	*environment
@@ -167,7 +167,7 @@ func (m *inclusionMonitor) isAdmissible(view *rootchain.State, state *ledger.Sta
 	if view.Slots.GetOwner(transfer.Payer) != m.shard || ledger.CheckFrozen(&view.Slots, transfer) != nil || state.GetTransferLimit(view.Timestamp) <= 0 {
 		return false
 	}
-	// Each resend has a newer witness, which must not excuse the blocks before it.
+	// Each resend has a newer witness, which must not exempt the blocks before it.
 	err := state.CheckAdmission(view, transfer)
 	return err == nil || errors.Is(err, ledger.ErrWitnessAhead) && view != m.getRoot()
 }

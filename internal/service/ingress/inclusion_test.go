@@ -92,7 +92,7 @@ func TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock(t *testing.T) {
 	}
 }
 
-func TestL3OnlyALargeBlockExcusesThePayersBacklog(t *testing.T) {
+func TestL3OnlyALargeBlockExemptsThePayersBacklog(t *testing.T) {
 	for count, expected := range map[int]bool{1: true, proposer.FullBlockPayments/2 - 1: true, proposer.FullBlockPayments / 2: false} {
 		f := newMonitorFixture()
 		f.addPayments(count)
@@ -143,7 +143,7 @@ func TestL5BlocksNearTheCapacityRaiseTheLimitUntilTheNextTermHasStarted(t *testi
 	}
 }
 
-func TestL3FullPipelineExcusesOnlyTheBacklogOfAGap(t *testing.T) {
+func TestL3FullPipelineExemptsOnlyTheBacklogOfAGap(t *testing.T) {
 	for gap, isLate := range map[time.Duration]bool{0: true, time.Second: false} {
 		f := newMonitorFixture()
 		f.addPayments(0)

@@ -10,7 +10,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestS10RelayRefusesAPageWithAnotherBlock(t *testing.T) {
+func TestS10ProxyRefusesAPageWithAnotherBlock(t *testing.T) {
 	for name, alter := range map[string]func(*protocol.ShardBlock, *headerCache){
 		"valid":        func(*protocol.ShardBlock, *headerCache) {},
 		"other shard":  func(block *protocol.ShardBlock, _ *headerCache) { block.Header.Shard++ },

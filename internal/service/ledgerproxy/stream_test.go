@@ -9,7 +9,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestRelayedStreamFreesTheMemoryOfFinishedTransfers(t *testing.T) {
+func TestProxiedStreamFreesTheMemoryOfFinishedTransfers(t *testing.T) {
 	const transferCount = 1 << 18
 	measureHeap := func() int64 {
 		var stats runtime.MemStats

@@ -12,29 +12,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/api"
 )
 
-// pipeListener accepts in-memory connections, whose deadlines follow the clock of synctest.
-type pipeListener chan net.Conn
-
-func (l pipeListener) Accept() (net.Conn, error) {
-	if connection, isOpen := <-l; isOpen {
-		return connection, nil
-	}
-	return nil, net.ErrClosed
-}
-
-func (l pipeListener) Close() error {
-	close(l)
-	return nil
-}
-
-func (pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
-
 func TestServerEndsUnreadRefusalsOfTheRateLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		listener, protocols := make(pipeListener), new(http.Protocols)
+		listener, protocols := make(hosttest.PipeListener), new(http.Protocols)
 		protocols.SetUnencryptedHTTP2(true)
 		defer ServeHTTP(listener, http.NotFoundHandler(), Access{rateLimit: 1}, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })()
 		client := &http.Client{Transport: &http.Transport{

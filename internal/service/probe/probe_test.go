@@ -112,7 +112,7 @@ func TestFaultyMembers(t *testing.T) {
 	require.ErrorContains(t, n.GetHandlerErrors()[0], "probe proof is wrong")
 }
 
-func TestSurveyEndsWithItsTermAndTheNextOneStartsEmpty(t *testing.T) {
+func TestProberEndsWithItsTermAndTheNextOneStartsEmpty(t *testing.T) {
 	n := newTestNetwork()
 	expected := n.runTerm()
 	n.RunFor(time.Second)

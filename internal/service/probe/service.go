@@ -31,7 +31,7 @@ type Config struct {
 type Service struct {
 	config Config
 	root   *rootchain.State
-	survey *survey // Of the latest term that this validator led, or nil.
+	prober *prober // Of the latest term that this validator led, or nil.
 	// challenged holds the time of the latest answer to each leader, for half an interval.
 	challenged map[protocol.ValidatorID]time.Duration
 }
@@ -41,10 +41,10 @@ func NewService(config Config) *Service {
 	s := &Service{config: config, challenged: make(map[protocol.ValidatorID]time.Duration)}
 	host.Handle(config.Loop, s.handleRequest)
 	host.Handle(config.Loop, func(from protocol.ValidatorID, response *Response) error {
-		if s.survey == nil {
+		if s.prober == nil {
 			return nil
 		}
-		return s.survey.handleResponse(from, response)
+		return s.prober.handleResponse(from, response)
 	})
 	return s
 }
@@ -57,15 +57,15 @@ func (c *Config) getInterval() time.Duration {
 // ObserveRoot takes each final root state, in order.
 func (s *Service) ObserveRoot(root *rootchain.State) {
 	s.root = root
-	if s.survey != nil && s.survey.isCurrent(root) {
+	if s.prober != nil && s.prober.isCurrent(root) {
 		return
 	}
-	if s.survey != nil {
-		s.survey.stop()
+	if s.prober != nil {
+		s.prober.stop()
 	}
 	for shard, record := range root.ListOpenShards() {
 		if record.Term.Leader == s.config.Self {
-			s.survey = startSurvey(&s.config, protocol.ShardID(shard), record.Term)
+			s.prober = startProber(&s.config, protocol.ShardID(shard), record.Term)
 			return
 		}
 	}
@@ -74,9 +74,9 @@ func (s *Service) ObserveRoot(root *rootchain.State) {
 // GetDelays returns VoteReport.Delays for committee, from the latest term that this validator led.
 func (s *Service) GetDelays(committee *protocol.Committee) []uint16 {
 	delays := make([]uint16, committee.Size())
-	if s.survey != nil {
+	if s.prober != nil {
 		for seat, id := range committee.Members {
-			delays[seat] = s.survey.getDelay(id)
+			delays[seat] = s.prober.getDelay(id)
 		}
 	}
 	return delays

@@ -41,7 +41,7 @@
 //   - has no certificate or block for 1.5 s, or no block for 750 ms under load; large blocks get up to twice as long;
 //   - has staged the credits of under half of the sources for 2 s, or has pushed its own late to most shards.
 //
-// A refusal is no excuse. Root stalls and their backlog, inadmissible transfers, and the backlog of a payer that large
+// A refusal is no exemption. Root stalls and their backlog, inadmissible transfers, and the backlog of a payer that large
 // blocks serve do not count.
 //
 // The timeouts grow, up to four times, from the second consecutive term without a block. Those for blocks also grow

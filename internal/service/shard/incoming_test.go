@@ -16,7 +16,7 @@ import (
 func TestLostAtTheBoundaryMoversVoteWithTheStayers(t *testing.T) {
 	n := startNetwork(t, 6*time.Second)
 	n.runUntil(func() bool {
-		next := n.root.NextAssignment // A deal can leave every member where it is.
+		next := n.root.NextAssignment // An assignment can leave every member where it is.
 		return n.root.Epoch >= 2 && next != nil && !slices.Equal(next.Shards[0].Members, n.root.Assignment.Shards[0].Members)
 	}, time.Minute)
 	previous := n.root.Assignment

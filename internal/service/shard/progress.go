@@ -15,7 +15,7 @@ const loadedBlockTransfers = 8
 // pullTicks is the part of the input limit that a pull of credits needs.
 const pullTicks = 3
 
-// finalityFactor, times a progressMonitor's limit, is the time without a final block after which certificates are no excuse.
+// finalityFactor, times a progressMonitor's limit, is the time without a final block after which certificates are no exemption.
 const finalityFactor = 4
 
 // progressMonitor checks, for one term, that the leader proposes, has its blocks certified, follows the root

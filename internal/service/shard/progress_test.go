@@ -21,7 +21,7 @@ func newTestMonitor() (*progressMonitor, *rootchaintest.Chain, *hosttest.World) 
 	return m, c, world
 }
 
-func TestL3CertificatesExcuseOnlyALimitedWaitForFinality(t *testing.T) {
+func TestL3CertificatesJustifyOnlyALimitedWaitForFinality(t *testing.T) {
 	for _, test := range []struct {
 		isCertified, isProposing bool
 		expectedTicks            int

@@ -28,7 +28,7 @@ import (
 type Config struct {
 	// Separate loops keep block execution from delaying root votes, and reads from delaying either.
 	RootLoop, ShardLoop, QueryLoop host.Host
-	// HeartbeatLoop, if set, sends the heartbeats that excuse missed votes (S15) in place of RootLoop.
+	// HeartbeatLoop, if set, sends the heartbeats that exempt missed votes (S15) in place of RootLoop.
 	HeartbeatLoop host.Host
 
 	FS          storage.FS

@@ -1514,7 +1514,7 @@ type ShardStatus struct {
 	Height uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// The shard's committee in the current epoch.
 	Members []uint32 `protobuf:"varint,5,rep,packed,name=members,proto3" json:"members,omitempty"`
-	// The validators that join the committee in the next epoch; 0 until the beacon has dealt them.
+	// The validators that join the committee in the next epoch; 0 until the beacon has assigned them.
 	IncomingCount uint32 `protobuf:"varint,6,opt,name=incoming_count,json=incomingCount,proto3" json:"incoming_count,omitempty"`
 	// Those of them that have downloaded the shard.
 	IncomingReadyCount uint32 `protobuf:"varint,7,opt,name=incoming_ready_count,json=incomingReadyCount,proto3" json:"incoming_ready_count,omitempty"`

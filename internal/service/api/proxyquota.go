@@ -8,29 +8,29 @@ import (
 )
 
 const (
-	// maxRelayedBytes bounds the memory of the transfers that a gateway keeps to verify the events of batches and streams.
-	// Each counts relayedTransferBytes, and relayedPaymentBytes for each payment.
-	maxRelayedBytes      = 256 << 20
-	relayedTransferBytes = 768
-	relayedPaymentBytes  = 96
-	relayRetryAfterMs    = 500
+	// maxProxiedBytes bounds the memory of the transfers that a gateway keeps to verify the events of batches and streams.
+	// Each counts proxiedTransferBytes, and proxiedPaymentBytes for each payment.
+	maxProxiedBytes      = 256 << 20
+	proxiedTransferBytes = 768
+	proxiedPaymentBytes  = 96
+	proxyRetryAfterMs    = 500
 )
 
-// relayQuota gives each shard an equal part of a limit, so that a stalled one delays no other. A client gets half of what
+// proxyQuota gives each shard an equal part of a limit, so that a stalled one delays no other. A client gets half of what
 // other clients leave free of that part. It is safe for concurrent use.
-type relayQuota struct {
+type proxyQuota struct {
 	mutex  sync.Mutex
 	limit  int
 	shards []*bounded.Quota // Up to the highest shard that has been active.
 }
 
-func newRelayQuota(limit, shardCount int) *relayQuota {
-	q := &relayQuota{limit: limit}
+func newProxyQuota(limit, shardCount int) *proxyQuota {
+	q := &proxyQuota{limit: limit}
 	q.growTo(shardCount)
 	return q
 }
 
-func (q *relayQuota) growTo(shardCount int) {
+func (q *proxyQuota) growTo(shardCount int) {
 	for len(q.shards) < shardCount {
 		q.shards = append(q.shards, bounded.NewQuota(0))
 	}
@@ -40,7 +40,7 @@ func (q *relayQuota) growTo(shardCount int) {
 }
 
 // reserveBytes returns nil if byteCount exceeds the share of client. Otherwise the caller must call release.
-func (q *relayQuota) reserveBytes(client string, shard protocol.ShardID, byteCount int) (release func()) {
+func (q *proxyQuota) reserveBytes(client string, shard protocol.ShardID, byteCount int) (release func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if int(shard) >= len(q.shards) {

@@ -20,19 +20,19 @@ func GetRankKey(score reputation.Score) uint64 {
 	return uint64(class)<<32 | uint64(score.Capacity)
 }
 
-// DealCohort returns the shard of each validator of cohort, which must be sorted by ID. It takes no
+// AssignCohort returns the shard of each validator of cohort, which must be sorted by ID. It takes no
 // input about the members that stay or about load (S12). The scores must be older than the seeds that
 // assigned those members, or attackers can adapt their strata to who stays.
 //
 // The validators that do not fill a stratum go to consecutive shards from seatOffset, the total size
 // of the lower-numbered cohorts, so that committee sizes differ by at most one. The seed selects
 // them: if their scores did, a validator could choose those shards by lowering its score.
-func DealCohort(seed Seed, cohort []Candidate, shardCount, seatOffset int) []protocol.ShardID {
+func AssignCohort(seed Seed, cohort []Candidate, shardCount, seatOffset int) []protocol.ShardID {
 	keys := make([]uint64, len(cohort))
 	for index, candidate := range cohort {
 		keys[index] = GetRankKey(candidate.Score)<<rankIndexBits | uint64(index)
 	}
-	random := newGenerator(seed, labelCohortDeal)
+	random := newGenerator(seed, labelCohortAssignment)
 	remainderCount := len(cohort) % shardCount
 	shufflePrefix(random, keys, remainderCount)
 	slices.Sort(keys[remainderCount:])

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRelayQuotaLeavesCapacityForOtherClientsAndShards(t *testing.T) {
-	quota := newRelayQuota(200, 2)
+func TestProxyQuotaLeavesCapacityForOtherClientsAndShards(t *testing.T) {
+	quota := newProxyQuota(200, 2)
 	releases := []func(){quota.reserveBytes("a", 0, 50)}
 	require.Nil(t, quota.reserveBytes("a", 0, 1))
 	require.Nil(t, quota.reserveBytes("b", 0, 26))
@@ -18,8 +18,8 @@ func TestRelayQuotaLeavesCapacityForOtherClientsAndShards(t *testing.T) {
 	require.Zero(t, quota.shards[0].GetReserved()+quota.shards[1].GetReserved())
 }
 
-func TestRelayQuotaIsDividedAgainForANewShard(t *testing.T) {
-	quota := newRelayQuota(200, 1)
+func TestProxyQuotaIsDividedAgainForANewShard(t *testing.T) {
+	quota := newProxyQuota(200, 1)
 	quota.reserveBytes("a", 0, 100)()
 	require.NotNil(t, quota.reserveBytes("a", 1, 50))
 	require.Nil(t, quota.reserveBytes("a", 0, 51))

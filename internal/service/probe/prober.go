@@ -36,8 +36,8 @@ type measurement struct {
 	hasWrongProof           bool
 }
 
-// survey probes the members of one term in turn, so that their responses do not queue at the leader.
-type survey struct {
+// prober probes the members of one term in turn, so that their responses do not queue at the leader.
+type prober struct {
 	config       *Config
 	shard        protocol.ShardID
 	term         rootchain.Term
@@ -45,9 +45,9 @@ type survey struct {
 	stop         func()
 }
 
-func startSurvey(config *Config, shard protocol.ShardID, term rootchain.Term) *survey {
+func startProber(config *Config, shard protocol.ShardID, term rootchain.Term) *prober {
 	seatCount := term.Committee.Size()
-	s := &survey{config: config, shard: shard, term: term, measurements: make([]measurement, seatCount)}
+	s := &prober{config: config, shard: shard, term: term, measurements: make([]measurement, seatCount)}
 	for seat := range s.measurements {
 		s.measurements[seat] = measurement{pingTime: notMeasured, challengeTime: notMeasured}
 	}
@@ -59,16 +59,16 @@ func startSurvey(config *Config, shard protocol.ShardID, term rootchain.Term) *s
 	return s
 }
 
-func (s *survey) isCurrent(root *rootchain.State) bool {
+func (s *prober) isCurrent(root *rootchain.State) bool {
 	return root.Shards[s.shard].Term.GetIndex() == s.term.GetIndex()
 }
 
-func (s *survey) isOverdue(m *measurement) bool {
+func (s *prober) isOverdue(m *measurement) bool {
 	return m.step != stepIdle && s.config.Loop.Elapsed()-m.sent >= s.config.Parameters.LeaderTimeout
 }
 
 // startProbe lets a slow member finish its previous probe, unless a response is overdue.
-func (s *survey) startProbe(seat int) {
+func (s *prober) startProbe(seat int) {
 	m := &s.measurements[seat]
 	if s.isOverdue(m) {
 		m.step, m.hasTimedOut = stepIdle, true
@@ -78,13 +78,13 @@ func (s *survey) startProbe(seat int) {
 	}
 }
 
-func (s *survey) sendNextRequest(seat int) {
+func (s *prober) sendNextRequest(seat int) {
 	m, loop := &s.measurements[seat], s.config.Loop
 	m.step, m.nonce, m.sent = m.step+1, loop.Random().Uint64(), loop.Elapsed()
 	loop.Send(&Request{Nonce: m.nonce, IsChallenge: m.step == stepChallenge}, s.term.Committee.Members[seat])
 }
 
-func (s *survey) handleResponse(from protocol.ValidatorID, response *Response) (err error) {
+func (s *prober) handleResponse(from protocol.ValidatorID, response *Response) (err error) {
 	seat, isMember := s.term.Committee.FindSeat(from)
 	if !isMember {
 		return nil
@@ -107,7 +107,7 @@ func (s *survey) handleResponse(from protocol.ValidatorID, response *Response) (
 	return err
 }
 
-func (s *survey) getDelay(id protocol.ValidatorID) uint16 {
+func (s *prober) getDelay(id protocol.ValidatorID) uint16 {
 	seat, isMember := s.term.Committee.FindSeat(id)
 	if !isMember {
 		return reputation.NoDelay
