@@ -30,7 +30,7 @@ func (f *feed) scanBlocks(ctx context.Context, position protocol.FeedCursor) (pr
 	for !position.Covers(account.Bound) {
 		page, err := f.scanPage(ctx, position, account.Bound)
 		if errors.Is(err, ErrPruned) {
-			return nil, &GapError{Reason: err.Error(), ResumeCursor: end}
+			return nil, &GapError{Reason: err.Error() + "; the gap extends to the present", ResumeCursor: end}
 		} else if err != nil {
 			return nil, err
 		}
@@ -78,7 +78,11 @@ func (f *feed) scanShard(ctx context.Context, shard protocol.ShardID, offset *pr
 		}
 	}
 	if len(blocks) == 0 {
-		segment, err := reads.GetSegment(ctx, protocol.SegmentQuery{Shard: shard, Height: height})
+		query := protocol.SegmentQuery{Shard: shard, Height: height}
+		segment, err := reads.GetSegment(ctx, query)
+		if errors.Is(err, ErrPruned) { // The gateway's retention may be longer than the validators'.
+			segment, err = reads.GetSegmentFrom(ctx, f.gateway.node, query)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -38,12 +38,18 @@ func (r *Reader) GetSegment(ctx context.Context, query protocol.SegmentQuery) (*
 	return r.fetchSegment(ctx, segmentRequest{SegmentQuery: query})
 }
 
+// GetSegmentFrom is GetSegment with source as the only node.
+func (r *Reader) GetSegmentFrom(ctx context.Context, source *nodepool.Endpoint, query protocol.SegmentQuery) (*protocol.Segment, error) {
+	return r.fetchSegment(ctx, segmentRequest{SegmentQuery: query, source: source})
+}
+
 // segmentRequest selects a segment.
 type segmentRequest struct {
 	protocol.SegmentQuery
 	hash protocol.Hash // Of the block at Height; zero if it is unknown.
 
-	endsIfUnavailable bool // See nodepool.Read.
+	source            *nodepool.Endpoint // Nil for the entry nodes.
+	endsIfUnavailable bool               // See nodepool.Read.
 }
 
 func newParentRequest(child *protocol.ShardHeader) segmentRequest {
@@ -77,6 +83,9 @@ func (r *Reader) fetchSegment(ctx context.Context, request segmentRequest) (segm
 		return fmt.Errorf("%w: %w", receipt.ErrBehind, err) // The node passes on what a holder sent, so it gets no penalty.
 	})
 	read.Timeout, read.PrunedQuorum, read.EndsIfUnavailable = segmentTimeout, r.Nodes.GetPrunedQuorum(), request.endsIfUnavailable
+	if request.source != nil {
+		read.PrunedQuorum, read.SelectNode = 1, func(int, *nodepool.Endpoint, error) *nodepool.Endpoint { return request.source }
+	}
 	if err = r.Nodes.RunRead(ctx, read); isBeforeCheckpoint && errors.Is(err, nodepool.ErrPruned) {
 		err = errBeforeCheckpoint
 	}

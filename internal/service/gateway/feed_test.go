@@ -74,6 +74,24 @@ func TestFeedGapBlocksThatNobodyHasAreReported(t *testing.T) {
 	require.Equal(t, []protocol.TransferID{before}, ids)
 }
 
+func TestFeedFromOffsetsReadsBlocksThatOnlyTheGatewayHas(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{WrapHandler: faults.wrapHandler})
+	f.startGateway()
+	cursor := f.getCursor()
+	id := f.payMerchant(1)
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), id)
+	faults.isArchiveLost.Store(true)
+	faults.floors[1].Store(uint64(cursor[1].GetHeight()) + 1)
+	f.requireFeed(f.url, cursor, id)
+
+	f.stopGateway()
+	f.directory = t.TempDir()
+	f.startGateway()
+	_, err := f.readFeed(f.url, cursor)
+	require.ErrorIs(t, err, client.ErrPruned)
+}
+
 func TestFeedGapCursorBeyondRetentionIsPruned(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	f.retention = 500 * time.Millisecond
