@@ -7,12 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestCompactTransitionsSendEachKeyOnce(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const validatorCount, rootSize, epochCount, pageSize = 4000, 600, 336, 64
 	source := rand.NewChaCha8([32]byte{})
 	random, keys := rand.New(source), make([]crypto.BLSPublicKey, validatorCount)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -227,6 +228,7 @@ func coverExactly(proof *modelProof, header *protocol.ShardHeader) bool {
 }
 
 func TestModelAcceptsExactlyTheCompleteHistories(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	search := searchModel(modelRules{coverExactly, protocol.AccountTotals.IsZero})
 	require.Empty(t, search.omission)

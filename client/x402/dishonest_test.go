@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -67,6 +68,7 @@ func (s *dishonestServer) getCapturableSum() (sum protocol.Amount) {
 }
 
 func TestDishonestServerGetsAtMostThePriceOfEachRequest(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const price, roundCount = 5, 8
 	options := TransportOptions{Network: protocol.NetworkID{1}, VoucherKey: protocol.DeriveDevelopmentKey(0), MaxPrice: price}
 	var offers []requirements

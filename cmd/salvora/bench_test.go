@@ -15,10 +15,12 @@ import (
 	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 // startCluster returns a running cluster of 8 validators, 2 committees and 100 accounts.
 func startCluster(t *testing.T, flags ...string) *cluster.Cluster {
+	longtest.SkipIfShort(t)
 	directory := newClusterDirectory(t)
 	clitest.RunCommand(t, append([]string{"cluster", "up", "--dir", directory, "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "5s"}, flags...)...)
 	c, err := cluster.Open(directory)

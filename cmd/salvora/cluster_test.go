@@ -18,6 +18,7 @@ import (
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 // clusterStatus spells out the JSON keys that scripts rely on.
@@ -35,6 +36,7 @@ type clusterStatus struct {
 
 // newClusterDirectory returns a directory whose cluster, if any, is stopped after the test.
 func newClusterDirectory(t *testing.T) string {
+	longtest.SkipIfShort(t)
 	directory := filepath.Join(t.TempDir(), "test cluster")
 	t.Cleanup(func() {
 		if c, err := cluster.Open(directory); err == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/service/paymentstore"
@@ -136,6 +137,7 @@ func removeLastRootBlocks(directory string) error {
 }
 
 func TestHistoryFailsOnAHostWithoutTheLastBlocks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		editData      func(dataDirectory string) error
@@ -153,6 +155,7 @@ func TestHistoryFailsOnAHostWithoutTheLastBlocks(t *testing.T) {
 }
 
 func TestHistoryFailsWithoutAnyBlockOfAShard(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	f := fixture(legacytest.Extract(t, "format-2-load"))
 	history := append(f.getHistoryArguments(getFixturePayee()), "--new-genesis", f.importNetwork(t, "network"))
@@ -176,6 +179,7 @@ func (f fixture) importNetwork(t *testing.T, name string) string {
 }
 
 func TestHistoryFailsUnlessItsCopiesEndWhereTheNewGenesisContinues(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	current, stale := fixture(legacytest.Extract(t, "format-2-load")), fixture(legacytest.Extract(t, "format-2-load"))
 	for _, directory := range stale.listDataDirectories() {
@@ -191,6 +195,7 @@ func TestHistoryFailsUnlessItsCopiesEndWhereTheNewGenesisContinues(t *testing.T)
 }
 
 func TestHistoryOmitsTheEventsOfAGatewayThatTheMoveHasLost(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	f := fixture(legacytest.Extract(t, "load"))
 	history := append(f.getHistoryArguments(getFixturePayee()), "--data", f.getPath("cluster/gateway"), "--new-genesis")
@@ -202,6 +207,7 @@ func TestHistoryOmitsTheEventsOfAGatewayThatTheMoveHasLost(t *testing.T) {
 }
 
 func TestHistoryReadsTheArchiveOfTheExport(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	f := fixture(legacytest.Extract(t, "format-2-membership"))
 	migrateFromExport(t, f, func(directory string) error { return os.RemoveAll(filepath.Join(directory, "archive")) })

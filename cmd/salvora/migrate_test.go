@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/migrate"
 	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -144,6 +145,7 @@ func TestOrderIsPaidOnceAcrossAMoveAndStopsAfterOneThatLosesIt(t *testing.T) {
 }
 
 func TestPaymentThatAMoveHasLostIsNotCalledExpired(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	f := fixture(legacytest.Extract(t, "format-3-load"))
 	for _, directory := range f.listDataDirectories() {
@@ -175,6 +177,7 @@ func TestOldFormatIsRefusedWithItsUpgradeStep(t *testing.T) {
 }
 
 func TestOperatorsDeriveTheSameNetworkAsMigrate(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	f := fixture(legacytest.Extract(t, "move"))
 	export := []string{"ledger", "export", "--genesis", f.getPath("cluster/genesis.json"), "--out", f.getPath("ledger.export")}
@@ -187,6 +190,7 @@ func TestOperatorsDeriveTheSameNetworkAsMigrate(t *testing.T) {
 }
 
 func TestImportPublishesTheArchiveOfTheExport(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	f := fixture(legacytest.Extract(t, "format-3-membership"))
 	clitest.RunCommand(t, append([]string{"ledger", "export", "--root-height", "1", "--genesis", f.getPath("cluster/genesis.json"), "--out", f.getPath("ledger.export")}, f.listDataDirectories()...)...)
@@ -246,6 +250,7 @@ func TestProofAndHistoryOfFormat1StayReadable(t *testing.T) {
 }
 
 func TestProofFromAfterTheExportNeedsItsPaymentInTheNewLedger(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	f := fixture(legacytest.Extract(t, "load"))
 	exported, err := migrate.Export(t.Context(), f.getPath("cluster/genesis.json"), f.listDataDirectories())

@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 )
 
 func TestProofFailsAfterAnyByteChanges(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, name := range []string{"load", "move", "format-2-load", "format-2-move", "format-3-load", "format-3-move"} {
 		directory := legacytest.Extract(t, name)

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 func TestBusyPayerSharesNoMemberWithOtherPayers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.blockLimit = 10_000
 	f.addLoad("other", 500, 0, 10*time.Second)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -141,6 +142,7 @@ func TestL6PauseDoesNotCopyAnOvertakenBacklog(t *testing.T) {
 }
 
 func TestBurstOfOnePayerDelaysNoOther(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.getBusyReason = func(transfer *Transfer) salvorav1.BusyReason {
 		if transfer.Owner == "heavy" && len(f.queue) >= 2*f.blockLimit {
@@ -179,6 +181,7 @@ func TestNewTransfersDoNotWaitForTheBacklogOfAnOverload(t *testing.T) {
 }
 
 func TestLastingOverloadLeavesNoQueueAtTheLeader(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.blockLimit = 500
 	f.limitQueue(32*f.blockLimit, salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE)
@@ -231,6 +234,7 @@ func TestFailedLookupLeavesSomeExpiredTransfersToSingleProofs(t *testing.T) {
 }
 
 func TestBacklogForAStalledDestinationDelaysNoOtherPayment(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.blockLimit = 1000
 	f.getBusyReason = func(transfer *Transfer) salvorav1.BusyReason {
@@ -247,6 +251,7 @@ func TestBacklogForAStalledDestinationDelaysNoOtherPayment(t *testing.T) {
 }
 
 func TestRefusalsDoNotLeaveTheWindowClosedOnASlowNetwork(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.finalityDelay = 2500 * time.Millisecond
 	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
@@ -262,6 +267,7 @@ func TestRefusalsDoNotLeaveTheWindowClosedOnASlowNetwork(t *testing.T) {
 }
 
 func TestOverloadByManyPayersKeepsTheCommitteeBusyWithFewRefusals(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const duration, capacity = 20 * time.Second, 4000
 	f := newFixture(t)
 	f.blockLimit = capacity / int(time.Second/round)
@@ -322,6 +328,7 @@ func TestQueueingDelayLengthensTheWaitBeforeAHedge(t *testing.T) {
 
 // The nodes acknowledge late, so transfers wait in the client at times although no node refuses any.
 func TestLatencyAndStallsOfTheRootCloseNoWindow(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	f.repeatCallback(time.Second, func() { f.finalityDelay = time.Second + time.Duration(random.Int64N(int64(4*time.Second))) })
@@ -339,6 +346,7 @@ func TestLatencyAndStallsOfTheRootCloseNoWindow(t *testing.T) {
 }
 
 func TestSlowRootDoesNotProlongAnOverload(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
 		if f.Elapsed() > 3*time.Second && f.Elapsed() < 8*time.Second && f.sentCount%4 != 0 {
@@ -356,6 +364,7 @@ func TestSlowRootDoesNotProlongAnOverload(t *testing.T) {
 }
 
 func TestFloodOfOnePayerWaitsInItsClient(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.blockLimit = 500
 	f.addLoad("flood", 8000, 0, 20*time.Second)
@@ -366,6 +375,7 @@ func TestFloodOfOnePayerWaitsInItsClient(t *testing.T) {
 
 // The nodes learn of each block at different times.
 func TestHedgesCauseNoFurtherHedgesAtAHighLatency(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.finalityDelay, f.maxProofDelay = 2500*time.Millisecond, round
 	f.addLoad("payer", 1200, 0, 30*time.Second)
@@ -375,6 +385,7 @@ func TestHedgesCauseNoFurtherHedgesAtAHighLatency(t *testing.T) {
 
 // The stall causes refusals and a long wait, as an overload does. Afterwards the hosts and the root are slower than before.
 func TestL6BacklogOfAStallIsNoOverload(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const stallDuration = 10 * time.Second
 	f := newFixture(t)
 	blockLimit := f.blockLimit
@@ -388,6 +399,7 @@ func TestL6BacklogOfAStallIsNoOverload(t *testing.T) {
 
 // For 12 s a leader on a slow host keeps a short queue. The handover then refuses the transfers of one second.
 func TestPayerCatchesUpAtOnceAfterASlowLeader(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.finalityDelay, f.certifyMillis = 1500*time.Millisecond, 600
 	blockLimit := f.blockLimit

@@ -8,12 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestS17AuditEqualsTheSupplyAtEveryRootHeightOfAMove(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const accountCount = 64
 	for lateShard, name := range []string{"source applies the change last", "destination applies the change last"} {
 		t.Run(name, func(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 const workloadAccountCount = 1_000_000
@@ -80,6 +82,7 @@ func TestGenerateScheduleChecksItsArguments(t *testing.T) {
 }
 
 func TestRetailRefillsTheHotPayer(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const accountCount = 100_000
 	schedule, err := GenerateSchedule(Workload{Name: WorkloadRetail, Rate: 60_000, Duration: 30 * time.Second}, accountCount)
 	require.NoError(t, err)

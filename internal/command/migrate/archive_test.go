@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -97,6 +98,7 @@ func signUnsentTransfer(network protocol.NetworkID, payerIndex uint64, validUnti
 }
 
 func TestArchivedOutcomesAndProofsSurviveTwoMoves(t *testing.T) {
+	longtest.SkipIfShort(t)
 	// By fixture, a time before the stop that every shard has archived. An idle shard needs longer to fill a segment.
 	for name, archivedAge := range map[string]time.Duration{
 		"format-2-load": 8 * time.Second, "format-2-move": 8 * time.Second, "format-2-membership": time.Minute,
@@ -128,6 +130,7 @@ func TestArchivedOutcomesAndProofsSurviveTwoMoves(t *testing.T) {
 }
 
 func TestIncompleteArchiveNeverReportsAnExecutedTransferAsExpired(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-move")
 	transfers := listArchivedTransfers(t, directory)
@@ -153,6 +156,7 @@ func TestIncompleteArchiveNeverReportsAnExecutedTransferAsExpired(t *testing.T) 
 }
 
 func TestExportReplacesAForgedSegmentWithAnotherHoldersCopy(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
 	transfers, files := listArchivedTransfers(t, directory), storage.NewUnlockedDirectory("")
@@ -171,6 +175,7 @@ func TestExportReplacesAForgedSegmentWithAnotherHoldersCopy(t *testing.T) {
 }
 
 func TestBlockAfterTheExportProvesNoPayment(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
 	exported := exportWithPrunedOutcomes(t, directory)
@@ -216,6 +221,7 @@ func readRecordedTransfer(t *testing.T, path string) *legacy.Transfer {
 }
 
 func TestPaymentOfFormat1WithoutItsBlockStopsWithTheNextStep(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory, network, transfer := migratePrunedPayment(t)
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "predecessors")))
@@ -226,6 +232,7 @@ func TestPaymentOfFormat1WithoutItsBlockStopsWithTheNextStep(t *testing.T) {
 
 // A payer that has only the published files follows the step that the error names.
 func TestCopyOfAGatewayStoreResolvesPrunedTransfers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, name := range []string{"load", "format-2-load", "format-3-load"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -252,6 +259,7 @@ func TestCopyOfAGatewayStoreResolvesPrunedTransfers(t *testing.T) {
 }
 
 func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory, network, transfer := migratePrunedPayment(t)
 	unsent := signUnsentTransfer(transfer.Network, 0, transfer.ValidUntil)
@@ -278,6 +286,7 @@ func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
 }
 
 func TestExportReadsCopiesThatHoldOnlyAnArchive(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
 	genesisPath, transfers := filepath.Join(directory, genesis.FileName), listArchivedTransfers(t, directory)
@@ -312,6 +321,7 @@ func TestExportReadsCopiesThatHoldOnlyAnArchive(t *testing.T) {
 }
 
 func TestBodyWithAUsedIDIsAConflictAfterAMove(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
 	exported, err := exportCluster(t, directory)
@@ -331,6 +341,7 @@ func TestBodyWithAUsedIDIsAConflictAfterAMove(t *testing.T) {
 }
 
 func TestTruncatedTransitionsStopNoMoveAndLoseNoSegment(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-membership")
 	transfers := listArchivedTransfers(t, directory)
@@ -365,6 +376,7 @@ func TestTruncatedTransitionsStopNoMoveAndLoseNoSegment(t *testing.T) {
 }
 
 func TestOnlyMissingBlocksOfItsValidityPeriodLeaveATransferOfFormat1Unknown(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "load")
 	network := convertCluster(t, directory, migrate.Changes{})

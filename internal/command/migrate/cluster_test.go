@@ -9,10 +9,12 @@ import (
 
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 )
 
 func TestClusterNeedsAnExportIfOtherValidatorsAreARootQuorum(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := filepath.Join(legacytest.Extract(t, "load"), "cluster")
 	for _, committeeCount := range []int{1, 2} { // The second network has the current format.
@@ -30,6 +32,7 @@ func TestClusterNeedsAnExportIfOtherValidatorsAreARootQuorum(t *testing.T) {
 }
 
 func TestClusterKeepsItsReleasedValidatorOverTwoMoves(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := filepath.Join(legacytest.Extract(t, "load"), "cluster")
 	exported, err := Export(t.Context(), filepath.Join(directory, genesis.FileName), cluster.ListDataDirectories(directory, 6))

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -21,6 +22,7 @@ import (
 
 // Each case leaves one trace of a network whose root chain and epoch markers are lost.
 func TestMoveThatWouldLoseAConfirmedPaymentStops(t *testing.T) {
+	longtest.SkipIfShort(t)
 	traces := map[string]string{"a shard block in": "validators/*/data/shards", "the archive in": "validators/*/data/archive", "the gateway's store": "gateway"}
 	for _, name := range []string{"load", "format-2-load", "format-3-load"} {
 		for expectedError, keptPattern := range traces {
@@ -61,6 +63,7 @@ func TestExportOfTwoChainsOfAnOldFormatStops(t *testing.T) {
 }
 
 func TestExportOfFormat1WithPrunedOutcomesStopsOnce(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	request := newExportRequest(t, extractCluster(t, "first-epoch"), migrate.Overrides{})
 	_, err := migrate.WriteExport(t.Context(), request)
@@ -78,6 +81,7 @@ func TestExportOfFormat1WithPrunedOutcomesStopsOnce(t *testing.T) {
 }
 
 func TestMoveWithoutTheArchiveOfPrunedOutcomesStops(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-3-membership")
 	request := newExportRequest(t, directory, migrate.Overrides{})
@@ -102,6 +106,7 @@ func TestMoveWithoutTheArchiveOfPrunedOutcomesStops(t *testing.T) {
 }
 
 func TestDebitCountsStartAtZeroAndSurviveTheNextMove(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	exported, err := exportCluster(t, extractCluster(t, "format-3-load"))
 	require.NoError(t, err)
@@ -130,6 +135,7 @@ func TestDebitCountsStartAtZeroAndSurviveTheNextMove(t *testing.T) {
 }
 
 func TestGenesisTimeFollowsTheLastBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	exported, err := exportCluster(t, extractCluster(t, "format-3-load"))
 	require.NoError(t, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/platform/keys"
@@ -86,6 +87,7 @@ func getAccountKey(index uint64) protocol.AccountKey {
 }
 
 func TestKilledClusterKeepsEveryAcknowledgedTransfer(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for name, fee := range map[string]protocol.Amount{"load": 1, "move": 0, "format-2-move": 0, "format-3-move": 0} {
 		directory := extractCluster(t, name)
@@ -119,6 +121,7 @@ func TestKilledClusterKeepsEveryAcknowledgedTransfer(t *testing.T) {
 }
 
 func TestMigrationKeepsItsSourceAndRunsOnce(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "load")
 	original := legacytest.HashFiles(t, directory)
@@ -145,6 +148,7 @@ func hashMigratedFiles(t *testing.T, directory string) map[string]protocol.Hash 
 }
 
 func TestMigrationContinuesAfterACrashAtEachRename(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "load")
 	old := convertCluster(t, directory, migrate.Changes{}).Predecessors[0].Network
@@ -168,6 +172,7 @@ func TestMigrationContinuesAfterACrashAtEachRename(t *testing.T) {
 }
 
 func TestExportNeedsOneIntactCopyOfEachPart(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, name := range []string{"load", "format-2-load", "format-3-load"} {
 		requireExportAfterDamage(t, extractCluster(t, name))
@@ -190,6 +195,7 @@ func requireExportAfterDamage(t *testing.T, directory string) {
 }
 
 func TestRefusedMigrationChangesNothing(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for expectedError, prepare := range map[string]func(directory string) *export.Ledger{
 		"read shard 1: no data directory holds": func(directory string) *export.Ledger {
@@ -243,6 +249,7 @@ func TestImportRefusesALedgerThatMissesTheSupply(t *testing.T) {
 }
 
 func TestMigrationCarriesTheRegistryAndTheTreasury(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	const bond, fee, joinerFunds = 1000, 100, 1500
 	for _, name := range []string{"membership", "first-epoch"} {
@@ -304,6 +311,7 @@ func TestClusterThatNeverRanMigrates(t *testing.T) {
 }
 
 func TestExportHoldsTheSupplyAtEachStepOfASlotMove(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "move")
 	removePaths(t, directory, "validators/*/data/simplex")

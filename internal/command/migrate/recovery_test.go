@@ -14,6 +14,7 @@ import (
 
 	"github.com/salvora/salvora/internal/command/migrate"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
@@ -43,6 +44,7 @@ func TestMigrationRefusesDataOlderThanAnEpochMarker(t *testing.T) {
 }
 
 func TestMigrationRefusesARollbackWithinOneEpoch(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
 	writeEpochMarker(t, directory, convertCluster(t, directory, migrate.Changes{}).NetworkID(), 0, 7, 0, 8)
@@ -51,6 +53,7 @@ func TestMigrationRefusesARollbackWithinOneEpoch(t *testing.T) {
 }
 
 func TestClusterThatStoppedBeforeItsFirstBlockMigrates(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
 	writeEpochMarker(t, directory, convertCluster(t, directory, migrate.Changes{}).NetworkID(), 0, 0, 0, 5) // It has voted until view 5.
@@ -58,6 +61,7 @@ func TestClusterThatStoppedBeforeItsFirstBlockMigrates(t *testing.T) {
 }
 
 func TestMigratedClusterRefusesAnotherExportOfItsPredecessor(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
 	exported, err := exportCluster(t, directory)
@@ -71,6 +75,7 @@ func TestMigratedClusterRefusesAnotherExportOfItsPredecessor(t *testing.T) {
 }
 
 func TestEmptyDataDirectoryDoesNotReplaceTheRootHeight(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
 	exported, err := exportCluster(t, directory)
@@ -83,6 +88,7 @@ func TestEmptyDataDirectoryDoesNotReplaceTheRootHeight(t *testing.T) {
 }
 
 func TestImportRefusesAFutureTimeUnlessItIsReplaced(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	exported, err := exportCluster(t, extractCluster(t, "format-2-load"))
 	require.NoError(t, err)
@@ -98,6 +104,7 @@ func TestImportRefusesAFutureTimeUnlessItIsReplaced(t *testing.T) {
 }
 
 func TestBanAndRemovalSurviveTwoMigrations(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-2-membership")
 	lost, banned := protocol.Address(genesis.DeriveValidatorKeys(0, 0).Identity.Public()), protocol.Address(genesis.DeriveValidatorKeys(0, 2).Identity.Public())
@@ -118,6 +125,7 @@ func TestBanAndRemovalSurviveTwoMigrations(t *testing.T) {
 }
 
 func TestUnreadableRootLogStopsTheExport(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, name := range []string{"load", "format-2-load", "format-3-load", "current"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

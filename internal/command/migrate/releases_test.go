@@ -14,12 +14,14 @@ import (
 	"github.com/salvora/salvora/internal/command/migrate"
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestEachFormatExportsAsItsOwnReleaseDid(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, name := range []string{
 		"format-2-load", "format-2-move", "format-2-membership", "format-2-continued",
@@ -77,6 +79,7 @@ func TestRootSizesAreThoseOfFormat2(t *testing.T) {
 }
 
 func TestOutcomesOfFormat3AreThoseThatItsClientsSaw(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	directory := extractCluster(t, "format-3-rules")
 	text, err := os.ReadFile(filepath.Join(directory, "../outcomes.json"))
@@ -103,6 +106,7 @@ func TestOutcomesOfFormat3AreThoseThatItsClientsSaw(t *testing.T) {
 
 // The events come from replayed blocks and from the archive, and the balances from the last snapshot.
 func TestEventsExplainTheBalances(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, name := range []string{"format-2-load", "format-3-load", "format-3-rules"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -134,6 +138,7 @@ func TestEventsExplainTheBalances(t *testing.T) {
 }
 
 func TestGatewayStoreHasTheEventsOfTheValidatorsBlocks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, name := range []string{"format-2-load", "format-3-load"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

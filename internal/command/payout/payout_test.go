@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/protocol"
 )
@@ -34,6 +35,7 @@ func TestRowIDsAreStable(t *testing.T) {
 }
 
 func TestS7FaultsAndStaleReadsPayEveryRowOnce(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seed := range uint64(100) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 		f.options.Name, f.options.JournalDirectory = []string{"", "march"}[seed%2], ""

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -50,6 +51,7 @@ func TestReadRowsAcceptsNumericReferences(t *testing.T) {
 }
 
 func TestReadRowsNamesTheCauseOfAnError(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const start = "to,amount,reference\n@,1\n"
 	for text, expectedError := range map[string]string{
 		"to,amount":                                                      "no payments",

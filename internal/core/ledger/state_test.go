@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/protocol"
@@ -37,6 +38,7 @@ func TestGenesisStateRefusesBadInput(t *testing.T) {
 }
 
 func TestLargeStateStaysWithinHeapBudget(t *testing.T) {
+	longtest.SkipIfShort(t)
 	heapStart := measureLiveHeap()
 	n, _ := newLargeNetwork(t, 1, largeAccountCount)
 	require.Less(t, measureLiveHeap()-heapStart, 50_000_000)

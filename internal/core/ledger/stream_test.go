@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
@@ -111,6 +112,7 @@ func TestS9OutboxIsPrunedOnlyByFinalCursor(t *testing.T) {
 
 // The root view never reports the destination as busy here, so only the outbox limits apply.
 func TestS9FullOutboxFitsInChunkAndStaysDeliverable(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, test := range map[string]struct{ batchCount, batchSize int }{
 		"batch limit":  {ledger.MaxOutboxBatches, 1},
 		"credit limit": {ledger.MaxOutboxCredits / protocol.MaxBlockPayments, protocol.MaxBlockPayments},

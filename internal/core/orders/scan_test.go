@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/orders"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -121,6 +122,7 @@ func (a *randomArchive) runScan(t *testing.T) error {
 }
 
 func TestScanPassesNoDebitWhileSlotsMoveAndShardsStall(t *testing.T) {
+	longtest.SkipIfShort(t)
 	failureCount := 0
 	for seed := range uint64(1000) {
 		require.NoError(t, newRandomArchive(seed, 0.1).runScan(t), "seed %d", seed)

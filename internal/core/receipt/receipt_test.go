@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
@@ -97,6 +98,7 @@ func visitAlterations[T any, P codec.Pointer[T]](original *T, visit func(*T)) {
 }
 
 func TestS10NoAlteredProofVerifies(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	final, subject := f.proveHeader(0, commitHeight), receipt.NewSubject(f.transfer)
 	for _, proof := range []*receipt.TransferProof{f.proveInclusion(), f.proveLookup(0, commitHeight, f.payer, subject.Key)} {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/merkle"
@@ -15,6 +16,7 @@ import (
 )
 
 func TestS10RetiredCommitteeProvesOnlyItsOwnEpochForADay(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	f.IsReshuffling = true
 	light, old := f.newLightClient(), f.proveHeader(0, 1)

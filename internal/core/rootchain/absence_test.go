@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -62,6 +63,7 @@ func TestS13JoinersThatStopAroundAnAdmissionTakeNoRootQuorum(t *testing.T) {
 }
 
 func TestS13ExitWaitsAfterFailuresLateInTheEpoch(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, shardCount := range map[string]int{"missed samples": 1, "stalled committee": 2} {
 		t.Run(name, func(t *testing.T) {
 			const leaver = 1 // Its cohort changes when epoch 4 opens.
@@ -107,6 +109,7 @@ func (d membershipDriver) requireExitOnceAllVote(t testing.TB, leaver protocol.V
 
 // The fifth avoids its release with a heartbeat in every heartbeatPeriod epochs.
 func TestS13SlowMembersAndAFifthThatWithholdsVotesBlockNoExit(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const leaver = 19
 	slow, faulty := []protocol.ValidatorID{0, 1, 2}, []protocol.ValidatorID{3, 4, 5, 6}
 	for _, heartbeatPeriod := range []int{1, 3} {
@@ -130,6 +133,7 @@ func TestS13SlowMembersAndAFifthThatWithholdsVotesBlockNoExit(t *testing.T) {
 }
 
 func TestS13SilentFifthBlocksNoExitAmongOutboundOnlyValidators(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const leaver = 7
 	faulty := []protocol.ValidatorID{0, 1, 2}
 	d := newMembershipDriver(t, 9, 1)
@@ -178,6 +182,7 @@ func TestS13ExitDoesNotRelyOnValidatorsThatSendOnlyHeartbeats(t *testing.T) {
 }
 
 func TestS15NetworkOfUnderTenSeatsReplacesEveryDeadFounder(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, seatCount := range []int{4, 5, 7} {
 		d := newMembershipDriver(t, seatCount, 1)
 		for id := range protocol.ValidatorID(seatCount) {
@@ -195,6 +200,7 @@ func TestS15NetworkOfUnderTenSeatsReplacesEveryDeadFounder(t *testing.T) {
 
 // With 4 or 7 seats, the root would need as many votes from fewer validators.
 func TestS15ReleaseBeyondTenPercentMustLowerTheRootQuorum(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seatCount, expectedCount := range map[int]int{4: 4, 5: 4, 6: 5, 7: 7, 8: 7, 9: 8} {
 		d := newMembershipDriver(t, seatCount, 1)
 		d.IsDown[1] = true
@@ -214,6 +220,7 @@ func TestS15NetworkOfUnderTenSeatsReleasesOneValidatorInAWindow(t *testing.T) {
 // Invariant: beside a dead seat that a release can remove, no admission makes the root depend on the joiner.
 // The 4 founders therefore remain a root quorum for every epoch in which the second joiner stops.
 func TestS13JoinerThatStopsBesideADeadSeatTakesNoRootQuorum(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const epochCount = 10
 	var haltingStopEpochs []int // Relative to the epoch of the joins.
 	for stopEpoch := range epochCount {
@@ -259,6 +266,7 @@ func seatStoppedJoiner(t *testing.T, seatCount, deadCount int) (spareVoteCount i
 }
 
 func TestS13StoppedJoinerTakesNoRootQuorumBesideDeadFounders(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seatCount, deadCount := range map[int]int{5: 1, 8: 2, 10: 3, 11: 3} {
 		require.GreaterOrEqual(t, seatStoppedJoiner(t, seatCount, deadCount), 0, "%d seats", seatCount)
 	}
@@ -272,6 +280,7 @@ func TestS13StoppedJoinerTakesNoRootQuorumFromFourOrSevenSeats(t *testing.T) {
 
 // Each founder is in another cohort. The root has 4 seats in every epoch, and only a running joiner replaces the dead founder.
 func TestS13OnlyARunningJoinerReplacesADeadFounder(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for dead := range protocol.ValidatorID(4) {
 		for _, isJoinerRunning := range []bool{true, false} {
 			d := newMembershipDriver(t, 4, 1)
@@ -315,6 +324,7 @@ func TestS13StoppedJoinerBesideAValidatorThatSendsOnlyHeartbeatsTakesNoRootQuoru
 // The running founders are a bare quorum, and the others send heartbeats, so that no release helps. Three joiners send heartbeats
 // and never vote, or one joiner votes until it stops.
 func TestS13NoScheduleOfStoppedJoinersTakesTheRootQuorum(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for seatCount := 1; seatCount <= 9; seatCount++ {
 		for _, test := range []struct{ joinerCount, stopEpoch int }{{3, 1}, {3, 12}, {1, 1}, {1, 2}, {1, 3}, {1, 5}} {
@@ -343,6 +353,7 @@ func TestS13NoScheduleOfStoppedJoinersTakesTheRootQuorum(t *testing.T) {
 }
 
 func TestS15RootOmitsOnlyNonVotersWhoseSeatsRaiseItsQuorum(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seatCount, expectedCount := range map[int]int{10: 10, 11: 10, 12: 10, 13: 13} {
 		d := newMembershipDriver(t, seatCount, 1)
 		d.IsDown[0], d.IsDown[1], d.IsDown[2] = true, true, true
@@ -410,6 +421,7 @@ func TestS15SeatMinimumBlocksNoReleaseThatLowersTheRootQuorum(t *testing.T) {
 }
 
 func TestS15ReleasesBelowTheSeatMinimumMustLowerTheRootQuorum(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seatCount, expectedCount := range map[int]int{6: 4, 10: 7, 12: 7} {
 		d := newMembershipDriver(t, seatCount, 1)
 		for id := range protocol.ValidatorID(seatCount - expectedCount + 1) {
@@ -436,6 +448,7 @@ func TestS13FifthThatSendsOnlyHeartbeatsBlocksNoAdmission(t *testing.T) {
 
 // A release from 48 seats would lower the root quorum from 33 to 32.
 func TestS15ProductionReleasesKeepTheSeatMinimum(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const seatCount, stopped = 64, 63
 	d := newMembershipDriver(t, seatCount, 1)
 	d.State.Parameters.Development = false

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -47,6 +48,7 @@ func TestS14SevenRootLeadersCannotReplaceASeed(t *testing.T) {
 
 // A root of 31 has at most 10 faulty members. In a large one, they are up to 40% of the leaders (L2).
 func TestS14FaultyLeadersInARowGainNoNewDraw(t *testing.T) {
+	longtest.SkipIfShort(t)
 	likelyRunCount := int(math.Log(protocol.MaxEpochRisk) / math.Log(2*protocol.AssumedAttackerShare))
 	for rootSize, faultyRunCount := range map[int]int{31: 10, 100: likelyRunCount} {
 		d := newDriver(t, rootchaintest.NewNetwork(1, rootSize, protocol.DefaultParameters(rootSize, 1, 8*time.Second)))

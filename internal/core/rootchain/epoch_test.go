@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/schedule"
@@ -14,6 +15,7 @@ import (
 )
 
 func TestLostAtTheBoundaryReshuffleDropsNoBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, shape := range [][2]int{{1, 1}, {3, 3}, {4, 1}, {8, 2}, {8, 4}, {23, 5}, {100, 4}} {
 		validatorCount, shardCount := shape[0], shape[1]
 		t.Run(fmt.Sprintf("%d validators in %d committees", validatorCount, shardCount), func(t *testing.T) {
@@ -36,6 +38,7 @@ func TestLostAtTheBoundaryReshuffleDropsNoBlock(t *testing.T) {
 }
 
 func TestS12OnlyOneCohortMovesAndSizesStayEqual(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, shape := range [][2]int{{2, 2}, {5, 3}, {8, 2}, {23, 5}, {100, 4}, {1000, 40}} {
 		validatorCount, shardCount := shape[0], shape[1]
 		// No shard produces a block, so the root also rotates committees without their consent.
@@ -63,6 +66,7 @@ func TestS12OnlyOneCohortMovesAndSizesStayEqual(t *testing.T) {
 }
 
 func TestS12EventsAfterTheFreezeDoNotChangeTheAssignment(t *testing.T) {
+	longtest.SkipIfShort(t)
 	network := newNetwork(40, 4)
 	network.Genesis.Parameters.RootSize = 20
 	control, perturbed := newDriver(t, network), newDriver(t, network)
@@ -79,6 +83,7 @@ func TestS12EventsAfterTheFreezeDoNotChangeTheAssignment(t *testing.T) {
 
 // Attackers who see the assignments of epochs 5 to 7 must not be able to change their strata for epoch 8.
 func TestS12StrataAreFixedBeforeTheStayersAreKnown(t *testing.T) {
+	longtest.SkipIfShort(t)
 	network := newNetwork(32, 2)
 	control, perturbed := newDriver(t, network), newDriver(t, network)
 	control.runEpochs(9)
@@ -99,6 +104,7 @@ func TestS12StrataAreFixedBeforeTheStayersAreKnown(t *testing.T) {
 }
 
 func TestS14NoSeedNoRotation(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := newDriver(t, newNetwork(8, 2))
 	genesis := d.State
 	d.isSeedWithheld = true
@@ -132,6 +138,7 @@ func TestS14OnlyTheBeaconSignatureIsASeed(t *testing.T) {
 }
 
 func TestEpochWaitsForMoversUntilTheDeadline(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for readyAfter, expected := range map[time.Duration]time.Duration{
 		0:                     epochDuration,
 		epochDuration * 5 / 4: epochDuration*5/4 + 250*time.Millisecond,
@@ -157,6 +164,7 @@ func TestS14LateSeedStillGivesMoversTime(t *testing.T) {
 }
 
 func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
+	longtest.SkipIfShort(t)
 	network := newNetwork(30, 3)
 	network.Genesis.Parameters.RootSize = 20
 	d := newDriver(t, network)

@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestRotationNeverLeavesAServedShardWithoutAQuorumOfHolders(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := newDriver(t, newNetwork(64, 4))
 	first := d.State.Assignment
 	for d.State.Timestamp.Sub(d.Genesis.Timestamp) < 8*epochDuration {
@@ -30,6 +32,7 @@ func TestRotationNeverLeavesAServedShardWithoutAQuorumOfHolders(t *testing.T) {
 }
 
 func TestOnlyTheFirstEpochsAndRepairEpochsAreShort(t *testing.T) {
+	longtest.SkipIfShort(t)
 	network := newNetwork(16, 2)
 	parameters := &network.Genesis.Parameters
 	parameters.EpochDuration, parameters.WindowEpochs = 30*time.Minute, 2

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -26,6 +27,7 @@ func (d *driver) requireWorst(shard protocol.ShardID, condition rootchain.Condit
 }
 
 func TestSlowQuorumShortensEpochsUntilRotationRepairsIt(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const seatCount = 20
 	for slowCount, isSlow := range map[int]bool{protocol.TimeoutQuorum(seatCount) - 1: false, 14: true} {
 		d := newDriver(t, newNetwork(3*seatCount, 3))

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
@@ -241,6 +242,7 @@ func TestS13ExitsWaitAtTheMinimumSeatCount(t *testing.T) {
 }
 
 func TestS13ChurnKeepsCommitteeSizesAndTheTreasury(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d, random := newMembershipDriver(t, 11, 5), rand.New(rand.NewPCG(1, 2))
 	for range 40 {
 		id := protocol.ValidatorID(random.IntN(len(d.State.Validators)))

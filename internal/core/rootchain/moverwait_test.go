@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -36,6 +37,7 @@ func (d *driver) removeNextQuorum() {
 }
 
 func TestReshuffleEndsWithoutANewDrawWhenMoversNeverFinish(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := startMoverWait(t)
 	expectedMembers := d.State.NextAssignment.Shards[0].Members
 	for d.State.Epoch == 0 {
@@ -54,6 +56,7 @@ func TestReshuffleEndsWithoutANewDrawWhenMoversNeverFinish(t *testing.T) {
 }
 
 func TestThrottleEndsWhenAQuorumHoldsTheShard(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := startMoverWait(t)
 	for range maxStepCount {
 		if d.commitWithoutReady(); d.State.IsThrottled(0) {
@@ -67,6 +70,7 @@ func TestThrottleEndsWhenAQuorumHoldsTheShard(t *testing.T) {
 }
 
 func TestNoSlotMovesToAShardThatKeepsTheEpochOpen(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := &loadDriver{driver: startMoverWait(t), moveCounts: map[protocol.Slot]int{}, omitsReady: true}
 	d.runLoadUntil(func() bool { return d.State.IsThrottled(0) })
 	d.setLoad(1, 16, 20)
@@ -80,6 +84,7 @@ func TestNoSlotMovesToAShardThatKeepsTheEpochOpen(t *testing.T) {
 }
 
 func TestMoveAbortsIfItsDestinationBeginsToKeepTheEpochOpen(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := &loadDriver{driver: startMoverWait(t), moveCounts: map[protocol.Slot]int{}, omitsReady: true}
 	d.State.Parameters.MaxEpochMoves = 1
 	d.runLoadFor(epochDuration - 15*time.Second)
@@ -94,6 +99,7 @@ func TestMoveAbortsIfItsDestinationBeginsToKeepTheEpochOpen(t *testing.T) {
 }
 
 func TestRepairOfAStalledShardWaitsOnlyShortEpochsForAnotherShardsMovers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := newDriver(t, newNetwork(64, 4))
 	d.State.Parameters.EpochDuration = 60 * epochDuration
 	for int(d.State.Epoch) < d.State.Parameters.WindowEpochs {

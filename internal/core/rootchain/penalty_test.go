@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -77,6 +78,7 @@ func (d membershipDriver) collectRefunds(ids ...protocol.ValidatorID) []protocol
 }
 
 func TestS13OneEquivocationCostsTheSeatAndAThousandthOfTheBond(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := newPenaltyDriver(t)
 	d.commitEquivocations(7)
 	d.closeEpochsUntil(func() bool { return !d.hasSeat(7) })
@@ -89,6 +91,7 @@ func TestS13OneEquivocationCostsTheSeatAndAThousandthOfTheBond(t *testing.T) {
 }
 
 func TestS13OverAThirdOfACommitteeForfeitsItsBonds(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, selectOffenders := range map[string]func(*rootchain.Assignment) []protocol.ValidatorID{
 		"shard": func(a *rootchain.Assignment) []protocol.ValidatorID { return a.Shards[0].Members[:8] },
 		"root": func(a *rootchain.Assignment) (ids []protocol.ValidatorID) { // 6 of a shard's 20 seats cost only 75%.
@@ -112,6 +115,7 @@ func TestS13OverAThirdOfACommitteeForfeitsItsBonds(t *testing.T) {
 
 // The first offender has left, and the last proof arrives in the last epoch that accepts it.
 func TestS13ExitsAndLateProofsDoNotLowerAForfeit(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := newPenaltyDriver(t)
 	members := d.State.Assignment.Shards[0].Members
 	first := members[slices.IndexFunc(members, func(id protocol.ValidatorID) bool { return d.State.Validators[id].Cohort == 2 })]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
@@ -116,6 +117,7 @@ func (d *loadDriver) requireNoSecondMove() {
 }
 
 func TestPlannerBalancesSteadyLoadAndStops(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	d := newLoadDriver(t, 8)
 	d.setLoad(0, 64, 5)
@@ -128,6 +130,7 @@ func TestPlannerBalancesSteadyLoadAndStops(t *testing.T) {
 }
 
 func TestPlannerMovesTheNeighborsOfADominantSlot(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	d := newLoadDriver(t, 8)
 	d.setLoad(0, 7, 20)
@@ -138,6 +141,7 @@ func TestPlannerMovesTheNeighborsOfADominantSlot(t *testing.T) {
 }
 
 func TestMinorMovesBesideADominantSlotAreRare(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	d := newLoadDriver(t, 8)
 	d.setLoad(0, 100, 2)
@@ -149,6 +153,7 @@ func TestMinorMovesBesideADominantSlotAreRare(t *testing.T) {
 }
 
 func TestPlannerStartsNoMove(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for name, prepare := range map[string]func(*loadDriver){
 		"below the least rate": func(d *loadDriver) { d.setLoad(0, 40, 1) },
@@ -176,6 +181,7 @@ func TestL1ReportedRefusalsBlockNoMove(t *testing.T) {
 }
 
 func TestShiftingHotSpotCausesNoOscillation(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, period := range []time.Duration{6 * time.Second, 14 * time.Second, 40 * time.Second} {
 		d := newLoadDriver(t, 8)

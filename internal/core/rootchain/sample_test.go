@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -62,6 +63,7 @@ func TestReportRules(t *testing.T) {
 }
 
 func TestValidatorDownForAnEpochHasALowerWorkShareForOneWindow(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const absentee = protocol.ValidatorID(3)
 	d := newDriver(t, newNetwork(20, 2))
 	d.runEpochs(1)
@@ -80,6 +82,7 @@ func TestValidatorDownForAnEpochHasALowerWorkShareForOneWindow(t *testing.T) {
 }
 
 func TestUnfairScoreDistanceAndOmissionCostNoTrust(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := newDriver(t, newNetwork(40, 2))
 	isDistant := func(id protocol.ValidatorID) bool { return id >= 34 }
 	d.getDelay = func(leader, voter protocol.ValidatorID) uint16 {
@@ -150,6 +153,7 @@ func TestUnfairScoreDisconnectedCommitteeLosesOnlyItsLeadersWorkShare(t *testing
 }
 
 func TestS15AbsenteesKeepShardSeatsAndAtMostTenPercentLoseTheRoot(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const validatorCount, absenteeCount = 40, 8
 	network := newNetwork(validatorCount, 2)
 	network.Genesis.Parameters.RootSize = 35

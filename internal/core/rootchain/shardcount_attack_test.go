@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/assignmentmodel"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -73,6 +74,7 @@ func (a *attackTally) runAttack(t *testing.T, strategy string, seed uint64) {
 
 // Samples cannot show a risk of 1e-9. They check the premise of its computation: that no strategy beats the binomial tail.
 func TestS27NoStrategyGainsFromTheChangeFrom64To4000To2000Seats(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, strategy := range assignmentmodel.ListStrategies() {
 		t.Run(strategy, func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -157,6 +158,7 @@ func (m *seatModel) advanceUntil(seatCount, shardCount int, beforeEpoch func()) 
 }
 
 func TestS27EveryEpochKeepsTheRiskBoundFrom64To4000To2000Seats(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	m := newSeatModel(t, 0)
 	if *limitsAdmissions {
@@ -172,6 +174,7 @@ func TestS27EveryEpochKeepsTheRiskBoundFrom64To4000To2000Seats(t *testing.T) {
 
 // Leavers of one cohort shrink it to a fraction of the others, which then make up most of each committee.
 func TestS27ExitsOfWholeCohortsKeepTheRiskBound(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	m := newSeatModel(t, 0)
 	s := m.state

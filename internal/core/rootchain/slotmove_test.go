@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -26,6 +27,7 @@ func startMove(t *testing.T, editHeader func(*protocol.ShardHeader)) *loadDriver
 const freezeHeight = 49
 
 func TestS17MoveCompletesOnlyAfterEveryStep(t *testing.T) {
+	longtest.SkipIfShort(t)
 	withholdCredit := func(source, destination protocol.ShardID, rootHeight protocol.RootHeight) func(*protocol.ShardHeader) {
 		return func(header *protocol.ShardHeader) {
 			if header.Shard == source && header.RootHeight == freezeHeight && header.Height == freezeHeight+1 {
@@ -88,6 +90,7 @@ func TestFreezeWaitsForAChangeOfLeader(t *testing.T) {
 }
 
 func TestDepositFollowsTheMoveOfItsSlot(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := startMove(t, nil)
 	d.runLoadUntil(func() bool { return d.State.Slots.GetFreezeHeight() > 0 })
 	var depositor protocol.Address

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -85,6 +86,7 @@ func TestTakeoverByTheLastSuccessorPublishesTheNextOnes(t *testing.T) {
 }
 
 func TestL2EachCandidateLeadsOnceBeforeAnyRepeats(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := newDriver(t, rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, time.Hour)))
 	var leaders []protocol.ValidatorID
 	for range 20 {
@@ -200,6 +202,7 @@ func TestL2ReshuffleLeavesAReplacementItsMinimumTerm(t *testing.T) {
 }
 
 func TestL4AbsentSuccessorsExtendNoTermBeyond30Seconds(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for viewOffset := range protocol.RootRunLength {
 		d := newDriver(t, rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, time.Hour)))
 		for range viewOffset {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -67,6 +68,7 @@ func TestS13ExitWaitsForAReachableReplacement(t *testing.T) {
 
 // closeEpoch accounts for every bond and reward.
 func TestS13MembershipTurnsOverTwice(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const seatCount = 12
 	d := newMembershipDriver(t, seatCount, 1)
 	for id := range protocol.ValidatorID(2 * seatCount) {
@@ -104,6 +106,7 @@ func TestS13AbsentValidatorsDoNotCloseAdmission(t *testing.T) {
 }
 
 func TestS13FullRegistryReusesTheEarliestExit(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const registrySize = 1 << 14
 	d := newMembershipDriver(t, 8, 1)
 	d.commitRequest(0, setExit)
@@ -251,6 +254,7 @@ func TestS13CommitteeThatIsStalledForAWindowCountsAsOffline(t *testing.T) {
 
 // A fifth never votes, and returns as soon as it is released.
 func TestS13ReturnersDoNotTakeEveryAdmission(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const seatCount, faultyCount, honestReturner = 100, 20, 99
 	d := newMembershipDriver(t, seatCount, 1)
 	d.IsDown[honestReturner] = true

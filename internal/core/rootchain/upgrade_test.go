@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -121,6 +122,7 @@ func TestS26HeaderMustHaveTheRulesOfItsRootHeight(t *testing.T) {
 }
 
 func TestS26EachBondReturnsAtTheAmountPaid(t *testing.T) {
+	longtest.SkipIfShort(t)
 	d := newUpgradeDriver(t)
 	d.commitSignals(d.next, listIDs(0, 20)...)
 	d.awaitActivation()

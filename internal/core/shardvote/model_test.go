@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -238,6 +239,7 @@ func (r *committeeRules) isDeadlocked(s committeeState) bool {
 }
 
 func TestS6NoScheduleOfRestartsAndTakeoversDeadlocksACommittee(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, rules := range []committeeRules{{}, {omitsAttempts: true}, {omitsEarlierVotes: true}, {omitsLeaderVotes: true}} {
 		isCorrect, isFound := rules == committeeRules{}, false
 		for height := range rules.barriers {

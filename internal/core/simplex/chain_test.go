@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -181,6 +182,7 @@ func TestMemberThatIsBehindVerifiesNoCertificateThatItWouldDrop(t *testing.T) {
 }
 
 func TestS3EveryQuorumHasAsManyCheckersAsAForkNeeds(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, seatCount := range []int{1, 3, 4, 5, 6, 7, 200, 260} {
 		f := newChainFixture(t)
 		f.signatureErr = protocol.ErrInvalidSignature

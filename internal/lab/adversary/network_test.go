@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/lab/simulator/invariant"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -75,6 +76,7 @@ type network struct {
 
 func startNetwork(t *testing.T, o options) *network {
 	t.Helper()
+	longtest.SkipIfShort(t)
 	validatorCount, accountCount := cmp.Or(o.validatorCount, 12), uint64(cmp.Or(o.accountCount, accountCount))
 	parameters := protocol.DefaultParameters(validatorCount, cmp.Or(o.shardCount, 2), cmp.Or(o.epochDuration, 9*time.Second))
 	parameters.RootSize = cmp.Or(o.rootSize, parameters.RootSize)

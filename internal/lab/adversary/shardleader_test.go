@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/schedule"
@@ -44,6 +45,7 @@ func TestL3LeaderThatWithholdsWorkIsReplacedAndIsNoCandidate(t *testing.T) {
 
 // L2 bounds an expected share, and one run has only about 33 terms, so each run checks the candidates, and the sum of all runs the terms.
 func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
+	longtest.SkipIfShort(t)
 	var colluderTermCount, termCount atomic.Int64
 	t.Cleanup(func() {
 		require.Positive(t, termCount.Load())

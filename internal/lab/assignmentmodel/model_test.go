@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 func newOptions(rule, strategy string) Options {
@@ -25,6 +27,7 @@ func runModel(t *testing.T, options Options) *Report {
 }
 
 func TestS12NoStrategyExceedsTheBinomialBound(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, strategy := range ListStrategies() {
 		t.Run(strategy, func(t *testing.T) {
 			t.Parallel()
@@ -40,6 +43,7 @@ func TestS12NoStrategyExceedsTheBinomialBound(t *testing.T) {
 
 // In committees of 32 the mean of one assignment often completes a third, so the attack is visible in a short run.
 func TestS12AdaptiveStrategyNeedsTheLatestScores(t *testing.T) {
+	longtest.SkipIfShort(t)
 	getShare := func(rule, strategy string) float64 {
 		options := newOptions(rule, strategy)
 		options.ValidatorCount, options.CommitteeCount, options.AttackerShare, options.EpochCount = 64, 2, 0.25, 60000
@@ -51,19 +55,23 @@ func TestS12AdaptiveStrategyNeedsTheLatestScores(t *testing.T) {
 }
 
 func TestS12GreedyRuleIsCapturedBySteering(t *testing.T) {
+	longtest.SkipIfShort(t)
 	report := runModel(t, newOptions("greedy", "steer"))
 	require.Greater(t, report.ForgeableEpochs, report.EpochCount*9/10)
 }
 
 func TestS12CompensatingOneStratumIsASteeringLever(t *testing.T) {
+	longtest.SkipIfShort(t)
 	require.Greater(t, runModel(t, newOptions("strata-compensated", "outlier")).TargetMeanAttackers, 22.0)
 }
 
 func TestS13OpenAdmissionLetsAttackersAccumulate(t *testing.T) {
+	longtest.SkipIfShort(t)
 	require.Greater(t, runModel(t, newOptions("strata-open-admission", "rejoin")).TargetMeanAttackers, 40.0)
 }
 
 func TestStrataBalanceBetterThanUniformRandom(t *testing.T) {
+	longtest.SkipIfShort(t)
 	strata, uniform := runModel(t, newOptions(ProductRule, "mimic")), runModel(t, newOptions("uniform", "mimic"))
 	require.Less(t, strata.MaxCapacityDeviation, uniform.MaxCapacityDeviation/4)
 	require.IsIncreasing(t, []float64{0, strata.CapacityDeviationP50, strata.CapacityDeviationP99, strata.MaxCapacityDeviation})

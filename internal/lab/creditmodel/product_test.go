@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
@@ -89,6 +90,7 @@ func sumAmounts(amounts []protocol.Amount) (sum protocol.Amount) {
 }
 
 func TestSettledHoldsInTheProductWithFaultyLeaders(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	confirmedCount := 0
 	for seed := range uint64(40) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 // rule is one clause of S18-S24.
@@ -142,6 +144,7 @@ func (m model) searchStates() (stateCount int, err error) {
 }
 
 func TestStagedCreditsAreSafeInEveryReachableState(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, isSlotArriving := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isSlotArriving=%t", isSlotArriving), func(t *testing.T) {
 			t.Parallel()
@@ -153,6 +156,7 @@ func TestStagedCreditsAreSafeInEveryReachableState(t *testing.T) {
 }
 
 func TestEachRuleOfStagedCreditsIsNecessary(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for expected, rules := range map[error][]rule{
 		errForged:   {proveDigest, refuseEmptyBatch, matchOutboxRoot, proveStatus},
 		errDetached: {removeDeliveredEntry, clearOnMismatch},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/orders"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -317,6 +318,7 @@ func (m *model) selectAnchor(s state, log *orders.Log, earliest protocol.Timesta
 }
 
 func TestS7NoScheduleExecutesAnOrderTwice(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, changesGenesis := range map[string]bool{"slot move": false, "new genesis": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -329,6 +331,7 @@ func TestS7NoScheduleExecutesAnOrderTwice(t *testing.T) {
 }
 
 func TestS7EachMutationPaysTwice(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, mutation := range []mutation{
 		shortRetention, anchorInReplayKey, uncountedRejection, moveWithoutRecords, moveWithoutCount, moveToEarlierTime, proofOfFormerOwner,
 		anchorFromClock, uncheckedIndexes, anchorAfterCreation, noCreationMargin, unlimitedProofAge, futureCreationTime, anchorBeforeNewGenesis,

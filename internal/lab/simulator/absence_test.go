@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
 
 func TestS15OnlyAStoppedValidatorLosesItsSeat(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const epochDuration, target = 4 * time.Second, 3
 	isInbound := func(packet hosttest.Packet) bool { return packet.To == target }
 	for name, test := range map[string]struct {

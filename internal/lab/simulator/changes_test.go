@@ -14,6 +14,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/lab/nextrules"
 )
 
@@ -61,6 +62,7 @@ func requireEventually(t *testing.T, s *simulation, condition func() bool) {
 }
 
 func TestS26UpgradeUnderFaultsKeepsEveryPromise(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runChangeSeeds(t, func(c *configuration) {
 		c.shape, c.faultDuration, c.fee, c.hasUpgrade = shape{10, 2, 7}, 50*time.Second, 3, true
 	}, func(t *testing.T, s *simulation) {
@@ -70,6 +72,7 @@ func TestS26UpgradeUnderFaultsKeepsEveryPromise(t *testing.T) {
 }
 
 func TestS27ShardStartsRetiresAndStartsAgainUnderFaults(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runChangeSeeds(t, func(c *configuration) {
 		c.shape, c.faultDuration = shape{12, 2, 7}, 150*time.Second
 		c.changePlan = changePlan{committeeSize: 4, maxShardCount: 3, turnoverCount: 2}
@@ -82,6 +85,7 @@ func TestS27ShardStartsRetiresAndStartsAgainUnderFaults(t *testing.T) {
 }
 
 func TestS28KeysChangeUnderFaults(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const keyChangeCount = 4
 	runChangeSeeds(t, func(c *configuration) {
 		c.shape, c.faultDuration, c.fee, c.keyChangeCount = shape{10, 2, 7}, 50*time.Second, 3, keyChangeCount

@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -34,6 +35,7 @@ func runForgedMoves(seed uint64, behavior string) Result {
 }
 
 func TestS17ForgeriesDuringMovesBreakNoPromise(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for behavior, expectedKinds := range map[string][]string{
 		adversary.ForgeSlotFields:    {"body", "header: version", "header: import report", "header: export report", "header: loads"},

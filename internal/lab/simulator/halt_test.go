@@ -9,12 +9,14 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestS16PaymentAndLeaverOutlastAHaltOfThreeDays(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	c := newQuietConfiguration(shape{10, 2, 7})
 	c.exitCount = 1

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 func TestS30HoldsKeepTheirLimitsUnderFaults(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runChangeSeeds(t, func(c *configuration) {
 		c.shape, c.faultDuration, c.fee, c.hasHolds = shape{10, 2, 7}, 40*time.Second, 3, true
 	}, func(t *testing.T, s *simulation) {

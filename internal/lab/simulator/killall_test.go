@@ -10,12 +10,14 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
 // The faults and the limit are those of scenarios/kill-all.toml. The kill falls at any point of an epoch, and the starts spread over a second.
 func TestEveryShardResumesAfterAllValidatorsAreKilled(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -27,6 +29,7 @@ func TestEveryShardResumesAfterAllValidatorsAreKilled(t *testing.T) {
 
 // Round trips take 100 to 200 ms, at which about one seed in 30 misses the limit, and then twice as long.
 func TestEveryShardResumesAfterAllValidatorsAreKilledOnAWideAreaNetwork(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	require.Less(t, measureResumeTime(t, 27, 50*time.Millisecond, injectPowerLoss), killAllResumeLimit)
 	resumeTime := measureResumeTime(t, 27, 100*time.Millisecond, injectPowerLoss)
@@ -38,6 +41,7 @@ func TestEveryShardResumesAfterAllValidatorsAreKilledOnAWideAreaNetwork(t *testi
 
 // The validator accepts connections and answers nothing, as a paused holder of a later block does.
 func TestEveryShardResumesAfterAllValidatorsAreKilledBesideASilentValidator(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	resumeTime := measureResumeTime(t, 1, 10*time.Millisecond, injectPowerLoss, 0)
 	knownbug.Expect(t, "K30", knownbug.Checks{

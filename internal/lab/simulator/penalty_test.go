@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
@@ -50,6 +51,7 @@ func startProvenTwins(t *testing.T, twinCount int) *simulation {
 
 // The model of the ledger audits the supply at each root height. The twins are under a third of the root.
 func TestS13TwinsForfeitByTheirShareOfACommittee(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for twinCount, expectedForfeit := range map[int]protocol.Amount{1: 3, 3: 3000} {
 		t.Run(strconv.Itoa(twinCount), func(t *testing.T) {
 			t.Parallel()
@@ -91,6 +93,7 @@ func sumPayouts(state *rootchain.State, id protocol.ValidatorID) (sum protocol.A
 
 // The simulation checks in each root block that no honest validator's trust has fallen.
 func TestS15DelaysPausesAndALyingFifthCostNoTrustOrBond(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seed := range uint64(2) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()

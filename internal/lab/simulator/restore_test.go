@@ -8,12 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 )
 
 // Seven of ten validators are wiped or rolled back. A fifth offers them an old head, and the only current one is absent.
 func TestS6WipedAndRolledBackQuorumsStartNoSecondChain(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const epochDuration = 12 * time.Second
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

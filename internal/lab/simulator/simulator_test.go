@@ -10,11 +10,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 const quickSeedCount = 32
 
 func TestPromisesHoldUnderEveryFaultKind(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	summary, err := RunSeeds(t.Context(), Options{FirstSeed: 1, SeedCount: quickSeedCount, WorkerCount: 4})
 	require.NoError(t, err)
@@ -34,6 +37,7 @@ func TestPromisesHoldUnderEveryFaultKind(t *testing.T) {
 }
 
 func TestBlocksThatOnlySuspendedValidatorsStoredAreChecked(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	const seed = 9700105 // All root members once lost power here, while they were suspended and had stored a block.
 	var trace strings.Builder
@@ -46,6 +50,7 @@ func TestBlocksThatOnlySuspendedValidatorsStoredAreChecked(t *testing.T) {
 }
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	const seedCount = 3
 	traceHashes := map[uint64]bool{}

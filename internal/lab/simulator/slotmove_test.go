@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
 
 func TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	const maxSeed = 500
 	const maxAbortSeed = 2000 // About one seed in 240 aborts a move.

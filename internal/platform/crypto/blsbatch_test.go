@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/cpu"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto/blsbatch"
 )
 
@@ -78,6 +79,7 @@ func TestLibrarySumRefusesAnEntryWithoutEffectiveSigners(t *testing.T) {
 }
 
 func TestSumOfSignaturesProvesEverySigner(t *testing.T) {
+	longtest.SkipIfShort(t)
 	testSumOfSignatures(t)
 	defer func(hasIFMA bool) { cpu.X86.HasAVX512IFMA = hasIFMA }(cpu.X86.HasAVX512IFMA)
 	cpu.X86.HasAVX512IFMA = false

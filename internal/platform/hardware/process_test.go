@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 const limitsFileVariable = "SALVORA_TEST_LIMITS_FILE"
@@ -55,6 +57,7 @@ func runBusyProcess(path string) {
 // The kernel's accounting of another process is the reference. A busy machine can only lower that
 // process's CPU time, so lower bounds are awaited and never timed.
 func TestCPULimitHoldsAndChangesWhileTheProcessRuns(t *testing.T) {
+	longtest.SkipIfShort(t)
 	path := filepath.Join(t.TempDir(), "limits.json")
 	require.NoError(t, Limits{CPUCores: 0.1}.WriteFile(path))
 	command := exec.CommandContext(t.Context(), os.Args[0])

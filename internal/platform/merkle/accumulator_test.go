@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/merkle"
@@ -14,6 +15,7 @@ import (
 
 // TestAccumulatorEqualsTheListTree covers three tiers, and the sizes around each page boundary.
 func TestAccumulatorEqualsTheListTree(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const pageSize, tierSize = merkle.PageSize, merkle.PageSize * merkle.PageSize
 	var leaves []crypto.Hash
 	accumulators, pages := []merkle.Accumulator{{}}, make(map[merkle.PageID][]crypto.Hash)

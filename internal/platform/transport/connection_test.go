@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -31,6 +32,7 @@ func (c *stalledConn) Close() error {
 }
 
 func TestWriteTimeoutClosesOnlyABlockedConnection(t *testing.T) {
+	longtest.SkipIfShort(t)
 	var isStalled atomic.Bool
 	nodes := startNodes(t, 2, func(_ int, transport *Transport) {
 		transport.timing.writeTimeout, transport.timing.pingDelay = time.Second, time.Hour

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -84,6 +85,7 @@ func (c slowConn) Write(data []byte) (int, error) {
 }
 
 func TestPeerThatAlwaysExceedsTheHandshakeTimeoutConnects(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const handshakeTimeout = 200 * time.Millisecond
 	nodes := startNodes(t, 2, func(index int, transport *Transport) {
 		transport.timing.handshakeTimeout = handshakeTimeout

@@ -7,11 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
 // A listener that never accepts is what a dialer sees of a paused process.
 func TestPausedPeerStaysConnectedUntilItRefusesADial(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const handshakeTimeout = 10 * time.Millisecond
 	nodes := startNodes(t, 2, func(_ int, transport *Transport) {
 		transport.timing.handshakeTimeout, transport.timing.maxBackoff = handshakeTimeout, 200*time.Millisecond

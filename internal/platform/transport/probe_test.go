@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -60,6 +61,7 @@ func TestUnregisteredPeerDeliversOnlyOneResponseToAProbe(t *testing.T) {
 }
 
 func TestUnregisteredPeersAreBoundedInCountAndBytes(t *testing.T) {
+	longtest.SkipIfShort(t)
 	node := startProbingNode(t)
 	for range maxProbedPeers {
 		stream, err := dialUnregistered(t, node)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 // setPacketLoss makes the kernel drop, or stop dropping, every packet that arrives at socket.
@@ -41,6 +43,7 @@ func TestConnectionsUseTheRequestedCongestionControl(t *testing.T) {
 }
 
 func TestPartitionIsDetectedWithoutPings(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	nodes := startNodes(t, 2, func(_ int, transport *Transport) { transport.timing.pingDelay = time.Hour })
 	sendUntilReceived(t, nodes[0], nodes[1], 1)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -157,6 +158,7 @@ func TestSimultaneousDialsLoseNothingAndLeaveOneConnection(t *testing.T) {
 }
 
 func TestIdleConnectionClosesUnlessPinned(t *testing.T) {
+	longtest.SkipIfShort(t)
 	nodes := startNodes(t, 3, func(_ int, transport *Transport) {
 		transport.timing.idleTimeout, transport.timing.keepAlive = time.Second, 50*time.Millisecond
 	})

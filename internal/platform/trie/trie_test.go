@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/trie"
 )
 
@@ -132,6 +133,7 @@ func TestEveryVersionMatchesMapModel(t *testing.T) {
 
 // Runs of this size have a directory, and interpolation finds most keys. Clustered keys defeat it.
 func TestLargeRunsFindEveryKeyAndCountEveryPrefix(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const keySize, recordSize = 10, 12
 	for name, clusterSize := range map[string]int{"uniform": 0, "equal first 40 bits": 5, "equal first 64 bits": 8} {
 		for _, isInsertOnly := range []bool{false, true} {

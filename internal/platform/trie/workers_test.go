@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/trie"
 )
 
 func TestRootDoesNotDependOnTheNumberOfCores(t *testing.T) {
+	longtest.SkipIfShort(t)
 	listRoots := func(coreCount int) (roots []trie.Root) {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coreCount))
 		layout := trie.Layout{KeySize: 8, RecordSize: 16, PartitionBits: 12, LeafCapacity: 4}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -15,6 +16,7 @@ import (
 )
 
 func TestStoppedChainJoinsDamagedCopiesAndRefusesAlteredOnes(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const lastHeight = segmentBlocks + 3*merkle.PageSize + 5
 	n := newNetwork(t, protocol.AncestryHorizon, 0)
 	for range lastHeight / merkle.PageSize {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -97,6 +98,7 @@ func (n *network) listOneHeightOfEachPage() (heights []protocol.RootHeight) {
 }
 
 func TestS25ValidatorProvesEveryHeightAfterARestartWithoutPeers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := newNetwork(t, protocol.AncestryHorizon, 0)
 	n.addBlocks(2*segmentBlocks + 300)
 	require.NoError(t, n.proveAncestors(0, n.listOneHeightOfEachPage()...))
@@ -105,6 +107,7 @@ func TestS25ValidatorProvesEveryHeightAfterARestartWithoutPeers(t *testing.T) {
 }
 
 func TestS25ValidatorFindsAnAncestorOfAStateThatItLacksDespiteALyingSource(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := newNetwork(t, protocol.AncestryHorizon, 0)
 	n.root.Assignment.Root = n.root.Assignment.Shards[0]
 	n.addBlocks(2*segmentBlocks + 300)
@@ -123,6 +126,7 @@ func TestS25ValidatorFindsAnAncestorOfAStateThatItLacksDespiteALyingSource(t *te
 }
 
 func TestS25ValidatorFetchesThePagesThatItMissedDespiteALyingPeer(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := newNetwork(t, protocol.AncestryHorizon, 0)
 	n.addBlocks(2*segmentBlocks + 300)
 	liar, lieCount := n.world.StartNode(2).NewLoop(), 0
@@ -164,6 +168,7 @@ func TestS25DamagedPageIsNeverServedAndIsReplaced(t *testing.T) {
 }
 
 func TestPagesBeyondTheHorizonAreRemoved(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := newNetwork(t, segmentBlocks, 0)
 	n.addBlocks(4*segmentBlocks + 300)
 	names, err := n.disks[0].List(path.Join(ancestry.Directory, "0"))

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/service/ingress"
 )
 
@@ -100,6 +101,7 @@ func awaitCancellation(writer http.ResponseWriter, request *http.Request) {
 }
 
 func TestFewerAddressesThanSlotsCannotTakeAllSlots(t *testing.T) {
+	longtest.SkipIfShort(t)
 	writeUnread := func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 1<<16)) }
 	for _, blockCall := range []http.HandlerFunc{awaitCancellation, writeUnread} {
 		for slotCount, addressCount := range map[int]int{maxBulkReads: 95, maxStreams: 383} {
@@ -111,6 +113,7 @@ func TestFewerAddressesThanSlotsCannotTakeAllSlots(t *testing.T) {
 }
 
 func TestAddressesOfOneNetworkCannotTakeTheSlotsOfAnother(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for slotCount, addressCount := range map[int]int{maxBulkReads: 96, maxStreams: 384} {
 		for _, address := range []string{"[2001:db8:1::1]", "[2001:db9::1]", "198.51.100.1"} {
 			statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, address, 0, awaitCancellation)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
@@ -44,6 +45,7 @@ func TestUnreadShortResponseEndsAfterTheTimeout(t *testing.T) {
 }
 
 func TestUnreadRefusalsOfOneClientAreBounded(t *testing.T) {
+	longtest.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		client := startPipeServer(t, LimitUnreadResponses(http.HandlerFunc(refuseCall)), 1)
 		for index := range maxCalls/2 + 1 {

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
@@ -265,6 +266,7 @@ func (f *fixture) requireHistory() {
 }
 
 func TestHistorySurvivesReshufflesWithHalfUnreachableAndAFifthFaulty(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, validatorCount := range []int{10, 20, 100} {
 		t.Run(strconv.Itoa(validatorCount), func(t *testing.T) {
 			f := newFixture(t, validatorCount)
@@ -283,6 +285,7 @@ func TestHistorySurvivesReshufflesWithHalfUnreachableAndAFifthFaulty(t *testing.
 }
 
 func TestHolderWithoutAnAddressIsReachedThroughRelaysAndReferrals(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 20)
 	f.runRounds(300)
 	for id := 0; id < len(f.nodes); id += 2 {
@@ -297,6 +300,7 @@ func TestHolderWithoutAnAddressIsReachedThroughRelaysAndReferrals(t *testing.T) 
 }
 
 func TestPowerLossOfAllHoldersLosesNoBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 80)
 	for range 24 {
 		f.runRounds(1 + f.world.Random().IntN(2*writeBlocks))
@@ -309,6 +313,7 @@ func TestPowerLossOfAllHoldersLosesNoBlock(t *testing.T) {
 }
 
 func TestDamagedSegmentIsFetchedFromAnotherHolder(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	f.runRounds(100)
 	for _, name := range f.nodes[0].fs.ListFiles() {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -33,6 +34,7 @@ func (f *fixture) requireDurableHistory() {
 }
 
 func TestBlocksThatNoShardReportsAreArchivedFromTheBlockStore(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, isReported := range map[string]func(*protocol.ShardHeader) bool{
 		"whole epoch":    func(header *protocol.ShardHeader) bool { return header.Epoch != 1 },
 		"closing blocks": func(header *protocol.ShardHeader) bool { return !header.Closing },
@@ -49,6 +51,7 @@ func TestBlocksThatNoShardReportsAreArchivedFromTheBlockStore(t *testing.T) {
 }
 
 func TestFailedWritesOfAllHoldersLoseNoBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	f.runRounds(50)
 	for _, capacity := range []int{1, 0} {
@@ -64,6 +67,7 @@ func TestFailedWritesOfAllHoldersLoseNoBlock(t *testing.T) {
 }
 
 func TestHistorySurvivesTheReplacementOfEachDisk(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, validatorCount := range []int{10, 40} {
 		t.Run(strconv.Itoa(validatorCount), func(t *testing.T) {
 			f := newFixture(t, validatorCount)
@@ -89,6 +93,7 @@ func TestHistorySurvivesTheReplacementOfEachDisk(t *testing.T) {
 }
 
 func TestClockStepDeletesNoHistory(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const step = 48 * time.Hour
 	for name, steps := range map[string]struct{ root, local time.Duration }{"root": {step, 0}, "local": {0, step}, "both": {step, step}} {
 		t.Run(name, func(t *testing.T) {
@@ -198,6 +203,7 @@ func TestLowerLimitFreesTheDiskBeforeTheFirstRootBlock(t *testing.T) {
 }
 
 func TestLastBlocksBeforeALongOutageAreArchived(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, hasPowerLoss := range map[string]bool{"stalled shards": false, "power loss": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 10)
@@ -225,6 +231,7 @@ func TestLastBlocksBeforeALongOutageAreArchived(t *testing.T) {
 
 // The soak's max_growth, applied to every file of the archive once that has filled for protocol.HistoryRetention.
 func TestDiskUseLevelsOffAfterTheRetentionPeriod(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const maxGrowth, quarterStepCount, stepRoundCount = 1.1, 30, 16
 	f := newFixture(t, 10)
 	var sums, maxima [4]float64
@@ -288,6 +295,7 @@ func TestArchiveCompletesWithoutBlocksThatNoHolderHas(t *testing.T) {
 }
 
 func TestArchiveIsIncompleteWhileTheLastHolderIsSilent(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, losesHolderSets := range map[string]bool{"segments": false, "holder sets": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 10)
@@ -348,6 +356,7 @@ func (f *fixture) exitHolders(shard protocol.ShardID) {
 }
 
 func TestHistorySurvivesTheExitOfAllItsHolders(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	query := f.findRemoteQuery()
 	f.runRounds(200)
@@ -366,6 +375,7 @@ func (f *fixture) listValidatorsWithFile(query protocol.SegmentQuery) (ids []pro
 }
 
 func TestEachExitingHolderIsReplaced(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, exitCount := range []int{1, 4, 5} {
 		t.Run(strconv.Itoa(exitCount), func(t *testing.T) {
 			f := newFixture(t, 10)
@@ -394,6 +404,7 @@ func TestEachExitingHolderIsReplaced(t *testing.T) {
 }
 
 func TestExitedCopierSuppliesTheLastCopy(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	f.allowsDirectResponses = true
 	query := f.findRemoteQuery()

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -122,6 +123,7 @@ func TestOnePeerDoesNotDecideAHolderSetWhileOthersAreSilent(t *testing.T) {
 }
 
 func TestFifthWithPeerAddressesDoesNotDecideAHolderSet(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, validatorCount := range []int{10, 200} {
 		t.Run(strconv.Itoa(validatorCount), func(t *testing.T) {
 			f := newFixture(t, validatorCount)
@@ -155,6 +157,7 @@ func (f *fixture) buildOverlappingSegment(shard protocol.ShardID, height protoco
 }
 
 func TestOverlappingSegmentsDoNotDisplaceOlderBlocks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	f.transferCount = 50
 	f.runRounds(600)
@@ -179,6 +182,7 @@ func TestOverlappingSegmentsDoNotDisplaceOlderBlocks(t *testing.T) {
 }
 
 func TestHolderThatClaimsPrunedBlocksIsNamedAndHidesNoOtherBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, result := range map[string]Result{"pending": ResultPending, "busy": ResultBusy} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 10)
@@ -282,6 +286,7 @@ func TestCopyReachesExitedHoldersAfterAnUnstorableSegment(t *testing.T) {
 }
 
 func TestFetchReachesExitedHoldersAfterFalseAnnouncements(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 60)
 	query := f.findRemoteQuery()
 	f.runRounds(1500)

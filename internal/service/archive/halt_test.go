@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -18,6 +19,7 @@ func (f *fixture) skipTime(duration time.Duration) {
 }
 
 func TestS16BlocksBeforeALongHaltStayForADayAfterIt(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	f.runRounds(200)
 	last := protocol.SegmentQuery{Height: f.chain.State.GetHead(0).Height}
@@ -37,6 +39,7 @@ func TestS16BlocksBeforeALongHaltStayForADayAfterIt(t *testing.T) {
 }
 
 func TestS16LeaversHandOverTheOnlyCopiesAfterALongHalt(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	f.allowsDirectResponses = true
 	query := f.findRemoteQuery()

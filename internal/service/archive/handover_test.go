@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -54,6 +55,7 @@ func (f *fixture) stopAfterHandover(ids ...protocol.ValidatorID) {
 }
 
 func TestHandoverOutlastsExhaustedUploads(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	f.allowsDirectResponses = true
 	query := f.findRemoteQuery()
@@ -93,6 +95,7 @@ func TestFaultyFifthDoesNotProlongAHandover(t *testing.T) {
 }
 
 func TestFalseConfirmationsOfOneHolderAndRelayDoNotEndAHandover(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	f.allowsDirectResponses = true
 	query := f.findRemoteQuery()
@@ -126,6 +129,7 @@ func TestFalseConfirmationsOfOneHolderAndRelayDoNotEndAHandover(t *testing.T) {
 }
 
 func TestHoldersAtTheirByteLimitDoNotConfirmAHandover(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 10)
 	f.allowsDirectResponses = true
 	query := f.findRemoteQuery()
@@ -204,10 +208,12 @@ func TestRelayedSegmentRequestsDoNotStarveConfirmations(t *testing.T) {
 }
 
 func TestRelayedSegmentRequestsDoNotStarveOtherRequesters(t *testing.T) {
+	longtest.SkipIfShort(t)
 	require.Positive(t, countRelayedResults(t, 0, ResultSegment))
 }
 
 func TestFetchPassesRelaysThatAFifthFloods(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 20)
 	f.transferCount = 100
 	query := f.findRemoteQuery()

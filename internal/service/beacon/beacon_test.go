@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -107,6 +108,7 @@ func (f *fixture) sendShare(from protocol.ValidatorID, signature crypto.BLSSigna
 }
 
 func TestS14KeyIsRenewedWithinFiveEpochsAndOnlyAtAFreeze(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t)
 	keyByEpoch := map[protocol.Epoch]crypto.BLSPublicKey{}
 	epochCounts := map[crypto.BLSPublicKey]int{}
@@ -147,6 +149,7 @@ func TestS14OverdueSeedStartsANewKey(t *testing.T) {
 }
 
 func TestS14HonestLeaderRecordsAWithheldSeed(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const faultyRunCount = 7
 	f := newFixture(t)
 	require.True(t, f.runUntil(func() bool { return f.State.Epoch == 1 }, 3*epochDuration))
@@ -177,6 +180,7 @@ func TestHoldersRecoverSharesFromTheRootState(t *testing.T) {
 }
 
 func TestCheatingDealerIsRemovedAndBanned(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, alterDealing := range map[string]func(*crypto.Dealing){
 		"one share":  func(d *crypto.Dealing) { d.MaskedShares[2][31] ^= 1 },
 		"commitment": func(d *crypto.Dealing) { d.Commitments[1] = crypto.BLSPublicKey{} },

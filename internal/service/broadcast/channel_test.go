@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/erasure"
@@ -154,6 +155,7 @@ func TestNoConnectionCarriesMoreThanOneInitialWindow(t *testing.T) {
 }
 
 func TestAFifthOfSilentRelaysDelaysFewQuorums(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const blockCount = 40
 	for seed := range uint64(3) {
 		c := newCommittee(t, seed)
@@ -372,6 +374,7 @@ func TestDelayThatTheQuorumSharesOmitsNoRecipient(t *testing.T) {
 }
 
 func TestHeavyStreamSpreadsOverAllRelays(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const blockCount, blockSize = 16, 240_000
 	c := newCommittee(t, 1)
 	c.sendBlocks(blockCount, blockSize)

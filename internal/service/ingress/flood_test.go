@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/proposer"
@@ -104,6 +105,7 @@ func TestBatchGetsItsTurnBesideFloodsThatFillEveryBlock(t *testing.T) {
 }
 
 func TestUnverifiedBacklogOfOnePayerNeitherDelaysNorRefusesOthers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newQueueFixture(t)
 	payers := f.listPayers(2)
 	f.forwardTransfers(slices.Repeat(payers[:1], 5*f.capacity)...)

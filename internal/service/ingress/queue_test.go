@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -97,6 +98,7 @@ func (f *queueFixture) listPayers(count int) (payers []*protocol.SigningKey) {
 }
 
 func TestFloodingPayerDelaysNoOtherPayer(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newQueueFixture(t)
 	payers := f.listPayers(100)
 	admittedCount := maxQueuedPayments - 2*len(payers[1:])
@@ -137,6 +139,7 @@ func TestL3HeldTransferDoesNotBlockAnotherWithItsID(t *testing.T) {
 }
 
 func TestL6NewLeaderDrainsABacklogInFullBlocks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newQueueFixture(t)
 	backlog := f.forwardTransfers(slices.Repeat(f.listPayers(1), 2*f.capacity)...)
 	for expected := range slices.Chunk(backlog, ingress.MaxBatchTransfers) {
@@ -147,6 +150,7 @@ func TestL6NewLeaderDrainsABacklogInFullBlocks(t *testing.T) {
 }
 
 func TestL6BacklogOfAStallIsAdmittedAndServedOldestFirst(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newQueueFixture(t)
 	f.World.RunFor(20 * time.Second)
 	backlog := f.forwardTransfers(slices.Repeat(f.listPayers(64), 3*f.capacity/64)...)
@@ -157,6 +161,7 @@ func TestL6BacklogOfAStallIsAdmittedAndServedOldestFirst(t *testing.T) {
 }
 
 func TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newQueueFixture(t)
 	funded, unfunded := f.GetAccount(0, 6000), f.GetAccount(0, 6001)
 	transfers := f.forwardTransfers(unfunded, funded, f.Payer)
@@ -175,6 +180,7 @@ func TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond(t *testing.
 }
 
 func TestQueueOfAShardWithoutAProvenRateIsBounded(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const paymentRate = 10_000
 	f := newQueueFixture(t)
 	f.startTerm(paymentRate)
@@ -185,6 +191,7 @@ func TestQueueOfAShardWithoutAProvenRateIsBounded(t *testing.T) {
 
 // The estimated capacity grows during a stall. Sender 1 fills the queue with one payer before the others arrive.
 func TestFullQueueRefusesOnlyTheHeaviestPayerOfTheHeaviestSender(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newQueueFixture(t)
 	f.World.RunFor(10 * time.Second)
 	payers := f.listPayers(100)
@@ -205,6 +212,7 @@ func TestFullQueueRefusesOnlyTheHeaviestPayerOfTheHeaviestSender(t *testing.T) {
 }
 
 func TestStalledQueueIsBoundedForManyPayersAndLargeTransfers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const senderCount = 8
 	f := newQueueFixture(t)
 	f.World.RunFor(30 * time.Second)
@@ -242,6 +250,7 @@ func TestFloodingPayerGetsWhatOthersLeaveOfASlowLeadersBacklog(t *testing.T) {
 }
 
 func TestManyFloodingPayersOfAFastLeaderMakeNoOtherPayerBusy(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const paymentRate, senderCount = 60_000, 4
 	for _, payeeCount := range []int{16, protocol.MaxPayees} {
 		f := newQueueFixture(t)

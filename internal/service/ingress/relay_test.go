@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -18,6 +19,7 @@ import (
 // A faulty member fills its own share of the leader's queue, and then forwards a transfer of an honest member in that
 // member's name.
 func TestForgedOriginCausesNoRefusalAtAMember(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newQueueFixture(t)
 	member, leader := findFollower(f.Fixture), f.Chain.State.Shards[0].Term.Leader
 	faulty := f.GetMembers(0)[slices.IndexFunc(f.GetMembers(0), func(node *querytest.Node) bool { return node != member && node.ID() != leader })].ID()
@@ -48,6 +50,7 @@ func TestForgedOriginCausesNoRefusalAtAMember(t *testing.T) {
 }
 
 func TestRelayedTransfersDoNotUseTheShareOfTheRelay(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const relay = 1
 	f := newQueueFixture(t)
 	payers := f.listPayers(ingress.MaxBatchTransfers + 2*f.capacity)
@@ -79,6 +82,7 @@ func TestMembersThatFillInTurnLeaveAnotherItsShareOfHeldTransfers(t *testing.T) 
 }
 
 func TestMembersThatFillInTurnLeaveAnotherItsShareOfTheQueue(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newQueueFixture(t)
 	template, payerCount := f.NewTransfer(f.Payer, f.Payee, 1), uint64(0)
 	forwardFromNewPayers := func(sender protocol.ValidatorID, transferCount, paymentCount int) (transfer *protocol.Transfer) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
@@ -32,6 +33,7 @@ func TestL4BodiesWithOneIDDelayNoOtherPayerAndCostAtMostTwoBlocks(t *testing.T) 
 }
 
 func TestL4OneBlockDoesNotVerifyAWholeFloodOfInadmissibleTransfers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const batchCount = 8
 	f := newQueueFixture(t)
 	payer := f.listPayers(1)[0]

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -39,6 +40,7 @@ func requirePaymentSettles(f *querytest.Fixture, node *querytest.Node) {
 }
 
 func TestPeersThatFillInTurnBlockNoPayment(t *testing.T) {
+	longtest.SkipIfShort(t)
 	querytest.RunOnBothNodes(t, func(_ *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		fillTable(f, func(requesterIndex int, after []protocol.Token, transfer *protocol.Transfer) {
 			submit := &ingress.Submit{Timeout: query.MaxTimeout, Transfers: []*protocol.Transfer{transfer}}
@@ -52,6 +54,7 @@ func TestPeersThatFillInTurnBlockNoPayment(t *testing.T) {
 }
 
 func TestClientsThatFillInTurnBlockNoPayment(t *testing.T) {
+	longtest.SkipIfShort(t)
 	querytest.RunOnBothNodes(t, func(_ *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		fillTable(f, func(requesterIndex int, after []protocol.Token, transfer *protocol.Transfer) {
 			f.OpenStream(node, ingress.StreamOptions{WatchOnly: true, Client: query.ClientID(1 + requesterIndex)}).AddTransfers(after, transfer)

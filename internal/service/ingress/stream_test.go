@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -188,6 +189,7 @@ func TestBusyCarriesRetryHint(t *testing.T) {
 }
 
 func TestStalledShardLeavesCapacityForOthers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := querytest.NewFixture(t, querytest.Options{})
 	f.Shards[0].IsFrozen = true
 	addPayees := func(transfer *protocol.Transfer) {
@@ -234,6 +236,7 @@ func TestWaitingRequestsSurviveMoveToAnotherCommittee(t *testing.T) {
 }
 
 func TestEveryTransferSettlesOnceUnderLossAndReshuffles(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runScenario := func(seed uint64) (traceHash uint64) {
 		f := querytest.NewFixture(t, querytest.Options{Seed: seed, ValidatorCount: 16, ShardCount: 4})
 		f.IsReshuffling = true

@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestProxiedStreamFreesTheMemoryOfFinishedTransfers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const transferCount = 1 << 18
 	measureHeap := func() int64 {
 		var stats runtime.MemStats

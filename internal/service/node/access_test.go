@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -32,6 +33,7 @@ func writeCertificate(t *testing.T) (certificatePath, keyPath string, httpClient
 }
 
 func TestServerUsesTLSAndLimitsTheRate(t *testing.T) {
+	longtest.SkipIfShort(t)
 	certificatePath, keyPath, httpClient := writeCertificate(t)
 	access, err := NewAccess(new(protocol.Genesis), certificatePath, keyPath, new(uint32(1)))
 	require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/api/apitest"
@@ -21,6 +22,7 @@ import (
 )
 
 func TestBodyDeadlineEndsSlowBodiesButNoStreamOrLongWait(t *testing.T) {
+	longtest.SkipIfShort(t)
 	var handler http.Handler
 	network := apitest.NewNetwork(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
 		handler = next

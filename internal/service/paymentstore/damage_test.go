@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
@@ -47,6 +48,7 @@ func writeOverlappingTables(t *testing.T, tableCount int) (f *fixture, intact st
 }
 
 func TestSeveralMissingTablesHideNoOtherTable(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const tableCount = 4
 	f, intact := writeOverlappingTables(t, tableCount)
 	for missingSet := range 1 << tableCount {
@@ -68,6 +70,7 @@ func TestSeveralMissingTablesHideNoOtherTable(t *testing.T) {
 
 // TestDamageLosesOnlyTheBlocksOfItsFile damages each file of a database whose tables overlap.
 func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f, intact := writeOverlappingTables(t, 3)
 	entries, err := os.ReadDir(GetDatabasePath(intact))
 	require.NoError(t, err)
@@ -200,6 +203,7 @@ func countSalvagedBlocks(t *testing.T, directory string, shard protocol.ShardID)
 }
 
 func TestFlippedBitInAnyFileIsHarmlessOrReportedAndSalvaged(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := newFixture(t, 1)
 	const flushCount, flushBlocks = 3, 60
 	for range flushCount {

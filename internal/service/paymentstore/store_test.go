@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/protocol"
@@ -148,6 +149,7 @@ func (f *fixture) verifyEvents(events []Event) (ids []eventID) {
 }
 
 func TestFeedGapEveryBlockIsReadOrReportedMissing(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const segmentBlocks = 8192
 	gapSizes := []protocol.Height{0, 0, 0, 1, segmentBlocks - 4}
 	for seed := range uint64(8) {

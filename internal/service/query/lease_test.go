@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -50,6 +51,7 @@ func readBesideDownloads(t *testing.T, f *querytest.Fixture, node *querytest.Nod
 }
 
 func TestOneClientCannotTakeAllLeases(t *testing.T) {
+	longtest.SkipIfShort(t)
 	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		require.NoError(t, readBesideDownloads(t, f, node, f.Member, f.Member, f.Member, f.NonMember))
 	})
@@ -123,6 +125,7 @@ func TestRoutedDownloadFailsAsPrunedIfItsOnlyHolderIsFaulty(t *testing.T) {
 }
 
 func TestDownloadsOfAnotherClientDoNotEndARoutedDownload(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f := querytest.NewFixture(t, querytest.Options{})
 	require.NoError(t, readFromFaultyHolder(t, f, func() {
 		for range 70 {

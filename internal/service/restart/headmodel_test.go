@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -203,6 +204,7 @@ func enumerateRuns(rules modelRules, visit func(*modelRun)) {
 }
 
 func TestS6HeadPollModelForksOnlyWithoutAReachableHolder(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	var runCount, forkCount int
 	enumerateRuns(modelRules{}, func(run *modelRun) {
@@ -218,6 +220,7 @@ func TestS6HeadPollModelForksOnlyWithoutAReachableHolder(t *testing.T) {
 }
 
 func TestS6HeadPollModelNeedsEveryRule(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		rules    modelRules

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -51,6 +52,7 @@ func TestS5InvalidProposalGetsNoVote(t *testing.T) {
 }
 
 func TestS5EquivocatingLeaderCannotFork(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7, epochBlocks: 13})
 		for _, v := range c.validators[:2] {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -22,6 +23,7 @@ func (c *cluster) listGroup(index int) []*testValidator {
 }
 
 func TestS3ForgeryNeedsTheQuorumOfItsCheckGroup(t *testing.T) {
+	longtest.SkipIfShort(t)
 	c := startCluster(t, clusterOptions{memberCount: groupedMemberCount})
 	leader, group := c.getLeader(0), c.listGroup(0)
 	// With these cheaters, the groups that do not check the seed are more than a root quorum.
@@ -94,6 +96,7 @@ func TestS3InvalidVotesCompleteNoCheckGroup(t *testing.T) {
 }
 
 func TestRootWithOneAbsentCheckGroupContinuesWithTheNextDraw(t *testing.T) {
+	longtest.SkipIfShort(t)
 	c := startCluster(t, clusterOptions{memberCount: groupedMemberCount})
 	group := c.listGroup(1)
 	// The first validators lead and collect.

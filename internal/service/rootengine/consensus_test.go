@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -31,6 +32,7 @@ func (c *cluster) countMessages() (count int) {
 }
 
 func TestTrafficIsLinearAndPaced(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const blockCount = 12
 	// One proposal, and two votes and two certificates for each of three collectors. The next leader of a large root collects one more.
 	for memberCount, messagesPerBlock := range map[int]int{4: 13, 25: 13, 150: 14} {
@@ -106,6 +108,7 @@ func (c *cluster) requireBackoff() {
 
 // A first view takes over 900 ms, as on saturated hosts.
 func TestL5RootSlowsDownWithinSecondsOfAnOverload(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 5, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 10})
 		c.runRandomTime(runDuration)
@@ -120,6 +123,7 @@ func TestL5RootSlowsDownWithinSecondsOfAnOverload(t *testing.T) {
 }
 
 func TestTimeoutBacksOffAndRecovers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 5, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
 		c.setLink(hosttest.Link{Delay: 2 * time.Second, Jitter: time.Second})
@@ -135,6 +139,7 @@ func TestTimeoutBacksOffAndRecovers(t *testing.T) {
 
 // The first views of two runs can be 32 blocks away, so this bound is in runs.
 func TestTimeoutRecoversWithTheSecondTimelyRun(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 40, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
 		c.setLink(hosttest.Link{Delay: 2 * time.Second, Jitter: time.Second})
@@ -185,6 +190,7 @@ func TestS5FillersFinalizeClosingBlock(t *testing.T) {
 }
 
 func TestClosingFinalizationAtFewMembersStrandsNobody(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 18, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 19, epochBlocks: 4})
 		c.requireProgress(3-c.getHeight(), time.Second)

@@ -8,12 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestL8AnySubsetRestartsWithHalfOutboundOnly(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 12, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{
 			seed: seed, memberCount: 10 + 2*int(seed), spareCount: 2, epochBlocks: protocol.RootHeight(seed % 2 * 30), isHalfOutboundOnly: true,
@@ -31,6 +33,7 @@ func TestL8AnySubsetRestartsWithHalfOutboundOnly(t *testing.T) {
 }
 
 func TestL3LeadersThatDieTogetherCostOneTimeout(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 16})
 		c.runRandomTime(2 * time.Second)
@@ -44,6 +47,7 @@ func TestL3LeadersThatDieTogetherCostOneTimeout(t *testing.T) {
 }
 
 func TestL3SecondSilentLeaderCostsLessAndAnHonestSuccessorKeepsItsRun(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		var gaps []time.Duration
 		for _, silentCount := range []uint64{1, 2} {
@@ -115,6 +119,7 @@ func TestL3LeaderThatHidesItsBlocksFromTheMonitorsIsStillReported(t *testing.T) 
 }
 
 func TestL4SlowMachinesCauseNoOmissionReport(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const delay = 450 * time.Millisecond
 	for name, slowDown := range map[string]func(c *cluster, monitors []*testValidator){
 		"paused monitors": func(c *cluster, monitors []*testValidator) {
@@ -161,6 +166,7 @@ func TestL4SlowMachinesCauseNoOmissionReport(t *testing.T) {
 }
 
 func TestL3EachMissingOmissionReportDoublesARun(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		firstRunOffset, senderCount uint64
 		expectedBlockCount          int
@@ -204,6 +210,7 @@ func TestL3RunWithoutFinalizationsEnds(t *testing.T) {
 func isFinalizeVote(vote *simplex.Vote) bool { return vote.Statement.Kind == protocol.RootFinalize }
 
 func TestL5SlowMinorityThatIsolatesItsSuccessorsGainsNothing(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 25})
 		for _, index := range c.Random().Perm(18)[:8] {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -92,16 +93,19 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 }
 
 func TestS5RandomFaultsKeepOneChain(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 100, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
 }
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		require.Equal(t, runRandomFaults(t, seed).GetTraceHash(), runRandomFaults(t, seed).GetTraceHash())
 	})
 }
 
 func TestS6DoubleSigningByAccident(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, restoreDisk := range map[string]func(current, backup disk) disk{
 		"unsynced writes lost": func(current, _ disk) disk { current.fs.Crash(nil); return current },
 		"old backup":           func(_, backup disk) disk { return backup },
@@ -134,6 +138,7 @@ func TestS6DoubleSigningByAccident(t *testing.T) {
 }
 
 func TestS6AllMembersRestartTogether(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 4 + int(seed%10), epochBlocks: protocol.RootHeight(seed % 2 * 7)})
 		c.useWideAreaNetwork()
@@ -204,6 +209,7 @@ func TestS6IsolatedValidatorNeitherVotesNorCatchesUp(t *testing.T) {
 }
 
 func TestClockJumpOfMinority(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 5, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7, epochBlocks: 25})
 		order := c.Random().Perm(7)
@@ -218,6 +224,7 @@ func TestClockJumpOfMinority(t *testing.T) {
 }
 
 func TestPartitionHealsWithinTwoSeconds(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 4 + int(seed%16), epochBlocks: protocol.RootHeight(seed % 2 * 9)})
 		c.useWideAreaNetwork()

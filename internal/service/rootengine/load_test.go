@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -38,6 +39,7 @@ func TestL5BusyQuorumCostsNoView(t *testing.T) {
 }
 
 func TestLargeRootSparesItsLeaderAndSharesTheCollectionOfVotes(t *testing.T) {
+	longtest.SkipIfShort(t)
 	c := startCluster(t, clusterOptions{memberCount: largeRootSize})
 	voteCounts := map[protocol.ValidatorID]int{}
 	c.isBlocked = func(packet hosttest.Packet) bool {
@@ -56,6 +58,7 @@ func TestLargeRootSparesItsLeaderAndSharesTheCollectionOfVotes(t *testing.T) {
 }
 
 func TestL3LargeRootSurvivesAPairOfSilentCollectors(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, runOffsets := range [][2]uint64{{2, 3}, {4, 5}, {3, 6}, {5, 8}, {6, 9}} {
 		c := startCluster(t, clusterOptions{memberCount: largeRootSize})
 		first, second, height := c.getLeader(runOffsets[0]), c.getLeader(runOffsets[1]), c.getHeight()
@@ -70,6 +73,7 @@ func TestL3LargeRootSurvivesAPairOfSilentCollectors(t *testing.T) {
 }
 
 func TestL4LeaderOfALargeRootCannotIsolateItsSuccessors(t *testing.T) {
+	longtest.SkipIfShort(t)
 	c := startCluster(t, clusterOptions{memberCount: largeRootSize})
 	leader, height := c.getLeader(1), c.getHeight()
 	c.isBlocked = func(packet hosttest.Packet) bool {
@@ -81,6 +85,7 @@ func TestL4LeaderOfALargeRootCannotIsolateItsSuccessors(t *testing.T) {
 }
 
 func TestL4FaultyCollectorsCostNoView(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, informsLeader := range map[string]bool{"silent": false, "informing only the leader": true} {
 		c := startCluster(t, clusterOptions{memberCount: largeRootSize})
 		leader, height := c.getLeader(0), c.getHeight()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -146,6 +147,7 @@ func TestFillersFollowTheRounds(t *testing.T) {
 
 // The proof of the first unfinalized block holds all others.
 func TestUnfinalizedBlocksFitInAProofAfterALongHalt(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const duration, doublingsInAYear = 3 * time.Minute, 18
 	for name, options := range map[string]clusterOptions{"fillers": {memberCount: 10, epochBlocks: 8}, "ordinary blocks": {memberCount: 10}} {
 		t.Run(name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -152,6 +153,7 @@ func startClusterOf(t *testing.T, seed uint64, network *rootchaintest.Network) *
 }
 
 func newCluster(t *testing.T, seed uint64, network *rootchaintest.Network) *cluster {
+	longtest.SkipIfShort(t)
 	c := &cluster{
 		Network: network, t: t, world: hosttest.NewWorld(seed),
 		updates:     map[protocol.RootHeight]*rootchain.Update{},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -64,6 +65,7 @@ func TestL4ForgedHeadersNeitherDelayABlockNorHideAStalledShard(t *testing.T) {
 }
 
 func TestL4ForgedVotesDelayNoBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f, forgers := newForgeryFixture()
 	for _, id := range forgers {
 		shard, _ := f.State.NextAssignment.FindShard(id)
@@ -79,11 +81,13 @@ func TestL4ForgedVotesDelayNoBlock(t *testing.T) {
 
 // Each root leader starts with an empty list of blocked senders, so the forgers can always submit first.
 func TestS13ForgedProofsDoNotHideAValidOne(t *testing.T) {
+	longtest.SkipIfShort(t)
 	require.NotZero(t, submitProofAmongForgeries(t, 20, protocol.RootRunLength))
 }
 
 // The checks for blocks alone would take 15 blocks to exhaust the forgeries.
 func TestS13ForgedProofsDelayAValidOneByOneBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const honestSender = 301
 	for emptyBlockCount := range 4 { // Each parent gives another order of the senders.
 		f, forgers := newForgeryFixture()
@@ -137,6 +141,7 @@ func submitProofAmongForgeries(t *testing.T, leaderCount, blockCount int) rootch
 }
 
 func TestS14ForgedProofsDelayNoKeyDealing(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f, forgers := newForgeryFixture()
 	for f.State.NextBeacon == nil {
 		f.CloseEpoch()

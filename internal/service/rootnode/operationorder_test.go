@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -37,6 +38,7 @@ func (f *poolFixture) replaceLeader() {
 }
 
 func TestS13EachForgerDelaysOperationsOnlyOnce(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const honestSender = 301
 	for name, hasOneOffender := range map[string]bool{"many offenders": false, "one offender": true} {
 		t.Run(name, func(t *testing.T) {
@@ -66,6 +68,7 @@ func TestS13EachForgerDelaysOperationsOnlyOnce(t *testing.T) {
 }
 
 func TestS13OperationsThatNoLeaderCanReportDelayNoProof(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const honestSender = 301
 	for name, newOperation := range map[string]func(*poolFixture, protocol.ValidatorID) *protocol.Operation{
 		"unsigned": func(f *poolFixture, id protocol.ValidatorID) *protocol.Operation {
@@ -104,6 +107,7 @@ func (f *poolFixture) newAddressChange(id protocol.ValidatorID, isForged bool) r
 }
 
 func TestS13ForgeriesDelayNoAddressChange(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const sender = 302
 	for name, forge := range map[string]func(*poolFixture, protocol.ValidatorID) rootchain.Action{
 		"proofs":          func(f *poolFixture, id protocol.ValidatorID) rootchain.Action { return f.newConflict(id+1, true) },
@@ -122,6 +126,7 @@ func TestS13ForgeriesDelayNoAddressChange(t *testing.T) {
 }
 
 func TestS13ValidRequestsKeepNoForgerUnrecorded(t *testing.T) {
+	longtest.SkipIfShort(t)
 	f, forgers := newForgeryFixture()
 	for _, id := range forgers {
 		f.submitAction(id, f.newConflict(id+1, true))
@@ -151,6 +156,7 @@ func TestS13LeaderCannotReportAnHonestSender(t *testing.T) {
 }
 
 func TestS13ForgerIsReportedOnce(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const leader, sender = 0, 1
 	f, _ := newForgeryFixture()
 	report := wrapOperation(f.signAction(leader, &rootchain.InvalidOperation{Operation: *f.signAction(sender, f.newConflict(2, true))}))

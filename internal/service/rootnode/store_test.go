@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/schedule"
@@ -56,6 +57,7 @@ func storeChain(s *store, chain *rootchaintest.Chain) (durableHeight protocol.Ro
 }
 
 func TestStoreKeepsSyncedBlocksThroughACrashAtEachOperation(t *testing.T) {
+	longtest.SkipIfShort(t)
 	chain := buildChain(3)
 	for operation := 1; ; operation++ {
 		fs := storagetest.NewMemoryFS()

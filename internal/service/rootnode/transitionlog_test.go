@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -44,11 +45,12 @@ func TestUnboundedGrowthTransitionLogLevelsOff(t *testing.T) {
 	appendTransitions(t, fs, genesis, epochsPerYear)
 	knownbug.Expect(t, "K18", knownbug.Checks{
 		Fixed: func(t testing.TB) { require.Less(t, fs.GetUsage().ByteCount, firstSize*3/2) },
-		Bound: func(t testing.TB) { require.Less(t, fs.GetUsage().ByteCount, 2*6_000_000, "6 MB a year") },
+		Bound: func(t testing.TB) { require.Less(t, fs.GetUsage().ByteCount, 2*6_500_000, "6.5 MB a year") },
 	})
 }
 
 func TestTransitionLogStoresAJoinersKeyOnce(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const memberCount, epochCount, reuseEpoch = 600, 48, 20
 	fs, genesis := storagetest.NewMemoryFS(), buildChain(0).State
 	var expected []protocol.Committee

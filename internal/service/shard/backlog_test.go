@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -13,6 +14,7 @@ import (
 )
 
 func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.FragmentSize = protocol.MaxPayloadSize })
 	var firstSize, maxSize uint32
 	filterMessages(n, func(_ hosttest.Packet, proposal *shard.Proposal) bool {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -42,6 +43,7 @@ func TestS9ForgedPushesDoNotSuppressPulls(t *testing.T) {
 }
 
 func TestS9FullCreditBufferAdmitsPulledCredits(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	leader := n.root.Shards[1].Term.Leader
 	filterMessages(n, func(packet hosttest.Packet, _ *shard.CreditPush) bool { return packet.To == leader })
@@ -92,6 +94,7 @@ func TestRepeatedPullsGetBoundedAnswers(t *testing.T) {
 }
 
 func TestS3SuccessorOfAnotherClosingBlockStartsAnotherAttempt(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	n.runUntil(func() bool { return n.root.Shards[0].IsHandoverDue }, longEpoch)
 	term, successor := n.getTerm(), n.root.Shards[0].Successors[0]

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -54,6 +55,7 @@ func (n *network) newLargestTransfer() *protocol.Transfer {
 }
 
 func TestUnboundedGrowthBurstOfPaymentsToASlowCommittee(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetworkWithSlowDestination(t, shard.KindCreditPush)
 	for range 120 {
 		n.forwardTransfer(n.newLargestTransfer())
@@ -96,15 +98,18 @@ func omitPayment(t *testing.T, isWindowFull bool) (isReplaced bool) {
 
 // The leader can have refused the transfer while the credit window was full.
 func TestL3OmittedPaymentToASlowCommitteeIsNoFault(t *testing.T) {
+	longtest.SkipIfShort(t)
 	require.False(t, omitPayment(t, true))
 }
 
 func TestL3OmittedPaymentBesideAFreeCreditWindowIsAFault(t *testing.T) {
+	longtest.SkipIfShort(t)
 	require.True(t, omitPayment(t, false))
 }
 
 // The root cannot tell the probe delays that these leaders report from invented ones.
 func TestL1ReportsOfLeadersAloneLimitNoCredits(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetworkWithSlowDestination(t)
 	for range 120 {
 		n.forwardTransfer(n.newLargestTransfer())

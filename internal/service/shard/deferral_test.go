@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -20,6 +21,7 @@ import (
 // All validators are honest. Members that lag at times cannot refuse an unknown payer, so they forward its transfer. The client
 // then creates the payer while the leader holds that transfer, or after the leader has refused it.
 func TestL3PayersThatAreCreatedLateCauseNoVoteAgainstTheLeader(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, fundingDelay := range []time.Duration{700 * time.Millisecond, time.Second} {
 		n := startNetwork(t, longEpoch)
 		term, funder, voters := n.getTerm(), n.findAccount(0), make(map[protocol.ValidatorID]bool)
@@ -54,6 +56,7 @@ func TestL3PayersThatAreCreatedLateCauseNoVoteAgainstTheLeader(t *testing.T) {
 
 // Shard 0 loses its quorum while its leader pushes a first credit for a payee in shard 1.
 func TestS23SmallPaymentToANewPayeeDoesNotWaitForAStalledCommittee(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.AccountPrice = accountPrice })
 	n.world.RunFor(5 * time.Second)
 	term, payee := n.getTerm(), ledgertest.FindAccount(n.root.Slots.SlotTable, 1, accountCount).Public()
@@ -76,6 +79,7 @@ func TestS23SmallPaymentToANewPayeeDoesNotWaitForAStalledCommittee(t *testing.T)
 
 // The leader refuses the payer's excess, and then drains its backlog into blocks with spare capacity.
 func TestL3BurstOfOnePayerAtEveryMemberCausesNoTimeoutVote(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	n.world.RunFor(3 * time.Second)
 	term, busyCount := n.getTerm(), 0

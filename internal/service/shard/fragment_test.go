@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -21,6 +22,7 @@ type fragment = broadcast.Fragment[*shard.Proposal]
 func codeAllBlocks(parameters *protocol.Parameters) { parameters.FragmentSize = 200 }
 
 func TestCodedBlocksSettleAcrossEpochs(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, 6*time.Second, codeAllBlocks)
 	filterMessages(n, func(hosttest.Packet, *shard.Proposal) bool { return true })
 	for n.root.Epoch < 3 {
@@ -31,6 +33,7 @@ func TestCodedBlocksSettleAcrossEpochs(t *testing.T) {
 }
 
 func TestFaultyRelaysCostNoTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		faultyCount         int
 		isCorrupt           bool
@@ -71,6 +74,7 @@ func TestFaultyRelaysCostNoTerm(t *testing.T) {
 }
 
 func TestMemberWithoutRootBlocksDeclinesProposals(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch, codeAllBlocks, func(parameters *protocol.Parameters) { parameters.IdleBlockInterval = parameters.BlockInterval })
 	leader, member := n.getTerm().Leader, n.getFollower()
 	countPauses := func() int {
@@ -89,6 +93,7 @@ func TestMemberWithoutRootBlocksDeclinesProposals(t *testing.T) {
 }
 
 func TestSlowMemberWithAnOldRootStateAnswersHeartbeatsWithPauses(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, isSlow := range []bool{false, true} {
 		n := startNetwork(t, longEpoch)
 		member, pauseCount := n.getFollower(), 0
@@ -112,6 +117,7 @@ func TestSlowMemberWithAnOldRootStateAnswersHeartbeatsWithPauses(t *testing.T) {
 }
 
 func TestPausedSuccessorReceivesTheClosingBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, 30*time.Second, codeAllBlocks, func(parameters *protocol.Parameters) { parameters.IdleBlockInterval = parameters.BlockInterval })
 	term, successor, startTime := n.getTerm(), n.root.Shards[0].Successors[0].Leader, n.world.Elapsed()
 	var closingTime, firstBlockTime time.Duration

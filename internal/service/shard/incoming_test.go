@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -14,6 +15,7 @@ import (
 )
 
 func TestLostAtTheBoundaryMoversVoteWithTheStayers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, 6*time.Second)
 	n.runUntil(func() bool {
 		next := n.root.NextAssignment // An assignment can leave every member where it is.
@@ -38,6 +40,7 @@ func TestLostAtTheBoundaryMoversVoteWithTheStayers(t *testing.T) {
 }
 
 func TestSuccessorProposesBeforeTheClosingBlockIsCertified(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const voteDelay = 400 * time.Millisecond
 	n := startNetwork(t, 9*time.Second)
 	closed := n.getTerm()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -20,6 +21,7 @@ import (
 )
 
 func TestRootLeadersThatOmitHeadersEndNoTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	term := n.getTerm()
 	omissionEnd := n.world.Elapsed() + 4*n.root.Parameters.RootTimeout
@@ -88,6 +90,7 @@ func TestOmittedHeaderNeedsAValidCertificate(t *testing.T) {
 
 // Every member has a backlog of distinct transfers when the root resumes.
 func TestL3RootStallUnderLoadCausesNoTimeoutVote(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	term, stallStart := n.getTerm(), n.world.Elapsed()+5*time.Second
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
@@ -15,6 +16,7 @@ import (
 
 // Each transfer of a burst is admissible alone, but a block admits only the first. A shared transfer waits behind one burst.
 func TestL3TransfersThatExcludeEachOtherCauseNoVoteAgainstTheLeader(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, hasEqualIDs := range map[string]bool{"equal ids": true, "funds for one": false} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.Fee = 1 })

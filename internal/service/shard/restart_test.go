@@ -7,11 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
 // After several failed terms, a leader has 6 s for a certificate. The members that return must not wait for that.
 func TestS6RestartedMembersEndATermThatNeedsTheirVotes(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, time.Hour) // No rotation repairs the committee.
 	members := n.getTerm().Committee.Members
 	crashed := members[protocol.ShardQuorum(len(members))-1:]

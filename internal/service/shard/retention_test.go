@@ -7,11 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
 // A sweep rewrites the whole replay table, so each old state that stays reachable costs a copy of it.
 func TestNoValidatorRetainsAnOldState(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, 6*time.Second, func(parameters *protocol.Parameters) { parameters.FragmentSize = 2000 })
 	for n.root.Epoch < 5 { // Only shard 0 has blocks that are sent as fragments.
 		transfers := make([]*protocol.Transfer, 20)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
@@ -23,6 +24,7 @@ import (
 )
 
 func TestLostAtTheBoundaryPaymentsSettleThroughReshuffles(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, 6*time.Second)
 	for n.root.Epoch < 5 {
 		n.forwardTransfer(n.newTransfer())
@@ -34,6 +36,7 @@ func TestLostAtTheBoundaryPaymentsSettleThroughReshuffles(t *testing.T) {
 }
 
 func TestS1InvalidBlockGetsNoVote(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, alterBlock := range map[string]func(*protocol.ShardBlock){
 		"payer signature": func(block *protocol.ShardBlock) { block.Body.Transfers[0].Signature[0] ^= 1 },
 		"state root":      func(block *protocol.ShardBlock) { block.Header.StateRoot[0] ^= 1 },
@@ -123,6 +126,7 @@ func TestS6RestartedLeaderResumesNoAttempt(t *testing.T) {
 }
 
 func TestS6RestartedMemberSkipsThePipeline(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	follower, headHeight := n.getFollower(), n.root.GetHead(0).Height
 	n.startValidator(follower)
@@ -147,6 +151,7 @@ func TestSilentLeaderIsReplaced(t *testing.T) {
 }
 
 func TestSilentRelaysCostNoTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	term := n.getTerm()
 	filterMessages(n, func(packet hosttest.Packet, proposal *shard.Proposal) bool {
@@ -167,6 +172,7 @@ func TestS9LostCreditsArePulled(t *testing.T) {
 }
 
 func TestLeaderThatAppliesNoCreditsIsReplaced(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	leader := n.root.Shards[1].Term.Leader
 	filterMessages(n, func(packet hosttest.Packet, _ *shard.CreditPush) bool { return packet.To == leader })
@@ -176,6 +182,7 @@ func TestLeaderThatAppliesNoCreditsIsReplaced(t *testing.T) {
 }
 
 func TestUnfairScoreOmittedVotesReachTheRoot(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, 8*time.Second)
 	omitted, absent := n.getFollower(), n.root.Shards[1].Term.Committee.Members[0]
 	n.nodes[absent].Crash()
@@ -200,6 +207,7 @@ func TestForgedForwardIsRefused(t *testing.T) {
 }
 
 func TestBacklogFromEveryMemberAppliesOnce(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	var backlog ingress.Forward
 	for range ingress.MaxBatchTransfers {
@@ -263,6 +271,7 @@ func TestConflictingVoterIsPenalized(t *testing.T) {
 }
 
 func TestKeyGenerationHaltsTheChainPaymentsContinue(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, 4*time.Second)
 	filterMessages(n, func(hosttest.Packet, *beacon.Share) bool { return true })
 	n.runUntil(func() bool { return n.root.NextBeacon != nil && n.root.NextBeacon.Number >= 2 }, time.Minute)

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -47,6 +48,7 @@ func startMove(t *testing.T, adjustments ...func(*protocol.Parameters)) (*networ
 }
 
 func TestPaymentToAFrozenSlotExecutesInTheFirstBlockAfterTheMove(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n, moved := startMove(t)
 	n.runUntil(func() bool { return n.root.Slots.GetFreezeHeight() > 0 }, 10*time.Second)
 	n.world.RunFor(n.root.Parameters.RootInterval / 10)
@@ -63,6 +65,7 @@ func TestPaymentToAFrozenSlotExecutesInTheFirstBlockAfterTheMove(t *testing.T) {
 }
 
 func TestMoveCompletesDespiteForgedAndLostCopies(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n, moved := startMove(t)
 	move, forger := n.root.Slots.Moves[0], n.getFollower()
 	forged, _ := n.final[0].Build(n.root, ledger.Draft{Term: n.getTerm().Number, Transfers: []*protocol.Transfer{n.newTransferFrom(moved)}})
@@ -85,6 +88,7 @@ func TestMoveCompletesDespiteForgedAndLostCopies(t *testing.T) {
 
 // Each slot has the accounts of one among 300 million.
 func TestLargeSlotMovesWithFewCompleteCopies(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const slotAccountCount, payerCount = 300_000_000 / protocol.SlotCount, 3
 	parameters := protocol.DefaultParameters(validatorCount, 2, time.Hour)
 	parameters.BeaconSize, parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = 5, 1, 0, time.Second

@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/service/shard"
 )
 
 func TestLeaderReportsEachStageOfAFinalBlockOnce(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	n.runUntil(func() bool { return n.root.GetHead(0).Height > 8 }, longEpoch)
 	finalCount := int(n.root.GetHead(0).Height + n.root.GetHead(1).Height)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/shard"
 )
@@ -28,6 +29,7 @@ func (n *network) runDistantPayments(isDelayed func(hosttest.Packet) bool) (isSt
 }
 
 func TestL3BackupPushesTheCreditsThatItsLeaderDelays(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	source, destination := n.getTerm(), n.root.Shards[1].Term
 	require.True(t, n.runDistantPayments(func(packet hosttest.Packet) bool { return packet.From == source.Leader }))
@@ -35,6 +37,7 @@ func TestL3BackupPushesTheCreditsThatItsLeaderDelays(t *testing.T) {
 }
 
 func TestL3LeaderThatStagesNoCreditsIsReplaced(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	source, destination := n.getTerm(), n.root.Shards[1].Term
 	require.True(t, n.runDistantPayments(func(packet hosttest.Packet) bool { return packet.To == destination.Leader }))

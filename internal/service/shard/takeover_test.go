@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -148,6 +149,7 @@ func TestL4MembersInTwoTermsReachTheSameOne(t *testing.T) {
 }
 
 func TestL4UncertifiedClosingBlockCostsOnlyItsLeadersTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	n.runUntil(func() bool { return n.getTerm().Number.GetIndex() > 1 }, longEpoch)
 	term, closingHashes := n.getTerm(), map[protocol.Hash]bool{}
@@ -167,6 +169,7 @@ func TestL4UncertifiedClosingBlockCostsOnlyItsLeadersTerm(t *testing.T) {
 }
 
 func TestL4TwoColludersEndNoHonestTermAfterTheLoadHasFallen(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	for first := n.getTerm().Number; n.getTerm().Number == first; n.world.RunFor(100 * time.Millisecond) {
 		n.forwardTransfer(n.newTransfer(), n.newTransfer(), n.newTransfer(), n.newTransfer())

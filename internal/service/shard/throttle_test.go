@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/proposer"
@@ -17,6 +18,7 @@ import (
 // No download of shard 0 ends until it is throttled. Its demand is then three times the throttled rate, and every member
 // waits for some transfers, which would end the term of a leader that lowered its rate on its own.
 func TestThrottledLeaderLimitsItsRateAndKeepsItsTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	const epochDuration, loadDuration, stepDuration = 12 * time.Second, 6 * time.Second, 250 * time.Millisecond
 	n := startNetwork(t, epochDuration)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestL3DeadLeaderIsReplacedWithinOneSecond(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	for range 4 {
 		n.runUntil(func() bool { return n.root.GetHead(0).Term == n.getTerm().Number }, time.Second)
@@ -47,6 +49,7 @@ func TestL3LeaderWithoutAConnectionIsReplacedAtOnce(t *testing.T) {
 }
 
 func TestL4DeadSuccessorIsWithdrawnBeforeItsTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	term, dead := n.getTerm(), n.root.Shards[0].Successors[0].Leader
 	n.nodes[dead].Crash()
@@ -57,6 +60,7 @@ func TestL4DeadSuccessorIsWithdrawnBeforeItsTerm(t *testing.T) {
 
 // Each member in turn hears nothing from its leader for 750 ms, so that all of them vote within one term.
 func TestL4SuspicionsAtDifferentTimesEndNoTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	term := n.getTerm()
 	for _, member := range term.Committee.Members {
@@ -72,6 +76,7 @@ func TestL4SuspicionsAtDifferentTimesEndNoTerm(t *testing.T) {
 }
 
 func TestL5NetworkWithLongAndUnevenDelaysKeepsPaying(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, seed := range []uint64{1, 85, 94, 103} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { checkLongAndUnevenDelays(t, seed) })
 	}
@@ -91,6 +96,7 @@ func checkLongAndUnevenDelays(t *testing.T, seed uint64) {
 }
 
 func TestL3SharedTransferOfAnImportedPayerEndsNoTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	var payers []*protocol.SigningKey
 	for index := range uint64(accountCount) {
@@ -122,6 +128,7 @@ func FuzzHeartbeat(f *testing.F) { codectest.Fuzz(f, &shard.Heartbeat{Shard: 1, 
 
 // The leader sends its proposals to a bare quorum, of which a third collude and cast no timeout vote.
 func TestL3MembersJudgeTheFinalBlocksThatALeaderWithholds(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, ignoredKind := range map[string]host.Kind{"credits": shard.KindCreditPush, "transfers": ingress.KindForward} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, longEpoch)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -82,6 +83,7 @@ func (n *network) listNewPayments(count int) (payments []protocol.Payment) {
 }
 
 func TestS23SmallPaymentsToExistingAccountsCostOnlyTheFee(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startPricedNetwork(t)
 	for entryNode := range protocol.ValidatorID(validatorCount) {
 		payee := protocol.DeriveDevelopmentKey(uint64(entryNode) + 8).Public()
@@ -91,6 +93,7 @@ func TestS23SmallPaymentsToExistingAccountsCostOnlyTheFee(t *testing.T) {
 }
 
 func TestS23RefusalNamesTheNewPayeeAndTheCharge(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startPricedNetwork(t)
 	for payeeShard := range protocol.ShardID(2) {
 		before, payment := n.sumCharges(), protocol.Payment{Payee: n.findNewPayee(payeeShard, 0), Amount: 5}
@@ -105,6 +108,7 @@ func TestS23RefusalNamesTheNewPayeeAndTheCharge(t *testing.T) {
 // The second payment is sent at the instant at which the first is reported as settled. Its anchor is older than that.
 // Either the leader lags, or the admitting member and the peer that it asks for proofs.
 func TestS23LaggingValidatorsDoNotChargeForAPayeeThatHasJustSettled(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, isLeaderLagging := range []bool{false, true} {
 		n := startPricedNetwork(t)
 		var lagging, prover protocol.ValidatorID
@@ -151,6 +155,7 @@ func TestS23MemberAsksAnotherPeerAfterSilenceOrAFalseProof(t *testing.T) {
 
 // The leader gets no copy until the first proof has expired.
 func TestS23MemberRenewsAnExpiredWitness(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startPricedNetwork(t)
 	var firstHeight protocol.RootHeight
 	rootHeights := make(map[protocol.RootHeight]bool)
@@ -181,6 +186,7 @@ func TestL3CopyWithoutAWitnessDoesNotDelayTheTransfer(t *testing.T) {
 
 // The leader acknowledges transfers with a witness, and drops them.
 func TestL3LeaderThatOmitsTransfersWithAWitnessLosesItsTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startPricedNetwork(t)
 	term := n.getTerm()
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
@@ -199,6 +205,7 @@ func TestL3LeaderThatOmitsTransfersWithAWitnessLosesItsTerm(t *testing.T) {
 
 // No absence is usable before the anchor, and a member whose state lags does not refuse the transfer for that anchor.
 func TestUnusableProofIsRequestedOnceForEachRootBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const roundCount = 6
 	n := startPricedNetwork(t)
 	member, requestCount := n.getFollower(), 0
@@ -226,6 +233,7 @@ func TestUnusableProofIsRequestedOnceForEachRootBlock(t *testing.T) {
 
 // Each transfer has 64 new payees and allows only the fees, so it is refused for free.
 func TestRefusedTransfersCauseABoundedRateOfProofs(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startPricedNetwork(t)
 	proofCount := 0
 	filterMessages(n, func(_ hosttest.Packet, request *query.Request) bool {
@@ -243,6 +251,7 @@ func TestRefusedTransfersCauseABoundedRateOfProofs(t *testing.T) {
 }
 
 func TestS23SlotMoveCausesNoAccountPrice(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n, moved := startMove(t, setPrices)
 	var results []*receipt.Result
 	for index, endTime := 0, time.Duration(1<<62); n.world.Elapsed() < endTime; index++ {
@@ -263,6 +272,7 @@ func TestS23SlotMoveCausesNoAccountPrice(t *testing.T) {
 
 // No transfer reaches the leader, so the member keeps each witness.
 func TestMemberBoundsTheProofsThatItHoldsForOneClient(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := startPricedNetwork(t)
 	member, proofCount := n.getFollower(), 0
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -173,6 +174,7 @@ func TestUnboundedGrowthOverEpochs(t *testing.T) {
 }
 
 func TestUnboundedGrowthOfAbandonedTerms(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := newTestNetwork(t, 1, 1, 1, 0)
 	voter := n.validators[0]
 	n.runRounds(5)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 // enableLoadPolicy makes the shard count as under load while its head has a transfer.
@@ -23,6 +24,7 @@ func (n *testNetwork) markStalled() {
 }
 
 func TestDownloadResumesAfterRestart(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const storedCount = 12
 	for _, test := range []struct {
 		name                 string

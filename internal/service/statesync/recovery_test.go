@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -62,6 +63,7 @@ func requireRecovery(t *testing.T, subject *testValidator, confirmedHeight proto
 }
 
 func TestS1LogNeedsManualRepairAtEachOperation(t *testing.T) {
+	longtest.SkipIfShort(t)
 	reference, _ := runLifecycle(t, 0, func(*storagetest.MemoryFS) {})
 	require.True(t, reference.isSynced())
 	for name, injectFault := range map[string]func(*storagetest.MemoryFS, int){
@@ -80,6 +82,7 @@ func TestS1LogNeedsManualRepairAtEachOperation(t *testing.T) {
 }
 
 func TestLogNeedsManualRepairOnFullDisk(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for capacity := 1; capacity < 200<<10; capacity += 13 << 10 {
 		subject, confirmedHeight := runLifecycle(t, uint64(capacity), func(fs *storagetest.MemoryFS) { fs.SetCapacity(capacity) })
 		require.ErrorIs(t, subject.node.Err(), storagetest.ErrDiskFull)
@@ -150,6 +153,7 @@ func TestDataOfAnotherNetworkIsRefused(t *testing.T) {
 
 // Validator 0 never loses its disk, so one copy always exists.
 func TestRandomFaultsEndInSync(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

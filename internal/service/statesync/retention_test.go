@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -38,6 +39,7 @@ func TestRetainedBlocksOutlastPruningRestartsAndTheHandover(t *testing.T) {
 }
 
 func TestLastHolderHandsOverFromTheOldestCheckpoint(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	n := newTestNetwork(t, 1, 9, 1, 0)
 	holder, successor := n.validators[0], n.validators[1]
@@ -56,6 +58,7 @@ func TestLastHolderHandsOverFromTheOldestCheckpoint(t *testing.T) {
 
 // The joiner executes a block in about two rounds, so no download brings it to the head.
 func TestSlowValidatorIsLightUnderLoadAndCatchesUpWithoutIt(t *testing.T) {
+	longtest.SkipIfShort(t)
 	n := newTestNetwork(t, 1, 2, 1, 0)
 	source, joiner := n.validators[0], n.validators[1]
 	n.runEpochs(1, 40, source)
@@ -85,6 +88,7 @@ func TestSlowValidatorIsLightUnderLoadAndCatchesUpWithoutIt(t *testing.T) {
 
 // The joiner executes blocks a fifth faster than the shard produces them, and its download leaves a lag of about 110 s.
 func TestSlowDownloadIsNotRepeatedWhileBlocksCutTheLag(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	const roundsPerEpoch = 160
 	n := newTestNetwork(t, 1, 2, 1, 250_000)

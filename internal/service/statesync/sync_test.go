@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
@@ -80,6 +81,7 @@ func listSourceBehaviors() []sourceBehavior {
 }
 
 func TestSyncTrappedOneHonestPeerIsEnough(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const memberCount = 10
 	for _, behavior := range listSourceBehaviors() {
 		for seed := range uint64(2) {

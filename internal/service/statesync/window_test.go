@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
 
 func TestSyncKeepsTheQueueOfASlowDownlinkShort(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const bytesPerSecond = 150_000
 	n := newTestNetwork(t, 1, 21, 20, largeAccountCount)
 	members, joiner := n.validators[:20], n.validators[20]

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 // runMainVariable makes the test binary act as the program. The validators that it starts inherit it.
@@ -32,6 +34,7 @@ func RunTestsOrMain(m *testing.M, main func()) {
 
 // NewCommand returns an unstarted command that runs the program.
 func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
+	longtest.SkipIfShort(t)
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	command := exec.Command(executable, arguments...)

@@ -8,10 +8,12 @@ import (
 
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 // Real processes stalled for 10-40 s under each of these attacks (K19).
 func TestReportedAttacksStallNoPayment(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, attack := range map[string]Options{
 		"cheating-fifth": {AttackerShare: 0.2, Behaviors: []string{
 			adversary.AnyLeaderFault, "fake-capacity", "false-load", "false-delays", "false-timeouts", "omit-votes", "withhold-votes", "censor-headers",

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -14,6 +15,7 @@ import (
 
 // Every download takes several epochs, and an epoch ends before its first sample closes.
 func TestShortEpochsPassNoShardToMoversThatStillDownload(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	options := newOptions()
 	options.Shape, options.ValidatorCount = genesis.Shape{CommitteeCount: 4, RootSize: 7, EpochDuration: 6 * time.Second}, 16

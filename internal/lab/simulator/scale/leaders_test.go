@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 // The load starts when "cluster up" returns: two LeaderTimeouts after the first epoch.
 func TestL2NewNetworkMeetsTheLatencyGoalAfterItsFirstEpoch(t *testing.T) {
+	longtest.SkipIfShort(t)
 	options := newOptions()
 	options.ValidatorCount, options.RootSize, options.Rate, options.Duration = 45, 45, 3000, 6*time.Second
 	options.WarmUp = options.EpochDuration + 4*time.Second

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
@@ -21,6 +22,7 @@ func newOptions() Options {
 }
 
 func TestRunSettlesEveryTransferAndIsRepeatable(t *testing.T) {
+	longtest.SkipIfShort(t)
 	report, err := Run(t.Context(), newOptions())
 	require.NoError(t, err)
 	require.Equal(t, []int{80, 80}, []int{report.Submitted, report.Settled})
@@ -35,6 +37,7 @@ func TestRunSettlesEveryTransferAndIsRepeatable(t *testing.T) {
 }
 
 func TestFaultDelaysPaymentsAndLosesNone(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const pauseDuration = 5 * time.Second
 	options := newOptions()
 	options.Hardware, options.LossPercent, options.Faults = "", 0.5, []string{"pause:committee-1@2s+" + pauseDuration.String(), "kill:leader-0@1s"}
@@ -46,6 +49,7 @@ func TestFaultDelaysPaymentsAndLosesNone(t *testing.T) {
 
 // The first transfers wait for the whole outage.
 func TestPaymentsSettleWithin10SecondsOfARebootOfAllMachines(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const downtime = 8 * time.Second
 	options := newOptions()
 	options.Duration, options.DrainTimeout, options.Faults = 14*time.Second, 20*time.Second, []string{"kill:8%@1s", "reboot:all@1s+" + downtime.String()}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
@@ -37,6 +38,7 @@ func runOnDesktops(t *testing.T, options Options, getCores func(id int) float64)
 
 // Four in five members have 0.03 cores, and the load steps from nothing to several times their capacity for 12 s.
 func TestCommitteeThatFallsBehindLetsNoPaymentExpire(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	options := newOptions()
 	options.Shape = genesis.Shape{CommitteeCount: 1, RootSize: 7, EpochDuration: 12 * time.Second}
@@ -52,6 +54,7 @@ func TestCommitteeThatFallsBehindLetsNoPaymentExpire(t *testing.T) {
 
 // The committee sustains about 1,700 transfers/s. The step to the overload and one handover are part of the time.
 func TestOverloadOfFourTimesTheCapacityCausesNoCollapse(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	const minRate = 1250
 	options := newOptions()

@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
@@ -31,6 +32,7 @@ func startLimitedNetwork(t *testing.T, cores float64) *network {
 }
 
 func TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const epochCount = 17
 	n := startLimitedNetwork(t, 0.002)
 	for range epochCount {
@@ -43,6 +45,7 @@ func TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust(t *testing.T) {
 }
 
 func TestS15ValidatorWhoseRootLoopHangsIsReleased(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const epochCount = 20
 	n := startLimitedNetwork(t, 2)
 	require.NoError(t, n.runFor(t.Context(), 2*n.options.EpochDuration))

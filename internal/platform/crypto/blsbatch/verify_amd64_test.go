@@ -14,6 +14,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto/kerneltest"
 )
 
@@ -74,6 +75,7 @@ func addToSignature(t testing.TB, entry *Entry, addend *bls12381.G1Affine) {
 }
 
 func TestVerifyAcceptsEveryBatchAndKeyCount(t *testing.T) {
+	longtest.SkipIfShort(t)
 	skipIfUnsupported(t)
 	entries := newValidEntries(t, 41, 2)
 	require.False(t, Verify(nil, testTag))
@@ -101,6 +103,7 @@ func TestVerifySumsExactlyTheKeysOfEntriesWithUnequalKeyCounts(t *testing.T) {
 }
 
 func TestVerifyRejectsAnInvalidEntryAtEveryIndex(t *testing.T) {
+	longtest.SkipIfShort(t)
 	skipIfUnsupported(t)
 	valid := newValidEntries(t, 17, 3)
 	_, _, generator, _ := bls12381.Generators()

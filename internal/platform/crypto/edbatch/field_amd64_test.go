@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
 const (
@@ -95,6 +97,7 @@ func listLimbCombinations(limbValues ...uint64) []element {
 }
 
 func TestFieldOperationsAtLimbBounds(t *testing.T) {
+	longtest.SkipIfShort(t)
 	skipIfUnsupported(t)
 	extremes := listLimbCombinations(0, limbMask, maxInputLimb)
 	for _, a := range extremes {

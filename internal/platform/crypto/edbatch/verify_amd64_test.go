@@ -15,6 +15,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto/kerneltest"
 )
 
@@ -94,6 +95,7 @@ func requireValidity(t *testing.T, expected bool, entry Entry) {
 }
 
 func TestVerifyAtLaneAndLayoutBoundaries(t *testing.T) {
+	longtest.SkipIfShort(t)
 	entries := newValidEntries(2048)
 	require.True(t, verifyOnAllPaths(t, nil))
 	for _, size := range []int{

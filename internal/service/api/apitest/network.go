@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -50,6 +51,7 @@ type Network struct {
 // NewNetwork returns a ready network, which stops when the test ends.
 func NewNetwork(t testing.TB, options Options) *Network {
 	t.Helper()
+	longtest.SkipIfShort(t)
 	n := &Network{options: options}
 	options.Round, options.BLS = cmp.Or(options.Round, defaultRound), crypto.NewBLS()
 	startTime := time.Now().Add(-options.Round - options.Age)
