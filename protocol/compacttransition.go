@@ -18,7 +18,7 @@ const (
 // CompactTransition is an EpochTransition without the voting keys that its reader has. The header commits to the whole
 // committee, so a wrong cached key makes the expansion fail to verify.
 type CompactTransition struct {
-	Proof   RootProof // Its encoding omits Header.NextCommittee, which the reader computes.
+	Proof   RootProof // Its encoding omits Header.Network and Header.NextCommittee, which the reader supplies.
 	Members Bitmap    // By ValidatorID. The seats of a root committee are in that order.
 	// Keys holds, in seat order, those of the seats in KeySeats.
 	KeySeats Bitmap // Empty if Keys is.
@@ -81,7 +81,7 @@ func (c KeyCache) GetTags() (tags KeyTags) {
 }
 
 // Expand adds the keys of compact to the cache, and returns its unverified transition.
-func (c KeyCache) Expand(compact *CompactTransition) (*EpochTransition, error) {
+func (c KeyCache) Expand(network NetworkID, compact *CompactTransition) (*EpochTransition, error) {
 	if seatCount := compact.Members.Count(); seatCount > MaxCommitteeSize || compact.KeySeats.Count() != len(compact.Keys) {
 		return nil, fmt.Errorf("%w: a compact transition has %d seats, and %d keys for %d of them", ErrInvalidProof, seatCount, len(compact.Keys), compact.KeySeats.Count())
 	}
@@ -96,6 +96,6 @@ func (c KeyCache) Expand(compact *CompactTransition) (*EpochTransition, error) {
 		}
 		next.Members, next.Keys = append(next.Members, id), append(next.Keys, c[id])
 	}
-	transition.Proof.Header.NextCommittee = next.Hash()
+	transition.Proof.Header.Network, transition.Proof.Header.NextCommittee = network, next.Hash()
 	return transition, nil
 }

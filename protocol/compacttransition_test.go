@@ -36,13 +36,14 @@ func TestCompactTransitionsSendEachKeyOnce(t *testing.T) {
 				transition.Next.Members, transition.Next.Keys = append(transition.Next.Members, protocol.ValidatorID(id)), append(transition.Next.Keys, keys[id])
 			}
 			compact := codec.Clone(tags.Compact(transition))
-			expanded, err := cache.Expand(compact)
+			expanded, err := cache.Expand(protocol.NetworkID{1}, compact)
 			require.NoError(t, err)
 			require.Equal(t, transition.Next.Hash(), expanded.Next.Hash())
+			require.Equal(t, protocol.NetworkID{1}, expanded.Proof.Header.Network)
 			size += codec.MeasureSize(compact)
 		}
 		require.Less(t, size, maxSize+35_000, "with the changed keys")
 	}
-	_, err := cache.Expand(&protocol.CompactTransition{Members: protocol.Bitmap{1}, KeySeats: protocol.Bitmap{1}})
+	_, err := cache.Expand(protocol.NetworkID{1}, &protocol.CompactTransition{Members: protocol.Bitmap{1}, KeySeats: protocol.Bitmap{1}})
 	require.ErrorIs(t, err, protocol.ErrInvalidProof)
 }

@@ -10,23 +10,26 @@ import (
 // that a revert takes, after three clock errors of 2 s: a lost block's lead, its voter's offset, and a live block's lag.
 const MaxConflictInterval = 4 * time.Second
 
-// Origin is the parent and the timestamp of a root or shard block. Its proposal and its votes sign it.
+// Origin is the parent, the timestamp and the incarnation of a root or shard block. Its proposal and its votes sign it.
 //
 // A revert makes honest validators sign the views and heights of the lost chain again. They then sign on other parents, except
-// where the chains diverge, and there the revert's duration separates the timestamps.
+// where the chains diverge. If they have restarted, the root ends that incarnation before it records a conflict. If they
+// resume from memory, only the revert's duration separates the timestamps.
 type Origin struct {
-	Parent    Hash
-	Timestamp Timestamp
+	Parent      Hash
+	Timestamp   Timestamp
+	Incarnation RootID
 }
 
 // Code implements codec.Value.
 func (o *Origin) Code(c *codec.Codec) {
 	o.Parent.Code(c)
 	codec.Uint(c, &o.Timestamp)
+	o.Incarnation.Code(c)
 }
 
-// isConcurrentWith reports whether no revert can separate two blocks with the origins o and other.
+// isConcurrentWith reports whether nothing shows that a revert separates two blocks with the origins o and other.
 func (o Origin) isConcurrentWith(other Origin) bool {
 	earlier, later := min(o.Timestamp, other.Timestamp), max(o.Timestamp, other.Timestamp)
-	return o.Parent == other.Parent && later <= earlier.Add(MaxConflictInterval)
+	return o.Parent == other.Parent && o.Incarnation == other.Incarnation && later <= earlier.Add(MaxConflictInterval)
 }

@@ -48,13 +48,18 @@ type RootHeader struct {
 	AncestorsRoot Hash
 	// Opening is the block that closed the previous epoch, or zero in epoch 0. So a header identifies every earlier transition.
 	Opening Hash
+	// Incarnation is that of the parent's state. It changes after many members have restarted, which voids earlier conflicts (S13).
+	Incarnation RootID
 }
 
 // Code implements codec.Value.
 func (h *RootHeader) Code(c *codec.Codec) { h.codeFields(c, true) }
 
-func (h *RootHeader) codeFields(c *codec.Codec, hasNextCommittee bool) {
-	h.Network.Code(c)
+// codeFields omits Network and NextCommittee unless isComplete.
+func (h *RootHeader) codeFields(c *codec.Codec, isComplete bool) {
+	if isComplete {
+		h.Network.Code(c)
+	}
 	codec.Uint(c, &h.Epoch)
 	codec.Uint(c, &h.View)
 	codec.Uint(c, &h.Height)
@@ -64,7 +69,7 @@ func (h *RootHeader) codeFields(c *codec.Codec, hasNextCommittee bool) {
 	codec.Enum(c, &h.Kind, RootFiller)
 	h.BodyHash.Code(c)
 	h.HeadersRoot.Code(c)
-	if hasNextCommittee {
+	if isComplete {
 		h.NextCommittee.Code(c)
 	}
 	h.StateHash.Code(c)
@@ -72,6 +77,7 @@ func (h *RootHeader) codeFields(c *codec.Codec, hasNextCommittee bool) {
 	h.ParametersHash.Code(c)
 	h.AncestorsRoot.Code(c)
 	h.Opening.Code(c)
+	h.Incarnation.Code(c)
 }
 
 // Hash returns the block hash.

@@ -35,7 +35,7 @@ func (h *RootHeader) GetStatement(kind RootVoteKind) RootStatement {
 func (h *RootHeader) GetStatementWithHash(kind RootVoteKind, hash Hash) RootStatement {
 	statement := RootStatement{Kind: kind, View: h.View, Hash: hash}
 	if kind.hasOrigin() {
-		statement.Origin = Origin{h.Parent, h.Timestamp}
+		statement.Origin = Origin{h.Parent, h.Timestamp, h.Incarnation}
 	}
 	return statement
 }
@@ -64,8 +64,8 @@ func (s RootStatement) GetMessage(network NetworkID, epoch Epoch) []byte {
 	})
 }
 
-// ConflictsWith reports whether no honest validator signs both s and other in one epoch, even after a revert. A finalize vote
-// conflicts with none: it takes effect only for a notarized block, and two of those need conflicting votes to notarize.
+// ConflictsWith reports whether no honest validator signs both s and other in one epoch of a current incarnation. A finalize
+// vote conflicts with none: it takes effect only for a notarized block, and two of those need conflicting votes to notarize.
 func (s RootStatement) ConflictsWith(other RootStatement) bool {
 	return s.Kind.hasOrigin() && s.Kind == other.Kind && s.View == other.View && s.Hash != other.Hash && s.Origin.isConcurrentWith(other.Origin)
 }

@@ -43,6 +43,7 @@ type ShardHeader struct {
 	// without a root state, and each proof of a header tells a client the prices.
 	Rules, NextRules RuleSet
 	Load             ShardLoad
+	Incarnation      RootID // Of the root state at RootHeight.
 }
 
 // Code implements codec.Value.
@@ -84,6 +85,7 @@ func (h *ShardHeader) codeFields(d differenceCoder, parent *ShardHeader) {
 	codeIfChanged(d, &h.Rules, &parent.Rules)
 	codeIfChanged(d, &h.NextRules, &parent.NextRules)
 	h.Load.Code(c)
+	codeIfChanged(d, &h.Incarnation, &parent.Incarnation)
 }
 
 // Hash returns the block hash.
@@ -91,7 +93,7 @@ func (h *ShardHeader) Hash() Hash { return crypto.SumEncoding(crypto.DomainShard
 
 // Reference returns what proposals and votes for the block sign.
 func (h *ShardHeader) Reference() BlockReference {
-	return BlockReference{Shard: h.Shard, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Hash: h.Hash(), Origin: Origin{h.Parent, h.Timestamp}}
+	return BlockReference{Shard: h.Shard, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Hash: h.Hash(), Origin: Origin{h.Parent, h.Timestamp, h.Incarnation}}
 }
 
 // IsCheckpoint reports whether members keep a snapshot of the state after header: at the first block of each
@@ -137,7 +139,7 @@ func (r BlockReference) GetPosition() BlockReference {
 	return r
 }
 
-// ConflictsWith reports whether no honest validator signs both r and other, even after a revert.
+// ConflictsWith reports whether no honest validator signs both r and other in a current incarnation.
 func (r BlockReference) ConflictsWith(other BlockReference) bool {
 	return r.GetPosition() == other.GetPosition() && r.Hash != other.Hash && r.Origin.isConcurrentWith(other.Origin)
 }

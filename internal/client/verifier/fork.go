@@ -78,14 +78,14 @@ func (v *Verifier) verifyBranch(ctx context.Context, node *nodepool.Endpoint, pr
 	if !isNewer || v.checkReadAge(ctx, header.Timestamp, time.Now()) != nil {
 		return v.verifyPastBranch(ctx, node, proof, cause)
 	}
-	if branch := followBranch(ctx, node, v.light.GetCheckpoint(), proof); branch != nil {
+	if branch := v.followBranch(ctx, node, v.light.GetCheckpoint(), proof); branch != nil {
 		err := v.checkDescent(ctx, node, tip, header)
 		if err == nil {
 			v.light.Replace(branch)
 		}
 		return err
 	}
-	if !tip.getNewest().IsZero() && v.light.GetEpoch() > 0 && followBranch(ctx, node, v.getGenesisCheckpoint(), proof) != nil {
+	if !tip.getNewest().IsZero() && v.light.GetEpoch() > 0 && v.followBranch(ctx, node, v.getGenesisCheckpoint(), proof) != nil {
 		if err := v.checkDescent(ctx, node, tip, header); err != nil {
 			return err
 		}
@@ -99,7 +99,7 @@ func (v *Verifier) verifyPastBranch(ctx context.Context, node *nodepool.Endpoint
 	if !errors.Is(cause, protocol.ErrInvalidProof) || origin.Epoch == v.light.GetEpoch() {
 		return cause
 	}
-	branch := followBranch(ctx, node, origin, proof)
+	branch := v.followBranch(ctx, node, origin, proof)
 	if branch == nil {
 		return cmp.Or(ctx.Err(), cause)
 	}
@@ -111,10 +111,10 @@ func (v *Verifier) verifyPastBranch(ctx context.Context, node *nodepool.Endpoint
 }
 
 // followBranch returns a light client that has verified proof with node's transitions from origin, or nil.
-func followBranch(ctx context.Context, node *nodepool.Endpoint, origin receipt.Checkpoint, proof *protocol.HeaderProof) *receipt.LightClient {
+func (v *Verifier) followBranch(ctx context.Context, node *nodepool.Endpoint, origin receipt.Checkpoint, proof *protocol.HeaderProof) *receipt.LightClient {
 	branch, target := receipt.NewLightClient(crypto.NewBLS(), origin), proof.Root.Header.Epoch
 	for branch.GetEpoch() < target {
-		if fetchTransitions(ctx, node, branch, branch.GetEpoch(), target) != nil {
+		if v.fetchTransitions(ctx, node, branch, branch.GetEpoch(), target) != nil {
 			return nil
 		}
 	}

@@ -99,7 +99,7 @@ func (h *TransitionHistory) FetchTransition(ctx context.Context, node *nodepool.
 		if transition := h.FindTransition(epoch); transition != nil {
 			return transition, nil
 		}
-		err = fetchTransitions(ctx, node, h, h.discardReplacedEntries(), math.MaxUint64)
+		err = h.recent.fetchTransitions(ctx, node, h, h.discardReplacedEntries(), math.MaxUint64)
 	}
 	return nil, err
 }

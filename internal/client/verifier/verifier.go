@@ -166,7 +166,7 @@ func (v *Verifier) followPage(ctx context.Context, node *nodepool.Endpoint, epoc
 	if v.light.GetEpoch() > epoch {
 		return nil
 	}
-	err := fetchTransitions(ctx, node, v.light, epoch, math.MaxUint64)
+	err := v.fetchTransitions(ctx, node, v.light, epoch, math.MaxUint64)
 	if err == nil {
 		v.nodes.ObserveEpoch(v.light.GetEpoch())
 	}
@@ -180,7 +180,7 @@ type transitionApplier interface {
 
 // fetchTransitions applies to light one page of the transitions that lead from its epoch, from, to
 // lastEpoch.
-func fetchTransitions(ctx context.Context, node *nodepool.Endpoint, light transitionApplier, from, lastEpoch protocol.Epoch) error {
+func (v *Verifier) fetchTransitions(ctx context.Context, node *nodepool.Endpoint, light transitionApplier, from, lastEpoch protocol.Epoch) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stall := time.AfterFunc(TransitionTimeout, cancel)
@@ -203,7 +203,7 @@ func fetchTransitions(ctx context.Context, node *nodepool.Endpoint, light transi
 		if err := codec.Decode(page[index], &compact); err != nil {
 			return err
 		}
-		transition, err := keys.Expand(&compact)
+		transition, err := keys.Expand(v.initial.Network, &compact)
 		if err != nil {
 			return err
 		}

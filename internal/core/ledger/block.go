@@ -36,15 +36,16 @@ type Exclusion struct {
 // be older than the view of s.Header().
 func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	block := &protocol.ShardBlock{Header: protocol.ShardHeader{
-		Epoch:      draft.Epoch,
-		Term:       draft.Term,
-		Closing:    draft.Closing,
-		Load:       draft.Load,
-		RootHeight: view.GetHeight(),
-		RootID:     view.GetRootID(),
-		Timestamp:  view.GetTimestamp(),
-		Rules:      view.GetRuleSet(),
-		NextRules:  view.GetScheduledRules(),
+		Epoch:       draft.Epoch,
+		Term:        draft.Term,
+		Closing:     draft.Closing,
+		Load:        draft.Load,
+		RootHeight:  view.GetHeight(),
+		RootID:      view.GetRootID(),
+		Timestamp:   view.GetTimestamp(),
+		Rules:       view.GetRuleSet(),
+		NextRules:   view.GetScheduledRules(),
+		Incarnation: view.GetIncarnation(),
 	}}
 	if err := s.checkMonotonicity(&block.Header); err != nil {
 		panic(fmt.Sprintf("ledger: Build with a stale view: %v", err))
@@ -87,6 +88,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 	if err := cmp.Or(
 		compareField("root height", block.Header.RootHeight, view.GetHeight()),
 		compareField("root id", block.Header.RootID, view.GetRootID()),
+		compareField("incarnation", block.Header.Incarnation, view.GetIncarnation()),
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareField("rule set", block.Header.Rules, view.GetRuleSet()),
 		compareField("next rule set", block.Header.NextRules, view.GetScheduledRules()),

@@ -22,6 +22,8 @@ func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
 		": height is":                 func(b *protocol.ShardBlock) { b.Header.Height++ },
 		"parent":                      func(b *protocol.ShardBlock) { b.Header.Parent[0]++ },
 		"root height":                 func(b *protocol.ShardBlock) { b.Header.RootHeight++ },
+		"root id":                     func(b *protocol.ShardBlock) { b.Header.RootID[0]++ },
+		"incarnation":                 func(b *protocol.ShardBlock) { b.Header.Incarnation[0]++ },
 		"timestamp":                   func(b *protocol.ShardBlock) { b.Header.Timestamp++ },
 		"payload":                     func(b *protocol.ShardBlock) { b.Body.Transfers[0].Signature[0]++ },
 		"outcome root":                func(b *protocol.ShardBlock) { b.Header.OutcomeRoot[0]++ },

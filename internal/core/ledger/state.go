@@ -35,6 +35,8 @@ type RootView interface {
 	GetHeight() protocol.RootHeight
 	// GetRootID identifies that root block.
 	GetRootID() protocol.RootID
+	// GetIncarnation returns the value of ShardHeader.Incarnation.
+	GetIncarnation() protocol.RootID
 	// GetTimestamp returns the time of that root block.
 	GetTimestamp() protocol.Timestamp
 	// GetRuleSet returns the rules of the blocks that execute against this state.

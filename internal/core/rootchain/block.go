@@ -159,6 +159,7 @@ func newTransition(parent *State, view protocol.View, timestamp protocol.Timesta
 	s.Ancestors = parent.Ancestors.Append(parent.BlockHash)
 	s.now.uptime += min(timestamp.Sub(parent.Timestamp), s.Parameters.RootTimeout)
 	recordHalts(&s, timestamp.Sub(parent.Timestamp))
+	advanceIncarnation(&s, parent)
 	if view.GetRun() != parent.lastView.GetRun() {
 		s.now.runCount++
 	}
@@ -188,7 +189,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 		Network: s.Network, Epoch: s.Epoch, View: s.lastView, Height: s.Height, Timestamp: s.Timestamp,
 		Parent: t.parent.BlockHash, ParentView: parentView,
 		BodyHash: body.Hash(), AncestorsRoot: s.Ancestors.Root(), Opening: s.Opening,
-		ProtocolVersion: t.parent.ProtocolVersion, ParametersHash: t.parent.Parameters.Hash(),
+		Incarnation: t.parent.incarnation, ProtocolVersion: t.parent.ProtocolVersion, ParametersHash: t.parent.Parameters.Hash(),
 	}
 	for shard := range protocol.ShardID(len(s.ListOpenShards())) {
 		updateCreditBacklog(t, shard)

@@ -81,6 +81,8 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	s.seedSignature.Code(c)
 	codec.Uint(c, &s.lastView)
 	codec.ListFunc(c, &s.assignmentHashes, retainedAssignmentHashes, codeAssignmentHash)
+	s.incarnation.Code(c)
+	codec.List(c, &s.starts, protocol.MaxValidators)
 	codec.List(c, &s.halts, maxHalts)
 	codec.List(c, &s.recentCommittees, maxRecentCommittees)
 }

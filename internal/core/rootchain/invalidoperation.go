@@ -3,6 +3,7 @@ package rootchain
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -47,12 +48,13 @@ func (s *State) IsReportable(operation *protocol.Operation) bool {
 	return err == nil
 }
 
-// IsRepeatable reports whether operation is a heartbeat or a registered validator's request. Faulty validators can
+// IsRepeatable reports whether operation is a heartbeat, a second start or a registered validator's request. Faulty validators can
 // send valid ones without a limit on their total, whereas each valid proof or join costs them a seat or a bond.
 func (s *State) IsRepeatable(operation *protocol.Operation) bool {
 	var request protocol.MembershipRequest
 	if operation.Kind != kindMembership || codec.Decode(operation.Payload, &request) != nil {
-		return operation.Kind == kindHeartbeat
+		return operation.Kind == kindHeartbeat ||
+			IsStartNotice(operation) && slices.ContainsFunc(s.starts, func(start recordedStart) bool { return start.validator == operation.Sender })
 	}
 	_, isRegistered := s.FindIdentity(request.Info.Identity)
 	return isRegistered

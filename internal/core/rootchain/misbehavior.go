@@ -1,6 +1,7 @@
 package rootchain
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -120,7 +121,7 @@ func (p *ShardConflict) checkState(s *State, _ protocol.ValidatorID) error {
 	if !p.First.ConflictsWith(&p.Second) {
 		return errNoConflict
 	}
-	return p.getOffense().checkState(s)
+	return cmp.Or(checkIncarnation(s, p.First.Block.Origin.Incarnation), p.getOffense().checkState(s))
 }
 
 func (p *ShardConflict) verifyProof(s *State, bls crypto.BLS, _ protocol.ValidatorID) error {
@@ -161,7 +162,7 @@ func (p *RootConflict) checkState(s *State, _ protocol.ValidatorID) error {
 	if !p.Statements[0].ConflictsWith(p.Statements[1]) {
 		return errNoConflict
 	}
-	return p.getOffense().checkState(s)
+	return cmp.Or(checkIncarnation(s, p.Statements[0].Origin.Incarnation), p.getOffense().checkState(s))
 }
 
 // IsApplicable reports whether s would record the proof, if its signatures are valid.

@@ -182,7 +182,10 @@ func TestHonestValidatorCannotBeFramed(t *testing.T) {
 
 func TestS13OnlyBlocksThatNoRevertSeparatesConflict(t *testing.T) {
 	limit := protocol.Timestamp(0).Add(protocol.MaxConflictInterval)
-	for origin, isConflict := range map[protocol.Origin]bool{{Timestamp: limit}: true, {Timestamp: limit + 1}: false, {Parent: protocol.Hash{1}}: false} {
+	for origin, isConflict := range map[protocol.Origin]bool{
+		{Timestamp: limit}: true, {Timestamp: limit + 1}: false, {Parent: protocol.Hash{1}}: false,
+		{Incarnation: protocol.RootID{1}}: false,
+	} {
 		signer := newOffenderChain()
 		shardVotes, rootVotes := signer.newShardConflictOf(false, origin), signer.newRootConflictOf(protocol.RootNotarize, origin)
 		for _, proof := range []rootchain.Action{shardVotes, rootVotes, signer.newShardConflictOf(true, origin), signer.newRootConflictOf(protocol.RootPropose, origin)} {

@@ -21,6 +21,7 @@ const (
 	kindHeartbeat
 	kindInvalidOperation
 	kindOwner
+	kindStartNotice
 )
 
 // Action is the decoded payload of a protocol.Operation.
@@ -41,6 +42,8 @@ func newAction(kind protocol.OperationKind) (Action, error) {
 		return new(MembershipAction), nil
 	case kindOwner:
 		return new(OwnerAction), nil
+	case kindStartNotice:
+		return new(StartNotice), nil
 	case kindHeartbeat:
 		return new(HeartbeatAction), nil
 	case kindInvalidOperation:

@@ -57,3 +57,12 @@ func TestHeaderIsRecordedAtAnyAgeOfItsRootBlock(t *testing.T) {
 	}
 	require.Greater(t, d.State.Height-d.State.GetHead(0).RootHeight, protocol.RootHeight(2*merkle.PageSize))
 }
+
+func TestS3HeaderOnARootBlockBeyondTheRetainedIDsIsRefused(t *testing.T) {
+	d := newDriver(t, newNetwork(4, 1))
+	d.State.Parameters.LeaderTimeout, d.State.Parameters.TermDuration = time.Hour, time.Hour
+	header := d.newNextHeader(0)
+	header.RootID = protocol.RootID{}
+	d.Advance(4100 * d.State.Parameters.RootInterval)
+	d.requireRefused(newHeaderBody(d.Certify(header)), "not a recent block")
+}

@@ -75,6 +75,8 @@ type State struct {
 	assignmentHashes  []AssignmentHash
 	recentHeads       []*headSnapshot   // Of the blocks up to Height.
 	recentRootIDs     []protocol.RootID // Of the blocks below Height.
+	incarnation       protocol.RootID
+	starts            []recordedStart
 	halts             []halt            // Oldest first.
 	recentCommittees  []recentCommittee // Oldest first.
 }

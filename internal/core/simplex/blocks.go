@@ -137,6 +137,7 @@ func buildFiller(parent *treeNode, view protocol.View) *protocol.RootBlock {
 	filler := &protocol.RootBlock{Header: protocol.RootHeader{
 		Network: parent.Header.Network, Epoch: parent.Header.Epoch, View: view, Height: parent.Header.Height + 1,
 		Parent: parent.hash, ParentView: parent.Header.View, Timestamp: parent.Header.Timestamp + 1, Kind: protocol.RootFiller,
+		Incarnation: parent.Header.Incarnation,
 	}}
 	filler.Header.BodyHash = filler.Body.Hash()
 	return filler

@@ -33,6 +33,8 @@ type Application interface {
 	VerifyBlock(block *protocol.RootBlock) error
 	// VerifySignatures checks part of the signatures in the body of a verified block that is not final.
 	VerifySignatures(block *protocol.RootBlock, part Part) error
+	// MayNotarize reports whether this member may vote for a valid block now.
+	MayNotarize(block *protocol.RootBlock) bool
 	// Finalize applies a built or verified block, in height order. It may start the next epoch, and
 	// call ObserveFinal. Only committee members receive it.
 	Finalize(block *protocol.RootBlock, proof *protocol.RootProof)

@@ -30,6 +30,7 @@ func newChainFixture(t *testing.T) *chainFixture {
 	return f
 }
 
+func (*chainFixture) MayNotarize(*protocol.RootBlock) bool               { return true }
 func (*chainFixture) GetPermission() Permission                          { return SignAll }
 func (*chainFixture) SyncFinalBlocks() bool                              { return false }
 func (f *chainFixture) VerifyBlock(*protocol.RootBlock) error            { return f.blockErr }

@@ -88,7 +88,8 @@ func (v *Voter) Notarize(earliest, now protocol.Timestamp) *Vote {
 	}
 	parent := chain.findParent(node.Header.ParentView)
 	isStale := node.Header.Timestamp < earliest && node.Header.Kind != protocol.RootFiller // Its parent and view determine a filler.
-	if parent == nil || isStale || node.Header.Timestamp > now.Add(MaxTimestampLead) || !chain.checkProposal(parent, node) {
+	if parent == nil || isStale || node.Header.Timestamp > now.Add(MaxTimestampLead) || !chain.checkProposal(parent, node) ||
+		!chain.config.Application.MayNotarize(node.RootBlock) {
 		return nil
 	}
 	chain.blocks.add(node)

@@ -211,6 +211,8 @@ func (v *testValidator) GetPermission() simplex.Permission {
 func (*testValidator) ReportMissingVote() bool { return true }
 func (*testValidator) ReportClockGap()         {}
 
+func (*testValidator) MayNotarize(*protocol.RootBlock) bool { return true }
+
 func (v *testValidator) RecheckHead() bool { return v.GetPermission() == simplex.SignAll }
 
 // ReportLag copies the peer's height after one round trip, if both directions are open.

@@ -24,6 +24,7 @@ const idleDelay = 10 * time.Second
 type application struct {
 	*restart.Guard
 	*proofTracker
+	*startAnnouncer
 	loop          host.Host
 	store         *store
 	pool          *pool
@@ -46,7 +47,7 @@ type application struct {
 func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
 	parent, trace := a.getState(parentHash), a.trace
 	trace.Record(parent.Epoch, view, viewtrace.BuildStarted)
-	candidates := a.pool.collectCandidates(parent)
+	candidates := a.pool.collectCandidates(parent, a.mayProposeConflicts(view, parentView))
 	a.pool.operations.precheckOperations(a.loop, func() *rootchain.State { return a.pool.final })
 	candidates.Seed = a.beacon.PollSeed(parent)
 	candidates.Operations = slices.Concat(a.beacon.ListComplaints(), a.beacon.ListConfirmations(parent), candidates.Operations)
@@ -88,7 +89,7 @@ func (a *application) ObserveNotarized(block *protocol.RootBlock) { a.server.pus
 
 // Finalize implements rootengine.Application.
 func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootProof) {
-	seat, isMember := a.store.head.state.Assignment.Root.FindSeat(a.self)
+	seat, isMember := a.store.head.state.Assignment.Root.FindSeat(a.proofTracker.self)
 	if a.commitBlock(finalState{a.getState(block.Header.Hash()), &FinalBlock{Proof: proof, Body: block.Body}}) {
 		a.follower.observeConsensusBlock(isMember && proof.Certificate.Signers.Has(seat))
 	}

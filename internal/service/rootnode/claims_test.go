@@ -57,6 +57,6 @@ func TestCopiesOfOneHeaderDisplaceNoOtherShard(t *testing.T) {
 		f.pool.addItems(sender, newHeaderBody(codec.Clone(repeated)))
 	}
 	f.pool.addItems(schedule.MinRootHeaderLimit, newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(1)))))
-	limited := limitHeaders(f.State, f.pool.collectCandidates(f.State).Headers)
+	limited := limitHeaders(f.State, f.pool.collectCandidates(f.State, true).Headers)
 	require.Len(t, f.Commit(newHeaderBody(limited...)).Block.Body.Headers, 2)
 }

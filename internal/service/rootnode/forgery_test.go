@@ -110,7 +110,7 @@ func TestS13ForgedProofsDelayAValidOneByOneBlock(t *testing.T) {
 func (f *poolFixture) leadBlocks(t *testing.T, blockCount int) (backgroundCount int) {
 	world := hosttest.NewWorld(1)
 	loop := world.StartNode(1).NewLoop()
-	leader := &application{loop: loop, pool: f.pool, beacon: beacon.New(beacon.Config{Loop: loop})}
+	leader := &application{startAnnouncer: &startAnnouncer{isRecorded: true}, loop: loop, pool: f.pool, beacon: beacon.New(beacon.Config{Loop: loop})}
 	for range blockCount {
 		leader.states, f.counter.VerifyCount = map[protocol.Hash]*rootchain.State{f.State.BlockHash: f.State}, 0
 		block := leader.BuildBlock(f.State.BlockHash, protocol.View(f.State.Height+1), protocol.View(f.State.Height))

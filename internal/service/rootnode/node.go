@@ -107,6 +107,7 @@ func New(config Config) (*Node, error) {
 		server: n.server, commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
 		states: make(map[protocol.Hash]*rootchain.State), hasConnection: config.HasConnection,
 	}
+	n.application.startAnnouncer = &startAnnouncer{loop: loop, self: self, submitAction: n.SubmitAction, isRecorded: config.Machine.IsNewNetwork}
 	n.proposals = n.newProposalChannel(&config)
 	if n.engine, err = rootengine.New(n.proposals, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
@@ -304,6 +305,9 @@ func (n *Node) observeHead() {
 	n.pauseUnusableProposals()
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)
+	if n.engine.IsCaughtUp() {
+		n.application.observeStart(state, n.submitter.pending.Operations)
+	}
 	n.application.conflicts.submitConflicts(state, protocol.MaxBlockOperations-1-len(n.submitter.pending.Operations))
 	n.loop.KeepConnected("next root", listNextEpochPeers(state, n.self))
 	n.beacon.ObserveFinal(state, n.engine.GetUpcomingLeaders(recipientCount))

@@ -85,12 +85,13 @@ func (p *operationPool) pruneOperations(final *rootchain.State) {
 
 // collectOperations returns valid operations that apply to parent. It adds the senders of invalid ones to blocked, and
 // reports them. The reports come first, because a valid proof of the same fact would make them obsolete.
-func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[protocol.ValidatorID]bool) []*protocol.Operation {
+func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[protocol.ValidatorID]bool, includesConflicts bool) []*protocol.Operation {
 	var reports []*protocol.Operation
 	checkCount, largeCount, maxLargeCount := 0, 0, getMaxLargeOperations(parent)
 	candidates := func(yield func(*protocol.Operation) bool) {
 		for _, operation := range p.listByPriority(parent) {
-			isSkipped := blocked[operation.Sender] || len(operation.Payload) >= minLargeOperationBytes && largeCount == maxLargeCount
+			isSkipped := blocked[operation.Sender] || len(operation.Payload) >= minLargeOperationBytes && largeCount == maxLargeCount ||
+				!includesConflicts && rootchain.IsConflictProof(operation)
 			if checkCount == protocol.MaxBlockOperations || !isSkipped && !yield(operation) {
 				return
 			}

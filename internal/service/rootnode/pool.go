@@ -132,10 +132,10 @@ func (p *pool) observeFinal(final *rootchain.State) {
 
 // collectCandidates returns the items that parent does not include. All are verified but the headers that their own leaders
 // have sent. A block needs only the last certificate of each shard, so a backlog does not slow the leader that must record it.
-func (p *pool) collectCandidates(parent *rootchain.State) *protocol.RootBody {
+func (p *pool) collectCandidates(parent *rootchain.State, includesConflicts bool) *protocol.RootBody {
 	candidates := p.selectItems(parent, p.listOwnHeaders(getAllHeaders))
 	p.votes.appendCertificates(parent, candidates)
-	candidates.Operations = p.operations.collectOperations(parent, p.blocked)
+	candidates.Operations = p.operations.collectOperations(parent, p.blocked, includesConflicts)
 	return candidates
 }
 

@@ -43,7 +43,7 @@ func newHeaderBody(headers ...*protocol.CertifiedHeader) *protocol.RootBody {
 func (f *poolFixture) commitCandidates(t *testing.T) protocol.RootBody {
 	t.Helper()
 	var candidates *protocol.RootBody
-	block, state := f.pool.buildBlock(f.State, f.pool.collectCandidates(f.State), func(items *protocol.RootBody) (*protocol.RootBlock, *rootchain.State) {
+	block, state := f.pool.buildBlock(f.State, f.pool.collectCandidates(f.State, true), func(items *protocol.RootBody) (*protocol.RootBlock, *rootchain.State) {
 		candidates = items
 		return f.State.Build(1, 0, 0, items)
 	})
@@ -82,7 +82,7 @@ func TestPoolVerifiesAHeaderOnceAndOnlyForAProposal(t *testing.T) {
 		f.pool.addItems(id, newHeaderBody(f.Certify(header, f.others...)))
 	}
 	require.Zero(t, f.counter.VerifyCount)
-	f.pool.collectCandidates(f.State)
+	f.pool.collectCandidates(f.State, true)
 	require.Len(t, f.commitCandidates(t).Headers, 1)
 	require.Equal(t, 1, f.counter.VerifyCount)
 	require.Empty(t, f.pool.inboxes)
@@ -107,7 +107,7 @@ func TestPoolCannotBePoisonedOrFilledByOneSender(t *testing.T) {
 				f.pool.addItems(0, newHeaderBody(forged))
 				if held := f.pool.inboxes[0]; held != nil && index%100 == 99 {
 					require.LessOrEqual(t, len(held.items.Headers), maxSenderItems)
-					require.Empty(t, f.pool.collectCandidates(f.State).Headers)
+					require.Empty(t, f.pool.collectCandidates(f.State, true).Headers)
 				}
 			}
 			f.pool.addItems(1, newHeaderBody(valid))
@@ -121,7 +121,7 @@ func TestPoolProposesNoHeaderThatItsLeaderSentWithoutACertificate(t *testing.T) 
 	f := newPoolFixture()
 	valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
 	f.pool.addItems(f.leader, newHeaderBody(&protocol.CertifiedHeader{Header: valid.Header}))
-	require.Empty(t, f.pool.collectCandidates(f.State).Headers)
+	require.Empty(t, f.pool.collectCandidates(f.State, true).Headers)
 	f.pool.addItems(f.others[0], newHeaderBody(valid))
 	require.Equal(t, *newHeaderBody(valid), f.commitCandidates(t))
 }
@@ -203,7 +203,7 @@ func TestUnfairScoreOmittedVotesAreAggregated(t *testing.T) {
 	for _, id := range omitted {
 		f.pool.addItems(id, &protocol.RootBody{Reports: []*protocol.VoteReport{leaderReport, f.SignReport(sample, nil, id)}})
 	}
-	f.pool.collectCandidates(f.State)
+	f.pool.collectCandidates(f.State, true)
 	require.Len(t, f.commitCandidates(t).Reports, 2)
 	sample = &f.State.Shards[0].Samples[0]
 	require.True(t, sample.HasDelays)

@@ -42,6 +42,7 @@ func TestS1InvalidBlockGetsNoVote(t *testing.T) {
 		"state root":      func(block *protocol.ShardBlock) { block.Header.StateRoot[0] ^= 1 },
 		"timestamp":       func(block *protocol.ShardBlock) { block.Header.Timestamp++ },
 		"epoch":           func(block *protocol.ShardBlock) { block.Header.Epoch++ },
+		"incarnation":     func(block *protocol.ShardBlock) { block.Header.Incarnation[0]++ },
 		"root id":         func(block *protocol.ShardBlock) { block.Header.RootID[0]++ },
 		"root height":     func(block *protocol.ShardBlock) { block.Header.RootHeight = 0 },
 	} {

@@ -1,7 +1,7 @@
 // Calls to one node, whose answers are untrusted.
 import { Code, ConnectError, createClient, type Client } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import { base64, utf8 } from "@scure/base";
+import { base64, hex, utf8 } from "@scure/base";
 
 import { assertCurrent, BehindError } from "./behind.js";
 import { InvalidProofError } from "./encoding.js";
@@ -55,7 +55,7 @@ export class Connection {
 
   /** Returns false for an empty or invalid page. A wrong key in the cache can cause the latter, and a full page replaces that key. */
   private async applyCompactPage(light: LightClient, targetEpoch: number, signal?: AbortSignal): Promise<boolean> {
-    const [epoch, { keyTags, expandTransition }] = [light.getEpoch(), light.keys.startExpansion()];
+    const [epoch, { keyTags, expandTransition }] = [light.getEpoch(), light.keys.startExpansion(hex.decode(light.getCheckpoint().network_id))];
     const { compactTransitions } = await this.fetchTransitions({ fromEpoch: BigInt(epoch), isCompact: true, keyTags }, signal);
     try {
       const transitions = compactTransitions.slice(0, targetEpoch - epoch).map(expandTransition);

@@ -61,6 +61,7 @@ function readValidatorFields(reader: Reader) {
   const activeShardCount = sent.length - reader.readNumber();
   const [rules, nextRules] = [readRuleSet(reader), readRuleSet(reader)];
   reader.skipUints(6); // block_limit to commit_p99_ms
+  reader.readFixed(16); // incarnation
   return { shardCount: sent.length, activeShardCount, sent, cursors, slotVersion, rules, nextRules };
 }
 
@@ -71,10 +72,9 @@ function readRuleSet(reader: Reader) {
   return { version, fee: readPrice(), accountPrice: readPrice(), bond: readPrice() };
 }
 
-/** Reads the fields of a RootHeader before next_committee. */
+/** Reads the fields of a RootHeader between network and next_committee. */
 function readLeadingRootFields(reader: Reader) {
   return {
-    networkId: reader.readFixed(16),
     epoch: reader.readNumber(),
     view: reader.readUint(),
     height: reader.readUint(),
@@ -94,11 +94,17 @@ function readTrailingRootFields(reader: Reader) {
     parametersHash: reader.readHash(),
     ancestorsRoot: reader.readHash(),
     opening: reader.readHash(),
+    incarnation: reader.readFixed(16),
   };
 }
 
 function readRootHeader(reader: Reader) {
-  return readHashed(reader, Domain.RootHeader, () => ({ ...readLeadingRootFields(reader), nextCommittee: reader.readHash(), ...readTrailingRootFields(reader) }));
+  return readHashed(reader, Domain.RootHeader, () => ({
+    networkId: reader.readFixed(16),
+    ...readLeadingRootFields(reader),
+    nextCommittee: reader.readHash(),
+    ...readTrailingRootFields(reader),
+  }));
 }
 
 function readFinality(reader: Reader) {
@@ -109,14 +115,14 @@ export function readRootProof(reader: Reader) {
   return { header: readRootHeader(reader), ...readFinality(reader) };
 }
 
-/** Reads the proof of a CompactTransition, and returns the function that adds the omitted next_committee. */
-export function readCompactRootProof(reader: Reader): (nextCommittee: Uint8Array) => RootProof {
+/** Reads the proof of a CompactTransition, and returns the function that adds the omitted network and next_committee. */
+export function readCompactRootProof(reader: Reader): (networkId: Uint8Array, nextCommittee: Uint8Array) => RootProof {
   const [leading, leadingBytes] = reader.readWithEncoding(readLeadingRootFields);
   const [trailing, trailingBytes] = reader.readWithEncoding(readTrailingRootFields);
   const finality = readFinality(reader);
-  return (nextCommittee) => {
-    const hash = computeHash(Domain.RootHeader, leadingBytes, nextCommittee, trailingBytes);
-    return { header: { ...leading, nextCommittee, ...trailing, hash }, ...finality };
+  return (networkId, nextCommittee) => {
+    const hash = computeHash(Domain.RootHeader, networkId, leadingBytes, nextCommittee, trailingBytes);
+    return { header: { networkId, ...leading, nextCommittee, ...trailing, hash }, ...finality };
   };
 }
 

@@ -120,15 +120,15 @@ export class KeyCache {
   }
 
   /** Returns the tags for a request, and the function that expands the transitions of its answer in order. */
-  startExpansion(): { keyTags: Uint8Array; expandTransition: (data: Uint8Array) => Transition } {
+  startExpansion(networkId: Uint8Array): { keyTags: Uint8Array; expandTransition: (data: Uint8Array) => Transition } {
     const known = new Map([...this.byValidator].filter(([id]) => id < MAX_KEY_TAGS)); // A concurrent call can change the cache.
     const keyTags = new Uint8Array(KEY_TAG_SIZE * (Math.max(-1, ...known.keys()) + 1));
     for (const [id, { bytes }] of known) keyTags.set(bytes.subarray(-KEY_TAG_SIZE), id * KEY_TAG_SIZE);
-    return { keyTags, expandTransition: (data) => expandTransition(data, known) };
+    return { keyTags, expandTransition: (data) => expandTransition(data, networkId, known) };
   }
 }
 
-function expandTransition(data: Uint8Array, known: Map<number, VotingKey>): Transition {
+function expandTransition(data: Uint8Array, networkId: Uint8Array, known: Map<number, VotingKey>): Transition {
   const { completeProof, members, keySeats, newKeys } = decodeValue(data, (reader) => ({
     completeProof: readCompactRootProof(reader),
     members: listBits(reader.readBytes()),
@@ -146,5 +146,5 @@ function expandTransition(data: Uint8Array, known: Map<number, VotingKey>): Tran
     return key.text;
   });
   const next = { members, keys, hash: hash.digest() };
-  return { proof: completeProof(next.hash), next };
+  return { proof: completeProof(networkId, next.hash), next };
 }

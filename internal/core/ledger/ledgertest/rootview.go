@@ -61,6 +61,9 @@ func (v *RootView) GetHeight() protocol.RootHeight { return v.Height }
 // GetRootID implements ledger.RootView.
 func (v *RootView) GetRootID() protocol.RootID { return protocol.RootID{1, byte(v.Height)} }
 
+// GetIncarnation implements ledger.RootView.
+func (*RootView) GetIncarnation() protocol.RootID { return protocol.RootID{2} }
+
 // GetTimestamp implements ledger.RootView.
 func (v *RootView) GetTimestamp() protocol.Timestamp { return v.Timestamp }
 

@@ -101,7 +101,7 @@ func (c *Chain) NewHeader(parent *protocol.ShardHeader) *protocol.ShardHeader {
 		Treasury: parent.Treasury.AddBlock(nil, 0, c.State.GetPayouts(parent.Shard, parent.Treasury.PayoutCursor)),
 		Sent:     slices.Clone(parent.Sent), Cursors: slices.Clone(parent.Cursors),
 		Slots: protocol.SlotReport{Version: c.State.Slots.Version, InactiveCount: c.State.Slots.InactiveCount},
-		Rules: c.State.GetRuleSet(), NextRules: c.State.GetScheduledRules(),
+		Rules: c.State.GetRuleSet(), NextRules: c.State.GetScheduledRules(), Incarnation: c.State.GetIncarnation(),
 	}
 }
 
