@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -414,4 +415,25 @@ func TestPayerCatchesUpAtOnceAfterASlowLeader(t *testing.T) {
 	f.addLoad("payer", 3300, 0, 40*time.Second)
 	f.runUntilDone()
 	require.Less(t, f.maxLatencies["payer"], 8*time.Second)
+}
+
+// runAfterSlowLeaders lets leaders on slow hosts serve half of 3,000 transfers/s for 6 s, and refuse what exceeds maxQueueLength.
+// Their successor has spare capacity, but each certificate takes over a round. It returns the longest latency.
+func runAfterSlowLeaders(t *testing.T, maxQueueLength int) time.Duration {
+	const payerCount, payerRate = 300, 10
+	f := newFixture(t)
+	f.finalityDelay, f.certifyMillis = 1250*time.Millisecond, 300
+	blockLimit := f.blockLimit
+	f.limitQueue(maxQueueLength, salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED)
+	f.After(5*time.Second, func() { f.blockLimit = 350 })
+	f.After(11*time.Second, func() { f.blockLimit, f.term = blockLimit, 1 })
+	for payer := range payerCount {
+		f.addLoad(strconv.Itoa(payer), payerRate, time.Duration(payer)*time.Second/(payerCount*payerRate), 30*time.Second)
+	}
+	f.runUntilDone()
+	return slices.Max(slices.Collect(maps.Values(f.maxLatencies)))
+}
+
+func TestCertificateTimeOfAnIdleCommitteeDoesNotProlongAnOverload(t *testing.T) {
+	require.Less(t, runAfterSlowLeaders(t, 2000), 14*time.Second)
 }

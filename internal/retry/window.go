@@ -56,6 +56,8 @@ type window struct {
 	rateTime     time.Duration
 	// latency is a moving average. baseLatency is its minimum since the flow last had too little in flight to cause a queue.
 	latency, baseLatency time.Duration
+	// baseCertifyDelay is the shortest time to a certificate that a block has reported, or 0.
+	baseCertifyDelay time.Duration
 }
 
 // countFree returns how many more transfers may be in flight. It may be negative. The backlog of an overload gets only
@@ -94,17 +96,23 @@ func (w *window) isLimitedBy(load *protocol.ShardLoad, hedgeDelay time.Duration)
 	if w.isOfOnePayer {
 		return delay > hedgeDelay && load.QueuedPayments > 0 && w.isFlooding()
 	}
-	return delay > hedgeDelay/2 && w.isOverloaded // The excess of many payers also waits at members, which report nothing.
+	// The excess of many payers also waits at members, which report nothing. Over long distances an idle committee
+	// needs a round for a certificate, so only the time above the shortest one is load.
+	return delay-min(w.baseCertifyDelay, hedgeDelay/2) > hedgeDelay/2 && w.isOverloaded
 }
 
 // recordProof takes a proof from whichever node, and the load report of its block. After a timeout, it may answer any
 // attempt and so measures no latency, but counts as late.
 func (w *window) recordProof(transfer *Transfer, load *protocol.ShardLoad, now time.Duration) {
+	certifyDelay := time.Duration(load.CertifyMillis) * time.Millisecond
+	if certifyDelay > 0 { // A term's first blocks report none.
+		w.baseCertifyDelay = min(cmp.Or(w.baseCertifyDelay, certifyDelay), certifyDelay)
+	}
 	isLimited := now >= w.drainEndTime && w.isLimitedBy(load, transfer.flow.hedgeDelay)
 	if w.isOfOnePayer && load.QueuedPayments == 0 {
 		if !w.isFlooding() {
 			w.size = min(max(w.size, float64(w.openCount)), maxWindow)
-		} else if time.Duration(load.CertifyMillis)*time.Millisecond <= transfer.flow.hedgeDelay {
+		} else if certifyDelay <= transfer.flow.hedgeDelay {
 			w.outdateRefusals() // They may have lowered the proven rate.
 		}
 	}
