@@ -437,3 +437,7 @@ func runAfterSlowLeaders(t *testing.T, maxQueueLength int) time.Duration {
 func TestCertificateTimeOfAnIdleCommitteeDoesNotProlongAnOverload(t *testing.T) {
 	require.Less(t, runAfterSlowLeaders(t, 2000), 14*time.Second)
 }
+
+func TestManyPayersCatchUpAfterSlowLeaders(t *testing.T) {
+	require.Less(t, runAfterSlowLeaders(t, 2200), 11*time.Second)
+}

@@ -28,7 +28,7 @@ const (
 	// New transfers may always have probeGain times the proven rate in flight, in a lasting overload or of one payer up to a latency
 	// of probeFactor times the base. So the leader's queue stays filled, and refuses only that probe.
 	probeGain, probeFactor = 1.05, 2
-	// A payer floods if its backlog exceeds floodDuration of the proven rate, or floodCount, which a leader's queue still holds.
+	// A flow floods if its backlog exceeds floodDuration of the proven rate, or floodCount, which a leader's queue still holds.
 	floodDuration, floodCount = 4 * time.Second, 12_000
 	// drainFactor is the time in which a committee at three quarters of its peak drains the backlog of a stall, in stalls.
 	drainFactor = 3
@@ -83,9 +83,18 @@ func (w *window) addInFlight(transfer *Transfer, delta int) {
 	}
 }
 
-// isFlooding tells a payer that sends more than its shard carries from one that catches up after a slow leader.
+// isFlooding tells a flow that sends more than its shard carries from one that catches up after a slow leader.
 func (w *window) isFlooding() bool {
 	return float64(w.openCount) > w.proofRate*w.baseLatency.Seconds()+min(w.proofRate*floodDuration.Seconds(), floodCount)
+}
+
+// getCatchUpSize returns the least size of a flow that catches up while the leader's queue is empty. The leader serves payers in
+// turn, so one payer may send its whole backlog. That of many would delay new transfers, here by at most one base latency.
+func (w *window) getCatchUpSize() float64 {
+	if w.isOfOnePayer {
+		return float64(w.openCount)
+	}
+	return probeFactor * w.proofRate * max(w.baseLatency, minBaseLatency).Seconds()
 }
 
 // isLimitedBy reports whether load shows that the shard, and not the root, causes the latency. A false report does no more
@@ -109,10 +118,10 @@ func (w *window) recordProof(transfer *Transfer, load *protocol.ShardLoad, now t
 		w.baseCertifyDelay = min(cmp.Or(w.baseCertifyDelay, certifyDelay), certifyDelay)
 	}
 	isLimited := now >= w.drainEndTime && w.isLimitedBy(load, transfer.flow.hedgeDelay)
-	if w.isOfOnePayer && load.QueuedPayments == 0 {
+	if load.QueuedPayments == 0 && !transfer.flow.isBlocked {
 		if !w.isFlooding() {
-			w.size = min(max(w.size, float64(w.openCount)), maxWindow)
-		} else if certifyDelay <= transfer.flow.hedgeDelay {
+			w.size = min(max(w.size, w.getCatchUpSize()), maxWindow)
+		} else if w.isOfOnePayer && certifyDelay <= transfer.flow.hedgeDelay {
 			w.outdateRefusals() // They may have lowered the proven rate.
 		}
 	}
