@@ -31,6 +31,7 @@ type fixture struct {
 	finalityDelay time.Duration
 	maxProofDelay time.Duration // Differs by node.
 	certifyMillis uint32
+	validUntil    protocol.Timestamp // Of the transfers of addLoad. With 0, their backlog is about to expire.
 	// getBusyReason is the committee's admission rule, and intercept lets a node answer a batch in its own way.
 	getBusyReason func(*Transfer) salvorav1.BusyReason
 	intercept     func(NodeID, []*Transfer) bool
@@ -94,6 +95,7 @@ func (f *fixture) addLoad(label string, rate int, start, duration time.Duration)
 		f.addedCount++
 		transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1)}, Owner: label}
 		copy(transfer.Payer[:], label)
+		transfer.ValidUntil = f.validUntil
 		binary.BigEndian.PutUint64(transfer.BodyHash[:], uint64(f.addedCount))
 		f.After(start+offset, func() { f.AddTransfer(transfer, f.Elapsed()) })
 	}

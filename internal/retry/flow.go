@@ -28,6 +28,9 @@ type flow struct {
 	// so they yield to the rest.
 	recent, backlog, expiring queue
 	window                    window
+	// isInOrder lets backlog precede recent. One payer gains nothing by overtaking its own transfers, and a shortfall of a few percent
+	// would leave the oldest to expire. Beside a backlog of other payers it is part of an overload, whose end must be quick.
+	isInOrder bool
 
 	attempts []*attempt // In order of sending.
 	// provedSendTime is the latest send time of an attempt that got a proof.
@@ -70,7 +73,7 @@ func (f *flow) getWaitDuration(now time.Duration) (duration time.Duration) {
 
 func (f *flow) getNextQueue() *queue {
 	switch {
-	case len(f.recent) > 0:
+	case len(f.recent) > 0 && (!f.isInOrder || len(f.backlog) == 0):
 		return &f.recent
 	case len(f.backlog) > 0:
 		return &f.backlog

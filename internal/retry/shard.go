@@ -140,6 +140,7 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 			s.queueTransfer(transfer)
 		}
 		f.demoteTransfers(s.expired.head, now)
+		f.isInOrder = f.window.isOfOnePayer && len(s.flows[0].backlog) == 0
 		for _, waiting := range []*queue{&f.recent, &f.backlog, &f.expiring} {
 			for len(*waiting) > 0 && (!(*waiting)[0].transfer.needsOutcome() || s.expired.addIfExpired((*waiting)[0].transfer)) {
 				waiting.popTransfer()
@@ -168,7 +169,7 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 	return isBacklogged
 }
 
-// sendFlows sends the recent transfers of all flows before any backlog. It reports whether a transfer has to wait.
+// sendFlows serves the flows with recent transfers before any that has only a backlog. It reports whether a transfer has to wait.
 func (s *shard) sendFlows(load int, now time.Duration) (hasWaiting bool) {
 	var waiting []*flow
 	for _, f := range s.flows {

@@ -23,7 +23,7 @@ const (
 	FlushInterval = 20 * time.Millisecond
 	// minHedgeDelay is the wait for progress, unless two root intervals are longer.
 	minHedgeDelay = 500 * time.Millisecond
-	// maxRetryDelay bounds the delay that refusals can impose. A transfer that has waited longer yields to newer ones.
+	// maxRetryDelay bounds the delay that refusals can impose. A transfer that has waited longer yields to newer ones; see flow.isInOrder.
 	maxRetryDelay = 2 * time.Second
 )
 

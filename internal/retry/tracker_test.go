@@ -441,3 +441,33 @@ func TestCertificateTimeOfAnIdleCommitteeDoesNotProlongAnOverload(t *testing.T) 
 func TestManyPayersCatchUpAfterSlowLeaders(t *testing.T) {
 	require.Less(t, runAfterSlowLeaders(t, 2200), 11*time.Second)
 }
+
+// The committee has 5% more capacity than the payer needs, so the backlog of a stall lasts for as long as the load.
+func TestPayerNearCapacityLeavesNoTransferBehind(t *testing.T) {
+	const stallDuration = 6 * time.Second
+	f := newFixture(t)
+	f.blockLimit, f.validUntil = 1050, protocol.Timestamp(0).Add(time.Minute)
+	f.After(3*time.Second, func() { f.blockLimit = 0 })
+	f.After(3*time.Second+stallDuration, func() { f.blockLimit = 1050 })
+	f.limitQueue(8*1050, salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE)
+	f.addLoad("payer", 4000, 0, 30*time.Second)
+	f.runUntilDone()
+	require.Less(t, f.maxLatencies["payer"], stallDuration+3*normalLatency)
+}
+
+func TestLargePayerDoesNotWaitForItsBacklogAfterAnOverloadByMany(t *testing.T) {
+	const overloadDuration = 15 * time.Second
+	f := newFixture(t)
+	f.blockLimit, f.validUntil = 500, protocol.Timestamp(0).Add(time.Minute)
+	f.limitQueue(4*f.blockLimit, salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE)
+	for payer := range 200 {
+		f.addLoad(strconv.Itoa(payer), 20, time.Duration(payer)*time.Second/4000, overloadDuration)
+	}
+	f.addLoad("large", 5000, 0, overloadDuration)
+	f.RunFor(overloadDuration + 5*time.Second)
+	transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1)}, Owner: "later"}
+	copy(transfer.Payer[:], "large")
+	require.NotEmpty(t, f.shards[0].payerFlows[transfer.Payer].backlog)
+	f.AddTransfer(transfer, f.Elapsed())
+	require.True(t, f.RunUntil(func() bool { return transfer.IsDone }, 3*time.Second))
+}
