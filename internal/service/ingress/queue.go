@@ -30,6 +30,8 @@ const (
 	minQueuedPayments = 1 << 14
 	// maxHeldPayments bounds the transfers that no block can hold yet.
 	maxHeldPayments = 1 << 13
+	// lookupsPerSignature is the number of replay table lookups that cost about as much as one payer's signature.
+	lookupsPerSignature = 16
 )
 
 // QueueConfig holds the dependencies of a Queue.
@@ -42,7 +44,7 @@ type QueueConfig struct {
 
 // Queue holds a shard leader's transfers for one term. It serves payers in turn, and each flow in arrival order.
 //
-// It spends nothing on a transfer before that is chosen for a block. It then verifies the block's signatures in one batch,
+// It spends nothing on a transfer before that is chosen for a block, except in dropDuplicates. It then verifies the block's signatures in one batch,
 // and leaves all checks against the state to ledger.State.Build. So a refused transfer costs neither, and no flood makes
 // a block verify more than twice its limit (L4).
 type Queue struct {
@@ -57,6 +59,8 @@ type Queue struct {
 	heldCount int
 	// replacements selects the only further transfers that this block may take.
 	replacements *selection
+	// duplicateCount is the number of transfers that the latest block has dropped because they had an outcome.
+	duplicateCount int
 
 	// faults holds the senders of an invalid signature, which an honest validator never forwards.
 	faults  map[protocol.ValidatorID]error
@@ -78,7 +82,10 @@ func (t *queuedTransfer) getOwner() requester { return getShareOwner(t.sender, t
 
 // NewQueue returns an empty Queue, whose methods run on config.Loop.
 func NewQueue(config QueueConfig) *Queue {
-	return &Queue{config: config, faults: make(map[protocol.ValidatorID]error), replies: make(map[protocol.ValidatorID]*Acknowledgement)}
+	return &Queue{
+		config: config, faults: make(map[protocol.ValidatorID]error), replies: make(map[protocol.ValidatorID]*Acknowledgement),
+		duplicateCount: maxOpenPayments, // Members send a new leader all transfers of the blocks that they have not executed yet.
+	}
 }
 
 // AddForward takes a Forward for the queue's term.
@@ -160,6 +167,7 @@ func (q *Queue) CountWaiting() int { return q.waiting.getWeight() }
 // up to as many of the held ones. ReturnExclusions must follow.
 func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) []*protocol.Transfer {
 	q.sendReplies() // The block's work would delay them.
+	q.dropDuplicates(parent)
 	q.taken = q.held.takeTransfers(q.taken, selection{maxWeight: maxPayments})
 	q.heldCount = len(q.taken)
 	q.replacements = &selection{maxWeight: maxPayments}
@@ -169,6 +177,20 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) []*protocol
 		transfers = append(transfers, item.Transfer)
 	}
 	return transfers
+}
+
+// dropDuplicates removes the waiting transfers that have an outcome in parent, if verifying the latest block's duplicates costs
+// more than that search. Resends and hedges can be most of a backlog, and would take that share of each block's limit.
+func (q *Queue) dropDuplicates(parent *ledger.State) {
+	isWorthwhile := lookupsPerSignature*q.duplicateCount >= q.CountWaiting()
+	if q.duplicateCount = 0; !isWorthwhile {
+		return
+	}
+	for _, source := range q.waiting.senders {
+		count := len(source.items)
+		source.deleteFunc(func(item *queuedTransfer) bool { return parent.IsDecided(item.Transfer, item.Key()) })
+		q.duplicateCount += count - len(source.items)
+	}
 }
 
 // takeVerified moves waiting transfers to taken and returns them. It drops all transfers of a sender that has forged one.
@@ -253,7 +275,9 @@ func (q *Queue) holdTransfer(item *queuedTransfer, err error) {
 		item.arrivalTime = now // The root bounds a freeze.
 	}
 	switch {
-	case errors.Is(err, ledger.ErrDuplicate), errors.Is(err, ledger.ErrExpired): // The origin gets a proof without the leader's help.
+	case errors.Is(err, ledger.ErrDuplicate): // The origin gets a proof without the leader's help, as it does for an expired transfer.
+		q.duplicateCount++
+	case errors.Is(err, ledger.ErrExpired):
 	case errors.Is(err, ledger.ErrDestinationBusy):
 		q.refuseTransfer(item, BusyDestination)
 	case now-item.arrivalTime < q.getDelayTarget() && !errors.Is(err, ledger.ErrUnusableWitness):

@@ -149,6 +149,30 @@ func TestL6NewLeaderDrainsABacklogInFullBlocks(t *testing.T) {
 	require.Empty(t, f.refusals)
 }
 
+// Members that lag resend the transfers of earlier blocks, at a handover or after a timeout.
+func TestL6DuplicatesOfEarlierBlocksTakeNoShareOfABacklog(t *testing.T) {
+	const blockLimit, copyCount = proposer.FullBlockPayments, 4 * proposer.FullBlockPayments
+	for _, isNewTerm := range []bool{true, false} {
+		f := newQueueFixture(t)
+		payers := f.listPayers(copyCount + 2*blockLimit)
+		copies := f.forwardTransfers(payers[:copyCount]...)
+		require.Len(t, f.buildBlock(copyCount), copyCount)
+		if isNewTerm {
+			f.startTerm(0)
+		}
+		for batch := range slices.Chunk(copies, ingress.MaxBatchTransfers) {
+			require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: batch}))
+		}
+		backlog := f.forwardTransfers(payers[copyCount:]...)
+		if !isNewTerm {
+			require.Empty(t, f.buildBlock(blockLimit), "a leader searches its queue only after a block has had duplicates")
+		}
+		f.signatureCount = 0
+		require.ElementsMatch(t, backlog, slices.Concat(f.buildBlock(blockLimit), f.buildBlock(blockLimit)))
+		require.Equal(t, len(backlog), f.signatureCount)
+	}
+}
+
 func TestL6BacklogOfAStallIsAdmittedAndServedOldestFirst(t *testing.T) {
 	longtest.SkipIfShort(t)
 	f := newQueueFixture(t)
