@@ -79,6 +79,7 @@ but not its opening block, and both chains draw the same committees. Members the
 My first version kept only the 16 held certificates nearest to the current view. A member 3,400 views behind then walked the nullifications in quadratic time and never saw the finalization, so it also keeps the highest of each kind.
 
 A lost nullification still ends a live run, once. A replay of the lost *proposals* had all 4 honest leaders of 5 penalized, in 4 of 4 simulated runs: see [conflicts across a revert](conflicts-across-a-revert.md).
+Its incarnations are no evidence of a fork, because a power loss ends one too.
 
 Before that rule, the halt survived restarts, and `migrate` failed on it, because the vote logs kept the certificate. Without those logs, one move on real processes kept the live chain's payment.
 

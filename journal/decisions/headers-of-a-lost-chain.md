@@ -9,12 +9,22 @@ of other credits. So after a fork, one cheater could change the supply (P2), alt
 
 | Rule | Result |
 |---|---|
-| A header names the hash of its root block | It needs no clock, but adds 32 bytes to each header, and the root must keep a hash for each height of a term. |
 | Compare with the timestamps in `recentHeads` | They cover 32 blocks, and exist only with an account price. |
 | Compare with the positions of the other shards' heads | A lost position below all of them passes. |
-| **Refuse a timestamp between the two root blocks of a halt** | No honest header has one. Every lost root block has, unless the clocks were reverted. |
+| Refuse a timestamp between the two root blocks of a halt | The first fix. Every lost root block has one, unless the clocks were reverted. With them, the test's header was recorded. |
+| Sign the root block's hash, but keep it out of the header | Clients would not change, but every reference to a block would need a root state. |
+| **A header names the id of its root block** | It needs no clock, and replaces the rule on halts. |
 
-The state already listed the halts of over an hour. It now also lists at least the latest 8 of over 4 s, so a chain without one has the same encoding.
+I had first rejected this for 32 bytes in each header of a root block. It needs none: a root block omits the id, and each validator fills in that of its own chain.
+The certificate of a lost header then fails. A complete header, as in a proof, grows by 16 bytes.
+
+| Where the root finds the id | Result |
+|---|---|
+| The accumulator's last 128 hashes | A pipeline of 12 headers can be 430 blocks old before its term ends (computed). The root would refuse its tail, and the shard would lose a term. |
+| **A list back to the lowest height that any shard may still name** | That is the later of its head's root height and the publication of its term, so no valid header is lost (`TestHeaderIsRecordedAtAnyAgeOfItsRootBlock`). The limit of 4,096 ids matters only with much longer timeouts. |
+
+Applying a block with 40 headers took 329, 268 and 343 us before, and 269, 338 and 293 us after, with one more allocation (`BenchmarkApply`, alternating, on three cores beside other work).
+The difference is below the noise.
 
 **Still possible.** A lost header on the last common root block is valid in the second chain. If no honest validator has its block, that shard
-[stops](../../docs/guarantees.md#reverted-disks). With reverted clocks, the old attack remains.
+[stops](../../docs/guarantees.md#reverted-disks).

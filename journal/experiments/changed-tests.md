@@ -463,3 +463,12 @@ By a second reviewer (a model), of the first reviewer's own changes.
 - The [refusal of headers within a halt](../decisions/headers-of-a-lost-chain.md) refuses no honest header, whose timestamp is that of a root block of the same chain. The list has at most 34 entries, of which at most 25 are long,
   so one can always be evicted. Both are by reading. **No bypass was found.** Faulty leaders can cause short halts until the revert's is evicted, but a shard without a header loses all its published terms
   before that (`TestS3TermOfALostHeaderEndsBeforeItsHaltIsEvicted`). Not tested: after about 17 halts of over an hour within one day of history, so few short ones suffice that the term may still be open.
+
+## Reverted clocks
+
+| Test | Change |
+|---|---|
+| `TestS3HeaderOnARootBlockOfALostChainIsRefused` | Also runs with reverted clocks, which failed before the fix. |
+| `TestS3TermOfALostHeaderEndsBeforeItsHaltIsEvicted`, `TestShortHaltsNeitherDisplaceALongOneNorDelayTheHistory` | Deleted with the list of short halts. |
+| `TestNoReplayMakesAValidatorWithARevertedClockSignAConflict` | Replaced by `TestS13RestartedValidatorsWithRevertedClocksGetNoPenalty`. The members still sign conflicts, so it submits them and requires no penalty. The expected failure moves to snapshots of memory. |
+| `TestS13NoReplayMakesARevertedValidatorSignAConflict` | Also requires no accepted proof and no penalty. |
