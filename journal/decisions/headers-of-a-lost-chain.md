@@ -28,3 +28,7 @@ The difference is below the noise.
 
 **Still possible.** A lost header on the last common root block is valid in the second chain. If no honest validator has its block, that shard
 [stops](../../docs/guarantees.md#reverted-disks).
+
+**On real processes** (one run, 8 validators in 2 committees). The cluster started twice from one copy of its disks, and settled 2,400 payments each time with a correct audit. A client read the heads.
+All 51 headers of the second chain named its root blocks, and none of the 52 lost headers at the same root heights did. The two chains also had different incarnations.
+Unmodified programs neither revert a clock nor replay a header, so only the test shows the refusal.
