@@ -2,6 +2,7 @@ package proposer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -25,4 +26,12 @@ func EstimateQuorumRate(root *rootchain.State, committee *protocol.Committee) in
 // EstimateRate is EstimateQuorumRate, limited by the capacity of the leader of term.
 func EstimateRate(root *rootchain.State, term *rootchain.Term) int {
 	return min(EstimateQuorumRate(root, term.Committee), int(root.Validators[term.Leader].Capacity)*paymentsPerKilobyte)
+}
+
+// LimitTakeoverRate returns the part of capacity, a result of EstimateRate, that a leader uses after a takeover. A backlog then fills
+// its first blocks, and the estimate includes members that may not vote. The proven rate alone is only the load, which drains nothing.
+func LimitTakeoverRate(parameters *protocol.Parameters, history *History, capacity int) int {
+	const drainFactor = 2
+	interval := GetShortInterval(parameters)
+	return min(capacity, int(time.Duration(drainFactor*history.getProvenRate(interval))*time.Second/interval))
 }

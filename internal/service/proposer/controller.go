@@ -10,7 +10,7 @@
 // its links and processors, which votes and root blocks must pass too.
 //
 // A new leader starts from its own History of final blocks, or from the committee's measured capacity if that is
-// higher. It never reads another leader's load report (L1, L6).
+// higher (see LimitTakeoverRate). It never reads another leader's load report (L1, L6).
 package proposer
 
 import (

@@ -123,6 +123,21 @@ func TestL6NewLeaderResumesAtTheProvenRate(t *testing.T) {
 	}
 }
 
+// The predecessor carried only the load, and its successor must also drain a backlog.
+func TestL6SuccessorStartsAboveTheLoadAndWithinTheEstimate(t *testing.T) {
+	const load = 5000
+	for _, test := range []struct{ estimatedRate, expectedRate int }{{40_000, 2 * load}, {8000, 8000}, {1000, load}} {
+		m := newQuorumModel()
+		m.measureRate(20*time.Second, load)
+		m.estimatedRate = proposer.LimitTakeoverRate(&m.parameters, &m.history, test.estimatedRate)
+		m.startTerm(0)
+		rate := time.Duration(m.controller.GetSizeLimit()) * time.Second / proposer.GetShortInterval(&m.parameters)
+		require.InEpsilon(t, test.expectedRate, int(rate), 0.1, "%+v", test)
+	}
+	m := newQuorumModel()
+	require.Zero(t, proposer.LimitTakeoverRate(&m.parameters, &m.history, 40_000), "an estimate alone proves nothing")
+}
+
 func TestTermsOfAMuchSlowerQuorumMakeProgressAndForgetTheRate(t *testing.T) {
 	m := newQuorumModel()
 	m.measureRate(10*time.Second, 40_000)

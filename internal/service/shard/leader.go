@@ -65,8 +65,8 @@ func startLeader(backup *backupCollector, certifier *certifier, history *propose
 		importer:    slotImporter{environment: env, shard: pipeline.shard},
 	}
 	capacity := proposer.EstimateRate(env.root, term)
-	if env.takeovers[pipeline.shard].Term >= l.getRecord().Term.GetIndex() { // A backlog waits, and the estimate includes members that may not vote.
-		capacity = 0
+	if env.takeovers[pipeline.shard].Term >= l.getRecord().Term.GetIndex() {
+		capacity = proposer.LimitTakeoverRate(env.parameters, history, capacity)
 	}
 	l.controller = proposer.NewController(env.parameters, history, countEmptyTerms(l.getRecord(), term), capacity)
 	l.cancelBlockTimer = func() {}
