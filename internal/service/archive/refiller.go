@@ -36,6 +36,9 @@ type gapRetry struct {
 	// deniedCount is the number of blocks at the end of the gap that their holders no longer have. Holders prune their
 	// oldest blocks first, so it covers each holderSet of which every holder has denied the last missing block.
 	deniedCount protocol.Height
+	// probedCount is the number of blocks at the end of the gap whose holder sets the current pass has asked. It is ahead of
+	// deniedCount after a failure that is no denial, so a holder that claims a lost block hides no earlier holder set.
+	probedCount protocol.Height
 }
 
 func (g gap) countBlocks() protocol.Height { return g.last - g.first + 1 }
@@ -118,8 +121,9 @@ func (r *refiller) refillGap(target gap) {
 	r.isActive = true
 	startTime, retry := r.Loop.Elapsed(), r.retries[target]
 	failureCount, deniedCount := retry.failureCount, retry.deniedCount
+	var hasProgressed bool
 	finishAttempt := func() {
-		if retry.deniedCount == deniedCount {
+		if !hasProgressed {
 			retry.failureCount, retry.retryTime = failureCount+1, r.Loop.Elapsed()+r.Parameters.RootInterval<<min(failureCount, maxRetryDoublings)
 		}
 		// A success has changed the gap, which discards this entry.
@@ -128,15 +132,22 @@ func (r *refiller) refillGap(target gap) {
 	}
 	// Blocks that nobody has must not hide the rest of the gap.
 	randomHeight := target.first + protocol.Height(r.Loop.Random().Uint64N(uint64(target.countBlocks())))
-	endHeight := target.last - deniedCount%target.countBlocks()
+	if retry.probedCount >= target.countBlocks() {
+		retry.probedCount = deniedCount % target.countBlocks()
+	}
+	endHeight := target.last - retry.probedCount
 	height := [probeCount]protocol.Height{endHeight, target.first, randomHeight}[failureCount%probeCount]
 	isUsable := func(segment *protocol.Segment) bool { return isStorable(segment, failureCount) }
 	r.downloadSegment(target.shard, height, isUsable, func(segment *protocol.Segment, err error) {
-		switch isDenied := errors.Is(err, ErrNotFound); {
-		case isDenied && height == endHeight:
-			firstHeight := max(target.first, r.directory.findFirstHeight(target.shard, height))
-			retry.deniedCount = max(deniedCount, target.last-firstHeight+1)
-		case !isDenied && err != nil && failureCount >= 2*probeCount && deniedCount < target.countBlocks():
+		isDenied := errors.Is(err, ErrNotFound)
+		if err != nil && height == endHeight {
+			probedCount := target.last - max(target.first, r.directory.findFirstHeight(target.shard, height)) + 1
+			if isDenied && retry.probedCount <= deniedCount {
+				retry.deniedCount = max(deniedCount, probedCount)
+			}
+			retry.probedCount, hasProgressed = probedCount, isDenied && deniedCount < target.countBlocks()
+		}
+		if !isDenied && err != nil && failureCount >= 2*probeCount && deniedCount < target.countBlocks() {
 			r.Loop.Logger().Warn(logIncomplete, "shard", target.shard, "first_height", target.first, "last_height", target.last, "error", err)
 		}
 		if isStorable(segment, failureCount) {
