@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
@@ -17,6 +20,7 @@ import (
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
 	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -73,6 +77,29 @@ func TestCollectedPaymentPassesTheChecker(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, report.Err())
 	require.Equal(t, 1, report.TransferCount)
+}
+
+func TestFollowerReadsPrunedBlocksFromTheArchive(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	network := apitest.NewNetwork(t, apitest.Options{
+		Age: 5 * time.Second,
+		WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == salvorav1connect.LedgerServiceGetFinalBlocksProcedure {
+					_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
+					return
+				}
+				next.ServeHTTP(writer, request)
+			})
+		},
+	})
+	follower := &blockrecord.Follower{Client: apitest.NewClient(t, client.Options{Genesis: network.Genesis}), Height: 2}
+	require.NoError(t, follower.FetchBlocks(ctx, 12))
+	require.GreaterOrEqual(t, len(follower.Blocks), 10)
+	for index, block := range follower.Blocks {
+		require.EqualValues(t, 3+index, block.Height)
+	}
 }
 
 func TestIncompleteHistoryNamesTheCause(t *testing.T) {
