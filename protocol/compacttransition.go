@@ -27,8 +27,7 @@ type CompactTransition struct {
 
 // Code implements codec.Value.
 func (t *CompactTransition) Code(c *codec.Codec) {
-	t.Proof.Header.codeFields(c, false)
-	t.Proof.codeFinality(c)
+	t.Proof.CodeCompact(c)
 	c.Bytes((*[]byte)(&t.Members), getBitmapSize(MaxValidators))
 	t.KeySeats.Code(c)
 	codec.List(c, &t.Keys, MaxCommitteeSize)

@@ -25,6 +25,12 @@ func (p *RootProof) Code(c *codec.Codec) {
 	p.codeFinality(c)
 }
 
+// CodeCompact is Code without the fields of Header that a CompactTransition omits.
+func (p *RootProof) CodeCompact(c *codec.Codec) {
+	p.Header.codeFields(c, false)
+	p.codeFinality(c)
+}
+
 func (p *RootProof) codeFinality(c *codec.Codec) {
 	codec.List(c, &p.Descendants, MaxProofDescendants)
 	p.Certificate.Code(c)

@@ -58,9 +58,24 @@ A client downloads a transition again after it has retired it, 25 hours later. A
 | Prove each closing block against the tip | It fails beyond the horizon and during a halt, when a gateway must still serve transitions. |
 | Keep every transition | 4 KiB for each epoch, in every client |
 | Keep each closing block's hash | A new client that was given a lost transition to the same committee would refuse the live one for good, and so every later one. |
-| **Keep the next committee's hash and the timestamp** | 40 bytes for each epoch. Another committee or an older block is refused. With reverted clocks, a lost transition to the same committee can still pass. |
+| Keep the next committee's hash and the timestamp (the first fix) | 40 bytes for each epoch. Another committee or an older block is refused. With reverted clocks, a lost transition to the same committee can still pass. |
+| **Each root header names the block that opened its epoch** | 32 bytes in each header. It needs no clock and no request, and works beyond the horizon and in a halt. |
 
 A gateway also proves an epoch state's closing block against its tip, as the Go client already did.
+
+The first fix left two cases, both with equal committees: with reverted clocks the history took the lost transition, and a new client that followed a liar first kept one for good.
+That client then refused live proofs after the lost epoch's end, and the epoch's state. Their cause was that transitions were linked only by committees. With `Opening` they form a hash chain,
+so one accepted header confirms all earlier ones, and the light client never holds a mix. The transitions after the confirmed epoch stay replaceable. That removes the objection to keeping each closing block's hash.
+
+| Also found | Fix |
+|---|---|
+| Only a new tip replaced lost transitions, so a feed's backlog stayed on them | An old block does too, once it is proved to be an ancestor of the tip |
+| `GetCheckpoint` returned the newest committee, which could be the lost chain's | It returns the confirmed one, in both clients |
+| A replacement discarded the committees before its first epoch | They are kept |
+| TypeScript's `addTransitions` continued from a failed node's transitions | Each node starts again |
+
+The 32 bytes broke two size limits. A compact transition and the validators' log now omit the next committee's hash, which the reader computes, so neither has grown.
+I had landed the field before I saw the second limit fail.
 
 ## A holder that returns after the fork
 
@@ -115,5 +130,4 @@ Measured on four cores of a Xeon at 2.8 GHz, beside other work.
 
 - Until the last lost block is older than `max_age`, a lying node can still show it as the present. A client without a limit on the age has this window for ever, if its first answers are all of the lost chain.
 - An offline check of a payment proof cannot see a fork. A proof or token can also be `forked` although its payment survived, because its root block can be later than the payment's.
-- If both chains have the same root committee, a liar can leave a lost transition in a new client that has not yet followed the live ones. That client then refuses some valid old proofs and epoch states, and accepts no false one.
 - The search from the genesis downloads every transition, which is slow on an old network. Until it ends, the error is an invalid proof.

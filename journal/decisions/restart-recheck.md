@@ -56,8 +56,8 @@ An independent tester (a model) showed each on real processes. Its scripts pass 
 | The same with a holder in a later epoch | A lookup's state counted as a later position, although it was older than the head | Such evidence is dropped whenever the head is as new. |
 | Moving the holder's data aside did not help | Its epoch marker kept the lost position | The marker has the block's timestamp, and follows a newer head at a lower position. |
 
-**Open: copied-lost-chain.** In 2 of the tester's 20 wipes after a fork, the wiped validator synchronized from the running holder, and stayed on the lost chain. From the genesis both chains verify.
-None of these options was built, and none was tested:
+**copied-lost-chain**, [fixed later](../bugs/bug-copied-lost-chain.md). In 2 of the tester's 20 wipes after a fork, the wiped validator synchronized from the running holder, and stayed on the lost chain. From the genesis both chains verify.
+None of these options was built or tested at the time:
 
 | Option | Objection |
 |---|---|

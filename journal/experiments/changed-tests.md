@@ -472,3 +472,14 @@ By a second reviewer (a model), of the first reviewer's own changes.
 | `TestS3TermOfALostHeaderEndsBeforeItsHaltIsEvicted`, `TestShortHaltsNeitherDisplaceALongOneNorDelayTheHistory` | Deleted with the list of short halts. |
 | `TestNoReplayMakesAValidatorWithARevertedClockSignAConflict` | Replaced by `TestS13RestartedValidatorsWithRevertedClocksGetNoPenalty`. The members still sign conflicts, so it submits them and requires no penalty. The expected failure moves to snapshots of memory. |
 | `TestS13NoReplayMakesARevertedValidatorSignAConflict` | Also requires no accepted proof and no penalty. |
+
+## Linked transitions and copied chains
+
+No second reviewer has checked these.
+
+| Test | Change |
+|---|---|
+| `TestWipedValidatorOfTheSecondChainRecoversBesideAHolderOfALostChain` | [Replaced by two tests](../bugs/bug-copied-lost-chain.md#tests), because its second chain had no quorum |
+| `TestHistoryAcceptsTheLiveTransitionAfterTheLightClientAppliedALostOne` | Its light client mixed two chains, which `TestLightClientMixesNoTransitionsOfTwoChains` now shows to be refused. The `TestS25ClientThatFollowedALostChain` tests check the recovery. |
+| `TestS10LightClientFollowsEpochs` | It confirms a header before it takes the checkpoint |
+| `TestTransitionKeepsTheKeyOfAValidatorOutsideGenesis` | Its altered committee gets a matching hash, which the log now computes |

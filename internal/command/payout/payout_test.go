@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/protocol"
@@ -366,4 +367,28 @@ func TestReferenceStaysTextInOutcomes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, reference, unquoted)
 	}
+}
+
+// The first run's transfer is still in flight, and only its journal knows of it. The edited reference gives the row another id.
+func TestReferenceEditedInFlightWithoutAJournalPaysOnce(t *testing.T) {
+	f := newFixture(t)
+	var inFlight client.Order
+	f.selectFault = func(order client.Order) fault {
+		inFlight = order
+		return faultLoseRequest
+	}
+	_, err := f.runPayout(alice)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	f.setFault(faultNone)
+	f.deleteJournal()
+	edited := newRow(2, 1, 10, "42")
+	_, _ = f.runPayout(edited)
+	_, _ = f.PayOrder(t.Context(), inFlight, client.StatusCommitted)
+	knownbug.Expect(t, "edited-payout", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Len(t, f.debits, 1) },
+		Bound: func(t testing.TB) { // A repetition pays no third time.
+			_, _ = f.runPayout(edited)
+			require.LessOrEqual(t, len(f.debits), 2)
+		},
+	})
 }

@@ -11,6 +11,8 @@ import (
 const (
 	kindPageRequest = host.KindBaseStateSync + 0x18 + iota
 	kindPageResponse
+	kindProofRequest
+	kindProofResponse
 )
 
 // PageRequest asks a peer for a closed page.
@@ -38,3 +40,21 @@ func (r *PageResponse) Code(c *codec.Codec) {
 		r.Hashes[index].Code(c)
 	}
 }
+
+// ProofRequest asks a peer for its block at Height, proved against its header at RootHeight.
+type ProofRequest struct{ Height, RootHeight protocol.RootHeight }
+
+// Kind implements host.Message.
+func (*ProofRequest) Kind() host.Kind { return kindProofRequest }
+
+// Code implements codec.Value.
+func (r *ProofRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Height)
+	codec.Uint(c, &r.RootHeight)
+}
+
+// ProofResponse answers a ProofRequest.
+type ProofResponse struct{ protocol.AncestorProof }
+
+// Kind implements host.Message.
+func (*ProofResponse) Kind() host.Kind { return kindProofResponse }

@@ -56,13 +56,16 @@ type Service struct {
 	call        *pageCall // For missing, or nil.
 	choice      int       // Selects the page and the committee. Each failure draws another.
 	lookup      *lookup   // Nil unless FindAncestor runs.
+	proofCalls  map[protocol.ValidatorID]proofCall
 }
 
 // New returns a Service, and registers its message handlers on config.Loop. It reads no file.
 func New(config Config) *Service {
 	policy := requester.Policy{MinTimeout: fetchTimeout, MaxTimeout: 8 * fetchTimeout, RetryInterval: 2 * pageInterval}
 	s := &Service{config: config, store: newStore(config.FS, config.Horizon), requester: requester.New[protocol.ValidatorID](config.Loop, policy)}
-	s.pageLimiter.BurstCost = pageBurst
+	s.pageLimiter.BurstCost, s.proofCalls = pageBurst, map[protocol.ValidatorID]proofCall{}
+	host.Handle(config.Loop, s.handleProofRequest)
+	host.Handle(config.Loop, s.handleProofResponse)
 	host.Handle(config.Loop, s.handleRequest)
 	host.Handle(config.Loop, s.handleResponse)
 	return s

@@ -86,20 +86,26 @@ type node struct {
 	discovery peerDiscovery
 	loops     *loopGroup
 	cleanups  []func() // run in reverse order at shutdown
+
+	copied         *rootnode.CopiedChainError // May be nil.
+	lostChainCount int
 }
 
 // Run runs a validator, and logs to config.LogFile or else to logOutput. It returns nil after ctx is
 // canceled, or the cause of a local failure.
 func Run(ctx context.Context, config *Config, logOutput io.Writer, options Options) error {
+	var copied *rootnode.CopiedChainError
 	for {
-		if err := runWithKeys(ctx, config, logOutput, options); !errors.Is(err, errNextKeysActive) {
+		err := runOnce(ctx, config, logOutput, options, copied)
+		if copied = nil; !errors.As(err, &copied) && !errors.Is(err, errNextKeysActive) {
 			return err
 		}
 	}
 }
 
-// runWithKeys is Run until the registry replaces the validator's keys.
-func runWithKeys(ctx context.Context, config *Config, logOutput io.Writer, options Options) error {
+// runOnce is Run until the registry replaces the validator's keys, or its data proves to be a copy of a lost chain. copied, if it
+// is not nil, has ended the previous run.
+func runOnce(ctx context.Context, config *Config, logOutput io.Writer, options Options, copied *rootnode.CopiedChainError) error {
 	level, err := config.parseLogLevel()
 	if err != nil {
 		return err
@@ -125,7 +131,7 @@ func runWithKeys(ctx context.Context, config *Config, logOutput io.Writer, optio
 		}
 		logger.Info("SIGHUP reloads the TLS certificate and reopens log_file; other settings need a restart")
 	})()
-	n := &node{config: config, options: options, identity: identity, logger: logger}
+	n := &node{config: config, options: options, identity: identity, logger: logger, copied: copied}
 	defer func() {
 		for _, cleanup := range slices.Backward(n.cleanups) {
 			cleanup()
@@ -158,6 +164,12 @@ func (n *node) start(ctx context.Context) error {
 		return fmt.Errorf("data_directory: %w", err)
 	}
 	n.data = directory
+	var destination string
+	if destination, n.lostChainCount, err = moveLostChain(n.config.DataDirectory, n.copied != nil); err != nil {
+		return fmt.Errorf("data_directory: move the copy of a lost chain: %w", err)
+	} else if destination != "" {
+		n.logger.Warn("moved a copy of a lost chain aside, which may be the only record of lost payments; synchronizing again", "path", destination)
+	}
 	adoptNextKeys(n.config, n.identity, directory)
 	if n.peers, err = loadPeerDirectory(ctx, n.config, n.identity, directory, n.logger); err != nil {
 		return err
@@ -315,6 +327,9 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		OnProbes:        n.transport.SetProbes,
 		OnStage:         metrics.NewStageObserver(n.registry),
 		OnUpdate:        n.observeRoot,
+	}
+	if config.IsCopyMovable = n.lostChainCount < maxLostChainCount; n.copied != nil {
+		config.ExcludedSources = n.copied.ExcludedSources
 	}
 	config.HeartbeatLoop = n.addLoop(HeartbeatLoop, transport.DropOnOverflow)
 	cores, err := validator.New(config)

@@ -49,7 +49,7 @@ func newAssembler(importer *importer) *assembler {
 // openBlock returns nil unless from is a source, and height is the head's or one of the next maxPartialBlocks.
 func (a *assembler) openBlock(from protocol.ValidatorID, height protocol.RootHeight) *partialBlock {
 	head := a.store.head.state.Height
-	if a.follower.subscriber.findSource(from) < 0 || height < head || height > head+maxPartialBlocks {
+	if a.follower.subscriber.findSource(from) < 0 || a.proofs.copies.isExcluded(from) || height < head || height > head+maxPartialBlocks {
 		return nil
 	}
 	if a.blocks[height] == nil {
@@ -118,6 +118,7 @@ func (a *assembler) assembleBlock(from protocol.ValidatorID, height protocol.Roo
 		block.commitment = received.Commitment
 		return true
 	})
+	a.sender = from
 	importErr := a.importCandidates()
 	a.follower.meter.measureImport(a.store.head.state, startTime, startHeight)
 	return cmp.Or(importErr, proofErr)

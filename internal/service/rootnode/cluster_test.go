@@ -57,20 +57,21 @@ type cluster struct {
 }
 
 type testValidator struct {
-	id            protocol.ValidatorID
-	fs            *storagetest.MemoryFS
-	keyFS         *storagetest.MemoryFS
-	process       *hosttest.Node
-	node          *Node
-	last          *rootchain.Update
-	wait          string
-	probes        map[host.Kind]host.Message
-	peerAddress   string // Empty unless the validator has moved.
-	isRestored    bool   // The validator has no permission for a first start.
-	isOnLostChain bool   // The cluster ignores its updates.
-	lockID        uint64
-	directoryID   uint64 // Changes the ID of each file in fs, as a copy does.
-	fileIDs       map[string]uint64
+	id              protocol.ValidatorID
+	fs              *storagetest.MemoryFS
+	keyFS           *storagetest.MemoryFS
+	process         *hosttest.Node
+	node            *Node
+	last            *rootchain.Update
+	wait            string
+	probes          map[host.Kind]host.Message
+	peerAddress     string // Empty unless the validator has moved.
+	isRestored      bool   // The validator has no permission for a first start.
+	isOnLostChain   bool   // The cluster ignores its updates.
+	excludedSources []protocol.ValidatorID
+	lockID          uint64
+	directoryID     uint64 // Changes the ID of each file in fs, as a copy does.
+	fileIDs         map[string]uint64
 	// hiddenClockStep is a step of the wall clock that Host.Now does not follow yet.
 	hiddenClockStep time.Duration
 	// omitted holds the validators that a faulty collector treats as absent.
@@ -182,13 +183,15 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		}
 		var ancestors *ancestry.Service
 		var findAncestor AncestorFinder
+		var requestAncestor AncestorRequester
 		if c.hasAncestry {
 			ancestors = ancestry.New(ancestry.Config{Loop: loop, FS: v.fs, Self: v.id, Horizon: protocol.AncestryHorizon})
-			findAncestor = ancestors.FindAncestor
+			findAncestor, requestAncestor = ancestors.FindAncestor, ancestors.RequestAncestor
 		}
 		var err error
 		v.node, err = New(Config{
 			Loop: loop, FS: v.fs, Genesis: schedule.NewGenesisState(c.Genesis), Signer: c.NewSigner(v.id), PeerAddress: v.peerAddress, FindAncestor: findAncestor,
+			RequestAncestor: requestAncestor, IsCopyMovable: true, ExcludedSources: v.excludedSources,
 			Machine: restart.Machine{
 				Data: v.getData(), Markers: identifyingFS{v.keyFS, v.fileIDs, 0}, LockID: v.lockID, IsNewNetwork: c.head.Height == 0,
 				IsPeerConnected: func(id protocol.ValidatorID) bool {
@@ -201,11 +204,11 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 			OnProbes: func(requests map[host.Kind]host.Message) { v.probes = requests },
 			OnWait:   func(description string) { v.wait = description },
 			OnUpdate: func(update *rootchain.Update) {
-				if v.isOnLostChain {
-					return
-				}
 				if ancestors != nil {
 					ancestors.ObserveRoot(update.State)
+				}
+				if v.isOnLostChain {
+					return
 				}
 				c.chargeBlock(v)
 				c.checkUpdate(v, update, startHeight)
@@ -257,7 +260,7 @@ func (c *cluster) waitUntil(description string, timeout time.Duration, condition
 	isMet := c.world.RunUntil(condition, timeout)
 	for _, v := range c.validators {
 		require.NoError(c.t, v.process.Err())
-		if !isMet && v.process.IsRunning() {
+		if !isMet && v.process.IsRunning() && v.last != nil {
 			c.t.Logf("validator %d: height %d, synced height %d, waits for %q", v.id, v.last.State.Height, v.last.SyncedHeight, v.wait)
 		}
 	}

@@ -13,6 +13,7 @@ const (
 	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
 	checkpointFile      = "root/checkpoint"  // The Checkpoints of the latest epochs, oldest first.
 	snapshotFile        = "root/snapshot"    // One Checkpoint from within an epoch.
+	originFile          = "root/origin"      // A copyOrigin, from a start until the validator takes part in its chain.
 
 	diskFormatVersion uint8 = 4
 )

@@ -48,6 +48,9 @@
 // chooses the peers, so one honest peer is enough. Starting from genesis assumes that no quorum of an old root committee
 // has given away its keys.
 //
+// After a fork, a peer can supply the lost chain. A newer final block of another chain replaces the transitions beyond the head.
+// It also restarts a validator that has only copied the lost blocks (copiedchain.go). Any other validator only reports it (lostchain.go).
+//
 // Update.SyncedHeight is 0 until the start-up poll (S6) has finished and a later block is final. It then stays at a
 // height above every one that the validator can have seen before it started.
 //

@@ -31,7 +31,7 @@ type importer struct {
 
 	proofs             *proofTracker
 	findAncestor       AncestorFinder       // May be nil.
-	sender             protocol.ValidatorID // Of the latest response.
+	sender             protocol.ValidatorID // Of the latest response or push.
 	isCheckingAncestry bool
 	hasMore            bool // Of the response that is being imported.
 	importedSize       int  // Of the bodies that it has added to the chain.
@@ -41,8 +41,12 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 	if !i.isStarted {
 		return nil // A response for the previous process can arrive before Node.Start.
 	}
-	if proof := findLaterChainProof(response, i.store.head.state); proof != nil {
+	if proof := i.store.findLaterChainProof(response); proof != nil {
 		return i.proofs.checkLaterChain(from, proof)
+	}
+	if i.proofs.copies.isExcluded(from) {
+		i.follower.observeUseless(from, true)
+		return nil
 	}
 	before, startTime := i.store.getProgress(), i.loop.Elapsed()
 	i.sender, i.hasMore, i.importedSize = from, response.HasMore, 0
@@ -88,7 +92,8 @@ func (i *importer) importTransition(transition *protocol.EpochTransition) (canCo
 	if transition.Proof.Header.Epoch != log.getCount() {
 		return true, nil
 	}
-	if isOfEarlierChain(&transition.Proof.Header, i.store.head.state) {
+	header, head := &transition.Proof.Header, i.store.head.state
+	if isOfEarlierChain(header, head) || header.Opening != log.getNextOpening() || header.Epoch+1 == head.Epoch && header.Hash() != head.Opening {
 		return false, nil
 	}
 	if err := transition.Verify(i.bls, i.store.head.state.Network, log.getNextCommittee()); err != nil {
@@ -100,6 +105,7 @@ func (i *importer) importTransition(transition *protocol.EpochTransition) (canCo
 	if transition.Proof.Header.Height > i.store.head.state.Height {
 		i.checkSigners(log.getNextCommittee(), &transition.Proof)
 	}
+	i.store.transitionSource = new(i.sender)
 	return checkDisk(i.loop, log.appendTransition(transition)), nil
 }
 
@@ -146,6 +152,7 @@ func (i *importer) installCheckpoint(checkpoint *Checkpoint) error {
 		return err
 	}
 	if i.findAncestor == nil || i.store.head.state.Height == 0 {
+		i.store.headSource = new(i.sender)
 		i.commitCheckpoint(next)
 	} else {
 		i.checkAncestry(next)
@@ -164,8 +171,9 @@ func (i *importer) checkAncestry(next finalState) {
 		case !isFound:
 			i.proofs.reportDivergence("no peer has proved that the checkpoint at height %d is one", next.state.Height)
 		case hash != head.BlockHash:
-			i.proofs.reportLaterChain(&next.block.Proof.Header)
+			i.proofs.reportLaterChain(&next.block.Proof.Header, sender)
 		default:
+			i.store.headSource = &sender
 			i.commitCheckpoint(next)
 			i.follower.observeDelivery(sender, delivery{hasMore: true, isBatch: true})
 			i.onProgress()
@@ -207,6 +215,7 @@ func (i *importer) importVerifiedBlock(block *FinalBlock) (canContinue bool, err
 		return false, err
 	}
 	i.checkSigners(i.store.head.state.Assignment.Root, block.Proof)
+	i.store.headSource = new(i.sender)
 	return i.commitBlock(next), nil
 }
 

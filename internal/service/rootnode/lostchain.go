@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -27,11 +28,27 @@ func isOfEarlierChain(header *protocol.RootHeader, head *rootchain.State) bool {
 // isOfLaterChain reports whether header is newer than head, but cannot be its descendant.
 func isOfLaterChain(header *protocol.RootHeader, head *rootchain.State) bool {
 	hasOtherParent := header.Height == head.Height+1 && header.Parent != head.BlockHash
-	return header.Timestamp > head.Timestamp && (header.Height <= head.Height || header.Epoch < head.Epoch || hasOtherParent)
+	hasOtherOpening := header.Epoch == head.Epoch && header.Opening != head.Opening
+	return header.Timestamp > head.Timestamp && (header.Height <= head.Height || header.Epoch < head.Epoch || hasOtherParent || hasOtherOpening)
 }
 
-// findLaterChainProof returns the first proof in response for which isOfLaterChain holds, or nil. It verifies nothing.
-func findLaterChainProof(response *SyncResponse, head *rootchain.State) *protocol.RootProof {
+// replacesTransitions reports whether header is newer than the last stored transition, but not of its chain. It is false for the
+// transitions that the head confirms.
+func (s *store) replacesTransitions(header *protocol.RootHeader) bool {
+	log, headEpoch := s.transitions, s.head.state.Epoch
+	if log.last == nil || header.Timestamp <= log.last.Proof.Header.Timestamp || log.getCount() >= headEpoch && header.Epoch < headEpoch {
+		return false
+	}
+	return header.Epoch < log.getCount() || header.Epoch == log.getCount() && header.Opening != log.getNextOpening()
+}
+
+// conflictsWith reports whether header is of a later chain than the head or the transitions.
+func (s *store) conflictsWith(header *protocol.RootHeader) bool {
+	return isOfLaterChain(header, s.head.state) || s.replacesTransitions(header)
+}
+
+// findLaterChainProof returns the first proof in response for which conflictsWith holds, or nil. It verifies nothing.
+func (s *store) findLaterChainProof(response *SyncResponse) *protocol.RootProof {
 	var proofs []*protocol.RootProof
 	for _, transition := range response.Transitions {
 		proofs = append(proofs, &transition.Proof)
@@ -42,7 +59,7 @@ func findLaterChainProof(response *SyncResponse, head *rootchain.State) *protoco
 	for _, block := range response.Blocks {
 		proofs = append(proofs, block.Proof)
 	}
-	if index := slices.IndexFunc(proofs, func(proof *protocol.RootProof) bool { return isOfLaterChain(&proof.Header, head) }); index >= 0 {
+	if index := slices.IndexFunc(proofs, func(proof *protocol.RootProof) bool { return s.conflictsWith(&proof.Header) }); index >= 0 {
 		return proofs[index]
 	}
 	return nil
@@ -68,26 +85,65 @@ func (t *proofTracker) sendLiveProof(peer protocol.ValidatorID, request *SyncReq
 	}
 }
 
-// checkLaterChain takes a proof for which isOfLaterChain holds. It trusts only the committees of the retained epochs.
+// checkLaterChain takes a proof for which conflictsWith holds. The chains may have different committees after the epoch of
+// their fork, so it asks the sender for earlier closing blocks until one is of that epoch.
 func (t *proofTracker) checkLaterChain(from protocol.ValidatorID, proof *protocol.RootProof) error {
-	openings, header, head := append(slices.Clone(t.store.previous), t.store.opening), &proof.Header, t.store.head.state
-	index := slices.IndexFunc(openings, func(opening finalState) bool { return opening.state != nil && opening.state.Epoch == header.Epoch })
-	if index < 0 {
-		if header.Epoch > head.Epoch { // That chain has closed the head's epoch at a height that is not above the head's.
-			t.loop.Send(&proofRequest{head.Epoch}, from)
-		}
+	header, head := &proof.Header, t.store.head.state
+	conflictsWithHead := isOfLaterChain(header, head)
+	if conflictsWithHead && header.Epoch > head.Epoch { // That chain has closed the head's epoch at a height that is not above the head's.
+		t.loop.Send(&proofRequest{head.Epoch}, from)
 		return nil
 	}
-	if err := proof.Verify(t.bls, openings[index].state.Network, openings[index].state.Assignment.Root); err != nil {
-		return fmt.Errorf("proof of root height %d: %w", header.Height, err)
+	opening, committee := t.findEpoch(header.Epoch, conflictsWithHead)
+	if committee == nil {
+		return nil
 	}
-	t.reportLaterChain(header)
+	err := proof.Verify(t.bls, head.Network, committee)
+	switch {
+	case err == nil && conflictsWithHead:
+		t.reportLaterChain(header, from)
+	case header.Opening != opening && header.Epoch > 0:
+		t.loop.Send(&proofRequest{header.Epoch - 1}, from)
+	case err != nil:
+		return fmt.Errorf("proof of root height %d: %w", header.Height, err)
+	default:
+		t.loop.Logger().Warn("discarding the epoch transitions of a lost chain", "first_epoch", header.Epoch)
+		t.copies.excludeSource(t.store.transitionSource)
+		checkDisk(t.loop, t.store.transitions.truncateLog(header.Epoch))
+	}
 	return nil
 }
 
+// findEpoch returns a nil committee for an unknown epoch. Against its head, a validator trusts only the committees of the
+// retained epochs, and those that it has followed since its start.
+func (t *proofTracker) findEpoch(epoch protocol.Epoch, isAgainstHead bool) (opening protocol.Hash, committee *protocol.Committee) {
+	for _, retained := range append(slices.Clone(t.store.previous), t.store.opening) {
+		if isAgainstHead && retained.state != nil && retained.state.Epoch == epoch {
+			return retained.state.Opening, retained.state.Assignment.Root
+		}
+	}
+	if isAgainstHead && !t.copies.isEpochCopied(epoch) {
+		return opening, nil
+	}
+	return t.store.transitions.findEpoch(epoch)
+}
+
 // reportLaterChain takes a final header that is newer than the head, and no descendant of it.
-func (t *proofTracker) reportLaterChain(header *protocol.RootHeader) {
+func (t *proofTracker) reportLaterChain(header *protocol.RootHeader, from protocol.ValidatorID) {
 	t.reportDivergence("the final block at height %d of epoch %d is of another chain", header.Height, header.Epoch)
+	if t.confirmCopy() {
+		t.copies.checkOrigin(header, from)
+	}
+}
+
+// confirmCopy ends the status of a copy once the head poll lets the validator vote on it, or a block from after the start extends it.
+// An older block can end the catch-up too, if it is of a lost chain that is longer than the live one. It returns false after Host.Fail.
+func (t *proofTracker) confirmCopy() bool {
+	isConfirmed := t.guard.GetPermission() == simplex.SignAll
+	if t.engine.IsCaughtUp() {
+		isConfirmed = t.store.head.state.Timestamp >= t.engine.GetEarliestTimestamp()
+	}
+	return !isConfirmed || checkDisk(t.loop, t.copies.confirmChain())
 }
 
 func (t *proofTracker) reportDivergence(format string, arguments ...any) {

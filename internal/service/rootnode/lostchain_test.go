@@ -13,7 +13,6 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -36,6 +35,10 @@ func startSecondChain(t *testing.T, seed uint64, epochDuration, lostDuration tim
 func startSecondChainAfter(t *testing.T, seed uint64, epochDuration, clockLag time.Duration, runLostChain func(*cluster)) (c *cluster, holder *testValidator) {
 	const validatorCount = 5
 	c = startClusterOf(t, seed, rootchaintest.NewNetwork(seed, validatorCount, protocol.DefaultParameters(validatorCount, 1, epochDuration)))
+	return c, c.revertAllButHolder(clockLag, runLostChain)
+}
+
+func (c *cluster) revertAllButHolder(clockLag time.Duration, runLostChain func(*cluster)) (holder *testValidator) {
 	c.world.RunFor(2 * time.Second)
 	holder = c.validators[0]
 	reverted, commonHeight := c.listOthers(holder), c.head.Height
@@ -52,7 +55,7 @@ func startSecondChainAfter(t *testing.T, seed uint64, epochDuration, clockLag ti
 	}
 	c.waitUntilSynced(10 * time.Second)
 	c.world.RunFor(3 * time.Second)
-	return c, holder
+	return holder
 }
 
 // restartHolder starts holder on the lost chain, whose updates the cluster ignores.
@@ -129,29 +132,6 @@ func TestWipedHolderOfALostChainVotesInTheSecondChain(t *testing.T) {
 		c.startValidators(holder, c.validators[1]) // The latter needs every validator's head vote.
 		c.waitUntilSynced(15 * time.Second)
 	}
-}
-
-// From the genesis both chains verify, and the holder answers first.
-func TestWipedValidatorOfTheSecondChainRecoversBesideAHolderOfALostChain(t *testing.T) {
-	t.Parallel()
-	c, holder := startSecondChain(t, 1, time.Hour, 10*time.Second)
-	c.restartHolder(holder)
-	wiped := c.validators[1]
-	c.crashValidators(wiped)
-	wiped.fs, wiped.isRestored, wiped.isOnLostChain = storagetest.NewMemoryFS(), true, true
-	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == wiped.id && packet.From != holder.id })
-	c.startValidators(wiped)
-	c.waitUntil("the lost chain is copied", 30*time.Second, func() bool {
-		return wiped.node.store.head.state.BlockHash == holder.node.store.head.state.BlockHash
-	})
-	c.world.SetLinkHook(nil)
-	c.world.RunFor(time.Minute)
-	knownbug.Expect(t, "copied-lost-chain", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.True(t, wiped.node.engine.IsCaughtUp()) },
-		Bound: func(t testing.TB) {
-			require.True(t, c.validators[2].node.engine.IsCaughtUp())
-		},
-	})
 }
 
 // The holder gets blocks, a checkpoint whose state has the hash at its height, or one whose state lacks it.

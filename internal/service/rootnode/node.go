@@ -50,6 +50,12 @@ type Config struct {
 	HasConnection func(protocol.ValidatorID) bool
 	// FindAncestor, if set, checks that each checkpoint descends from the head.
 	FindAncestor AncestorFinder
+	// RequestAncestor, if set, lets a validator that has started with blocks leave a copied chain too.
+	RequestAncestor AncestorRequester
+	// IsCopyMovable lets the node fail its loop with a CopiedChainError. Otherwise it only reports such a chain through OnWait.
+	IsCopyMovable bool
+	// ExcludedSources have sent a lost chain. The node takes no blocks from them until it has caught up.
+	ExcludedSources []protocol.ValidatorID
 }
 
 // Node is the root chain of one validator. All methods but GetTransitions must run on Config.Loop.
@@ -90,6 +96,10 @@ func New(config Config) (*Node, error) {
 	if err := config.Release.CheckLatest(store.head.state.ProtocolVersion); err != nil {
 		return nil, err
 	}
+	copies, err := newCopyTracker(&config, store)
+	if err != nil {
+		return nil, fmt.Errorf("access %s: %w", originFile, err)
+	}
 	state, headers := store.head.state, newHeaderCache(bls)
 	n := &Node{
 		loop: loop, self: self, signer: config.Signer, store: store, onProbes: config.OnProbes, onCommit: config.OnCommit,
@@ -101,7 +111,7 @@ func New(config Config) (*Node, error) {
 		Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction,
 		ListRelays: func() []protocol.ValidatorID { return n.engine.GetUpcomingLeaders(rootengine.MonitorCount) },
 	})
-	n.proofs = &proofTracker{loop: loop, self: self, bls: bls, store: store, follower: n.follower, subscribers: map[protocol.ValidatorID]simplex.Position{}}
+	n.proofs = &proofTracker{loop: loop, self: self, bls: bls, store: store, follower: n.follower, copies: copies, subscribers: map[protocol.ValidatorID]simplex.Position{}}
 	n.application = &application{
 		proofTracker: n.proofs, loop: loop, store: store, pool: newPool(bls, config.Signer, state, headers), headers: headers, beacon: n.beacon,
 		server: n.server, commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
@@ -154,6 +164,7 @@ func (n *Node) Start() {
 	n.guard.Start()
 	n.updateProbes()
 	host.Repeat(n.loop, time.Second, func() {
+		n.proofs.confirmCopy()
 		n.stalls.checkProgress()
 		n.updateProbes()
 		n.hints.runTick(n.guard.HasDuplicate())
@@ -302,6 +313,7 @@ func (n *Node) observeHead() {
 	if n.guard.ObserveHead(); n.engine.IsCaughtUp() {
 		clear(n.proofs.subscribers)
 	}
+	n.proofs.confirmCopy()
 	n.pauseUnusableProposals()
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)

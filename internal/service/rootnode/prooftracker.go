@@ -23,6 +23,7 @@ type proofTracker struct {
 	engine   *rootengine.Engine
 	guard    *restart.Guard
 	follower *follower
+	copies   *copyTracker
 
 	laterProof     *protocol.RootProof // The highest that has arrived without its block, or nil.
 	laterTimestamp protocol.Timestamp  // Of the state behind follower.laterSources.
@@ -107,16 +108,16 @@ func (t *proofTracker) handleProofRequest(from protocol.ValidatorID, request *pr
 	return nil
 }
 
-// handleProofResponse verifies nothing while this validator follows a running chain.
+// handleProofResponse verifies nothing while this validator follows a running chain, and has exactly its transitions.
 func (t *proofTracker) handleProofResponse(from protocol.ValidatorID, response *proofResponse) error {
 	state, header := t.store.head.state, &response.Header
-	if !t.guard.IsHalted() {
+	if !t.guard.IsHalted() && t.store.transitions.getCount() == state.Epoch {
 		return nil
 	}
-	if isOfLaterChain(header, state) {
+	if t.store.conflictsWith(header) {
 		return t.checkLaterChain(from, &response.RootProof)
 	}
-	if header.Epoch != state.Epoch || header.Height <= state.Height || isOfEarlierChain(header, state) ||
+	if !t.guard.IsHalted() || header.Epoch != state.Epoch || header.Height <= state.Height || isOfEarlierChain(header, state) ||
 		t.laterProof != nil && header.Height <= t.laterProof.Header.Height {
 		return nil
 	}

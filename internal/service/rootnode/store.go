@@ -30,6 +30,8 @@ type store struct {
 	// The position of the newest state that was loaded from a file.
 	recoveredEpoch  protocol.Epoch
 	recoveredHeight protocol.RootHeight
+	// The latest peers that have delivered a head and a transition to this process, or nil.
+	headSource, transitionSource *protocol.ValidatorID
 }
 
 // openStore recovers the newest state that the checkpoint and the blocks after it yield. Damaged data
@@ -159,6 +161,11 @@ func (s *store) advanceHead(next finalState) error {
 		return nil
 	}
 	s.setOpening(next)
+	if stored := s.transitions.readProof(next.block.Proof.Header.Epoch); stored != nil && stored.Header != next.block.Proof.Header {
+		if err := s.transitions.truncateLog(stored.Header.Epoch); err != nil { // A peer has sent that of a lost chain.
+			return err
+		}
+	}
 	return s.transitions.appendTransition(&protocol.EpochTransition{Proof: *next.block.Proof, Next: *next.state.Assignment.Root})
 }
 

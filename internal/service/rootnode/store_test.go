@@ -130,6 +130,7 @@ func TestTransitionKeepsTheKeyOfAValidatorOutsideGenesis(t *testing.T) {
 	log := openTestStore(t, storagetest.NewMemoryFS(), chain).transitions
 	expected := codec.Clone(&protocol.EpochTransition{Proof: *chain.Updates[chain.State.Height].Proof, Next: *chain.State.Assignment.Root})
 	expected.Next.Members[3] = testValidatorCount
+	expected.Proof.Header.NextCommittee = expected.Next.Hash()
 	require.NoError(t, log.appendTransition(expected))
 	actual, err := log.readTransition(0)
 	require.NoError(t, err)

@@ -13,7 +13,7 @@ import (
 )
 
 // transitionRecord is an EpochTransition without the voting keys that genesis or an earlier record lists, which
-// are over 95% of its size.
+// are over 95% of its size, and without the hash of its committee.
 type transitionRecord struct {
 	Proof   protocol.RootProof
 	Members []protocol.ValidatorID
@@ -22,12 +22,13 @@ type transitionRecord struct {
 
 // Code implements codec.Value.
 func (r *transitionRecord) Code(c *codec.Codec) {
-	r.Proof.Code(c)
+	r.Proof.Header.Network.Code(c)
+	r.Proof.CodeCompact(c)
 	codec.UintList(c, &r.Members, protocol.MaxCommitteeSize)
 	codec.List(c, &r.NewKeys, protocol.MaxCommitteeSize)
 }
 
-// transitionLog holds the transitions of epochs 0, 1, 2 and so on without a gap, and is never pruned.
+// transitionLog holds the transitions of epochs 0, 1, 2 and so on without a gap, all of one chain, and is never pruned.
 // It is ahead of the state during a checkpoint sync, and behind it after damage to its files.
 // Only readRange may be called from outside the root loop.
 type transitionLog struct {
@@ -79,15 +80,67 @@ func (t *transitionLog) getNextCommittee() *protocol.Committee {
 	return &t.last.Next
 }
 
-// appendTransition stores a verified transition without fsync. It ignores any but the next epoch's.
-func (t *transitionLog) appendTransition(transition *protocol.EpochTransition) error {
-	epoch := transition.Proof.Header.Epoch
-	if epoch != t.getCount() {
-		return nil
+// getNextOpening returns the RootHeader.Opening of epoch getCount.
+func (t *transitionLog) getNextOpening() protocol.Hash {
+	if t.last == nil {
+		return protocol.Hash{}
 	}
-	record := transitionRecord{Proof: transition.Proof, Members: transition.Next.Members, NewKeys: t.keys.listNewKeys(transition)}
+	return t.last.Proof.Header.Hash()
+}
+
+// findEpoch returns the RootHeader.Opening and the root committee of epoch. The committee is nil if the log cannot supply it.
+func (t *transitionLog) findEpoch(epoch protocol.Epoch) (opening protocol.Hash, committee *protocol.Committee) {
+	if epoch == 0 {
+		return opening, t.keys.genesis.Assignment.Root
+	}
+	if transition, _ := t.readTransition(epoch - 1); transition != nil {
+		return transition.Proof.Header.Hash(), &transition.Next
+	}
+	return opening, nil
+}
+
+// truncateLog keeps the transitions before epoch. It rewrites them, so after a crash peers may have to supply them again.
+func (t *transitionLog) truncateLog(epoch protocol.Epoch) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	var records [][]byte
+	for _, location := range t.locations[:epoch] {
+		data, err := t.log.Read(location)
+		if err != nil {
+			break // Peers supply the rest.
+		}
+		records = append(records, data)
+	}
+	t.keys, t.locations, t.last = newKeyHistory(t.keys.genesis), nil, nil
+	if err := t.log.Reset(); err != nil {
+		return err
+	}
+	for _, data := range records {
+		transition, err := decodeTransition(data, t.keys)
+		if err == nil {
+			err = t.writeTransition(transition)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return t.log.Sync()
+}
+
+// appendTransition stores a verified transition without fsync. It ignores any but the next epoch's.
+func (t *transitionLog) appendTransition(transition *protocol.EpochTransition) error {
+	if transition.Proof.Header.Epoch != t.getCount() {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.writeTransition(transition)
+}
+
+// writeTransition requires mutex.
+func (t *transitionLog) writeTransition(transition *protocol.EpochTransition) error {
+	epoch := transition.Proof.Header.Epoch
+	record := transitionRecord{Proof: transition.Proof, Members: transition.Next.Members, NewKeys: t.keys.listNewKeys(transition)}
 	location, err := t.log.Append(uint64(epoch), codec.Encode(diskRecord{&record}))
 	if err != nil {
 		return fmt.Errorf("append the transition of epoch %d: %w", epoch, err)
@@ -133,18 +186,16 @@ func (t *transitionLog) readTransition(epoch protocol.Epoch) (*protocol.EpochTra
 	return decodeTransition(data, t.keys)
 }
 
-// readProof is readTransition without the work for the next committee. It returns nil after an error too.
+// readProof is readTransition for the root loop, and reads no file for the last epoch. It returns nil after an error too.
 func (t *transitionLog) readProof(epoch protocol.Epoch) *protocol.RootProof {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if epoch >= t.getCount() {
+	transition := t.last
+	if transition == nil || epoch != transition.Proof.Header.Epoch {
+		transition, _ = t.readTransition(epoch)
+	}
+	if transition == nil {
 		return nil
 	}
-	var record transitionRecord
-	if data, err := t.log.Read(t.locations[epoch]); err != nil || codec.Decode(data, diskRecord{&record}) != nil {
-		return nil
-	}
-	return &record.Proof
+	return &transition.Proof
 }
 
 func decodeTransition(data []byte, history *keyHistory) (*protocol.EpochTransition, error) {
@@ -163,7 +214,9 @@ func decodeTransition(data []byte, history *keyHistory) (*protocol.EpochTransiti
 			return nil, fmt.Errorf("the transition of epoch %d lacks the key of validator %d", epoch, id)
 		}
 	}
-	return &protocol.EpochTransition{Proof: record.Proof, Next: protocol.Committee{Members: record.Members, Keys: keys}}, nil
+	next := protocol.Committee{Members: record.Members, Keys: keys}
+	record.Proof.Header.NextCommittee = next.Hash()
+	return &protocol.EpochTransition{Proof: record.Proof, Next: next}, nil
 }
 
 // memberKey is the voting key of a validator.

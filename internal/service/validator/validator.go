@@ -55,6 +55,9 @@ type Config struct {
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnProbes is that of rootnode.Config.
 	OnProbes func(requests map[host.Kind]host.Message)
+	// IsCopyMovable and ExcludedSources are those of rootnode.Config.
+	IsCopyMovable   bool
+	ExcludedSources []protocol.ValidatorID
 	// OnFinal, if set, receives each final shard state on ShardLoop.
 	OnFinal func(*ledger.Execution)
 	// HasConnection is that of shard.Config and rootnode.Config.
@@ -115,11 +118,17 @@ func New(config Config) (*Validator, error) {
 		OnAddressHint: config.OnAddressHint,
 		OnProbes:      config.OnProbes,
 		OnWait:        func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
+		IsCopyMovable: config.IsCopyMovable, ExcludedSources: config.ExcludedSources,
 		FindAncestor: func(state *rootchain.State, height protocol.RootHeight, source protocol.ValidatorID, done func(protocol.Hash, bool)) {
 			config.QueryLoop.Post(func() {
 				v.Ancestry.FindAncestor(state, height, source, func(hash protocol.Hash, isFound bool) {
 					config.RootLoop.Post(func() { done(hash, isFound) })
 				})
+			})
+		},
+		RequestAncestor: func(header *protocol.RootHeader, height protocol.RootHeight, peer protocol.ValidatorID, done func(protocol.Hash)) {
+			config.QueryLoop.Post(func() {
+				v.Ancestry.RequestAncestor(header, height, peer, func(hash protocol.Hash) { config.RootLoop.Post(func() { done(hash) }) })
 			})
 		},
 		OnUpdate: func(update *rootchain.Update) {
