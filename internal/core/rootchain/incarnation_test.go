@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
@@ -65,6 +66,36 @@ func TestS13StartsCountOnlyInTheCurrentRoot(t *testing.T) {
 	c.State, err = schedule.DecodeState(c.State.Encode(), &updates[len(updates)-1].Block.Header)
 	require.NoError(t, err)
 	require.NotZero(t, c.Commit(new(protocol.RootBody)).State.GetIncarnation())
+}
+
+// submitConflictAfterNotices lets a faulty fifth of a root of 100 sign a conflict, and record its notices before the proof.
+func (c offenderChain) submitConflictAfterNotices(t *testing.T, nonce byte) error {
+	proof := &rootchain.ShardConflict{Offender: offenderID}
+	for index, signed := range []*rootchain.SignedBlock{&proof.First, &proof.Second} {
+		origin := protocol.Origin{Incarnation: c.State.GetIncarnation()}
+		*signed = c.signBlock(protocol.BlockReference{Hash: protocol.Hash{byte(index)}, Origin: origin}, true)
+	}
+	c.recordStarts(t, nonce, c.State.Assignment.Root.Members[:20]...)
+	return c.submitAction(proof)
+}
+
+func TestS13EarlierRestartsOfHonestMembersVoidNoConflict(t *testing.T) {
+	newRestartedChain := func(restartCount int) offenderChain {
+		c := offenderChain{rootchaintest.NewChain(rootchaintest.NewNetwork(1, 100, protocol.DefaultParameters(100, 1, time.Hour)))}
+		c.recordStarts(t, 1, c.State.Assignment.Root.Members[100-restartCount:]...)
+		return c
+	}
+	belowThresholdErr := newRestartedChain(13).submitConflictAfterNotices(t, 1)
+	c := newRestartedChain(14)
+	firstErr := c.submitConflictAfterNotices(t, 1)
+	secondErr := c.submitConflictAfterNotices(t, 2)
+	knownbug.Expect(t, "voided-conflicts", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.NoError(t, firstErr) },
+		Bound: func(t testing.TB) {
+			require.NoError(t, belowThresholdErr)
+			require.NoError(t, secondErr, "the same restarts have voided a second conflict")
+		},
+	})
 }
 
 func FuzzStartNotice(f *testing.F) {
