@@ -27,10 +27,13 @@ func enableBlobFiles(options *pebble.Options) {
 const fileBlockCount = 40
 
 // writeOverlappingTables returns a directory whose database has fileBlockCount blocks in each of tableCount tables and in its log.
-func writeOverlappingTables(t *testing.T, tableCount int) (f *fixture, intact string) {
+func writeOverlappingTables(t *testing.T, tableCount int, hasBlobFiles bool) (f *fixture, intact string) {
 	f, intact = newFixture(t, 1), t.TempDir()
 	options := newOptions(f.store.Logger, func(error) {})
 	options.DisableAutomaticCompactions = true
+	if hasBlobFiles {
+		enableBlobFiles(options)
+	}
 	db, err := pebble.Open(GetDatabasePath(intact), options)
 	require.NoError(t, err)
 	f.store = &Store{Config: f.store.Config, db: db, writeMutexes: f.store.writeMutexes}
@@ -50,7 +53,7 @@ func writeOverlappingTables(t *testing.T, tableCount int) (f *fixture, intact st
 func TestSeveralMissingTablesHideNoOtherTable(t *testing.T) {
 	longtest.SkipIfShort(t)
 	const tableCount = 4
-	f, intact := writeOverlappingTables(t, tableCount)
+	f, intact := writeOverlappingTables(t, tableCount, false)
 	for missingSet := range 1 << tableCount {
 		directory := t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS(intact)))
@@ -68,12 +71,18 @@ func TestSeveralMissingTablesHideNoOtherTable(t *testing.T) {
 	}
 }
 
-// TestDamageLosesOnlyTheBlocksOfItsFile damages each file of a database whose tables overlap.
 func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
 	longtest.SkipIfShort(t)
-	f, intact := writeOverlappingTables(t, 3)
+	t.Run("this release", func(t *testing.T) { damageEachFile(t, false) })
+	t.Run("blob files", func(t *testing.T) { damageEachFile(t, true) })
+}
+
+// damageEachFile bounds the lost blocks for each file of a database whose tables overlap.
+func damageEachFile(t *testing.T, hasBlobFiles bool) {
+	f, intact := writeOverlappingTables(t, 3, hasBlobFiles)
 	entries, err := os.ReadDir(GetDatabasePath(intact))
 	require.NoError(t, err)
+	require.Equal(t, hasBlobFiles, slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return filepath.Ext(entry.Name()) == ".blob" }))
 
 	for _, entry := range entries {
 		original, err := os.ReadFile(filepath.Join(GetDatabasePath(intact), entry.Name()))
@@ -92,7 +101,7 @@ func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
 			return len(f.blocks) - countSalvagedBlocks(t, directory, 0)
 		}
 		extension := filepath.Ext(entry.Name())
-		maxLostCounts := map[string]int{".sst": fileBlockCount}
+		maxLostCounts := map[string]int{".sst": fileBlockCount, ".blob": fileBlockCount}
 		for _, offset := range []int{5, len(original) / 2, len(original) - 1} {
 			data := slices.Clone(original)
 			data[offset] ^= 1
@@ -101,7 +110,9 @@ func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
 		clear(original[len(original)/2:])
 		maxLostCounts[".log"] = fileBlockCount
 		assert.LessOrEqual(t, countLostBlocks(original), maxLostCounts[extension], "the zeroed half of %s", entry.Name())
-		assert.LessOrEqual(t, countLostBlocks(nil), maxLostCounts[extension], "without %s", entry.Name())
+		if extension != ".blob" { // TestUnreadableBlobFileIsReportedAsDamage covers a missing one, after which no block is copied.
+			assert.LessOrEqual(t, countLostBlocks(nil), maxLostCounts[extension], "without %s", entry.Name())
+		}
 	}
 }
 
