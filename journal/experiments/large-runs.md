@@ -262,3 +262,8 @@ What breaks first at twice and three times that load, with `uniform` traffic, an
 
 **Question for many machines.** 39 scenario files need 100 to 1,000 validators, and most have never run at their size on format 4. Do they keep P1-P5, and which limits do they miss?
 One machine holds none of the 25 largest, and the other 14 would occupy it for two hours. Each group of machines is released when its files have run.
+
+## The release against eb550a5
+
+**Question for many machines.** How does the last speed change compare with eb550a5 at 60,000/s, in three alternating runs on the same machines, and with a tenth and the root leader killed or two machines cut off?
+Does a history check pass through kills, a partition and a real power loss? Did the new admission rules shorten the wait for a block at 120,000/s and in committees of 100? All need 1,000 processes on 192 cores.
