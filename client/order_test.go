@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -49,10 +50,11 @@ type orderNetwork struct {
 	t            *testing.T
 	payer, payee *protocol.SigningKey
 
-	isArchivePruned atomic.Bool
-	segmentCount    atomic.Int64
-	balanceCount    atomic.Int64
-	balanceDelay    atomic.Int64 // In nanoseconds.
+	isArchivePruned     atomic.Bool
+	areHeadsUnavailable atomic.Bool
+	segmentCount        atomic.Int64
+	balanceCount        atomic.Int64
+	balanceDelay        atomic.Int64 // In nanoseconds.
 }
 
 func newOrderNetwork(t *testing.T, options apitest.Options) *orderNetwork {
@@ -64,6 +66,11 @@ func newOrderNetwork(t *testing.T, options apitest.Options) *orderNetwork {
 			case salvorav1connect.LedgerServiceGetBalanceProcedure:
 				n.balanceCount.Add(1)
 				time.Sleep(time.Duration(n.balanceDelay.Load()))
+			case salvorav1connect.LedgerServiceGetHeadsProcedure:
+				if n.areHeadsUnavailable.Load() {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
 			case salvorav1connect.ArchiveServiceGetSegmentProcedure:
 				if n.segmentCount.Add(1); n.isArchivePruned.Load() {
 					_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
@@ -342,4 +349,78 @@ func TestOrderNeedsOneAccountProofOnASlowLink(t *testing.T) {
 	n.balanceDelay.Store(int64(1100 * time.Millisecond))                                     // Longer than a proof is reused.
 	n.payOrder(n.newPayer(nil), n.newOrder("order", 1), nil)
 	require.EqualValues(t, 1, n.balanceCount.Load())
+}
+
+func TestS11ReadReflectsACommitThatAnotherClientHasSent(t *testing.T) {
+	n := newOrderNetwork(t, apitest.Options{Age: time.Second})
+	n.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsWithheld = true })
+	order := n.newOrder("unsettled", 5)
+	paid, err := n.newPayer(nil).PayOrder(t.Context(), order, client.StatusCommitted)
+	require.NoError(t, err)
+	proof, err := n.newClient().ProvePayment(t.Context(), paid.Transfer)
+	require.NoError(t, err)
+
+	var reads []func(context.Context) (client.Balance, error)
+	addRead := func(c *client.Client, after ...protocol.Token) {
+		reads = append(reads, func(ctx context.Context) (client.Balance, error) {
+			return c.GetBalance(ctx, n.payee.Public(), after...)
+		})
+	}
+	for _, learnCommit := range []func(*client.Payer) ([]protocol.Token, error){
+		func(payer *client.Payer) ([]protocol.Token, error) {
+			found, err := payer.FindOrder(t.Context(), order)
+			return found.Tokens, err
+		},
+		func(payer *client.Payer) ([]protocol.Token, error) {
+			debits, err := payer.ListDebits(t.Context(), time.Time{})
+			require.NoError(t, err)
+			return payer.ReadTokens(t.Context(), debits[0].Transfer.Payments...)
+		},
+		func(payer *client.Payer) ([]protocol.Token, error) {
+			for timeout := time.Second; ; timeout *= 2 { // The timeout must end the wait for the settlement.
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				repeated, err := payer.PayOrder(ctx, order, client.StatusSettled)
+				if cancel(); !errors.Is(err, client.ErrOutcomeUnknown) {
+					require.ErrorIs(t, err, client.ErrNotSettled)
+					return repeated.Tokens, nil
+				}
+			}
+		},
+	} {
+		c := n.newClient()
+		payer := c.NewPayer(n.payer, client.PayerOptions{})
+		tokens, err := learnCommit(payer)
+		require.NoError(t, errors.Join(err, payer.Close()))
+		addRead(c)
+		addRead(n.newClient(), tokens...)
+	}
+	checking := n.newClient()
+	_, err = checking.CheckPayment(t.Context(), proof)
+	require.NoError(t, err)
+	addRead(checking)
+
+	for index, readBalance := range reads {
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		_, err := readBalance(ctx)
+		cancel()
+		assert.Error(t, err, "read %d has not waited for the credit", index)
+	}
+	n.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsWithheld = false })
+	for _, readBalance := range reads {
+		balance, err := readBalance(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, initialBalance+5, balance.Amount)
+	}
+}
+
+func TestRepeatedOrderIsNotCommittedWithoutTokens(t *testing.T) {
+	n := newOrderNetwork(t, apitest.Options{Age: time.Second})
+	payer, order := n.newPayer(nil), n.newOrder("order", 5)
+	n.payOrder(payer, order, nil)
+	n.areHeadsUnavailable.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	found, err := payer.FindOrder(ctx, order)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Equal(t, client.StatusUnknown, found.Status)
 }

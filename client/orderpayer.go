@@ -109,7 +109,7 @@ func (p *Payer) FindOrder(ctx context.Context, order Order) (OrderResult, error)
 }
 
 // ListDebits returns, in ascending order, every debit that can belong to an order with the creation time createdAt, which may
-// be zero. The caller must not modify their transfers.
+// be zero. The caller must not modify their transfers. Reads wait for their credits only after ReadTokens.
 func (p *Payer) ListDebits(ctx context.Context, createdAt time.Time) ([]Debit, error) {
 	query := debitQuery{minReadTime: time.Now(), needsAll: true}
 	account, err := p.debits.readAccount(ctx, query)
@@ -123,6 +123,18 @@ func (p *Payer) ListDebits(ctx context.Context, createdAt time.Time) ([]Debit, e
 		return nil, err
 	}
 	return p.debits.listDebits(query.earliest), nil
+}
+
+// ReadTokens returns the tokens of payments, which must be those of committed results or debits of this Payer. The client's
+// later reads reflect them too.
+func (p *Payer) ReadTokens(ctx context.Context, payments ...protocol.Payment) ([]protocol.Token, error) {
+	sample, err := p.settlement.readSample(ctx, p.client.session.GetRootHeight())
+	if err != nil {
+		return nil, err
+	}
+	tokens := p.settlement.listTokens(sample, p.client.GetShard(p.key.Public()), payments)
+	p.client.session.AddTokens(tokens)
+	return tokens, nil
 }
 
 // orderCall is the state of one call for an order.

@@ -28,29 +28,43 @@ type settlementSample struct {
 	unsettled []protocol.Token
 }
 
+func (s *settlementSample) getSlotVersion() protocol.SlotVersion {
+	return s.Headers[s.GetSlotAuthority()].Slots.Version
+}
+
+// getOwnToken returns the token of the head of shard.
+func (s *settlementSample) getOwnToken(shard protocol.ShardID) protocol.Token {
+	return protocol.GetTokens(s.Proofs[shard], new(protocol.Outcome))[0]
+}
+
+// selectUnsettled keeps, in place, the tokens of credits that a shard in destinationMask has yet to settle.
+func (s *settlementSample) selectUnsettled(credits []protocol.Token, destinationMask uint64) []protocol.Token {
+	return slices.DeleteFunc(credits, func(token protocol.Token) bool {
+		return destinationMask&protocol.GetDestinationBit(token.Destination) == 0 || s.Proofs[token.Destination].Reflects(token)
+	})
+}
+
 func newSettlementWatcher(c *Client) *settlementWatcher {
 	return &settlementWatcher{client: c, pollLock: semaphore.NewWeighted(1)}
 }
 
-// awaitStatus raises a committed result to until, and sets its tokens. The result must be final at its RootHeight.
+// awaitStatus raises a committed result to until. The result must be final at its RootHeight. However the wait ends, the
+// result and the session then have its tokens, or its status is StatusUnknown.
 func (w *settlementWatcher) awaitStatus(ctx context.Context, result *Receipt, until Status) error {
 	sample, err := w.readSample(ctx, result.RootHeight)
 	if err != nil {
+		result.Status, result.Reason = StatusUnknown, "the order has a debit, but no node has proved its read tokens"
 		return err
 	}
-	payments, tokens, slotVersion := result.Transfer.Payments, slices.Clone(sample.unsettled), sample.Headers[sample.GetSlotAuthority()].Slots.Version
-	for pollCount := 0; ; pollCount++ {
-		mask := w.client.session.GetDestinationMask(payments, slotVersion)
-		tokens = slices.DeleteFunc(tokens, func(token protocol.Token) bool {
-			return mask&protocol.GetDestinationBit(token.Destination) == 0 || sample.Proofs[token.Destination].Reflects(token)
-		})
-		if len(tokens) == 0 && until == StatusSettled {
+	payments, slotVersion := result.Transfer.Payments, sample.getSlotVersion()
+	result.Tokens = w.listTokens(sample, result.Shard, payments)
+	defer func() { w.client.session.AddTokens(result.Tokens) }()
+	for pollCount := 0; until == StatusSettled; pollCount++ {
+		credits := sample.selectUnsettled(result.Tokens[1:], w.client.session.GetDestinationMask(payments, slotVersion))
+		// A read reflects the dropped credits only from the sample's root block on.
+		if result.Tokens = slices.Insert(credits, 0, sample.getOwnToken(result.Shard)); len(credits) == 0 {
 			result.Status, result.SettledRootHeight = StatusSettled, sample.RootHeight
-		}
-		if result.Status == until {
-			result.Tokens = slices.Concat(protocol.GetTokens(sample.Proofs[result.Shard], new(protocol.Outcome)), tokens)
-			w.client.session.AddTokens(result.Tokens)
-			return nil
+			break
 		}
 		if pollCount == maxSettlementPolls {
 			w.client.reader.LocatePayees(ctx, payments, slotVersion)
@@ -59,6 +73,16 @@ func (w *settlementWatcher) awaitStatus(ctx context.Context, result *Receipt, un
 			return err
 		}
 	}
+	return nil
+}
+
+// listTokens returns the tokens of payments that are final at sample: that of payerShard, and then those of unsettled credits.
+func (w *settlementWatcher) listTokens(sample *settlementSample, payerShard protocol.ShardID, payments []protocol.Payment) []protocol.Token {
+	slotVersion := sample.getSlotVersion()
+	credits := slices.DeleteFunc(slices.Clone(sample.unsettled), func(token protocol.Token) bool {
+		return slotVersion == 0 && token.Source != payerShard // Before any slot move, no other shard has had the payer.
+	})
+	return slices.Insert(sample.selectUnsettled(credits, w.client.session.GetDestinationMask(payments, slotVersion)), 0, sample.getOwnToken(payerShard))
 }
 
 // readSample returns a sample of minHeight or later.

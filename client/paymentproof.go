@@ -29,19 +29,21 @@ func (c *Client) AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) 
 // VerifyPayment returns the transfer that proof shows to be committed, and the root header by which it is
 // final. It contacts no node. A proof stays valid, so a payee must accept each transfer only once.
 func VerifyPayment(proof *PaymentProof, checkpoint Checkpoint) (*protocol.Transfer, *protocol.RootHeader, error) {
-	return proof.Verify(crypto.NewBLS(), checkpoint)
+	transfer, root, _, err := proof.Verify(crypto.NewBLS(), checkpoint)
+	return transfer, root, err
 }
 
 // CheckPayment is VerifyPayment from the client's Options.Checkpoint, or else the genesis. It also fails with ErrForked unless
-// the live chain contains the proof's root block, which no offline check can show.
+// the live chain contains the proof's root block, which no offline check can show. Later reads reflect the transfer.
 func (c *Client) CheckPayment(ctx context.Context, proof *PaymentProof) (*protocol.Transfer, error) {
-	transfer, root, err := VerifyPayment(proof, c.reader.InitialCheckpoint)
+	transfer, root, tokens, err := proof.Verify(crypto.NewBLS(), c.reader.InitialCheckpoint)
 	if err == nil {
 		err = c.CheckRootBlock(ctx, root.GetReference())
 	}
 	if err != nil {
 		return nil, err
 	}
+	c.session.AddTokens(tokens)
 	return transfer, nil
 }
 

@@ -104,6 +104,11 @@ func (l *fakeLedger) PayOrder(_ context.Context, order client.Order, until clien
 	return result, err
 }
 
+// ReadTokens returns one token, whose position is the number of payments.
+func (l *fakeLedger) ReadTokens(_ context.Context, payments ...protocol.Payment) ([]protocol.Token, error) {
+	return []protocol.Token{{Position: protocol.Position(len(payments))}}, nil
+}
+
 func (l *fakeLedger) ReadPayout(context.Context, string) ([]payerrecord.Transfer, error) {
 	return slices.Clone(l.recorded), nil
 }
@@ -151,6 +156,7 @@ func (f *fixture) requirePaid(rows ...Row) *Report {
 	report, err := f.runPayout(rows...)
 	require.NoError(f.t, err)
 	require.Equal(f.t, len(rows), report.PaidCount)
+	require.Equal(f.t, []protocol.Token{{Position: protocol.Position(len(rows))}}, report.Tokens)
 	return report
 }
 

@@ -27,6 +27,7 @@ type Ledger interface {
 type Payer interface {
 	ListDebits(ctx context.Context, createdAt time.Time) ([]client.Debit, error)
 	PayOrder(ctx context.Context, order client.Order, until client.Status, after ...protocol.Token) (client.OrderResult, error)
+	ReadTokens(ctx context.Context, payments ...protocol.Payment) ([]protocol.Token, error)
 }
 
 // Records is the part of payerrecord.Reader that Run uses.
@@ -112,7 +113,25 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 	if r.isPlanChecked && r.hasOtherTransfers && report.UnknownCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%w: transfers of an earlier run can still execute", client.ErrOutcomeUnknown))
 	}
-	return report, errors.Join(err, r.plan.checkOutcomes())
+	if err = errors.Join(err, r.plan.checkOutcomes()); err == nil {
+		report.Tokens = r.readTokens(ctx)
+	}
+	return report, err
+}
+
+// readTokens returns the tokens of all rows, which are paid even if that fails.
+func (r *run) readTokens(ctx context.Context) []protocol.Token {
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	payments := make([]protocol.Payment, len(r.plan.rows))
+	for index, row := range r.plan.rows {
+		payments[index] = row.Payment
+	}
+	tokens, err := r.Payer.ReadTokens(ctx, payments...)
+	if err != nil {
+		r.OnWarning(fmt.Errorf("every row is paid, but the read tokens are unavailable: %w", err))
+	}
+	return tokens
 }
 
 func (r *run) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

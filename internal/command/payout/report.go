@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/verifier"
 	"github.com/salvora/salvora/internal/platform/csvtable"
 	"github.com/salvora/salvora/protocol"
 )
@@ -34,6 +35,8 @@ type Report struct {
 	PaidAmount   protocol.Amount `json:"paid_amount"`
 	// MaxCharge is the sum of the signed limits of the payout's fees and account prices.
 	MaxCharge protocol.Amount `json:"max_charge"`
+	// Tokens make a read reflect every row. They are set once all are paid.
+	Tokens []protocol.Token `json:"tokens,omitempty"`
 
 	plan      *plan
 	ambiguity ambiguity
@@ -90,6 +93,9 @@ func newReport(p *plan, ambiguous ambiguity, hasSigned bool) *Report {
 func (r *Report) WriteText(writer io.Writer) error {
 	_, err := fmt.Fprintf(writer, "Rows: %d\nPaid: %d (%d by this run, %d by earlier runs)\nPaid amount: %d\nCharge: at most %d\nUnpaid: %d\nUnknown: %d\n",
 		r.RowCount, r.PaidCount, r.PaidCount-r.EarlierCount, r.EarlierCount, r.PaidAmount, r.MaxCharge, r.UnpaidCount, r.UnknownCount)
+	if err == nil && len(r.Tokens) > 0 {
+		_, err = fmt.Fprintf(writer, "Read tokens: %s\n", strings.Join(verifier.FormatTokens(r.Tokens), ","))
+	}
 	return err
 }
 

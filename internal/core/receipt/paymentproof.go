@@ -66,18 +66,18 @@ func ReadPaymentProof(reader io.Reader) (*PaymentProof, error) {
 	return proof, nil
 }
 
-// Verify returns the committed transfer, and the root header by which it is final. It skips the transitions
+// Verify returns the committed transfer, the root header by which it is final, and its tokens. It skips the transitions
 // before checkpoint.
-func (p *PaymentProof) Verify(bls crypto.BLS, checkpoint Checkpoint) (*protocol.Transfer, *protocol.RootHeader, error) {
+func (p *PaymentProof) Verify(bls crypto.BLS, checkpoint Checkpoint) (*protocol.Transfer, *protocol.RootHeader, []protocol.Token, error) {
 	if p.Version != paymentProofVersion {
-		return nil, nil, fmt.Errorf("payment_proof_version is %d, expected %d", p.Version, paymentProofVersion)
+		return nil, nil, nil, fmt.Errorf("payment_proof_version is %d, expected %d", p.Version, paymentProofVersion)
 	}
 	transfer := new(protocol.Transfer)
 	if err := codec.Decode(p.Transfer, transfer); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	if err := cmp.Or(transfer.Validate(checkpoint.Network), transfer.VerifySignature()); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	verifyStatus := p.verifyOutcome
 	if len(p.BlockProof) > 0 {
@@ -85,15 +85,15 @@ func (p *PaymentProof) Verify(bls crypto.BLS, checkpoint Checkpoint) (*protocol.
 	}
 	final, result, err := verifyStatus(new(NewSubject(transfer)))
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	if err := VerifyFinality(bls, checkpoint, p.Transitions, final); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	if result.Status != StatusCommitted {
-		return nil, nil, fmt.Errorf("%w: the transfer is %s: %s", protocol.ErrInvalidProof, result.Status, result.Reason)
+		return nil, nil, nil, fmt.Errorf("%w: the transfer is %s: %s", protocol.ErrInvalidProof, result.Status, result.Reason)
 	}
-	return transfer, &final.Root.Header, nil
+	return transfer, &final.Root.Header, result.Tokens, nil
 }
 
 // GetFirstEpoch returns the epoch of the oldest checkpoint from which the proof can verify.

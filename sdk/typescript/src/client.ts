@@ -162,6 +162,14 @@ export class Client {
   }
 
   /**
+   * Makes later reads reflect what the verified source has sent to the shards in destinationMask.
+   * @internal
+   */
+  recordCredits(source: HeaderProof, destinationMask: bigint): void {
+    this.session.recordProof(source, destinationMask);
+  }
+
+  /**
    * Returns the verified head of each shard, at or after minRootHeight and every root block that this client has verified.
    * @internal
    */

@@ -12,7 +12,7 @@ import type { HeaderProof } from "./headers.js";
 import type { Signer } from "./keys.js";
 import { JournalWriter, type Journal } from "./orderjournal.js";
 import type { PaymentProof } from "./paymentproof.js";
-import { estimateDestinationMask, isSettled } from "./settlement.js";
+import { estimateDestinationMask, isSettled, listPossibleSources } from "./settlement.js";
 import { SharedCall } from "./sharedcall.js";
 import type { Outcome } from "./status.js";
 import { buildBody, computeBodyHash, EXECUTION_WINDOW_MS, signBody, type Payment, type Transfer, type TransferBody } from "./transfer.js";
@@ -109,7 +109,7 @@ export class Payer {
   findOrder(order: Order, options: CallOptions = {}): Promise<OrderResult | undefined> {
     return this.runCall(order, options, async (call) => {
       const { debit } = await this.debits.checkOrder({ ...call.query, needsAll: true }, call.signal);
-      return debit && reportDebit(call, debit);
+      return debit && this.reportEarlierDebit(call, debit);
     });
   }
 
@@ -150,7 +150,7 @@ export class Payer {
     const { template, query, sent, signal } = call;
     for (let attempt = 0; ; attempt++) {
       const { debit, account, anchorMs } = await this.debits.checkOrder(query, signal);
-      if (debit) return reportDebit(call, debit);
+      if (debit) return this.reportEarlierDebit(call, debit);
       const prices = this.client.getPrices().current;
       const fees = computeCharge(prices, template.payments.length, 0);
       const spendable = account.amount - prices.accountPrice;
@@ -166,12 +166,27 @@ export class Payer {
         const transfer = await signBody(this.key, { ...template, maxCharge, validUntilMs: anchorMs + EXECUTION_WINDOW_MS });
         sent.push(transfer);
         const { status, outcome, proof } = await this.client.fetchOutcome(transfer, signal);
-        if (outcome && status === "conflict") return reportDebit(call, await this.resolveConflict(call, outcome));
+        if (outcome && status === "conflict") return this.reportEarlierDebit(call, await this.resolveConflict(call, outcome));
         if (outcome) return { ...reportDebit(call, this.recordOutcome(transfer, outcome)), ...(status === "committed" && { proof }) };
         query.minReadTimeMs = performance.now();
         await waitBeforeRetry(attempt);
       }
     }
+  }
+
+  /** Is reportDebit for a debit whose block is unknown. Later reads reflect a commit, so that needs the heads. */
+  private async reportEarlierDebit(call: OrderCall, debit: OrderDebit): Promise<OrderResult> {
+    const result = reportDebit(call, debit);
+    if (result.status !== "committed") return result;
+    for (const source of await this.readSources(debit.transfer, call.signal)) {
+      this.client.recordCredits(source, estimateDestinationMask(source.header, debit.transfer));
+    }
+    return result;
+  }
+
+  /** Returns heads that have sent all credits of the committed transfer. */
+  private async readSources({ payer }: Transfer, signal: AbortSignal): Promise<HeaderProof[]> {
+    return listPossibleSources(await this.readHeads(this.client.getRootHeight(), signal), payer);
   }
 
   private recordOutcome(transfer: Transfer, { debitIndex: index, status, timestampMs }: Outcome): OrderDebit {
@@ -192,10 +207,9 @@ export class Payer {
     return debit;
   }
 
-  /** A debit is settled once its payees' shards hold all credits that any shard had sent them by a later root height. */
+  /** A debit is settled once its payees' shards hold all credits that its possible sources had sent them by a later root height. */
   private async waitForSettlement(transfer: Transfer, signal: AbortSignal): Promise<void> {
-    const sources = await this.readHeads(this.client.getRootHeight(), signal);
-    for (const { header } of sources) {
+    for (const { header } of await this.readSources(transfer, signal)) {
       const mask = estimateDestinationMask(header, transfer);
       for (let heads = this.heads; !isSettled(header, mask, heads); ) heads = await this.readHeads(getRootHeight(heads) + 1n, signal);
     }

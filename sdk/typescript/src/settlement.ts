@@ -17,6 +17,11 @@ export function estimateDestinationMask({ slotVersion, activeShardCount }: Shard
   return payments.reduce((mask, { payee }) => mask | (1n << BigInt((computeSlot(payee) % activeShardCount) % DESTINATION_MASK_BITS)), 0n);
 }
 
+/** Returns the heads whose shards can have executed a transfer of payer. Before any slot move, that is only one. */
+export function listPossibleSources(heads: HeaderProof[], payer: string): HeaderProof[] {
+  return heads.filter(({ header }) => header.slotVersion > 0n || header.shard === computeSlot(payer) % header.activeShardCount);
+}
+
 /** Returns each other shard in destinationMask, with the number of credits that source has sent to it. */
 export function listCredited(source: ShardHeader, destinationMask: bigint): [shard: number, position: bigint][] {
   return [...source.sent.entries()].filter(([shard]) => shard !== source.shard && (destinationMask >> BigInt(shard % DESTINATION_MASK_BITS)) & 1n);

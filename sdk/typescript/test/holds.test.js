@@ -133,6 +133,34 @@ test("a payment from an account below the account price ends with the reason", a
   for (const reason of [firstRefusal, String(receipt.reason)]) assert.match(reason, /spendable balance is 0.*account price/);
 });
 
+test("S11: a read reflects an order that its client has only repeated or found", async () => {
+  const { key } = takeAccount();
+  const getShard = async (/** @type {string} */ address) => (await client.getBalance(address)).shard;
+  let payee = key.address;
+  while ((await getShard(payee)) === (await getShard(key.address))) payee = SigningKey.generate().address;
+  const [shard, validators] = [await getShard(payee), listValidators()];
+  const stalled = validators.filter(({ committee }) => committee === shard).slice(0, 2);
+  const urls = validators.filter((validator) => !stalled.includes(validator)).map(({ api_url }) => api_url);
+  const order = { name: "unsettled", payments: [{ payee, amount: ACCOUNT_PRICE }] };
+  const reads = [];
+  for (const { pid } of stalled) process.kill(pid, "SIGSTOP");
+  try {
+    for (const method of /** @type {const} */ (["payOrder", "payOrder", "findOrder"])) {
+      const reader = new Client({ urls, checkpoint });
+      const payer = new Payer(reader, key);
+      let result;
+      // The timeout must end the wait for the settlement.
+      for (let timeoutMs = 2_000; !result && timeoutMs < 60_000; timeoutMs *= 2) result = await payer[method](order, { signal: AbortSignal.timeout(timeoutMs) }).catch(() => undefined);
+      assert.equal(result?.status, "committed");
+      reads.push(reader.getBalance(payee, { signal: AbortSignal.timeout(180_000) }));
+    }
+    await setTimeout(1000);
+  } finally {
+    for (const { pid } of stalled) process.kill(pid, "SIGCONT");
+  }
+  assert.deepEqual((await Promise.all(reads)).map(({ amount }) => amount), [ACCOUNT_PRICE, ACCOUNT_PRICE, ACCOUNT_PRICE]);
+});
+
 test("the Go and TypeScript clients pay each other's servers", async () => {
   const [payer, goMerchant, merchant] = [takeAccount(), takeAccount(), takeAccount()];
   const [goServer, server] = await Promise.all([startServer(join(directory, "gopaid"), ["net/genesis.json", goMerchant.path, "serve", "go-vouchers"]), startExample(merchant)]);
