@@ -82,8 +82,8 @@ func (c *chargeCalculator) getCharge(ctx context.Context, prices protocol.RuleSe
 	return computeCharge(prices, len(payments), newPayeeCount), nil
 }
 
-// getLimitedCharge is GetRequiredCharge up to limit. It fails with a ChargeError if the current prices already exceed limit.
-func (c *Client) getLimitedCharge(ctx context.Context, limit protocol.Amount, payments ...protocol.Payment) (protocol.Amount, error) {
+// GetLimitedCharge is GetRequiredCharge up to limit. It fails with a ChargeError if the current prices already exceed limit.
+func (c *Client) GetLimitedCharge(ctx context.Context, limit protocol.Amount, payments ...protocol.Payment) (protocol.Amount, error) {
 	charge, err := c.GetRequiredCharge(ctx, payments...)
 	if charge <= limit {
 		return charge, err

@@ -159,7 +159,7 @@ func (c *Client) OpenHold(ctx context.Context, key *protocol.SigningKey, options
 func (c *Client) CaptureHold(ctx context.Context, key *protocol.SigningKey, hold *protocol.Hold, capture Capture, after ...protocol.Token) (Receipt, error) {
 	state, err := c.readOpenHold(ctx, hold, after)
 	if err == nil {
-		capture.MaxCharge, err = c.getLimitedCharge(ctx, cmp.Or(capture.MaxCharge, c.GetFees(len(capture.Payments))), capture.Payments...)
+		capture.MaxCharge, err = c.GetLimitedCharge(ctx, cmp.Or(capture.MaxCharge, c.GetFees(len(capture.Payments))), capture.Payments...)
 	}
 	if err != nil {
 		return Receipt{Status: StatusUnknown}, err

@@ -200,7 +200,7 @@ func (c *orderCall) prepareTransfer(ctx context.Context) (*Debit, *protocol.Tran
 }
 
 func (c *orderCall) signTransfer(ctx context.Context, anchor protocol.Timestamp) (*protocol.Transfer, error) {
-	charge, err := c.client.getLimitedCharge(ctx, cmp.Or(c.chargeLimit, c.client.GetFees(len(c.template.Payments))), c.template.Payments...)
+	charge, err := c.client.GetLimitedCharge(ctx, cmp.Or(c.chargeLimit, c.client.GetFees(len(c.template.Payments))), c.template.Payments...)
 	if err != nil {
 		return nil, err
 	}

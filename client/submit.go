@@ -122,7 +122,7 @@ func (c *Client) Pay(ctx context.Context, key *protocol.SigningKey, payee protoc
 		}
 	}
 	payment := protocol.Payment{Payee: payee, Amount: amount}
-	if _, err := c.getLimitedCharge(ctx, c.GetFees(1), payment); err != nil {
+	if _, err := c.GetLimitedCharge(ctx, c.GetFees(1), payment); err != nil {
 		return Receipt{Status: StatusUnknown}, err
 	}
 	transfer, err := c.NewTransfer(key, nil, payment)

@@ -3,6 +3,7 @@ package x402
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -23,27 +24,35 @@ const (
 	maxConcurrentCaptures = 256
 )
 
+// errLastCapture defers a capture until the hold's requests have ended.
+var errLastCapture = errors.New("the reserve covers only the last capture, which waits for the requests in flight")
+
 // capturer moves the charges of a Server's sessions to the ledger. Each capture names the total that it reaches, so an
 // attempt with an unknown outcome needs no record: at most one of it and its repetition executes.
 type capturer struct {
 	server   *Server
 	cancel   context.CancelFunc
 	routines sync.WaitGroup
+	// uncollected is the sum of the losses that captureAll has yet to report. Server.mutex guards it.
+	uncollected protocol.Amount
 }
 
 func startCapturer(server *Server) *capturer {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &capturer{server: server, cancel: cancel}
-	c.routines.Go(func() {
+	repeatTask := func(runTask func()) {
 		for ticks := time.Tick(captureTick); ; {
 			select {
 			case <-ticks:
-				c.startDueCaptures(ctx)
+				runTask()
 			case <-ctx.Done():
 				return
 			}
 		}
-	})
+	}
+	c.routines.Go(func() { repeatTask(func() { c.startDueCaptures(ctx) }) })
+	// An idle server must learn of an upgrade too. The next tick repeats a failed read.
+	c.routines.Go(func() { repeatTask(func() { _ = server.options.Ledger.RefreshPrices(ctx) }) })
 	return c
 }
 
@@ -64,17 +73,13 @@ func (c *capturer) startDueCaptures(ctx context.Context) {
 			}
 			continue
 		}
-		isIdle := len(session.inFlight) == 0
-		session.isClosing = session.isClosing || s.isExpiring(session.terms) || isIdle && session.Charged == session.terms.Amount
-		// A client that keeps a request open must not delay the last capture beyond the expiry.
-		isFinal := session.isClosing && (isIdle || time.Until(session.terms.Expiry.Time()) < s.options.CaptureMargin/2)
-		if session.isCapturing || !isFinal && (session.getCapturableTotal(false) <= session.captured || time.Since(session.captureTime) < s.options.CaptureInterval) {
+		isDue := c.isLastCaptureDue(session) || session.getCapturableTotal(false) > session.Captured && time.Since(session.captureTime) >= s.options.CaptureInterval
+		if session.isCapturing || !isDue {
 			continue
 		}
 		session.isCapturing, session.captureTime = true, time.Now()
 		c.routines.Go(func() {
-			// The reserve keeps one fee for the last capture.
-			if err := c.captureSession(ctx, session, isFinal, 2*s.options.Ledger.GetFees(1)); err != nil && ctx.Err() == nil {
+			if err := c.captureSession(ctx, session, true); err != nil && !errors.Is(err, errLastCapture) && ctx.Err() == nil {
 				s.options.Logger.Warn("capture failed, and will be repeated", "payer", session.terms.Payer, "error", err)
 			}
 			s.mutex.Lock()
@@ -82,6 +87,15 @@ func (c *capturer) startDueCaptures(ctx context.Context) {
 			session.isCapturing = false
 		})
 	}
+}
+
+// isLastCaptureDue may set session.IsClosing. The caller holds Server.mutex.
+func (c *capturer) isLastCaptureDue(session *session) bool {
+	isIdle := len(session.inFlight) == 0
+	session.IsClosing = session.IsClosing || isIdle && session.Charged == session.terms.Amount
+	c.server.updateClosing(session)
+	// A client that keeps a request open must not delay the last capture beyond the expiry.
+	return session.IsClosing && (isIdle || time.Until(session.terms.Expiry.Time()) < c.server.options.CaptureMargin/2)
 }
 
 func (c *capturer) captureAll(ctx context.Context) error {
@@ -93,7 +107,7 @@ func (c *capturer) captureAll(ctx context.Context) error {
 	for _, session := range sessions {
 		captures.Go(func() error {
 			for ticks := time.Tick(captureTick); ; {
-				err := c.captureSession(ctx, session, false, 0)
+				err := c.captureSession(ctx, session, false)
 				if err == nil {
 					return nil
 				}
@@ -105,21 +119,34 @@ func (c *capturer) captureAll(ctx context.Context) error {
 			}
 		})
 	}
-	return captures.Wait()
+	err := captures.Wait()
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	if c.uncollected > 0 {
+		err, c.uncollected = errors.Join(err, fmt.Errorf("%w: up to %d in total", ErrUncollected, c.uncollected)), 0
+	}
+	return err
 }
 
-// captureSession makes one attempt to raise the hold's captured total to the session's charges. Unless isFinal, it skips a
-// hold whose charge reserve is below minReserve.
-func (c *capturer) captureSession(ctx context.Context, session *session, isFinal bool, minReserve protocol.Amount) error {
+// captureSession makes one attempt to raise the hold's captured total to the session's charges. The reserve must always cover
+// the last capture. One that would leave less becomes the last, unless canDefer is set and the reserve covers it later.
+func (c *capturer) captureSession(ctx context.Context, session *session, canDefer bool) error {
 	s, terms := c.server, session.terms
+	if err := session.captureLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer session.captureLock.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, captureTimeout)
 	defer cancel()
 	s.mutex.Lock()
-	charged, voucher, isClosed, write := session.getCapturableTotal(isFinal), session.Voucher, session.IsClosed, s.store.queueRecord(&session.sessionRecord, true)
-	s.mutex.Unlock()
-	if isClosed {
+	if session.IsClosed {
+		s.mutex.Unlock()
 		return nil
 	}
+	isFinal := c.isLastCaptureDue(session)
+	capture := client.Capture{Voucher: session.Voucher, MaxCaptured: session.getCapturableTotal(isFinal), IsFinal: isFinal}
+	write := s.store.queueRecord(&session.sessionRecord, true)
+	s.mutex.Unlock()
 	if err := write.waitForWrite(); err != nil && !isFinal { // Without a disk, a last capture still saves the revenue.
 		return err
 	}
@@ -131,52 +158,80 @@ func (c *capturer) captureSession(ctx context.Context, session *session, isFinal
 		return client.ErrHoldNotOpen // After a restart, the read may be older than the open.
 	case !state.IsOpen():
 		return c.closeSession(session)
-	case !isFinal && state.ChargeReserve < minReserve:
-		return nil
 	}
-	transfer, err := c.newTransfer(ctx, terms, state, client.Capture{Voucher: voucher, MaxCaptured: charged, IsFinal: isFinal})
+	owed := protocol.Payment{Payee: s.offer.PayTo, Amount: state.GetCaptureLimit(terms, capture.MaxCaptured, 0)}
+	if owed.Amount > 0 {
+		if capture.MaxCharge, err = c.getCharge(ctx, state, owed, isFinal); err != nil {
+			return err
+		}
+		if !isFinal && state.ChargeReserve < capture.MaxCharge+s.options.Ledger.GetFees(1) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if session.ChargeReserve = state.ChargeReserve; canDefer && state.ChargeReserve >= capture.MaxCharge {
+				return nil
+			}
+			session.IsClosing = true
+			return errLastCapture
+		}
+	}
+	return c.sendCapture(ctx, session, state, capture, owed)
+}
+
+// getCharge returns the MaxCharge of a capture. The last one exceeds the reserve only if the current prices do.
+func (c *capturer) getCharge(ctx context.Context, state client.HoldState, owed protocol.Payment, isFinal bool) (protocol.Amount, error) {
+	ledger := c.server.options.Ledger
+	if !isFinal {
+		return ledger.GetRequiredCharge(ctx, owed)
+	}
+	charge, err := ledger.GetLimitedCharge(ctx, state.ChargeReserve, owed)
+	if excess, isExcess := errors.AsType[*client.ChargeError](err); isExcess {
+		return excess.Required, nil
+	}
+	return charge, err
+}
+
+// sendCapture pays what capture.MaxCharge leaves of owed. If that is nothing, it sends only the void of a final capture.
+func (c *capturer) sendCapture(ctx context.Context, session *session, state client.HoldState, capture client.Capture, owed protocol.Payment) (err error) {
+	s, ledger := c.server, c.server.options.Ledger
+	var transfer *protocol.Transfer
+	paid := state.GetCaptureLimit(session.terms, capture.MaxCaptured, capture.MaxCharge)
+	if capture.Payments = []protocol.Payment{{Payee: owed.Payee, Amount: paid}}; paid > 0 {
+		transfer, err = ledger.NewCapture(s.options.CaptureKey, session.terms, capture)
+	} else if capture.IsFinal {
+		transfer, err = ledger.NewVoid(s.options.CaptureKey, session.terms)
+	}
 	if transfer != nil && err == nil {
-		_, err = s.options.Ledger.SubmitAndWait(ctx, transfer, client.StatusCommitted, state.Payer.GetToken())
+		s.mutex.Lock()
+		session.shortfall = owed.Amount - paid // The transfer may execute although its outcome stays unknown.
+		s.mutex.Unlock()
+		_, err = ledger.SubmitAndWait(ctx, transfer, client.StatusCommitted, state.Payer.GetToken())
 	}
 	if err != nil {
 		return err
 	}
 	s.mutex.Lock()
-	session.captured = max(session.captured, charged)
+	session.Captured, session.ChargeReserve = capture.MaxCaptured, state.ChargeReserve-min(state.ChargeReserve, capture.MaxCharge)
+	s.store.queueRecord(&session.sessionRecord, false) // If it is lost, the next attempt reads both from the ledger.
 	s.mutex.Unlock()
-	if isFinal || charged == terms.Amount && transfer != nil {
+	if capture.IsFinal {
 		return c.closeSession(session)
 	}
 	return nil
 }
 
-// newTransfer returns the transfer that pays all that capture allows. If that is nothing, it returns a void, or nil.
-func (c *capturer) newTransfer(ctx context.Context, terms *protocol.Hold, state client.HoldState, capture client.Capture) (_ *protocol.Transfer, err error) {
-	options := &c.server.options
-	payment := protocol.Payment{Payee: c.server.offer.PayTo, Amount: state.GetCaptureLimit(terms, capture.MaxCaptured, options.Ledger.GetFees(1))}
-	if payment.Amount > 0 {
-		if capture.MaxCharge, err = options.Ledger.GetRequiredCharge(ctx, payment); err != nil {
-			return nil, err
-		}
-		payment.Amount = state.GetCaptureLimit(terms, capture.MaxCaptured, capture.MaxCharge)
-	}
-	switch {
-	case payment.Amount > 0:
-		capture.Payments = []protocol.Payment{payment}
-		return options.Ledger.NewCapture(options.CaptureKey, terms, capture)
-	case capture.IsFinal:
-		return options.Ledger.NewVoid(options.CaptureKey, terms)
-	}
-	return nil, nil
-}
-
+// closeSession takes a session whose hold is no longer open, and reports its loss.
 func (c *capturer) closeSession(session *session) error {
 	s := c.server
 	s.mutex.Lock()
-	if session.Charged > session.captured && time.Now().After(session.terms.Expiry.Time()) {
-		s.options.Logger.Error("a hold has expired, possibly before its last capture", "payer", session.terms.Payer, "charged", session.Charged)
+	loss, cause := session.shortfall, "the charge of its last capture exceeded its reserve"
+	if session.Charged > session.Captured && (!session.IsClosing || time.Now().After(session.terms.Expiry.Time())) {
+		loss, cause = session.Charged-session.Captured, "it has expired or another program has closed it, possibly before its last capture"
 	}
-	session.IsClosed, session.isClosing = true, true
+	if loss > 0 {
+		c.uncollected += min(loss, protocol.MaxAmount-c.uncollected)
+		s.options.Logger.Error("charges of a hold were not collected", "payer", session.terms.Payer, "amount", loss, "cause", cause)
+	}
+	session.IsClosed, session.IsClosing = true, true
 	write := s.store.queueRecord(&session.sessionRecord, true)
 	s.mutex.Unlock()
 	return write.waitForWrite()

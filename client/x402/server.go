@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -28,16 +29,22 @@ const (
 const (
 	// holdReadTimeout bounds the first request of a hold, which waits for the ledger.
 	holdReadTimeout = 10 * time.Second
-	// maxHoldReads bounds the concurrent reads of unknown holds, which anyone can name.
+	// maxHoldReads bounds the concurrent reads of unknown holds and of PayTo, which anyone can cause.
 	maxHoldReads = 128
 )
+
+// ErrUncollected reports that PayTo has not got the price of some served requests.
+var ErrUncollected = errors.New("charges were not collected")
+
+var errNoAccount = errors.New("the seller cannot collect the price")
 
 // ServerOptions configures a Server.
 type ServerOptions struct {
 	Ledger *client.Client
 	// CaptureKey signs the captures. It can pay only PayTo.
 	CaptureKey *protocol.SigningKey
-	// PayTo gets the payments. The default is the account of CaptureKey.
+	// PayTo gets the payments. The default is the account of CaptureKey. Until it has an account, a request that costs less
+	// than the account price gets 503, because that price would exceed its capture.
 	PayTo *protocol.Address
 	// Directory keeps the vouchers. Only one server may use it, and each directory needs its own CaptureKey: two would
 	// both accept one voucher.
@@ -59,6 +66,8 @@ type Server struct {
 	store     *store
 	holdReads *semaphore.Weighted
 	capturer  *capturer
+	// hasAccount is set once PayTo is proved to have an account, which is never deleted.
+	hasAccount atomic.Bool
 
 	mutex    sync.Mutex
 	sessions map[string]*session // By hold id.
@@ -92,13 +101,16 @@ func NewServer(options ServerOptions) (*Server, error) {
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.close())
 		}
-		s.sessions[record.Hold] = newSession(record, terms)
+		if s.sessions[record.Hold] = newSession(record, terms); record.ProvedPayee != nil && *record.ProvedPayee == s.offer.PayTo {
+			s.hasAccount.Store(true)
+		}
 	}
 	s.store, s.capturer = store, startCapturer(s)
 	return s, nil
 }
 
-// CaptureAll captures what each hold owes, and waits until that is committed. The holds stay open.
+// CaptureAll captures what each hold owes, and waits until that is committed. A hold stays open if it can buy more requests,
+// and its reserve covers another capture. ErrUncollected covers all captures since the previous call, also in the background.
 func (s *Server) CaptureAll(ctx context.Context) error { return s.capturer.captureAll(ctx) }
 
 // Close stops the captures. The next Server with the same Directory continues them.
@@ -115,6 +127,35 @@ func (s *Server) isExpiring(terms *protocol.Hold) bool {
 	return time.Until(terms.Expiry.Time()) < s.options.CaptureMargin
 }
 
+// updateClosing stops the requests of a hold that is about to expire, or whose reserve does not cover the fee of its last
+// capture. A scheduled upgrade counts, so that capture precedes its activation. The caller holds the mutex.
+func (s *Server) updateClosing(session *session) {
+	session.IsClosing = session.IsClosing || s.isExpiring(session.terms) || session.ChargeReserve < s.options.Ledger.GetFees(1)
+}
+
+// checkPayee fails unless a capture of price costs only its fee.
+func (s *Server) checkPayee(ctx context.Context, price protocol.Amount) error {
+	if s.hasAccount.Load() || price >= s.options.Ledger.GetPriceLimits().AccountPrice {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdReadTimeout)
+	defer cancel()
+	if err := s.holdReads.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.holdReads.Release(1)
+	balance, err := s.options.Ledger.GetBalance(ctx, s.offer.PayTo)
+	if err != nil {
+		return err
+	}
+	if balance.Exists {
+		s.hasAccount.Store(true)
+	} else if accountPrice := s.options.Ledger.GetPriceLimits().AccountPrice; price < accountPrice {
+		return fmt.Errorf("%w of %d, because %s has no account; a payment of at least %d to that address creates it", errNoAccount, price, s.offer.PayTo, accountPrice)
+	}
+	return nil
+}
+
 // RequirePayment returns a handler that charges price for each request before it calls next. A response with a status from
 // 400 on costs nothing. It panics if price is 0.
 func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.Handler {
@@ -126,7 +167,11 @@ func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.H
 		writer.Header().Set("Cache-Control", "private, no-store")
 		offer, header := s.offer, request.Header.Get(HeaderSignature)
 		if offer.Amount = price; header == "" {
-			writeRefusal(writer, request, offer, reasonNoPayment)
+			if err := s.checkPayee(request.Context(), price); err != nil { // The client would open a hold in vain.
+				s.writeFailure(writer, err)
+			} else {
+				writeRefusal(writer, request, offer, reasonNoPayment)
+			}
 			return
 		}
 		var payment paymentPayload
@@ -141,15 +186,23 @@ func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.H
 		session, reason, err := s.acceptPayment(request.Context(), payment.Payload, &offer)
 		switch {
 		case err != nil:
-			s.options.Logger.Warn("payment check failed", "error", err)
-			writer.Header().Set(HeaderResponse, encodeHeader(settlementResponse{ErrorReason: reasonNotServed, Network: offer.Network}))
-			http.Error(writer, "the payment could not be checked, and nothing was charged", http.StatusServiceUnavailable)
+			s.writeFailure(writer, err)
 		case reason != "":
 			writeRefusal(writer, request, offer, reason)
 		default:
 			s.serveRequest(&paidWriter{ResponseWriter: writer, server: s, session: session, sequence: payment.Payload.Voucher.Sequence, price: price}, request, next)
 		}
 	})
+}
+
+func (s *Server) writeFailure(writer http.ResponseWriter, err error) {
+	s.options.Logger.Warn("payment check failed", "error", err)
+	text := "the payment could not be checked, and nothing was charged"
+	if errors.Is(err, errNoAccount) {
+		text = err.Error()
+	}
+	writer.Header().Set(HeaderResponse, encodeHeader(settlementResponse{ErrorReason: reasonNotServed, Network: s.offer.Network}))
+	http.Error(writer, text, http.StatusServiceUnavailable)
 }
 
 func writeRefusal(writer http.ResponseWriter, request *http.Request, offer requirements, reason string) {
@@ -172,8 +225,13 @@ func (s *Server) acceptPayment(ctx context.Context, payment commitment, offer *r
 	if session == nil {
 		return nil, reason, err
 	}
+	if err := s.checkPayee(ctx, offer.Amount); err != nil {
+		return nil, "", err
+	}
 	s.mutex.Lock()
-	session.isClosing = session.isClosing || s.isExpiring(session.terms)
+	if s.updateClosing(session); s.hasAccount.Load() {
+		session.ProvedPayee = &s.offer.PayTo
+	}
 	if reason = session.chargeRequest(payment.Voucher, offer.Amount); reason != "" {
 		if reason == reasonAmount {
 			offer.Extra.Charged, offer.Extra.LastVoucher = session.Charged, session.Voucher
@@ -229,8 +287,8 @@ func (s *Server) openSession(ctx context.Context, terms *protocol.Hold) (_ *sess
 		if !state.IsOpen() || state.ChargeReserve < s.options.Ledger.GetFees(1) { // The last capture's fee could exceed the revenue.
 			return nil, reasonHold, nil
 		}
-		created := newSession(sessionRecord{Hold: id, Charged: terms.Amount - state.Remaining}, terms)
-		s.sessions[id], created.captured = created, created.Charged
+		captured := terms.Amount - state.Remaining
+		s.sessions[id] = newSession(sessionRecord{Hold: id, Charged: captured, Captured: captured, ChargeReserve: state.ChargeReserve}, terms)
 	}
 	return s.sessions[id], "", nil
 }

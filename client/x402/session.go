@@ -4,6 +4,8 @@ import (
 	"maps"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -15,6 +17,14 @@ type sessionRecord struct {
 	Charged protocol.Amount   `json:"charged"`
 	// Unfinished holds, by sequence, the price of each charged request whose response may not have been sent.
 	Unfinished map[uint64]protocol.Amount `json:"unfinished,omitempty"`
+	// Captured is the value of Charged that the ledger is known to have reached.
+	Captured protocol.Amount `json:"captured"`
+	// ChargeReserve is what the hold has left for the charges of captures.
+	ChargeReserve protocol.Amount `json:"chargeReserve"`
+	// ProvedPayee is PayTo, if that is proved to have an account. A restart then needs no read of it.
+	ProvedPayee *protocol.Address `json:"provedPayee,omitempty"`
+	// IsClosing is set once the hold buys no more requests. It is durable before the last capture is sent.
+	IsClosing bool `json:"closing,omitempty"`
 	// IsClosed keeps the record until the hold's expiry, because a lagging node could still prove the hold open.
 	IsClosed bool `json:"closed,omitempty"`
 }
@@ -28,16 +38,17 @@ type session struct {
 	terms *protocol.Hold
 	// inFlight holds the keys of Unfinished that this process serves. A crash has interrupted the others.
 	inFlight map[uint64]bool
-	// isClosing is set once the hold buys no more requests.
-	isClosing bool
 
-	isCapturing bool
-	captureTime time.Time       // Of the latest attempt.
-	captured    protocol.Amount // The value of Charged that the ledger is known to have reached.
+	// captureLock orders the attempts. Of two concurrent ones, the second would wait for its timeout.
+	captureLock *semaphore.Weighted
+	isCapturing bool      // In the background.
+	captureTime time.Time // Of the latest such attempt.
+	// shortfall is the part of Charged that the last capture cannot collect.
+	shortfall protocol.Amount
 }
 
 func newSession(record sessionRecord, terms *protocol.Hold) *session {
-	s := &session{sessionRecord: record, terms: terms, isClosing: record.IsClosed, inFlight: map[uint64]bool{}, captureTime: time.Now()}
+	s := &session{sessionRecord: record, terms: terms, inFlight: map[uint64]bool{}, captureLock: semaphore.NewWeighted(1), captureTime: time.Now()}
 	s.Unfinished = map[uint64]protocol.Amount{}
 	maps.Copy(s.Unfinished, record.Unfinished)
 	return s
@@ -46,7 +57,7 @@ func newSession(record sessionRecord, terms *protocol.Hold) *session {
 // chargeRequest accepts a voucher with a valid signature for one request, or returns the reason why not.
 func (s *session) chargeRequest(voucher *protocol.Voucher, price protocol.Amount) (reason string) {
 	switch {
-	case s.isClosing:
+	case s.IsClosing:
 		return reasonHold
 	case s.Unfinished[voucher.Sequence] == price && !s.inFlight[voucher.Sequence]: // It is paid, and its response is lost.
 	case s.Voucher != nil && voucher.Sequence <= s.Voucher.Sequence, len(s.inFlight) >= maxUnfinished:

@@ -29,6 +29,7 @@ const price = 5
 // fixture is a network with a fee of 1, and a server that echoes a request's body for price.
 type fixture struct {
 	*testing.T
+	network                *apitest.Network
 	ledger                 *client.Client
 	payer, merchant, agent *protocol.SigningKey
 	options                x402.ServerOptions
@@ -41,7 +42,7 @@ type fixture struct {
 func newFixture(t *testing.T, options x402.ServerOptions) *fixture {
 	t.Parallel()
 	network := apitest.NewNetwork(t, apitest.Options{Options: querytest.Options{Fee: 1, AccountPrice: 1000}})
-	f := &fixture{T: t, ledger: apitest.NewClient(t, client.Options{Genesis: network.Genesis}), options: options}
+	f := &fixture{T: t, network: network, ledger: apitest.NewClient(t, client.Options{Genesis: network.Genesis}), options: options}
 	f.payer, f.merchant, f.agent = network.GetAccount(0, 0), network.GetAccount(1, 0), protocol.DeriveDevelopmentKey(1<<40)
 	f.options.Ledger, f.options.CaptureKey = f.ledger, f.merchant
 	f.startServer(t.TempDir())

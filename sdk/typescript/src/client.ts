@@ -231,6 +231,14 @@ export class Client {
     return derivePrices(this.initialCheckpoint, this.verifier.light.newestHeader);
   }
 
+  /**
+   * Reads a recent block, unless one has shown the prices.
+   * @internal
+   */
+  async refreshPrices(signal: AbortSignal): Promise<void> {
+    if (!this.verifier.light.newestHeader || this.arePricesStale()) await this.retryCall((connection, answers) => this.verifier.fetchTip(connection, signal, answers), signal);
+  }
+
   private arePricesStale(): boolean {
     const header = this.verifier.light.newestHeader;
     return header !== undefined && this.verifier.clock.getTimeMs() - Number(header.timestampMs) > MAX_PRICE_AGE_MS;

@@ -265,6 +265,73 @@ test("a repeated request, a restarted agent and a late failure leave the total e
   await waitForBalance(merchant.address, INITIAL_BALANCE + (7n + 4n * 17n) * PRICE);
 });
 
+/**
+ * Starts a server whose path is the price. Its client takes the fees from the result's fees.
+ * @param {import("node:test").TestContext} context
+ * @param {import("salvora").Signer} captureKey
+ */
+async function startSeller(context, captureKey) {
+  const [sellerClient, fees, errors] = [new Client({ urls: [gatewayURL], checkpoint }), { current: 1n, limit: 1n }, /** @type {string[]} */ ([])];
+  const { current } = sellerClient.getPrices();
+  sellerClient.getPrices = () => ({ current: { ...current, fee: fees.current }, limits: { ...current, version: current.version + 1, fee: fees.limit } });
+  const payments = await PaymentServer.open({ client: sellerClient, captureKey, directory: join(directory, captureKey.address), onError: (error) => errors.push(String(error)) });
+  const server = createServer((request, response) => payments.requirePayment(BigInt(String(request.url).slice(1)))(request, response, () => response.end("served")));
+  context.after(() => (server.close().closeAllConnections(), payments.close()));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const url = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+  /** Opens a hold, and returns a function that buys one request from it. */
+  const createBuyer = async (/** @type {bigint} */ chargeReserve) => {
+    const voucherKey = SigningKey.generate();
+    const hold = await openHold(takeAccount().key, { amount: 5000n, payees: [captureKey.address], voucherKey: voucherKey.address, chargeReserve });
+    // Each request has the same URL, so each but the first has a voucher.
+    let price = PRICE;
+    const fetchPaid = await createPayingFetch({ networkId, voucherKey, maxPrice: ACCOUNT_PRICE, holds: [hold], fetch: (_, init) => fetch(`${url}/${price}`, init) });
+    return async (requestPrice = PRICE) => ((price = requestPrice), (await fetchPaid(url)).text());
+  };
+  return { payments, fees, errors, createBuyer };
+}
+
+test("a seller without an account serves only what it can collect", async (context) => {
+  const key = SigningKey.generate();
+  const { payments, errors, createBuyer } = await startSeller(context, key);
+  const buyRequest = await createBuyer(8n);
+  assert.match(await buyRequest(), /has no account; a payment of at least 1000/);
+  assert.match(String(errors), /has no account/);
+  assert.equal(await buyRequest(ACCOUNT_PRICE), "served");
+  assert.match(await buyRequest(), /has no account/);
+  await payments.captureAll();
+  await waitForBalance(key.address, ACCOUNT_PRICE);
+  assert.equal(await buyRequest(), "served");
+  await payments.captureAll();
+  await waitForBalance(key.address, ACCOUNT_PRICE + PRICE);
+});
+
+test("a hold buys requests only while its reserve covers the last capture, and a shortfall is an error", async (context) => {
+  const { key, address } = takeAccount();
+  const { payments, fees, errors, createBuyer } = await startSeller(context, key);
+  const buyUntilUsedUp = await createBuyer(2n);
+  for (let count = 0; count < 2; count++) {
+    assert.equal(await buyUntilUsedUp(), "served");
+    await payments.captureAll();
+  }
+  assert.match(await buyUntilUsedUp(), /unusable_hold/);
+
+  const buyBeforeUpgrade = await createBuyer(1n);
+  assert.equal(await buyBeforeUpgrade(), "served");
+  fees.limit = 2n;
+  assert.match(await buyBeforeUpgrade(), /unusable_hold/);
+  await waitForBalance(address, INITIAL_BALANCE + 3n * PRICE);
+  await payments.captureAll();
+
+  fees.limit = 1n;
+  assert.equal(await (await createBuyer(1n))(), "served");
+  fees.current = fees.limit = 2n; // The server has missed the upgrade's notice.
+  await waitForBalance(address, INITIAL_BALANCE + 4n * PRICE - 1n);
+  await assert.rejects(payments.captureAll(), { name: "UncollectedError", amount: 1n });
+  assert.match(String(errors), /exceeded its reserve/);
+  await payments.captureAll();
+});
+
 test("S30: every served request is paid exactly once through server kills and a stalled committee", { timeout: 300_000 }, async (context) => {
   const [agentCount, phaseMs, intervalMs] = [Number(process.env.PAID_AGENTS ?? 10), Number(process.env.PAID_PHASE_MS ?? 1500), 50];
   const [payer, merchant] = [takeAccount(), takeAccount()];

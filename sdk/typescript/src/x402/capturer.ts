@@ -1,11 +1,11 @@
 /// <reference types="node" />
 import { setMaxListeners } from "node:events";
 
+import { ChargeError } from "../charge.js";
 import type { Client, HoldState } from "../client.js";
 import { getCaptureLimit, type Hold } from "../hold.js";
-import type { CaptureOptions } from "../holdbody.js";
 import type { Signer } from "../keys.js";
-import { EXECUTION_WINDOW_MS, type Transfer } from "../transfer.js";
+import { EXECUTION_WINDOW_MS } from "../transfer.js";
 import type { VoucherSession } from "./session.js";
 import type { SessionStore } from "./store.js";
 
@@ -30,6 +30,29 @@ export function isExpiring({ expiryMs }: Hold, marginMs: number): boolean {
 }
 
 /**
+ * Stops the requests of a hold that is about to expire, or whose reserve does not cover the fee of its last capture.
+ * A scheduled upgrade counts, so that capture precedes its activation.
+ */
+export function updateClosing(session: VoucherSession, { client, captureMarginMs }: CapturerOptions): void {
+  session.isClosing ||= isExpiring(session.terms, captureMarginMs) || session.chargeReserve < client.computeFees(1);
+}
+
+/** payTo has not got the price of some served requests. */
+export class UncollectedError extends Error {
+  override name = "UncollectedError";
+
+  constructor(
+    readonly amount: bigint,
+    detail: string,
+  ) {
+    super(`charges of up to ${amount} were not collected ${detail}`);
+  }
+}
+
+/** Defers a capture until the hold's requests have ended. */
+class LastCaptureError extends Error {}
+
+/**
  * Moves the charges of sessions to the ledger. Each capture names the total that it reaches, so an attempt with an unknown
  * outcome needs no record: at most one of it and its repetition executes.
  */
@@ -37,6 +60,9 @@ export class Capturer {
   private readonly shutdown = new AbortController();
   private readonly timer = setInterval(() => this.startDueCaptures(), CAPTURE_TICK_MS).unref();
   private readonly running = new Set<Promise<void>>();
+  private priceRead?: Promise<void>;
+  /** The sum of the losses that captureAll has yet to report. */
+  private uncollected = 0n;
 
   constructor(
     private readonly options: CapturerOptions,
@@ -49,27 +75,33 @@ export class Capturer {
   async stop(): Promise<void> {
     clearInterval(this.timer);
     this.shutdown.abort();
-    await Promise.all(this.running);
+    await Promise.all([...this.running, this.priceRead]);
   }
 
   private startDueCaptures(): void {
-    const { client, captureIntervalMs, captureMarginMs, onError } = this.options;
+    const { client, captureIntervalMs, onError } = this.options;
+    // An idle server must learn of an upgrade too. The next tick repeats a failed read.
+    if (this.sessions.size > 0) this.priceRead ??= client.refreshPrices(this.shutdown.signal).catch(() => undefined).finally(() => (this.priceRead = undefined));
     // The longest wait goes first, so that the holds of a stalled shard cannot take every attempt.
     for (const session of [...this.sessions.values()].sort((first, second) => first.captureTimeMs - second.captureTimeMs)) {
-      const [isIdle, isExpired] = [session.inFlight.size === 0, isExpiring(session.terms, 0)];
-      if (session.isClosed && isExpired && this.sessions.delete(session.id)) this.store.deleteRecord(session.id);
-      session.isClosing ||= isExpiring(session.terms, captureMarginMs) || (isIdle && session.charged === session.terms.amount);
-      // A client that keeps a request open must not delay the last capture beyond the expiry.
-      const isFinal = session.isClosing && (isIdle || isExpiring(session.terms, captureMarginMs / 2));
-      const isDue = isFinal || (session.getCapturableTotal(false) > session.captured && Date.now() - session.captureTimeMs >= captureIntervalMs);
-      if (!isDue || session.isClosed || session.isCapturing || this.running.size >= MAX_CONCURRENT_CAPTURES) continue;
-      [session.isCapturing, session.captureTimeMs] = [true, Date.now()];
-      // The reserve keeps one fee for the last capture.
-      const capture: Promise<void> = this.captureSession(session, isFinal, client.computeFees(2))
-        .catch((error: unknown) => void (this.shutdown.signal.aborted || onError(error)))
-        .finally(() => (session.isCapturing = !this.running.delete(capture)));
+      if (session.isClosed && isExpiring(session.terms, 0) && this.sessions.delete(session.id)) this.store.deleteRecord(session.id);
+      const isDue = this.isLastCaptureDue(session) || (session.getCapturableTotal(false) > session.captured && Date.now() - session.captureTimeMs >= captureIntervalMs);
+      if (!isDue || session.isClosed || session.attempt || this.running.size >= MAX_CONCURRENT_CAPTURES) continue;
+      session.captureTimeMs = Date.now();
+      const capture: Promise<void> = this.startAttempt(session, true)
+        .catch((error: unknown) => void (this.shutdown.signal.aborted || error instanceof LastCaptureError || onError(error)))
+        .finally(() => this.running.delete(capture));
       this.running.add(capture);
     }
+  }
+
+  /** May set session.isClosing. */
+  private isLastCaptureDue(session: VoucherSession): boolean {
+    const isIdle = session.inFlight.size === 0;
+    session.isClosing ||= isIdle && session.charged === session.terms.amount;
+    updateClosing(session, this.options);
+    // A client that keeps a request open must not delay the last capture beyond the expiry.
+    return session.isClosing && (isIdle || isExpiring(session.terms, this.options.captureMarginMs / 2));
   }
 
   async captureAll(signal: AbortSignal): Promise<void> {
@@ -77,7 +109,8 @@ export class Capturer {
     const runWorker = async () => {
       for (let session; (session = queue.shift()); ) {
         try {
-          await this.captureSession(session, false, 0n);
+          while (session.attempt) await session.attempt.catch(() => undefined); // The next attempt repeats a failed one.
+          await this.startAttempt(session, false);
         } catch (error) {
           if (signal.aborted || this.shutdown.signal.aborted) throw error;
           queue.push(session);
@@ -86,51 +119,75 @@ export class Capturer {
       }
     };
     await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, runWorker));
+    const { uncollected } = this;
+    this.uncollected = 0n;
+    if (uncollected > 0n) throw new UncollectedError(uncollected, "in total");
   }
 
-  /** Makes one attempt to raise the hold's captured total to the session's charges. Unless isFinal, it skips a hold whose charge reserve is below minReserve. */
-  private async captureSession(session: VoucherSession, isFinal: boolean, minReserve: bigint): Promise<void> {
-    const [{ terms, voucher }, charged] = [session, session.getCapturableTotal(isFinal)];
-    if (session.isClosed) return;
-    const attempt = new AbortController();
-    const abortAttempt = () => attempt.abort();
+  private startAttempt(session: VoucherSession, canDefer: boolean): Promise<void> {
+    const controller = new AbortController();
+    const abortAttempt = () => controller.abort();
     const timer = setTimeout(abortAttempt, CAPTURE_TIMEOUT_MS);
     this.shutdown.signal.addEventListener("abort", abortAttempt);
-    try {
-      const [{ client }, { signal }] = [this.options, attempt];
-      // Without a disk, a last capture still saves the revenue.
-      await this.store.syncRecords().catch((error: unknown) => (isFinal ? undefined : Promise.reject(error as Error)));
-      const state = await client.getHold(terms, { signal });
-      // After a restart, the read may be older than the open.
-      if (!state.isOpen && state.payer.blockTimeMs <= terms.openTimeMs + EXECUTION_WINDOW_MS) throw new Error("the hold is not open");
-      if (!state.isOpen) return this.closeSession(session);
-      if (!isFinal && state.chargeReserve < minReserve) return;
-      const transfer = await this.createTransfer(terms, state, { voucher, maxCaptured: charged, isFinal }, signal);
-      const receipt = transfer && (await client.submitTransfer(transfer, { signal }));
-      if (receipt && receipt.status !== "committed") throw new Error(`the capture is ${receipt.status}: ${receipt.reason}`);
-      if (charged > session.captured) session.captured = charged;
-      if (isFinal || (transfer && charged === terms.amount)) this.closeSession(session);
-    } finally {
+    return (session.attempt = this.captureSession(session, canDefer, controller.signal).finally(() => {
+      session.attempt = undefined;
       clearTimeout(timer);
       this.shutdown.signal.removeEventListener("abort", abortAttempt);
+    }));
+  }
+
+  /**
+   * Makes one attempt to raise the hold's captured total to the session's charges. The reserve must always cover the last capture.
+   * One that would leave less becomes the last, unless canDefer is set and the reserve covers it later.
+   */
+  private async captureSession(session: VoucherSession, canDefer: boolean, signal: AbortSignal): Promise<void> {
+    if (session.isClosed) return;
+    const [{ client, captureKey, payTo: payee }, { terms, voucher }, isFinal] = [this.options, session, this.isLastCaptureDue(session)];
+    const maxCaptured = session.getCapturableTotal(isFinal);
+    this.store.writeRecord(session.toRecord());
+    // Without a disk, a last capture still saves the revenue.
+    await this.store.syncRecords().catch((error: unknown) => (isFinal ? undefined : Promise.reject(error as Error)));
+    const state = await client.getHold(terms, { signal });
+    // After a restart, the read may be older than the open.
+    if (!state.isOpen && state.payer.blockTimeMs <= terms.openTimeMs + EXECUTION_WINDOW_MS) throw new Error("the hold is not open");
+    if (!state.isOpen) return this.closeSession(session);
+    const owed = getCaptureLimit(terms, state, maxCaptured, 0n);
+    const maxCharge = owed > 0n ? await this.getCharge(state, owed, isFinal, signal) : 0n;
+    if (owed > 0n && !isFinal && state.chargeReserve < maxCharge + client.computeFees(1)) {
+      session.chargeReserve = state.chargeReserve;
+      if (canDefer && state.chargeReserve >= maxCharge) return;
+      session.isClosing = true;
+      throw new LastCaptureError("the reserve covers only the last capture, which waits for the requests in flight");
     }
+    const amount = getCaptureLimit(terms, state, maxCaptured, maxCharge);
+    if (amount > 0n || isFinal) {
+      const capture = { voucher, maxCaptured, isFinal, maxCharge, payments: [{ payee, amount }] };
+      const transfer = await (amount > 0n ? client.createCapture(captureKey, terms, capture, { signal }) : client.createVoid(captureKey, terms, { signal }));
+      session.shortfall = owed - amount; // The transfer may execute although its outcome stays unknown.
+      const receipt = await client.submitTransfer(transfer, { signal });
+      if (receipt.status !== "committed") throw new Error(`the capture is ${receipt.status}: ${receipt.reason}`);
+    }
+    [session.captured, session.chargeReserve] = [maxCaptured, state.chargeReserve > maxCharge ? state.chargeReserve - maxCharge : 0n];
+    if (isFinal) this.closeSession(session);
+    else this.store.writeRecord(session.toRecord());
   }
 
-  /** Returns the transfer that pays all that capture allows. If that is nothing, it returns a void, or undefined. */
-  private async createTransfer(terms: Hold, state: HoldState, capture: Omit<CaptureOptions, "payments"> & { maxCaptured: bigint }, signal: AbortSignal): Promise<Transfer | undefined> {
-    const { client, captureKey, payTo: payee } = this.options;
-    let amount = getCaptureLimit(terms, state, capture.maxCaptured, client.computeFees(1));
-    const maxCharge = amount > 0n ? await client.getRequiredCharge([{ payee, amount }], { signal }) : client.computeFees(1);
-    amount = getCaptureLimit(terms, state, capture.maxCaptured, maxCharge);
-    if (amount > 0n) return client.createCapture(captureKey, terms, { ...capture, maxCharge, payments: [{ payee, amount }] }, { signal });
-    return capture.isFinal ? client.createVoid(captureKey, terms, { signal }) : undefined;
+  /** Returns the maxCharge of a capture. The last one exceeds the reserve only if the current prices do. */
+  private async getCharge({ chargeReserve }: HoldState, amount: bigint, isFinal: boolean, signal: AbortSignal): Promise<bigint> {
+    const [{ client }, payments] = [this.options, [{ payee: this.options.payTo, amount }]];
+    if (!isFinal) return client.getRequiredCharge(payments, { signal });
+    return client.getLimitedCharge(payments, chargeReserve, { signal }).catch((error: unknown) => (error instanceof ChargeError ? error.required : Promise.reject(error as Error)));
   }
 
+  /** Takes a session whose hold is no longer open, and reports its loss. */
   private closeSession(session: VoucherSession): void {
-    if (session.charged > session.captured && isExpiring(session.terms, 0)) {
-      this.options.onError(new Error(`a hold of ${session.terms.payer} has expired, possibly before its last capture; it owed ${session.charged} in total`));
-    }
+    const [loss, cause] =
+      session.charged > session.captured && (!session.isClosing || isExpiring(session.terms, 0))
+        ? [session.charged - session.captured, "it has expired or another program has closed it, possibly before its last capture"]
+        : [session.shortfall, "the charge of its last capture exceeded its reserve"];
+    this.uncollected += loss;
     session.isClosed = session.isClosing = true;
     this.store.writeRecord(session.toRecord());
+    if (loss > 0n) this.options.onError(new UncollectedError(loss, `from a hold of ${session.terms.payer}: ${cause}`));
   }
 }

@@ -7,7 +7,7 @@ import type { CallOptions, Client } from "../client.js";
 import { formatHold, parseHold, parseVoucher, type Hold, type Voucher } from "../hold.js";
 import { normalizeAddress, type Signer } from "../keys.js";
 import { EXECUTION_WINDOW_MS } from "../transfer.js";
-import { Capturer, isExpiring, type CapturerOptions } from "./capturer.js";
+import { Capturer, isExpiring, updateClosing, type CapturerOptions } from "./capturer.js";
 import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
 import type { PaymentPayload, Requirements } from "./messages.js";
 import { VoucherSession } from "./session.js";
@@ -17,14 +17,20 @@ const DEFAULT_CAPTURE_INTERVAL_MS = 60_000;
 const DEFAULT_CAPTURE_MARGIN_MS = 600_000;
 /** Bounds the first request of a hold, which waits for the ledger. */
 const HOLD_READ_TIMEOUT_MS = 10_000;
-/** Bounds the concurrent reads of unknown holds, which anyone can name. */
+/** Bounds the concurrent reads of unknown holds and of payTo, which anyone can cause. */
 const MAX_HOLD_READS = 128;
+
+export { UncollectedError } from "./capturer.js";
+
+class NoAccountError extends Error {
+  override name = "NoAccountError";
+}
 
 export interface PaymentServerOptions {
   client: Client;
   /** Signs the captures. It can pay only payTo. */
   captureKey: Signer;
-  /** Gets the payments. The default is the account of captureKey. */
+  /** Gets the payments. The default is the account of captureKey. Until it has an account, a request that costs less than the account price gets 503, because that price would exceed its capture. */
   payTo?: string;
   /** Keeps the vouchers. Only one server may use it, and each directory needs its own captureKey: two would both accept one voucher. */
   directory: string;
@@ -32,7 +38,7 @@ export interface PaymentServerOptions {
   captureIntervalMs?: number;
   /** The time before a hold's expiry at which the server refuses and closes it. A server that is down for longer can lose the vouchers that it has not captured. The default is 10 minutes. */
   captureMarginMs?: number;
-  /** Gets failed captures, which are repeated, and failed checks of payments. The default is console.error. */
+  /** Gets failed captures, which are repeated, uncollected charges, and failed checks of payments. The default is console.error. */
   onError?: (error: unknown) => void;
 }
 
@@ -44,6 +50,8 @@ export class PaymentServer {
   private readonly offer: Omit<Requirements, "amount">;
   private readonly capturer: Capturer;
   private holdReadCount = 0;
+  /** Is set once payTo is proved to have an account, which is never deleted. */
+  private hasAccount: boolean;
 
   private constructor(
     private readonly options: CapturerOptions,
@@ -54,6 +62,7 @@ export class PaymentServer {
     const { client, payTo, captureKey, captureMarginMs } = options;
     const extra = { captureKey: captureKey.address, captureMarginSeconds: Math.ceil(captureMarginMs / 1000) };
     this.offer = { scheme: SCHEME, network: formatNetwork(client.getCheckpoint().network_id), asset: ASSET, payTo, maxTimeoutSeconds: Number(EXECUTION_WINDOW_MS / 1000n), extra };
+    this.hasAccount = [...sessions.values()].some(({ provedPayee }) => provedPayee === payTo);
     this.capturer = new Capturer(options, sessions, store);
   }
 
@@ -76,7 +85,10 @@ export class PaymentServer {
     return server;
   }
 
-  /** Captures what each hold owes, and waits until that is committed. The holds stay open. */
+  /**
+   * Captures what each hold owes, and waits until that is committed. A hold stays open if it can buy more requests, and its reserve
+   * covers another capture. UncollectedError covers all captures since the previous call, also in the background.
+   */
   captureAll({ signal = AbortSignal.timeout(2 * Number(EXECUTION_WINDOW_MS)) }: CallOptions = {}): Promise<void> {
     return this.capturer.captureAll(signal);
   }
@@ -94,7 +106,8 @@ export class PaymentServer {
     const handleError = (response: ServerResponse, error: unknown) => {
       this.options.onError(error);
       response.setHeader(HEADER_RESPONSE, encodeHeader({ success: false, errorReason: Reason.NotServed, transaction: "", network: offer.network }));
-      response.writeHead(503, { "Content-Type": "text/plain" }).end("the payment could not be checked, and nothing was charged\n");
+      const text = error instanceof NoAccountError ? error.message : "the payment could not be checked, and nothing was charged";
+      response.writeHead(503, { "Content-Type": "text/plain" }).end(`${text}\n`);
     };
     return (request, response, next) => {
       void this.acceptPayment(request, response, offer).then((isPaid) => isPaid && next(), (error: unknown) => handleError(response, error));
@@ -109,7 +122,10 @@ export class PaymentServer {
   private async acceptPayment(request: IncomingMessage, response: ServerResponse, offer: Requirements): Promise<boolean> {
     response.appendHeader("Access-Control-Expose-Headers", `${HEADER_REQUIRED}, ${HEADER_RESPONSE}`).setHeader("Cache-Control", "private, no-store");
     const header = request.headers[HEADER_SIGNATURE.toLowerCase()];
-    if (!header) return writeRefusal(request, response, offer, Reason.NoPayment);
+    if (!header) {
+      await this.checkPayee(BigInt(offer.amount)); // The client would open a hold in vain.
+      return writeRefusal(request, response, offer, Reason.NoPayment);
+    }
     const payment = parsePayment(header);
     if (!payment) {
       response.writeHead(400, { "Content-Type": "text/plain" }).end(`${HEADER_SIGNATURE} is not an x402 payload of version ${PROTOCOL_VERSION} with a hold and a voucher\n`);
@@ -118,7 +134,9 @@ export class PaymentServer {
     if (!isSameOffer(payment.accepted, offer)) return writeRefusal(request, response, offer, Reason.Requirements);
     const session = await this.findSession(payment.hold, payment.voucher);
     if (typeof session === "string") return writeRefusal(request, response, offer, session);
-    session.isClosing ||= isExpiring(session.terms, this.options.captureMarginMs);
+    await this.checkPayee(BigInt(offer.amount));
+    if (this.hasAccount) session.provedPayee = offer.payTo;
+    updateClosing(session, this.options);
     const reason = session.chargeRequest(payment.voucher, BigInt(offer.amount));
     if (reason) {
       const state = reason === Reason.Amount && { charged: String(session.charged), lastVoucher: session.voucherText };
@@ -142,16 +160,33 @@ export class PaymentServer {
     if (!session.hasValidSignature(voucher)) return Reason.Signature;
     const known = this.sessions.get(session.id);
     if (known) return known;
-    if (this.holdReadCount >= MAX_HOLD_READS) throw new Error(`${MAX_HOLD_READS} reads of new holds are pending`);
     const { client } = this.options;
-    this.holdReadCount++;
-    const state = await client.getHold(session.terms, { signal: AbortSignal.timeout(HOLD_READ_TIMEOUT_MS) }).finally(() => this.holdReadCount--);
+    const state = await this.readLedger((options) => client.getHold(session.terms, options));
     if (!this.sessions.has(session.id)) {
       if (!state.isOpen || state.chargeReserve < client.computeFees(1)) return Reason.Hold; // The last capture's fee could exceed the revenue.
       session.charged = session.captured = session.terms.amount - state.remaining;
+      session.chargeReserve = state.chargeReserve;
       this.sessions.set(session.id, session);
     }
     return this.sessions.get(session.id) ?? session;
+  }
+
+  /** Throws unless a capture of price costs only its fee. */
+  private async checkPayee(price: bigint): Promise<void> {
+    const { client, payTo } = this.options;
+    if (this.hasAccount || price >= client.getPrices().limits.accountPrice) return;
+    const { exists } = await this.readLedger((options) => client.getBalance(payTo, options));
+    const { accountPrice } = client.getPrices().limits;
+    if (exists) this.hasAccount = true;
+    else if (price < accountPrice) {
+      throw new NoAccountError(`the seller cannot collect the price of ${price}, because ${payTo} has no account; a payment of at least ${accountPrice} to that address creates it`);
+    }
+  }
+
+  private async readLedger<T>(read: (options: CallOptions) => Promise<T>): Promise<T> {
+    if (this.holdReadCount >= MAX_HOLD_READS) throw new Error(`${MAX_HOLD_READS} reads of the ledger are pending`);
+    this.holdReadCount++;
+    return read({ signal: AbortSignal.timeout(HOLD_READ_TIMEOUT_MS) }).finally(() => this.holdReadCount--);
   }
 
   /** Uses the canonical id, so that another spelling of a hold gets the same session. */

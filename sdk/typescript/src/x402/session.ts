@@ -14,6 +14,10 @@ export interface SessionRecord {
   voucher?: string;
   charged: string;
   unfinished?: Record<string, string>;
+  captured?: string;
+  chargeReserve?: string;
+  provedPayee?: string;
+  closing?: boolean;
   closed?: boolean;
 }
 
@@ -31,19 +35,28 @@ export class VoucherSession {
   private readonly unfinished: Map<bigint, bigint>;
   /** The keys of unfinished that this process serves. A crash has interrupted the others. */
   readonly inFlight = new Set<bigint>();
-  /** Is set once the hold buys no more requests. */
+  /** Is set once the hold buys no more requests. It is durable before the last capture is sent. */
   isClosing: boolean;
   /** Keeps the record until the hold's expiry, because a lagging node could still prove the hold open. */
   isClosed: boolean;
 
-  isCapturing = false;
-  /** Of the latest attempt. */
+  /** What the hold has left for the charges of captures. */
+  chargeReserve: bigint;
+  /** Is payTo, if that is proved to have an account. A restart then needs no read of it. */
+  provedPayee?: string;
+
+  /** The running attempt. A concurrent one would wait for its timeout. */
+  attempt?: Promise<void>;
+  /** Of the latest attempt in the background. */
   captureTimeMs = Date.now();
   /** The value of charged that the ledger is known to have reached. */
-  captured = 0n;
+  captured: bigint;
+  /** The part of charged that the last capture cannot collect. */
+  shortfall = 0n;
 
-  constructor({ hold, voucher, charged, unfinished = {}, closed = false }: SessionRecord) {
-    [this.id, this.terms, this.charged, this.isClosing, this.isClosed] = [hold, parseHold(hold), BigInt(charged), closed, closed];
+  constructor({ hold, voucher, charged, unfinished = {}, captured = "0", chargeReserve = "0", provedPayee, closing = false, closed = false }: SessionRecord) {
+    [this.id, this.terms, this.charged, this.isClosing, this.isClosed] = [hold, parseHold(hold), BigInt(charged), closing, closed];
+    [this.captured, this.chargeReserve, this.provedPayee] = [BigInt(captured), BigInt(chargeReserve), provedPayee];
     const jwk = { kty: "OKP", crv: "Ed25519", x: Buffer.from(parseAddress(this.terms.voucherKey ?? "")).toString("base64url") };
     [this.hash, this.publicKey] = [Buffer.from(computeHoldHash(this.terms)), createPublicKey({ key: jwk, format: "jwk" })];
     if (voucher !== undefined) [this.voucher, this.voucherText] = [parseVoucher(voucher), voucher];
@@ -52,7 +65,10 @@ export class VoucherSession {
 
   toRecord(): SessionRecord {
     const unfinished = Object.fromEntries(Array.from(this.unfinished, ([sequence, price]) => [String(sequence), String(price)]));
-    return { hold: this.id, voucher: this.voucherText, charged: String(this.charged), unfinished, closed: this.isClosed };
+    return {
+      hold: this.id, voucher: this.voucherText, charged: String(this.charged), unfinished, captured: String(this.captured),
+      chargeReserve: String(this.chargeReserve), provedPayee: this.provedPayee, closing: this.isClosing, closed: this.isClosed,
+    };
   }
 
   /** It can refuse a signature that the validators accept, but never the reverse. WebCrypto's thread pool would cost a third more. */
