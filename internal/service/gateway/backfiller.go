@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +31,8 @@ type backfiller struct {
 	sourceIndex int // Of the latest source that answered.
 	// failures holds the gaps whose latest download failed at every source, by their last height.
 	failures atomic.Pointer[map[protocol.Height]gapFailure]
+	// retiredHead is the last header before the shard's latest retirement, or nil. No later block may ever end a gap below it.
+	retiredHead atomic.Pointer[protocol.ShardHeader]
 }
 
 type gapFailure struct {
@@ -38,6 +42,30 @@ type gapFailure struct {
 	firstHeight  protocol.Height
 	refusalCount int  // Of the latest consecutive downloads at which every source said that it lacks the blocks.
 	isRecent     bool // The holders may not have written the block yet.
+}
+
+// setRetiredHead takes a verified header. It is safe for concurrent use.
+func (b *backfiller) setRetiredHead(head *protocol.ShardHeader) error {
+	b.retiredHead.Store(head)
+	return b.pruner.observeHead(head.Timestamp)
+}
+
+// isRetired reports whether the gap before child precedes a retirement.
+func (b *backfiller) isRetired(child *protocol.ShardHeader) bool {
+	head := b.retiredHead.Load()
+	return head != nil && child.Height <= head.Height+1
+}
+
+// listGapEnds is paymentstore.Store.ListGapEnds. If the store lacks retiredHead and all later blocks, the last header stands
+// for the child of that head.
+func (b *backfiller) listGapEnds() (children []*protocol.ShardHeader, isFirstOpen bool, _ error) {
+	children, isFirstOpen, err := b.store.ListGapEnds(b.shard)
+	height, heightErr := b.store.FindStoredHeight(b.shard, math.MaxUint64)
+	if head := b.retiredHead.Load(); head != nil && height < head.Height {
+		children = append(children, &protocol.ShardHeader{Shard: b.shard, Height: head.Height + 1, Parent: head.Hash(), Timestamp: head.Timestamp})
+		isFirstOpen = isFirstOpen || height == 0
+	}
+	return children, isFirstOpen, cmp.Or(err, heightErr)
 }
 
 func (b *backfiller) getFailure(lastHeight protocol.Height) gapFailure {
@@ -63,7 +91,7 @@ func (b *backfiller) isUnavailable(height protocol.Height) bool {
 // fillGaps runs until ctx ends or the store fails. The gaps take turns.
 func (b *backfiller) fillGaps(ctx context.Context) error {
 	for interval := b.config.Genesis.Parameters.RootInterval; ctx.Err() == nil; {
-		children, _, err := b.store.ListGapEnds(b.shard)
+		children, _, err := b.listGapEnds()
 		if err != nil {
 			return err
 		}
@@ -90,7 +118,7 @@ func (b *backfiller) fillGaps(ctx context.Context) error {
 				failure = gapFailure{
 					cause: cause, firstHeight: previousHeight + 1, refusalCount: failure.refusalCount,
 					count: failure.count + 1, retryTime: time.Now().Add(interval << min(failure.count, maxRetryDoublings)),
-					isRecent: child.Height+maxBacklogBlocks > progress.Cursor[b.shard].GetHeight(),
+					isRecent: !b.isRetired(child) && child.Height+maxBacklogBlocks > progress.Cursor[b.shard].GetHeight(),
 				}
 			}
 			failures[child.Height-1] = failure
@@ -144,10 +172,14 @@ func (b *backfiller) downloadSegment(ctx context.Context, firstHeight protocol.H
 // checkComplete returns an error for a gap. The time before the oldest stored block counts as one only as far as
 // the validators' archive reaches, so that a new gateway of an old network can become ready.
 func (b *backfiller) checkComplete(headTime protocol.Timestamp) error {
-	children, isFirstOpen, err := b.store.ListGapEnds(b.shard)
+	children, isFirstOpen, err := b.listGapEnds()
 	if isFirstOpen && headTime.Sub(children[0].Timestamp) >= protocol.HistoryDuration {
 		children = children[1:]
 	}
+	// The pruner ends the old gaps of the other shards, but a retired one has no time of its own.
+	children = slices.DeleteFunc(children, func(child *protocol.ShardHeader) bool {
+		return b.isRetired(child) && headTime.Sub(child.Timestamp) >= b.config.Retention
+	})
 	if len(children) > 0 {
 		cause := cmp.Or(b.getFailure(children[0].Height-1).cause, errors.New("its download is in progress"))
 		return fmt.Errorf("the history of shard %d has a gap before height %d: %w", b.shard, children[0].Height, cause)

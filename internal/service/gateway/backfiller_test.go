@@ -32,6 +32,7 @@ type historyFaults struct {
 	floors             [shardCount]atomic.Uint64 // Below which the committees' block stores are pruned.
 	isArchiveLost      atomic.Bool
 	isArchiveBusy      atomic.Bool
+	isShardArchiveLost [shardCount]atomic.Bool
 	isShardUnavailable [shardCount]atomic.Bool // For GetFinalBlocks.
 }
 
@@ -42,6 +43,12 @@ func (h *historyFaults) wrapHandler(_ protocol.ValidatorID, next http.Handler) h
 			return
 		}
 		isPruned := request.URL.Path == salvorav1connect.ArchiveServiceGetSegmentProcedure && h.isArchiveLost.Load()
+		if request.URL.Path == salvorav1connect.ArchiveServiceGetSegmentProcedure && !isPruned {
+			var message salvorav1.GetSegmentRequest
+			body, err := io.ReadAll(request.Body)
+			isPruned = errors.Join(err, proto.Unmarshal(body, &message)) == nil && h.isShardArchiveLost[message.GetShard()].Load()
+			request.Body = io.NopCloser(bytes.NewReader(body))
+		}
 		if request.URL.Path == salvorav1connect.LedgerServiceGetFinalBlocksProcedure {
 			var message salvorav1.GetFinalBlocksRequest
 			body, err := io.ReadAll(request.Body)

@@ -48,11 +48,14 @@ type follower struct {
 	ledger      *reader.Reader
 	queuedBytes *semaphore.Weighted // Of maxQueuedBytes, shared by all followers.
 	shard       protocol.ShardID
+	// onRetired gets the head of an inactive shard, once its holders have had time to archive it.
+	onRetired func(*protocol.ShardHeader) error
 
 	nextHeight  protocol.Height
-	successTime time.Time // When the latest successful download began.
-	isPruned    bool      // The committee lacks the block at nextHeight.
-	isInactive  bool      // The shard was inactive at its latest known head.
+	successTime time.Time             // When the latest successful download began.
+	isPruned    bool                  // The committee lacks the block at nextHeight.
+	isInactive  bool                  // The shard was inactive at its latest known head.
+	retiredHead *protocol.ShardHeader // The next argument of onRetired, or nil.
 }
 
 // followBlocks passes each download to write, in order. It returns the error of write or of ctx.
@@ -86,6 +89,12 @@ func (f *follower) fillQueue(ctx context.Context, queue chan<- download) error {
 			case <-ctx.Done():
 			}
 		}
+		if head := f.retiredHead; head != nil {
+			if err := f.onRetired(head); err != nil {
+				return err
+			}
+			f.retiredHead = nil
+		}
 		interval := f.config.Genesis.Parameters.RootInterval / 2
 		if f.isInactive { // Its first slots arrive over a LoadWindow after its first block.
 			interval = f.config.Genesis.Parameters.LoadWindow / 2
@@ -117,9 +126,9 @@ func (f *follower) downloadBlocks(ctx context.Context) download {
 	return next
 }
 
-// skipBacklog leaves old blocks to the backfiller.
+// skipBacklog leaves old blocks to the backfiller. No committee keeps the last ones of a retired shard, so those are among them.
 func (f *follower) skipBacklog(ctx context.Context) error {
-	if !f.isPruned && time.Since(f.successTime) < maxReadyLag {
+	if !f.isPruned && !f.isInactive && time.Since(f.successTime) < maxReadyLag {
 		return nil
 	}
 	heads, err := f.ledger.GetHeads(ctx)
@@ -128,6 +137,11 @@ func (f *follower) skipBacklog(ctx context.Context) error {
 	}
 	head := heads.Headers[f.shard].Height
 	f.isInactive = heads.Headers[f.shard].IsInactive()
+	archiveDelay := maxBacklogBlocks * f.config.Genesis.Parameters.IdleBlockInterval
+	if header := heads.Headers[f.shard]; f.isInactive && head > 0 && heads.Timestamp.Sub(header.Timestamp) >= archiveDelay {
+		f.retiredHead, f.nextHeight = header, max(f.nextHeight, head+1)
+		return nil
+	}
 	backlog := min(head-min(head, f.nextHeight), maxBacklogBlocks)
 	if f.isPruned {
 		backlog /= 2

@@ -155,7 +155,10 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 
 	queuedBytes := semaphore.NewWeighted(maxQueuedBytes)
 	for shard, offset := range progress.Cursor {
-		f := &follower{config: &g.Config, ledger: s.ledger, queuedBytes: queuedBytes, shard: protocol.ShardID(shard), nextHeight: offset.GetHeight()}
+		f := &follower{
+			config: &g.Config, ledger: s.ledger, queuedBytes: queuedBytes, shard: protocol.ShardID(shard), nextHeight: offset.GetHeight(),
+			onRetired: s.backfillers[shard].setRetiredHead,
+		}
 		w := &writer{store: store, timeline: s.timeline, pruner: s.backfillers[shard].pruner}
 		workers.Go(func() error { return f.followBlocks(ctx, w.writeDownload) })
 		workers.Go(func() error { return s.backfillers[shard].fillGaps(ctx) })

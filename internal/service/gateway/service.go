@@ -84,26 +84,39 @@ func (s *service) prepareHistory(ctx context.Context, query *paymentstore.Query)
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	query.IsFilling = s.newFillingCheck()
-	progress, err := s.store.GetProgress()
-	if err != nil || query.Cursor != nil && progress.Cursor.Covers(query.Cursor) {
+	end, maxTimes, err := s.getEnd()
+	if query.MaxTimes = maxTimes; err != nil || query.Cursor != nil && end.Covers(query.Cursor) {
 		return err
 	}
-	heads, err := s.waitForHeads(ctx, query.Cursor, progress.Cursor)
+	heads, err := s.waitForHeads(ctx, query.Cursor, end)
 	if err != nil {
 		return err
 	}
-	for _, header := range heads {
-		query.MaxTimes = append(query.MaxTimes, header.Timestamp)
+	for shard, header := range heads {
+		query.MaxTimes[shard] = header.Timestamp
 	}
 	if query.Cursor == nil { // The store's own progress would present a lagging gateway's history as complete.
 		query.Cursor = newCursorAfter(heads)
 	}
-	for deadline := time.Now().Add(followerDelay); err == nil && !progress.Cursor.Covers(query.Cursor) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(followerDelay); err == nil && !end.Covers(query.Cursor) && time.Now().Before(deadline); {
 		realtime.Sleep(ctx, pollInterval)
-		progress, err = s.store.GetProgress()
+		end, _, err = s.getEnd()
 		err = cmp.Or(err, ctx.Err())
 	}
 	return err
+}
+
+// getEnd returns the cursor after the blocks that the followers have stored, or have left to the backfillers for good.
+// maxTimes has the head time of each shard that ends with the latter.
+func (s *service) getEnd() (end protocol.FeedCursor, maxTimes []protocol.Timestamp, err error) {
+	progress, err := s.store.GetProgress()
+	end, maxTimes = progress.Cursor, make([]protocol.Timestamp, len(progress.Cursor))
+	for shard := range end {
+		if head := s.backfillers[shard].retiredHead.Load(); head != nil && end[shard].GetHeight() <= head.Height {
+			end[shard].TransferOffset, maxTimes[shard] = protocol.NewTransferOffset(head.Height+1, 0), head.Timestamp
+		}
+	}
+	return end, maxTimes, err
 }
 
 // isDownloading reports whether gap is before a stored block, and no download of it has failed. A history then
@@ -138,6 +151,9 @@ func (s *service) WatchPayments(
 	start := &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor()}
 	for sendTime := (time.Time{}); ctx.Err() == nil; {
 		isFilling := s.newFillingCheck()
+		if query.End, _, err = s.getEnd(); err != nil {
+			return err
+		}
 		page, err := s.store.ReadPage(query)
 		if err != nil {
 			return convertStoreError(err)
@@ -229,8 +245,8 @@ func (s *service) checkFeedCursor(ctx context.Context, cursor protocol.FeedCurso
 	if err := cursor.CheckNetwork(s.store.Network); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	progress, err := s.store.GetProgress()
-	if err == nil && !progress.Cursor.Covers(cursor) {
+	end, _, err := s.getEnd()
+	if err == nil && !end.Covers(cursor) {
 		_, err = s.waitForHeads(ctx, cursor)
 	}
 	return err

@@ -188,3 +188,16 @@ func requireProvedEvent(t *testing.T, event *Event) {
 	require.NoError(t, err)
 	require.Equal(t, event.Transfer, transfer)
 }
+
+func TestProgressIgnoresAnInactiveShardWithAndWithoutAFilter(t *testing.T) {
+	for _, accounts := range [][]protocol.Address{nil, {keptAddress}} {
+		store, err := Open(Config{Directory: t.TempDir(), ShardCount: 2, Logger: slog.New(slog.DiscardHandler), OnDamage: func(error) {}, Retention: time.Hour, Accounts: accounts})
+		require.NoError(t, err)
+		block := &protocol.ShardBlock{Header: protocol.ShardHeader{Height: 1, Timestamp: 1000}}
+		block.Header.Slots.InactiveCount = 1
+		require.NoError(t, store.AddSegment(newSegment(block)))
+		progress, err := store.GetProgress()
+		require.NoError(t, errors.Join(err, store.Close()))
+		require.Equal(t, block.Header.Timestamp, progress.HeadTime, accounts)
+	}
+}

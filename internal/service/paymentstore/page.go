@@ -28,8 +28,10 @@ type Query struct {
 	// first event that one of theirs could precede.
 	IsFilling func(Gap) bool
 	// MaxTimes bounds, by shard, the times of the blocks before Cursor. A descending query needs it if the store's
-	// Progress does not cover Cursor; the blocks in between count as a gap that is filling.
+	// Progress does not cover Cursor; the blocks in between count as a gap.
 	MaxTimes []protocol.Timestamp
+	// End, if set, is after blocks that are known to exist. An ascending query counts those beyond the store's Progress as a gap.
+	End protocol.FeedCursor
 	// Excluded covers blocks whose events the page leaves out.
 	Excluded protocol.Coverage
 }
@@ -135,6 +137,9 @@ func (s *Store) ReadPage(query *Query) (_ *Page, err error) {
 func (r *pageReader) openScans(index *pebble.Iterator) error {
 	for shard, cursor := range r.query.Cursor {
 		scan := &shardScan{index: index, shard: protocol.ShardID(shard), term: r.query.getTerm(), isDescending: r.query.IsDescending, cursor: cursor.TransferOffset}
+		if r.query.End != nil {
+			scan.end = r.query.End[shard].TransferOffset
+		}
 		stored, err := r.filter.readCoverage(r.snapshot, scan.shard, r.query.Address)
 		if err != nil {
 			return err
@@ -171,7 +176,7 @@ func (r *pageReader) checkFillingGap(scan *shardScan) error {
 	switch {
 	case !scan.isDescending || !scan.isMissing(gap.LastHeight):
 	case gap.LastHeight > scan.getHeight():
-		scan.isWaiting, scan.entryTime = true, r.query.MaxTimes[scan.shard]
+		scan.isWaiting, scan.entryTime = r.query.IsFilling == nil || r.query.IsFilling(gap), r.query.MaxTimes[scan.shard]
 	case r.query.IsFilling != nil && r.query.IsFilling(gap):
 		next := slices.IndexFunc(scan.ranges, func(heights heightRange) bool { return heights.first > gap.LastHeight })
 		child, err := readNextBlock(r.snapshot, scan.shard, scan.ranges[next].first)

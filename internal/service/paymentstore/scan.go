@@ -15,6 +15,7 @@ type shardScan struct {
 	*coverage
 	term         []byte
 	isDescending bool
+	end          protocol.TransferOffset // Of Query.End, or 0.
 
 	// cursor has passed only stored blocks. With hasEntry, the next entry adjoins it.
 	cursor      protocol.TransferOffset
@@ -50,7 +51,7 @@ func (s *shardScan) findStored() (near, far protocol.TransferOffset) {
 				return max(stored.getStart(), s.cursor), stored.getEnd()
 			}
 		}
-		return s.cursor, s.cursor
+		return max(s.cursor, s.end), max(s.cursor, s.end)
 	}
 	for _, stored := range slices.Backward(s.ranges) {
 		if stored.getStart() < s.cursor {

@@ -7,7 +7,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Gap is a run of blocks that are neither stored nor pruned. The block after it is stored.
+// Gap is a run of blocks that are neither stored nor pruned. The block after it is stored, if there is one.
 type Gap struct {
 	Shard      protocol.ShardID
 	LastHeight protocol.Height

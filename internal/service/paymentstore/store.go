@@ -69,6 +69,9 @@ func (s *Store) AddSegment(segment *protocol.Segment) (err error) {
 	if err != nil {
 		return err
 	}
+	if last := &segment.Blocks[len(segment.Blocks)-1].Header; shard == 0 && last.Timestamp >= stored.headTime {
+		s.inactiveCount.Store(int64(last.Slots.InactiveCount))
+	}
 	if filter := s.getFilter(); filter != nil {
 		return s.addExcerpts(segment, stored, filter)
 	}
@@ -84,9 +87,7 @@ func (s *Store) AddSegment(segment *protocol.Segment) (err error) {
 		if err := s.writeBlock(contents); err != nil {
 			return fmt.Errorf("write height %d of shard %d: %w", height, shard, err)
 		}
-		if stored.addHeight(height); shard == 0 && block.Header.Timestamp >= stored.headTime {
-			s.inactiveCount.Store(int64(block.Header.Slots.InactiveCount))
-		}
+		stored.addHeight(height)
 		stored.headTime = max(stored.headTime, block.Header.Timestamp)
 	}
 	// Pebble recovers a prefix of its log, so the coverage never survives without its blocks.
