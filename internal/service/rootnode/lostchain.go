@@ -3,11 +3,15 @@ package rootnode
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
 )
+
+// failedProofCost equals the transport's penalty for a forged certificate.
+const failedProofCost = time.Minute
 
 // divergence is evidence that the network has replaced a head after a revert. It stops nothing, because a faulty peer can
 // replay a lost chain whose clocks were ahead, and it lapses once the validator applies a block.
@@ -98,20 +102,36 @@ func (t *proofTracker) checkLaterChain(from protocol.ValidatorID, proof *protoco
 	if committee == nil {
 		return nil
 	}
-	err := proof.Verify(t.bls, head.Network, committee)
-	switch {
-	case err == nil && conflictsWithHead:
-		t.reportLaterChain(header, from)
-	case header.Opening != opening && header.Epoch > 0:
-		t.loop.Send(&proofRequest{header.Epoch - 1}, from)
-	case err != nil:
+	if header.Opening != opening && header.Epoch > 0 {
+		if !conflictsWithHead || !t.verifyOtherOpening(from, proof, committee) {
+			t.loop.Send(&proofRequest{header.Epoch - 1}, from)
+			return nil
+		}
+	} else if err := proof.Verify(t.bls, head.Network, committee); err != nil {
 		return fmt.Errorf("proof of root height %d: %w", header.Height, err)
-	default:
-		t.loop.Logger().Warn("discarding the epoch transitions of a lost chain", "first_epoch", header.Epoch)
-		t.copies.excludeSource(t.store.transitionSource)
-		checkDisk(t.loop, t.store.transitions.truncateLog(header.Epoch))
 	}
+	if conflictsWithHead {
+		t.reportLaterChain(header, from)
+		return nil
+	}
+	t.loop.Logger().Warn("discarding the epoch transitions of a lost chain", "first_epoch", header.Epoch)
+	t.copies.excludeSource(t.store.transitionSource)
+	checkDisk(t.loop, t.store.transitions.truncateLog(header.Epoch))
 	return nil
+}
+
+// verifyOtherOpening reports whether committee has also signed proof, whose epoch another block has opened. An honest peer's
+// proof can fail, so failedProofs replaces the transport's penalty.
+func (t *proofTracker) verifyOtherOpening(from protocol.ValidatorID, proof *protocol.RootProof, committee *protocol.Committee) bool {
+	now := t.loop.Elapsed()
+	if t.failedProofs.IsExceeded(from, now) {
+		return false
+	}
+	err := proof.Verify(t.bls, t.store.head.state.Network, committee)
+	if err != nil {
+		t.failedProofs.AddCost(from, failedProofCost, now)
+	}
+	return err == nil
 }
 
 // findEpoch returns a nil committee for an unknown epoch. Against its head, a validator trusts only the committees of the

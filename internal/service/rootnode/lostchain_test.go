@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
@@ -332,4 +333,31 @@ func recordConsensusMessage(recorded map[simplex.Position][]host.Message, packet
 		addMessage(header.Epoch, header.View, proposal)
 		addMessage(header.Epoch, header.View, &simplex.ProposalSignature{Epoch: header.Epoch, Statement: header.GetStatement(protocol.RootPropose), Signature: proposal.Signature})
 	}
+}
+
+// An honest peer's proof of another opening can fail too, so the transport penalizes no such failure.
+func TestForgedProofsOfAnotherOpeningCostOnePairingCheckPerMinute(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.waitUntil("a block of epoch 1", time.Minute, func() bool { return c.head.Epoch == 1 })
+	c.world.RunFor(time.Second)
+	victim := c.findValidator(true)
+	counter := &cryptotest.CountingBLS{BLS: victim.node.proofs.bls}
+	victim.node.proofs.bls = counter
+	sendForgeries := func(sender *testValidator) {
+		for index := range 100 {
+			block := codec.Clone(victim.node.store.head.block)
+			block.Proof.Header.Opening = protocol.Hash{1}
+			block.Proof.Header.Timestamp += protocol.Timestamp(index % 2) // Only a newer block conflicts with the head.
+			require.NoError(t, victim.node.importer.handleResponse(sender.id, &SyncResponse{Blocks: []*FinalBlock{block}}))
+		}
+	}
+	senders := c.listOthers(victim)
+	sendForgeries(senders[0])
+	require.Equal(t, 1, counter.VerifyCount)
+	sendForgeries(senders[1])
+	require.Equal(t, 2, counter.VerifyCount, "each sender has its own limit")
+	c.world.RunFor(time.Minute)
+	sendForgeries(senders[0])
+	require.Equal(t, 3, counter.VerifyCount)
 }

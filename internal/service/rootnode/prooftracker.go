@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/restart"
@@ -30,6 +31,8 @@ type proofTracker struct {
 	// subscribers holds the positions of the peers that have asked during this halt, and may rely on the answer.
 	subscribers map[protocol.ValidatorID]simplex.Position
 	divergence  divergence
+	// failedProofs limits the pairing checks of verifyOtherOpening.
+	failedProofs bounded.CostLimiter[protocol.ValidatorID]
 }
 
 func (t *proofTracker) GetHead() *rootchain.State           { return t.store.head.state }

@@ -93,7 +93,7 @@ func (t *transitionLog) findEpoch(epoch protocol.Epoch) (opening protocol.Hash, 
 	if epoch == 0 {
 		return opening, t.keys.genesis.Assignment.Root
 	}
-	if transition, _ := t.readTransition(epoch - 1); transition != nil {
+	if transition := t.findTransition(epoch - 1); transition != nil {
 		return transition.Proof.Header.Hash(), &transition.Next
 	}
 	return opening, nil
@@ -186,16 +186,21 @@ func (t *transitionLog) readTransition(epoch protocol.Epoch) (*protocol.EpochTra
 	return decodeTransition(data, t.keys)
 }
 
-// readProof is readTransition for the root loop, and reads no file for the last epoch. It returns nil after an error too.
+// findTransition is readTransition for the root loop, and reads no file for the last epoch. It returns nil after an error too.
+func (t *transitionLog) findTransition(epoch protocol.Epoch) *protocol.EpochTransition {
+	if t.last != nil && epoch == t.last.Proof.Header.Epoch {
+		return t.last
+	}
+	transition, _ := t.readTransition(epoch)
+	return transition
+}
+
+// readProof returns the proof of findTransition, or nil.
 func (t *transitionLog) readProof(epoch protocol.Epoch) *protocol.RootProof {
-	transition := t.last
-	if transition == nil || epoch != transition.Proof.Header.Epoch {
-		transition, _ = t.readTransition(epoch)
+	if transition := t.findTransition(epoch); transition != nil {
+		return &transition.Proof
 	}
-	if transition == nil {
-		return nil
-	}
-	return &transition.Proof
+	return nil
 }
 
 func decodeTransition(data []byte, history *keyHistory) (*protocol.EpochTransition, error) {
