@@ -66,6 +66,11 @@ We kept it because the waste is plain in the traces, and a search costs no more 
 A cheater that reports a certificate of 1 ms only restores the former rule. A false empty queue draws twice the rate that proofs have shown.
 The successor's limit uses no report, and below 2,048/s of proven rate it is unchanged. That should cover the attack on 3 x 100, at 1,500/s, for which [worst-committee.md](worst-committee.md) chose the former rule; we did not run it again.
 
+In the test of [K15](../bugs/bug-k15-committee-falls-behind.md), 12 seeds settled a mean of 14,139 of 30,000 before the changes, and 14,520 after (simulated).
+
+We ran `overload-small` with an overload of 35 s on real processes, once for each build, on 4 cores of a shared machine. **Both runs missed its limits.** With the changes it settled about 4,000/s during
+the overload, and had a p99 of 28 s from 5 s after it, 5.4 s from 15 s, and 2.5 s from 35 s. Without them it settled about 1,500/s, and had not recovered after 40 s. One pair of runs cannot show how much of that is noise.
+
 ## Rejected
 
 The window options are in a [patch](waiting-for-a-block-windows.patch) for 13d00c7e, with a letter for each.
