@@ -40,8 +40,8 @@ func TestLostBlocksOfARetiredShardAreAGapUntilAPeerFillsThem(t *testing.T) {
 	f.directory = t.TempDir()
 	f.startGateway()
 	peerURL, paid := f.url, f.payMerchant(1)
+	f.requireFeed(peerURL, protocol.NewGenesisCursor(shardCount), paid) // The scripted holders do not archive a shard's last blocks.
 	f.retireShard()
-	f.requireFeed(peerURL, protocol.NewGenesisCursor(shardCount), paid)
 	faults.floors[1].Store(uint64(f.getCursor()[1].GetHeight()))
 	faults.isShardArchiveLost[1].Store(true)
 
