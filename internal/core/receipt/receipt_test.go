@@ -157,6 +157,26 @@ func TestS10LightClientFollowsEpochs(t *testing.T) {
 	require.NoError(t, receipt.NewLightClient(f.Chain.BLS, checkpoint).VerifyHeader(newest))
 }
 
+// Both chains of a fork can have the same committee, so the certificate is valid.
+func TestS10HeaderAfterAnotherTransitionIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.IsReshuffling = true
+	f.RunRounds(100)
+	light, proof := f.newLightClient(), *f.proveHeader(0, 100)
+	header := &proof.Root.Header
+	for _, transition := range f.Transitions[:header.Epoch] {
+		require.NoError(t, light.ApplyTransition(transition))
+	}
+	verifyWithOpening := func(opening protocol.Hash) error {
+		header.Opening = opening
+		message := header.GetStatement(protocol.RootFinalize).GetMessage(header.Network, header.Epoch)
+		proof.Root.Certificate = f.Chain.Sign(&f.Transitions[header.Epoch-1].Next, message)
+		return light.VerifyHeader(&proof)
+	}
+	require.NoError(t, verifyWithOpening(header.Opening))
+	require.ErrorIs(t, verifyWithOpening(protocol.Hash{1}), protocol.ErrInvalidProof)
+}
+
 func TestS11OmittedCreditIsDetected(t *testing.T) {
 	f := newFixture(t)
 	result, err := f.proveInclusion().Verify(f.proveHeader(0, commitHeight), new(receipt.NewSubject(f.transfer)))
