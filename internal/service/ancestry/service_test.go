@@ -177,3 +177,21 @@ func TestPagesBeyondTheHorizonAreRemoved(t *testing.T) {
 	require.NoError(t, n.proveAncestors(0, n.root.Height-segmentBlocks))
 	require.ErrorIs(t, n.proveAncestors(0, 0), ancestry.ErrUnavailable)
 }
+
+func TestS25RequestedAncestorNeedsItsProof(t *testing.T) {
+	const honest, requester, liar, height = 0, 1, 2, 5
+	n := newNetwork(t, protocol.AncestryHorizon, honest, requester)
+	n.addBlocks(20)
+	loop := n.world.StartNode(liar).NewLoop()
+	host.Handle(loop, func(from protocol.ValidatorID, _ *ancestry.ProofRequest) error {
+		loop.Send(&ancestry.ProofResponse{AncestorProof: protocol.AncestorProof{Hash: protocol.Hash{1}}}, from)
+		return nil
+	})
+	var hashes []protocol.Hash
+	header := &protocol.RootHeader{Height: n.root.Height, AncestorsRoot: n.root.Ancestors.Root()}
+	for _, peer := range []protocol.ValidatorID{liar, honest} {
+		n.services[requester].RequestAncestor(header, height, peer, func(hash protocol.Hash) { hashes = append(hashes, hash) })
+	}
+	n.world.RunFor(time.Second)
+	require.Equal(t, []protocol.Hash{computeBlockHash(height)}, hashes)
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -107,6 +108,47 @@ func TestValidatorWithEmptyOrOldDataRecoversBesideAHolderOfALostChain(t *testing
 			})
 		}
 	}
+}
+
+// expectCopyToStay is the known bug of a validator that has copied a lost chain, and waits for its operator.
+func (c *cluster) expectCopyToStay(t *testing.T, v *testValidator) {
+	height := c.head.Height
+	c.world.RunFor(30 * time.Second)
+	knownbug.Expect(t, "copied-lost-chain", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.ErrorAs(t, v.process.Err(), new(*CopiedChainError)) },
+		Bound: func(t testing.TB) {
+			require.Contains(t, v.wait, "is of another chain")
+			require.Greater(t, c.head.Height, height+50, "the live chain continues")
+		},
+	})
+}
+
+func TestValidatorWithTheMaximumOfCopiesLeavesALostChain(t *testing.T) {
+	t.Parallel()
+	c, holder, _ := startForkedCluster(t, 1, 9, time.Hour, 3*time.Second, 10*time.Second)
+	v := c.validators[1]
+	c.copyLostChain(v, holder, storagetest.NewMemoryFS())
+	v.node.proofs.copies.isMovable = false
+	c.expectCopyToStay(t, v)
+}
+
+// The validator is cut off from before the fork, and has no origin because it never restarts.
+func TestRunningValidatorThatCopiesALostChainLeavesIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, rootchaintest.NewNetwork(1, 9, protocol.DefaultParameters(9, 1, time.Hour)))
+	c.hasAncestry = true
+	c.startValidators(c.validators...)
+	c.waitUntilSynced(10 * time.Second)
+	v := c.validators[8]
+	c.world.RunFor(3 * time.Second)
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == v.id || packet.From == v.id })
+	c.validators, v.isOnLostChain = c.validators[:8], true
+	holder := c.revertAllButHolder(0, func(c *cluster) { c.world.RunFor(10 * time.Second) })
+	c.restartHolder(holder)
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == v.id && packet.From != holder.id })
+	c.waitUntil("the lost chain is copied", time.Minute, func() bool { return v.node.store.head.state.BlockHash == holder.node.store.head.state.BlockHash })
+	c.world.SetLinkHook(nil)
+	c.expectCopyToStay(t, v)
 }
 
 // The validator has taken part in the first lost blocks, and copies the others.

@@ -45,7 +45,7 @@ func TestUnboundedGrowthTransitionLogLevelsOff(t *testing.T) {
 	appendTransitions(t, fs, genesis, epochsPerYear)
 	knownbug.Expect(t, "K18", knownbug.Checks{
 		Fixed: func(t testing.TB) { require.Less(t, fs.GetUsage().ByteCount, firstSize*3/2) },
-		Bound: func(t testing.TB) { require.Less(t, fs.GetUsage().ByteCount, 2*7_000_000, "7 MB a year") },
+		Bound: func(t testing.TB) { require.Less(t, fs.GetUsage().ByteCount, 2*6_000_000, "6 MB a year") },
 	})
 }
 
