@@ -73,8 +73,13 @@ Not measured: a store beyond 2 GB, where blob files may save more, the deeper le
 
 **Missing files without the debugging interface.** `DB.SSTables` fails while a table is missing, and names none. So a repair scans the keys, takes
 each missing table from the `DataCorruption` event, and continues in a view in which it is empty. Blob files exist only in the stores of earlier
-releases, which belong to an earlier network and are only read. `SSTables` gives their ids, but a rewritten file has another name, so the check compares
-counts. An obsolete blob file that a crash has left can hide a missing one; `salvora ledger history` then panics in Pebble instead of naming the damage.
+releases, which belong to an earlier network and are only read. `SSTables` gives their ids, but a rewritten file has another name. My first check compared
+counts, and was wrong twice: an obsolete blob file hid a missing one, on which Pebble panics, and a repair gave up all blocks for one missing file.
+The store now reads the file numbers from the manifest, whose on-disk format the pinned format version fixes. Rejected after reading Pebble's source:
+`Checkpoint` stops at the first missing file, a recovered panic leaks the iterator of `Get`, and a listing of every possible name has no known upper bound.
+
+**A failed write to the log.** Pebble calls `Fatalf` only if a commit waits for the sync. Blocks are committed without one, so on a full disk the next
+commit panicked, which an independent tester (a model) saw once. The file system now ends the process with the gateway's message at the failed call.
 
 ### Cost to validators
 

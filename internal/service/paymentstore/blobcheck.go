@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -48,24 +49,18 @@ func checkBlobFooter(path string) error {
 	return err
 }
 
-// checkBlobFiles returns ErrDamaged if directory has fewer blob files than the tables of db refer to. Pebble does not open
-// a blob file that it has not listed, so blobCheckingFS cannot prevent that panic. Only a count is possible, because Pebble
-// may have rewritten a file under a name that it does not publish. db must be read-only.
-func checkBlobFiles(db *pebble.DB, directory string) error {
-	levels, err := db.SSTables()
+// listMissingBlobFiles returns the paths of the blob files that the manifest has and directory lacks. Pebble does not open
+// a blob file that it has not listed, so blobCheckingFS cannot prevent that panic.
+func listMissingBlobFiles(files vfs.FS, directory string) (paths []string, _ error) {
+	numbers, err := readBlobNumbers(files, directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	referenced := map[uint64]bool{}
-	for _, table := range slices.Concat(levels...) {
-		for _, id := range table.GetBlobReferenceFiles() {
-			referenced[uint64(id)] = true
+	for _, number := range slices.Sorted(maps.Keys(numbers)) {
+		path := filepath.Join(directory, fmt.Sprintf("%06d.blob", number))
+		if _, err := files.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			paths = append(paths, path)
 		}
 	}
-	names, err := vfs.Default.List(directory)
-	names = slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != ".blob" })
-	if err == nil && len(names) < len(referenced) {
-		return fmt.Errorf("%w: %s has %d blob files, expected %d", ErrDamaged, directory, len(names), len(referenced))
-	}
-	return err
+	return paths, nil
 }

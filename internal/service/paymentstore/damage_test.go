@@ -2,11 +2,13 @@ package paymentstore
 
 import (
 	"errors"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/assert"
@@ -110,9 +112,7 @@ func damageEachFile(t *testing.T, hasBlobFiles bool) {
 		clear(original[len(original)/2:])
 		maxLostCounts[".log"] = fileBlockCount
 		assert.LessOrEqual(t, countLostBlocks(original), maxLostCounts[extension], "the zeroed half of %s", entry.Name())
-		if extension != ".blob" { // TestUnreadableBlobFileIsReportedAsDamage covers a missing one, after which no block is copied.
-			assert.LessOrEqual(t, countLostBlocks(nil), maxLostCounts[extension], "without %s", entry.Name())
-		}
+		assert.LessOrEqual(t, countLostBlocks(nil), maxLostCounts[extension], "without %s", entry.Name())
 	}
 }
 
@@ -197,6 +197,60 @@ func TestUnreadableBlobFileIsReportedAsDamage(t *testing.T) {
 	_, _, err = ReadHistory(config.Directory, config.Network, shardCount, nil, protocol.Address{})
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Zero(t, countSalvagedBlocks(t, config.Directory, 0))
+}
+
+// A crash can leave an obsolete blob file in the directory.
+func TestObsoleteBlobFileHidesNoMissingOne(t *testing.T) {
+	f, directory := writeOverlappingTables(t, 3, true)
+	paths, err := filepath.Glob(filepath.Join(GetDatabasePath(directory), "*.blob"))
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(paths[1], filepath.Join(GetDatabasePath(directory), "000900.blob")))
+	_, err = OpenStoppedDatabase(GetDatabasePath(directory))
+	assert.ErrorIs(t, err, ErrDamaged)
+	assert.ErrorContains(t, err, paths[1])
+	blockCount := countSalvagedBlocks(t, directory, 0)
+	require.Less(t, blockCount, len(f.blocks))
+	require.GreaterOrEqual(t, blockCount, len(f.blocks)-fileBlockCount)
+}
+
+// A rewritten blob file keeps its id and gets another name.
+func TestRewrittenBlobFileIsFoundByItsNewName(t *testing.T) {
+	directory, rewrites := t.TempDir(), make(chan error, 1)
+	options := newOptions(slog.New(slog.DiscardHandler), func(error) {})
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.2}
+	}
+	options.EventListener.BlobFileRewriteEnd = func(info pebble.BlobFileRewriteInfo) { rewrites <- info.Err }
+	db, err := pebble.Open(directory, options)
+	require.NoError(t, err)
+	for key := range byte(100) {
+		require.NoError(t, db.Set([]byte{key}, make([]byte, 1024), nil))
+	}
+	require.NoError(t, db.Flush())
+	originals, err := filepath.Glob(filepath.Join(directory, "*.blob"))
+	require.NoError(t, err)
+	for key := range byte(90) {
+		require.NoError(t, db.Delete([]byte{key}, nil))
+	}
+	require.NoError(t, db.Compact(t.Context(), []byte{0}, []byte{100}, false))
+	select {
+	case err := <-rewrites:
+		require.NoError(t, errors.Join(err, db.Close()))
+	case <-time.After(time.Minute):
+		t.Fatal("Pebble has rewritten no blob file")
+	}
+	db, err = OpenStoppedDatabase(directory)
+	require.NoError(t, err)
+	require.NoError(t, db.Close())
+
+	paths, err := filepath.Glob(filepath.Join(directory, "*.blob"))
+	require.NoError(t, err)
+	rewritten := slices.Max(paths)
+	require.NotContains(t, originals, rewritten)
+	require.NoError(t, os.Rename(rewritten, originals[0]))
+	_, err = OpenStoppedDatabase(directory)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.ErrorContains(t, err, rewritten)
 }
 
 func countSalvagedBlocks(t *testing.T, directory string, shard protocol.ShardID) (blockCount int) {

@@ -36,23 +36,24 @@ func openDamagedReader(ctx context.Context, path string) (*damagedReader, error)
 	if err != nil {
 		return nil, err
 	}
+	missingBlobFiles, err := listMissingBlobFiles(repairingFS{FS: vfs.Default}, path)
+	if err != nil {
+		return nil, err
+	}
 	r := new(damagedReader)
 	for _, omittedTables := range slices.CompactFunc([][]string{damagedTables, nil}, slices.Equal) {
-		view, err := openView(path, omittedTables, missingTables, func(pebble.DataCorruptionInfo) {})
+		view, err := openView(path, omittedTables, slices.Concat(missingTables, missingBlobFiles), func(pebble.DataCorruptionInfo) {})
 		if err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
 		r.views = append(r.views, view)
 	}
-	if err := checkBlobFiles(r.views[0], path); errors.Is(err, ErrDamaged) { // Any other error is that of a missing table whose keys are deleted.
-		return nil, errors.Join(err, r.Close())
-	}
 	return r, nil
 }
 
-func openView(path string, omittedTables, missingTables []string, onCorruption func(pebble.DataCorruptionInfo)) (*pebble.DB, error) {
+func openView(path string, omittedTables, missingFiles []string, onCorruption func(pebble.DataCorruptionInfo)) (*pebble.DB, error) {
 	options := newOptions(slog.New(slog.DiscardHandler), func(error) {})
-	options.FS, options.ReadOnly, options.DisableConsistencyCheck = repairingFS{options.FS, omittedTables, missingTables}, true, true
+	options.FS, options.ReadOnly, options.DisableConsistencyCheck = repairingFS{options.FS, omittedTables, missingFiles}, true, true
 	options.EventListener.DataCorruption = onCorruption
 	return openPebble(path, options)
 }
@@ -164,7 +165,7 @@ func checkTable(ctx context.Context, path string) error {
 type repairingFS struct {
 	vfs.FS
 	omittedTables []string
-	missingTables []string // Are listed nevertheless, and empty.
+	missingFiles  []string // Are listed nevertheless. A table among them is empty.
 }
 
 // Lock implements vfs.FS. Several views read one directory, which nothing writes.
@@ -173,7 +174,7 @@ func (repairingFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), n
 // List implements vfs.FS.
 func (f repairingFS) List(directory string) ([]string, error) {
 	names, err := f.FS.List(directory)
-	for _, path := range f.missingTables {
+	for _, path := range f.missingFiles {
 		names = append(names, filepath.Base(path))
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }), err
@@ -195,7 +196,7 @@ func openEmptyTable() (vfs.File, error) {
 // Open implements vfs.FS.
 func (f repairingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	switch {
-	case slices.Contains(f.omittedTables, path), slices.Contains(f.missingTables, path):
+	case slices.Contains(f.omittedTables, path), filepath.Ext(path) == ".sst" && slices.Contains(f.missingFiles, path):
 		return openEmptyTable()
 	case isManifest(path):
 		intact, _, err := readManifest(path)

@@ -50,3 +50,23 @@ func TestFailedFlushEndsTheProcess(t *testing.T) {
 		require.Contains(t, string(output), "free space or repair the disk", cause)
 	}
 }
+
+// The limit on the size of a file fails a write to the log as a full disk does. No write waits for a sync, whose error Pebble would report.
+func TestFailedLogWriteEndsTheProcess(t *testing.T) {
+	const variable, maxFileBytes = "SALVORA_TEST_FULL_DISK", 1 << 20
+	if directory := os.Getenv(variable); directory != "" {
+		db, err := pebble.Open(directory, newOptions(slog.Default(), func(error) {}))
+		require.NoError(t, err)
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: maxFileBytes, Max: maxFileBytes}))
+		for range memTableBytes / maxFileBytes {
+			require.NoError(t, db.LogData(make([]byte, maxFileBytes), pebble.NoSync))
+		}
+		require.NoError(t, db.Flush())
+		return
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), variable+"="+t.TempDir())
+	output, err := command.CombinedOutput()
+	require.EqualError(t, err, "exit status 1", string(output))
+	require.Contains(t, string(output), "free space or repair the disk")
+}

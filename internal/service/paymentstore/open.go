@@ -134,7 +134,11 @@ func openDatabase(config Config, path string, isReadOnly bool) (s *Store, err er
 	if s.db, err = openPebble(path, options); err != nil || !isReadOnly {
 		return s, err
 	}
-	if err := checkBlobFiles(s.db, path); err != nil {
+	missingFiles, err := listMissingBlobFiles(options.FS, path)
+	if len(missingFiles) > 0 {
+		err = fmt.Errorf("%w: %s is missing", ErrDamaged, missingFiles[0])
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -142,7 +146,7 @@ func openDatabase(config Config, path string, isReadOnly bool) (s *Store, err er
 
 func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 blobCheckingFS{replicatingFS{vfs.Default}, onCorruption},
+		FS:                 blobCheckingFS{replicatingFS{logGuardingFS{vfs.Default, pebbleLogger{logger}}}, onCorruption},
 		FormatMajorVersion: databaseFormat,
 		Logger:             pebbleLogger{logger},
 		EventListener: &pebble.EventListener{
