@@ -475,7 +475,7 @@ By a second reviewer (a model), of the first reviewer's own changes.
 
 ## Linked transitions and copied chains
 
-No second reviewer has checked these.
+[A reviewer](review-of-fork-fixes.md#changed-tests) has checked these.
 
 | Test | Change |
 |---|---|
