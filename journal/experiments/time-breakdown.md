@@ -94,3 +94,57 @@ One run each, on the same machines.
 
 In the last two, the slowest payments lost their time before a block, mostly under leaders on hosts with idle time, while the median `desktop` used a quarter of its quota.
 That points to the rules that admit transfers, and not to a lack of CPU time.
+[waiting-for-a-block.md](waiting-for-a-block.md) has the episodes, and the five changes that followed.
+
+## At 0b970dea, after those changes
+
+One run with the same workload seed, on 24 **other** machines: Zen 3, which has no AVX-512. They need more CPU time for the same work, and lost only 0-8% of it to other tenants.
+So the two sections do not isolate the changes' gain. Nothing expired.
+
+| | Measured | Limit (computed) | Ratio |
+|---|---|---|---|
+| A typical payment | 1.62 s | 0.47 s | 3.4 |
+| The slowest 1% begin at | 2.81 s; 4.20 s in the worst committee | 0.80 s | 3.5; 5.2 |
+| CPU time for each transfer and member | 71 µs | 27 µs at these hosts' speed | 2.6 |
+
+| A payment, mean ms | Until its block | Build | Certificate | Until a root block | Root finality | Proof | Credit | Sum |
+|---|---|---|---|---|---|---|---|---|
+| Typical | 196 | 38 | 266 | 250 | 657 | 40 | 173 | 1,620 |
+| Slowest 1% | 664 | 46 | 297 | 890 | 808 | 98 | 382 | 3,185 |
+
+| Phase, ms | Machines | Half | 90% | Last | The last tenth |
+|---|---|---|---|---|---|
+| A member has the shard block | 21 | 184 (321) | 239 (449) | 291 (863) | 74% `home` |
+| It has voted | 21 | 222 (372) | 320 (895) | 436 (1,669) | 93% `home` |
+| A member has the root block | 391 | 236 (521) | 289 (570) | 406 (1,853) | 48% `home` |
+| It has voted | 389 | 298 (570) | 384 (629) | 601 (1,429) | 91% `home` |
+| It has the notarization | 393 | 460 (679) | 514 (739) | 731 (7,983) | 56% `home` |
+| It has the finalization | 394 | 643 (829) | 695 (874) | 923 (9,428) | 55% `home` |
+| Any validator knows that it is final | 998 | 677 (884) | 843 (1,297) | 13,109 (21,053) | 94% `weak` |
+
+| Percent of the time | `rack` | `desktop` | `home` | `weak` |
+|---|---|---|---|---|
+| Computing, of its CPU quota | 7, 8 | 23, 28 | 63, 73 | 76, 99 |
+| Sending, of its uplink | 1, 2 | 18, 23 | 4, 8 | 3, 13 |
+| In fsync | 6, 10 | 6, 10 | 5, 9 | 0, 0 |
+| Runnable, but waiting for a core of the host | 51, 70 | 31, 41 | 24, 35 | 7, 11 |
+| Shard loop: waiting for a message or timer | 86, 92 | 80, 86 | 45, 60 | 95, 97 |
+| Root loop: waiting for a message or timer | 88, 94 | 86, 93 | 68, 80 | 44, 57 |
+
+**The last payments waited for others.** Most were sent in the last 7 s of the run. One root leader lost its run for a missing heartbeat, three shard leaders were replaced within 3 s of that,
+and then a second root leader lost its run for omitted headers. No fault was injected, and the first cause was not found. Before that, no 10 s window had a p99 above 2.6 s.
+
+**At 120,000/s these hosts are saturated**: 4-30% idle, with 130 cores of validators and the rest in their tunnels and kernels. The root fell to 2.3 blocks a second. Of the traced payments, the p50 was 2.9 s,
+the median committee's p99 5.8 s, and the hottest payer's **58 s**, of which nearly all was the wait for a block. That run has no audit and no count of expiries, because a script stopped the validators too early.
+
+## What stands in the way
+
+The aim of twice the limit is missed: 0.94 s for a typical payment.
+
+| Obstacle | Measurement | What would remove it |
+|---|---|---|
+| 13 hops instead of 8 | Root finality takes 570-660 ms against a limit of 185, and a certificate 250-270 against 135 | Direct votes are 160,000 messages for each step of a root of 400, and a `desktop` cannot upload a block 400 times. It needs a smaller root or fast leaders, and both raise the cheaters' chances. |
+| Three waits for a block | About 380 ms | Shorter rounds, for which a `home` machine lacks the CPU: it uses 52-63% of its quota now. [Aligned blocks](../decisions/block-alignment.md) saved about 130 ms in simulation. |
+| 42 validators share 8 cores | They are runnable for two to three times as long as they run | One machine for each validator. This part belongs to the test, not to the product. |
+| One payer's committee | It carries 7,700-9,900/s under its leaders, and gets 8,700/s at 120,000/s | Cheaper transfers, or spreading one payer over several shards |
+| Replacing a slow or faulty leader | It takes 1.2-4 s, which sets the worst committee's p99 | About 0.5 s for each leader ([attacks](attacks-on-1000-processes.md)). A shorter limit ended honest leaders' turns on slow hosts. |
