@@ -28,13 +28,13 @@ const (
 var errLastCapture = errors.New("the reserve covers only the last capture, which waits for the requests in flight")
 
 // capturer moves the charges of a Server's sessions to the ledger. Each capture names the total that it reaches, so an
-// attempt with an unknown outcome needs no record: at most one of it and its repetition executes.
+// attempt with an unknown outcome can be repeated: at most one of it and its repetition executes.
 type capturer struct {
 	server   *Server
 	cancel   context.CancelFunc
 	routines sync.WaitGroup
-	// uncollected is the sum of the losses that captureAll has yet to report. Server.mutex guards it.
-	uncollected protocol.Amount
+	// uncollected and unknown sum the losses and the unknown outcomes that captureAll has yet to report. Server.mutex guards them.
+	uncollected, unknown protocol.Amount
 }
 
 func startCapturer(server *Server) *capturer {
@@ -125,6 +125,9 @@ func (c *capturer) captureAll(ctx context.Context) error {
 	if c.uncollected > 0 {
 		err, c.uncollected = errors.Join(err, fmt.Errorf("%w: up to %d in total", ErrUncollected, c.uncollected)), 0
 	}
+	if c.unknown > 0 {
+		err, c.unknown = errors.Join(err, fmt.Errorf("%w: %d in total", ErrCollectionUnknown, c.unknown)), 0
+	}
 	return err
 }
 
@@ -201,10 +204,7 @@ func (c *capturer) sendCapture(ctx context.Context, session *session, state clie
 		transfer, err = ledger.NewVoid(s.options.CaptureKey, session.terms)
 	}
 	if transfer != nil && err == nil {
-		s.mutex.Lock()
-		session.shortfall = owed.Amount - paid // The transfer may execute although its outcome stays unknown.
-		s.mutex.Unlock()
-		_, err = ledger.SubmitAndWait(ctx, transfer, client.StatusCommitted, state.Payer.GetToken())
+		err = c.submitCapture(ctx, session, transfer, capture, owed.Amount-paid, state.Payer.GetToken())
 	}
 	if err != nil {
 		return err
@@ -219,13 +219,39 @@ func (c *capturer) sendCapture(ctx context.Context, session *session, state clie
 	return nil
 }
 
-// closeSession takes a session whose hold is no longer open, and reports its loss.
+// submitCapture first records what transfer collects, because it may execute although its outcome stays unknown.
+func (c *capturer) submitCapture(ctx context.Context, session *session, transfer *protocol.Transfer, capture client.Capture, shortfall protocol.Amount, after protocol.Token) error {
+	s := c.server
+	s.mutex.Lock()
+	previous := session.Submitted
+	session.Submitted, session.shortfall = max(previous, capture.MaxCaptured-shortfall), shortfall
+	write := s.store.queueRecord(&session.sessionRecord, true)
+	s.mutex.Unlock()
+	if err := write.waitForWrite(); err != nil && !capture.IsFinal {
+		return err
+	}
+	receipt, err := s.options.Ledger.SubmitAndWait(ctx, transfer, client.StatusCommitted, after)
+	if receipt.Status == client.StatusExpired || receipt.Status == client.StatusRejected {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		session.Submitted = previous // The next attempt stores it.
+	}
+	return err
+}
+
+// closeSession takes a session whose hold is no longer open, and reports its loss and the charges with an unknown outcome.
 func (c *capturer) closeSession(session *session) error {
 	s := c.server
 	s.mutex.Lock()
 	loss, cause := session.shortfall, "the charge of its last capture exceeded its reserve"
 	if session.Charged > session.Captured && (!session.IsClosing || time.Now().After(session.terms.Expiry.Time())) {
-		loss, cause = session.Charged-session.Captured, "it has expired or another program has closed it, possibly before its last capture"
+		// The ledger has deleted the hold's record, so no read shows whether a submitted capture has executed.
+		submitted := min(max(session.Submitted, session.Captured), session.Charged)
+		loss, cause = session.Charged-submitted, "it has expired or another program has closed it before its last capture"
+		if unknown := submitted - session.Captured; unknown > 0 {
+			c.unknown += min(unknown, protocol.MaxAmount-c.unknown)
+			s.options.Logger.Warn("a hold has closed while the outcome of its capture was unknown", "payer", session.terms.Payer, "amount", unknown)
+		}
 	}
 	if loss > 0 {
 		c.uncollected += min(loss, protocol.MaxAmount-c.uncollected)

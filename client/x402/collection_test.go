@@ -119,23 +119,43 @@ func TestCaptureThatUsesUpTheReserveIsTheLast(t *testing.T) {
 	require.ErrorContains(t, f.buyEcho(agent), "unusable_hold")
 }
 
+// copyDirectoryDuringCapture closes the server after a capture, and returns its directory from before that capture executed.
+func (f *fixture) copyDirectoryDuringCapture() string {
+	f.network.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = true })
+	result := make(chan error)
+	go func() { result <- f.server.Load().CaptureAll(f.Context()) }()
+	require.Eventually(f, func() (isSent bool) {
+		f.network.Do(func(simulation *querytest.Network) { isSent = len(simulation.Shards[0].Queue) > 0 })
+		return isSent
+	}, time.Minute, 10*time.Millisecond)
+	crashDirectory := f.TempDir()
+	require.NoError(f, os.CopyFS(crashDirectory, os.DirFS(f.options.Directory)))
+	f.network.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = false })
+	require.NoError(f, errors.Join(<-result, f.server.Load().Close()))
+	return crashDirectory
+}
+
 func TestHoldStaysClosedIfACrashFollowsItsLastCapture(t *testing.T) {
 	f := newFixture(t, x402.ServerOptions{})
 	agent := f.newHoldAgent(1)
 	require.NoError(t, f.buyEcho(agent))
-	f.network.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = true })
-	result := make(chan error)
-	go func() { result <- f.server.Load().CaptureAll(t.Context()) }()
-	require.Eventually(t, func() (isSent bool) {
-		f.network.Do(func(simulation *querytest.Network) { isSent = len(simulation.Shards[0].Queue) > 0 })
-		return isSent
-	}, time.Minute, 10*time.Millisecond)
-	crashDirectory := t.TempDir()
-	require.NoError(t, os.CopyFS(crashDirectory, os.DirFS(f.options.Directory)))
-	f.network.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = false })
-	require.NoError(t, errors.Join(<-result, f.server.Load().Close()))
-	f.startServer(crashDirectory)
+	f.startServer(f.copyDirectoryDuringCapture())
 	require.ErrorContains(t, f.buyEcho(agent), "unusable_hold")
+}
+
+func TestCaptureWithAnUnknownOutcomeIsNoLoss(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	hold := f.openHold(client.HoldOptions{Amount: 100})
+	require.NoError(t, f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})))
+	f.startServer(f.copyDirectoryDuringCapture())
+	f.waitForBalance(protocol.DevelopmentBalance + price)
+	_, err := f.ledger.VoidHold(t.Context(), f.merchant, hold) // As the expiry does, it deletes the hold's record.
+	require.NoError(t, err)
+	err = f.server.Load().CaptureAll(t.Context())
+	require.NotErrorIs(t, err, x402.ErrUncollected)
+	require.ErrorIs(t, err, x402.ErrCollectionUnknown)
+	require.ErrorContains(t, err, "5 in total")
+	require.NoError(t, f.server.Load().CaptureAll(t.Context()))
 }
 
 func TestHoldIsCapturedInFullBeforeTheFeeExceedsItsReserve(t *testing.T) {

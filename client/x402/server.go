@@ -36,6 +36,9 @@ const (
 // ErrUncollected reports that PayTo has not got the price of some served requests.
 var ErrUncollected = errors.New("charges were not collected")
 
+// ErrCollectionUnknown reports a hold that has closed while the outcome of its capture was unknown. The history of PayTo has it.
+var ErrCollectionUnknown = errors.New("charges may or may not have been collected")
+
 var errNoAccount = errors.New("the seller cannot collect the price")
 
 // ServerOptions configures a Server.
@@ -110,7 +113,8 @@ func NewServer(options ServerOptions) (*Server, error) {
 }
 
 // CaptureAll captures what each hold owes, and waits until that is committed. A hold stays open if it can buy more requests,
-// and its reserve covers another capture. ErrUncollected covers all captures since the previous call, also in the background.
+// and its reserve covers another capture. ErrUncollected and ErrCollectionUnknown cover all captures since the previous call,
+// also in the background.
 func (s *Server) CaptureAll(ctx context.Context) error { return s.capturer.captureAll(ctx) }
 
 // Close stops the captures. The next Server with the same Directory continues them.

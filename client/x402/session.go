@@ -19,6 +19,8 @@ type sessionRecord struct {
 	Unfinished map[uint64]protocol.Amount `json:"unfinished,omitempty"`
 	// Captured is the value of Charged that the ledger is known to have reached.
 	Captured protocol.Amount `json:"captured"`
+	// Submitted is the highest value of Charged that a capture may have reached. It is durable before that capture is sent.
+	Submitted protocol.Amount `json:"submitted,omitempty"`
 	// ChargeReserve is what the hold has left for the charges of captures.
 	ChargeReserve protocol.Amount `json:"chargeReserve"`
 	// ProvedPayee is PayTo, if that is proved to have an account. A restart then needs no read of it.

@@ -288,7 +288,7 @@ async function startSeller(context, captureKey) {
     const fetchPaid = await createPayingFetch({ networkId, voucherKey, maxPrice: ACCOUNT_PRICE, holds: [hold], fetch: (_, init) => fetch(`${url}/${price}`, init) });
     return async (requestPrice = PRICE) => ((price = requestPrice), (await fetchPaid(url)).text());
   };
-  return { payments, fees, errors, createBuyer };
+  return { payments, sellerClient, url, fees, errors, createBuyer };
 }
 
 test("a seller without an account serves only what it can collect", async (context) => {
@@ -330,6 +330,36 @@ test("a hold buys requests only while its reserve covers the last capture, and a
   await assert.rejects(payments.captureAll(), { name: "UncollectedError", amount: 1n });
   assert.match(String(errors), /exceeded its reserve/);
   await payments.captureAll();
+});
+
+test("a capture with an unknown outcome is no loss after its hold has closed", async (context) => {
+  const { key, address } = takeAccount();
+  const { payments, sellerClient, errors, createBuyer } = await startSeller(context, key);
+  assert.equal(await (await createBuyer(8n))(), "served");
+  context.mock.method(sellerClient, "submitTransfer", async (/** @type {import("salvora").Transfer} */ transfer) => {
+    assert(transfer.hold);
+    await settleTransfer(transfer);
+    await settleTransfer(await client.createVoid(key, transfer.hold.terms)); // As the expiry does, it deletes the hold's record.
+    throw new Error("the receipt is lost");
+  });
+  const readHold = sellerClient.getHold.bind(sellerClient);
+  context.mock.method(sellerClient, "getHold", async (/** @type {import("salvora").Hold} */ hold) => {
+    const state = await readHold(hold);
+    return { ...state, payer: { ...state.payer, blockTimeMs: hold.expiryMs } }; // Skips the execution window of the open.
+  });
+  await assert.rejects(payments.captureAll(), { name: "CollectionUnknownError", amount: PRICE });
+  assert.doesNotMatch(String(errors), /UncollectedError/);
+  await waitForBalance(address, INITIAL_BALANCE + PRICE);
+  await payments.captureAll();
+});
+
+test("only a rejected open is attributed to insufficient funds", async (context) => {
+  const { url, sellerClient } = await startSeller(context, takeAccount().key);
+  const wallet = { client: sellerClient, key: takeAccount().key, holdAmount: 2n * INITIAL_BALANCE };
+  const fetchPaid = await createPayingFetch({ networkId, voucherKey: SigningKey.generate(), maxPrice: PRICE, wallet });
+  await assert.rejects(fetchPaid(`${url}/${PRICE}`), /is rejected: insufficient funds$/);
+  context.mock.method(sellerClient, "submitTransfer", () => Promise.resolve({ status: "expired" }));
+  await assert.rejects(fetchPaid(`${url}/${PRICE}`), /is expired: it was not executed$/);
 });
 
 test("S30: every served request is paid exactly once through server kills and a stalled committee", { timeout: 300_000 }, async (context) => {

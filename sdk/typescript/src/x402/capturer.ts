@@ -44,8 +44,21 @@ export class UncollectedError extends Error {
   constructor(
     readonly amount: bigint,
     detail: string,
+    options?: ErrorOptions,
   ) {
-    super(`charges of up to ${amount} were not collected ${detail}`);
+    super(`charges of up to ${amount} were not collected ${detail}`, options);
+  }
+}
+
+/** A hold has closed while the outcome of its capture was unknown. The history of payTo has it. */
+export class CollectionUnknownError extends Error {
+  override name = "CollectionUnknownError";
+
+  constructor(
+    readonly amount: bigint,
+    detail: string,
+  ) {
+    super(`charges of ${amount} may or may not have been collected ${detail}`);
   }
 }
 
@@ -54,7 +67,7 @@ class LastCaptureError extends Error {}
 
 /**
  * Moves the charges of sessions to the ledger. Each capture names the total that it reaches, so an attempt with an unknown
- * outcome needs no record: at most one of it and its repetition executes.
+ * outcome can be repeated: at most one of it and its repetition executes.
  */
 export class Capturer {
   private readonly shutdown = new AbortController();
@@ -63,6 +76,8 @@ export class Capturer {
   private priceRead?: Promise<void>;
   /** The sum of the losses that captureAll has yet to report. */
   private uncollected = 0n;
+  /** The same for the charges with an unknown outcome. */
+  private unknown = 0n;
 
   constructor(
     private readonly options: CapturerOptions,
@@ -119,9 +134,11 @@ export class Capturer {
       }
     };
     await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, runWorker));
-    const { uncollected } = this;
-    this.uncollected = 0n;
-    if (uncollected > 0n) throw new UncollectedError(uncollected, "in total");
+    const { uncollected, unknown } = this;
+    this.uncollected = this.unknown = 0n;
+    const cause = unknown > 0n ? new CollectionUnknownError(unknown, "in total") : undefined;
+    if (uncollected > 0n) throw new UncollectedError(uncollected, "in total", cause && { cause });
+    if (cause) throw cause;
   }
 
   private startAttempt(session: VoucherSession, canDefer: boolean): Promise<void> {
@@ -144,9 +161,7 @@ export class Capturer {
     if (session.isClosed) return;
     const [{ client, captureKey, payTo: payee }, { terms, voucher }, isFinal] = [this.options, session, this.isLastCaptureDue(session)];
     const maxCaptured = session.getCapturableTotal(isFinal);
-    this.store.writeRecord(session.toRecord());
-    // Without a disk, a last capture still saves the revenue.
-    await this.store.syncRecords().catch((error: unknown) => (isFinal ? undefined : Promise.reject(error as Error)));
+    await this.syncSession(session, isFinal);
     const state = await client.getHold(terms, { signal });
     // After a restart, the read may be older than the open.
     if (!state.isOpen && state.payer.blockTimeMs <= terms.openTimeMs + EXECUTION_WINDOW_MS) throw new Error("the hold is not open");
@@ -163,13 +178,26 @@ export class Capturer {
     if (amount > 0n || isFinal) {
       const capture = { voucher, maxCaptured, isFinal, maxCharge, payments: [{ payee, amount }] };
       const transfer = await (amount > 0n ? client.createCapture(captureKey, terms, capture, { signal }) : client.createVoid(captureKey, terms, { signal }));
-      session.shortfall = owed - amount; // The transfer may execute although its outcome stays unknown.
+      // The transfer may execute although its outcome stays unknown.
+      const previous = session.submitted;
+      session.shortfall = owed - amount;
+      if (maxCaptured - session.shortfall > previous) session.submitted = maxCaptured - session.shortfall;
+      await this.syncSession(session, isFinal);
       const receipt = await client.submitTransfer(transfer, { signal });
-      if (receipt.status !== "committed") throw new Error(`the capture is ${receipt.status}: ${receipt.reason}`);
+      if (receipt.status !== "committed") {
+        session.submitted = previous; // The next attempt stores it.
+        throw new Error(`the capture is ${receipt.status}: ${receipt.reason ?? "it has paid nothing"}`);
+      }
     }
     [session.captured, session.chargeReserve] = [maxCaptured, state.chargeReserve > maxCharge ? state.chargeReserve - maxCharge : 0n];
     if (isFinal) this.closeSession(session);
     else this.store.writeRecord(session.toRecord());
+  }
+
+  /** Ignores a failure if isFinal is set: without a disk, a last capture still saves the revenue. */
+  private async syncSession(session: VoucherSession, isFinal: boolean): Promise<void> {
+    this.store.writeRecord(session.toRecord());
+    await this.store.syncRecords().catch((error: unknown) => (isFinal ? undefined : Promise.reject(error as Error)));
   }
 
   /** Returns the maxCharge of a capture. The last one exceeds the reserve only if the current prices do. */
@@ -179,15 +207,20 @@ export class Capturer {
     return client.getLimitedCharge(payments, chargeReserve, { signal }).catch((error: unknown) => (error instanceof ChargeError ? error.required : Promise.reject(error as Error)));
   }
 
-  /** Takes a session whose hold is no longer open, and reports its loss. */
+  /** Takes a session whose hold is no longer open, and reports its loss and the charges with an unknown outcome. */
   private closeSession(session: VoucherSession): void {
-    const [loss, cause] =
-      session.charged > session.captured && (!session.isClosing || isExpiring(session.terms, 0))
-        ? [session.charged - session.captured, "it has expired or another program has closed it, possibly before its last capture"]
-        : [session.shortfall, "the charge of its last capture exceeded its reserve"];
+    const { charged, captured, submitted, terms } = session;
+    let [loss, unknown, cause] = [session.shortfall, 0n, "the charge of its last capture exceeded its reserve"];
+    if (charged > captured && (!session.isClosing || isExpiring(terms, 0))) {
+      // The ledger has deleted the hold's record, so no read shows whether a submitted capture has executed.
+      if (submitted > captured) unknown = (submitted < charged ? submitted : charged) - captured;
+      [loss, cause] = [charged - captured - unknown, "it has expired or another program has closed it before its last capture"];
+    }
     this.uncollected += loss;
+    this.unknown += unknown;
     session.isClosed = session.isClosing = true;
     this.store.writeRecord(session.toRecord());
-    if (loss > 0n) this.options.onError(new UncollectedError(loss, `from a hold of ${session.terms.payer}: ${cause}`));
+    if (loss > 0n) this.options.onError(new UncollectedError(loss, `from a hold of ${terms.payer}: ${cause}`));
+    if (unknown > 0n) this.options.onError(new CollectionUnknownError(unknown, `from a hold of ${terms.payer}: it has closed while the outcome of its capture was unknown`));
   }
 }

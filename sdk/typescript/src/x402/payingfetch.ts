@@ -190,7 +190,10 @@ class RequestPayer {
       if (error instanceof OutcomeUnknownError) addChannel(); // The server refuses a hold whose open has not executed.
       throw error;
     });
-    if (receipt.status !== "committed") throw createError(`the open of a hold is ${receipt.status}: ${receipt.reason ?? "insufficient funds"}`);
+    if (receipt.status !== "committed") {
+      const reason = receipt.reason ?? (receipt.status === "rejected" ? "insufficient funds" : "it was not executed");
+      throw createError(`the open of a hold is ${receipt.status}: ${reason}`);
+    }
     addChannel();
   }
 }

@@ -20,7 +20,7 @@ const HOLD_READ_TIMEOUT_MS = 10_000;
 /** Bounds the concurrent reads of unknown holds and of payTo, which anyone can cause. */
 const MAX_HOLD_READS = 128;
 
-export { UncollectedError } from "./capturer.js";
+export { CollectionUnknownError, UncollectedError } from "./capturer.js";
 
 class NoAccountError extends Error {
   override name = "NoAccountError";
@@ -38,7 +38,7 @@ export interface PaymentServerOptions {
   captureIntervalMs?: number;
   /** The time before a hold's expiry at which the server refuses and closes it. A server that is down for longer can lose the vouchers that it has not captured. The default is 10 minutes. */
   captureMarginMs?: number;
-  /** Gets failed captures, which are repeated, uncollected charges, and failed checks of payments. The default is console.error. */
+  /** Gets failed captures, which are repeated, charges that are uncollected or have an unknown outcome, and failed checks of payments. The default is console.error. */
   onError?: (error: unknown) => void;
 }
 
@@ -87,7 +87,8 @@ export class PaymentServer {
 
   /**
    * Captures what each hold owes, and waits until that is committed. A hold stays open if it can buy more requests, and its reserve
-   * covers another capture. UncollectedError covers all captures since the previous call, also in the background.
+   * covers another capture. UncollectedError and CollectionUnknownError cover all captures since the previous call, also in the
+   * background. If both apply, the second is the cause of the first.
    */
   captureAll({ signal = AbortSignal.timeout(2 * Number(EXECUTION_WINDOW_MS)) }: CallOptions = {}): Promise<void> {
     return this.capturer.captureAll(signal);

@@ -15,6 +15,7 @@ export interface SessionRecord {
   charged: string;
   unfinished?: Record<string, string>;
   captured?: string;
+  submitted?: string;
   chargeReserve?: string;
   provedPayee?: string;
   closing?: boolean;
@@ -51,12 +52,14 @@ export class VoucherSession {
   captureTimeMs = Date.now();
   /** The value of charged that the ledger is known to have reached. */
   captured: bigint;
+  /** The highest value of charged that a capture may have reached. It is durable before that capture is sent. */
+  submitted: bigint;
   /** The part of charged that the last capture cannot collect. */
   shortfall = 0n;
 
-  constructor({ hold, voucher, charged, unfinished = {}, captured = "0", chargeReserve = "0", provedPayee, closing = false, closed = false }: SessionRecord) {
+  constructor({ hold, voucher, charged, unfinished = {}, captured = "0", submitted = "0", chargeReserve = "0", provedPayee, closing = false, closed = false }: SessionRecord) {
     [this.id, this.terms, this.charged, this.isClosing, this.isClosed] = [hold, parseHold(hold), BigInt(charged), closing, closed];
-    [this.captured, this.chargeReserve, this.provedPayee] = [BigInt(captured), BigInt(chargeReserve), provedPayee];
+    [this.captured, this.submitted, this.chargeReserve, this.provedPayee] = [BigInt(captured), BigInt(submitted), BigInt(chargeReserve), provedPayee];
     const jwk = { kty: "OKP", crv: "Ed25519", x: Buffer.from(parseAddress(this.terms.voucherKey ?? "")).toString("base64url") };
     [this.hash, this.publicKey] = [Buffer.from(computeHoldHash(this.terms)), createPublicKey({ key: jwk, format: "jwk" })];
     if (voucher !== undefined) [this.voucher, this.voucherText] = [parseVoucher(voucher), voucher];
@@ -67,7 +70,7 @@ export class VoucherSession {
     const unfinished = Object.fromEntries(Array.from(this.unfinished, ([sequence, price]) => [String(sequence), String(price)]));
     return {
       hold: this.id, voucher: this.voucherText, charged: String(this.charged), unfinished, captured: String(this.captured),
-      chargeReserve: String(this.chargeReserve), provedPayee: this.provedPayee, closing: this.isClosing, closed: this.isClosed,
+      submitted: String(this.submitted), chargeReserve: String(this.chargeReserve), provedPayee: this.provedPayee, closing: this.isClosing, closed: this.isClosed,
     };
   }
 
