@@ -50,6 +50,26 @@ func TestEveryShardResumesAfterAllValidatorsAreKilledBesideASilentValidator(t *t
 	})
 }
 
+// Three root members restart beside a silent one. The next block ends the epoch, and one of the collectors that have timed out on it leaves the root.
+func TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator(t *testing.T) {
+	longtest.SkipIfShort(t)
+	t.Parallel()
+	const seed = 700185
+	s := newSimulation(seed, nil)
+	violation := s.runPhases(seed).Violation
+	height := s.chain.GetLatest().Height
+	s.violation = nil
+	s.runUntil(func() bool { return s.chain.GetLatest().Height > height }, killAllResumeLimit)
+	require.NoError(t, s.violation)
+	knownbug.Expect(t, "K30", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.NoError(t, violation) },
+		Bound: func(t testing.TB) {
+			require.ErrorContains(t, violation, "no recovery within")
+			require.Greater(t, s.chain.GetLatest().Height, height)
+		},
+	})
+}
+
 const killAllResumeLimit = 5 * time.Second
 
 // measureResumeTime kills and restarts all validators, and returns the time from the last start until every shard has a new final block.
