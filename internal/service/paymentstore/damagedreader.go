@@ -114,7 +114,7 @@ func listDamagedTables(ctx context.Context, directory string) (paths []string, _
 // listMissingTables returns the paths of the tables that a read of the database needs and directory lacks. Pebble names such a table only
 // when a read reaches it, so a scan of the keys stops at each one, and continues in a view in which that table is empty.
 func listMissingTables(ctx context.Context, directory string, damagedTables []string) (paths []string, _ error) {
-	for position := []byte{}; ; {
+	for position := []byte{0}; ; { // With the race detector, Pebble panics on a seek to an empty key.
 		var path string
 		view, err := openView(directory, damagedTables, paths, func(info pebble.DataCorruptionInfo) { path = cmp.Or(path, info.Path) })
 		if err != nil {
