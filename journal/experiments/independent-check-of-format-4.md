@@ -1,6 +1,6 @@
 # Independent check of format 4
 
-An independent tester (a model) that wrote none of the code ran the unchanged programs as separate processes on 6 cores, from 7a378481 to 14fc24f9.
+An independent tester (a model) that wrote none of the code ran the unchanged programs as separate processes on 6 cores, from 7a378481 to 9184c002.
 It found four faults, all in plain use or under one ordinary fault. Each is fixed, and its script then passed. All counts are measured.
 
 ## Promises
@@ -77,6 +77,7 @@ A fifth is counted among the founders.
 | f9c61a39 | 12/1 | Migrated from a killed, loaded cluster of eb550a5; grows to 3 committees and shrinks to 2; two faults at once | 69,531 | 78 | 36 | 0 |
 | f9c61a39 | 15/3 | An upgrade, `wan`, three outbound-only validators, a gateway with `--account`; a fifth equivocates, and is penalized | 88,051 | 42 | 16 | 0 |
 | 14fc24f9 | 10/2 | All changes; a fifth lies, forges slot records and withholds credits | 71,188 | 42 | 27 | 0 |
+| 9184c002 | 8/2 | An upgrade; outages and full disks of up to 30 s | 18,628 | 17 | 0 | 0 |
 
 ### Before them
 
@@ -111,6 +112,7 @@ Without a script, and seen in one run unless stated:
 
 - TypeScript's paying `fetch` reported `insufficient funds` for an open that had only expired in an outage.
 - A Go seller reported 900 units as uncollected, and `CaptureAll` failed, although its last capture had executed. That outcome was unknown until after the hold's expiry.
+  330263ef changes both reports. In the last run, such a capture was logged as unknown; the first case did not recur.
 - In two runs with an upgrade notice of 10 s, one open of a Go wallet allowed only the old fee, and failed.
 - In the overloaded run, the `weak` validator did not answer within 1 s even 5 minutes after the last fault, and lost its seat (probably K11).
   Three of 52,673 late look-ups and one archive read timed out.
