@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/salvora/salvora/internal/client/nodepool"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/core/orders"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
@@ -84,9 +85,11 @@ func (d *debitDownload) readGateway(ctx context.Context, gateway *Gateway) (err 
 	return err
 }
 
-func (d *debitDownload) scanArchive(ctx context.Context, segments orders.SegmentReader) error {
+func (d *debitDownload) scanArchive(ctx context.Context, segments *reader.SegmentReader) error {
 	t, c := d.tracker, d.tracker.client
-	for scan := orders.NewScan(segments, t.payer, d.account, c.reader.ShardCount, c.genesis.Timestamp); !d.isComplete(); {
+	prefetching := reader.NewPrefetchingReader(segments)
+	defer prefetching.Close()
+	for scan := orders.NewScan(prefetching, t.payer, d.account, c.reader.ShardCount, c.genesis.Timestamp); !d.isComplete(); {
 		debits, start, err := scan.ReadBefore(t.getStart(d.account))
 		if err := errors.Join(err, context.Cause(ctx)); err != nil {
 			return fmt.Errorf("scan the archive: %w", err)

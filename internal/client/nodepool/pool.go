@@ -171,6 +171,18 @@ func (p *Pool) SelectAny(previous *Endpoint, now time.Time) *Endpoint {
 	return node
 }
 
+// SelectRandom returns any node of ListDialable, so that bulk downloads use the uplinks of many.
+func (p *Pool) SelectRandom(previous *Endpoint, now time.Time) *Endpoint {
+	candidates := slices.DeleteFunc(slices.Clone(p.ListDialable()), func(node *Endpoint) bool { return node == nil })
+	p.mutex.Lock()
+	node := (&ring{candidates, rand.IntN(len(candidates) + 1)}).findBest(previous, ConditionSlow, now)
+	p.mutex.Unlock()
+	if node == nil {
+		return p.SelectEntry(previous, now)
+	}
+	return node
+}
+
 // selectMember returns the next active member, or nil.
 func (p *Pool) selectMember(shard protocol.ShardID, previous *Endpoint, now time.Time) *Endpoint {
 	active := p.listActive(shard, now)

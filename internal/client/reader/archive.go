@@ -50,6 +50,7 @@ type segmentRequest struct {
 
 	source            *nodepool.Endpoint // Nil for the entry nodes.
 	endsIfUnavailable bool               // See nodepool.Read.
+	isPrefetch        bool               // It goes to a random node, and no caller waits for it.
 }
 
 func newParentRequest(child *protocol.ShardHeader) segmentRequest {
@@ -85,6 +86,13 @@ func (r *Reader) fetchSegment(ctx context.Context, request segmentRequest) (segm
 	read.Timeout, read.PrunedQuorum, read.EndsIfUnavailable = segmentTimeout, r.Nodes.GetPrunedQuorum(), request.endsIfUnavailable
 	if request.source != nil {
 		read.PrunedQuorum, read.SelectNode = 1, func(int, *nodepool.Endpoint, error) *nodepool.Endpoint { return request.source }
+	}
+	if request.isPrefetch {
+		read.PrunedQuorum = 1
+		read.Timeout *= bulkTimeoutFactor // Concurrent downloads share the client's link.
+		read.SelectNode = func(_ int, previous *nodepool.Endpoint, _ error) *nodepool.Endpoint {
+			return r.Nodes.SelectRandom(previous, time.Now())
+		}
 	}
 	if err = r.Nodes.RunRead(ctx, read); isBeforeCheckpoint && errors.Is(err, nodepool.ErrPruned) {
 		err = errBeforeCheckpoint

@@ -28,13 +28,19 @@ type segmentCache struct {
 	fetchSegment func(context.Context, segmentRequest) (*protocol.Segment, error)
 	downloads    singleflight.Group
 	slots        chan struct{}
+	// prefetchSlots is separate from slots, so that a prefetch from a slow node delays no other download.
+	prefetchSlots chan struct{}
 
 	mutex    sync.RWMutex
 	segments []*receipt.IndexedSegment // Oldest download first.
+	added    chan struct{}             // Is closed and replaced after each addition to segments.
 }
 
 func newSegmentCache(r *Reader) *segmentCache {
-	return &segmentCache{fetchSegment: r.fetchSegment, slots: make(chan struct{}, maxSegmentDownloads)}
+	return &segmentCache{
+		fetchSegment: r.fetchSegment, added: make(chan struct{}),
+		slots: make(chan struct{}, maxSegmentDownloads), prefetchSlots: make(chan struct{}, 2*maxPrefetchRanges),
+	}
 }
 
 func (c *segmentCache) findSegment(request segmentRequest) *receipt.IndexedSegment {
@@ -48,16 +54,25 @@ func (c *segmentCache) findSegment(request segmentRequest) *receipt.IndexedSegme
 	return nil
 }
 
+// getSegment returns as soon as any download, such as a prefetch from a faster node, has added the segment.
 func (c *segmentCache) getSegment(ctx context.Context, request segmentRequest) (*receipt.IndexedSegment, error) {
+	var results <-chan singleflight.Result
 	for {
+		c.mutex.RLock()
+		added := c.added
+		c.mutex.RUnlock()
 		if segment := c.findSegment(request); segment != nil {
 			return segment, nil
 		}
+		if results == nil {
+			results = c.downloads.DoChan(request.String(), func() (any, error) { return nil, c.addSegment(ctx, request) })
+		}
 		select {
-		case result := <-c.downloads.DoChan(request.String(), func() (any, error) { return nil, c.addSegment(ctx, request) }):
-			if result.Err != nil && !errors.Is(result.Err, context.DeadlineExceeded) {
+		case result := <-results:
+			if results = nil; result.Err != nil && !errors.Is(result.Err, context.DeadlineExceeded) {
 				return nil, result.Err
 			}
+		case <-added:
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
@@ -69,17 +84,25 @@ func (c *segmentCache) addSegment(ctx context.Context, request segmentRequest) e
 	defer cancel()
 	c.slots <- struct{}{}
 	defer func() { <-c.slots }()
-	if c.findSegment(request) != nil {
-		return nil
+	_, err := c.loadSegment(ctx, request)
+	return err
+}
+
+// loadSegment downloads the segment unless it is cached.
+func (c *segmentCache) loadSegment(ctx context.Context, request segmentRequest) (*receipt.IndexedSegment, error) {
+	if segment := c.findSegment(request); segment != nil {
+		return segment, nil
 	}
 	request.endsIfUnavailable = true // A wait would hold the slot, and keep the search from other blocks.
 	segment, err := c.fetchSegment(ctx, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	indexed := receipt.NewIndexedSegment(segment)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.segments = bounded.Append(c.segments, indexed, maxCachedSegments)
-	return nil
+	close(c.added)
+	c.added = make(chan struct{})
+	return indexed, nil
 }

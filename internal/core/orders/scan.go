@@ -61,6 +61,9 @@ func NewScan(reader SegmentReader, payer protocol.Address, account *receipt.Bala
 	for offset := range shardCount {
 		s.cursors = append(s.cursors, &scanCursor{shard: protocol.ShardID((int(account.Shard) + offset) % shardCount)})
 	}
+	if account.Coverage.OwnedSince == 0 { // The slot has never moved, so no other shard can replace an unavailable segment.
+		s.cursors = s.cursors[:1]
+	}
 	return s
 }
 

@@ -146,3 +146,15 @@ func TestScanReadsOneShardIfNoSlotHasMoved(t *testing.T) {
 	}
 	require.Positive(t, readCount)
 }
+
+func TestScanReadsNoOtherShardAfterAFailureIfNoSlotHasMoved(t *testing.T) {
+	failureCount := 0
+	for seed := range uint64(20) {
+		archive := newRandomArchive(seed, 0)
+		if archive.lossRate = 1; archive.runScan(t) != nil { // A scan without a missing debit reads nothing.
+			require.Equal(t, 1, archive.readCount, "seed %d", seed)
+			failureCount++
+		}
+	}
+	require.Positive(t, failureCount)
+}

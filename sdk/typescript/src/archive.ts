@@ -10,11 +10,12 @@ import { buildArchivedPaymentProof, type Receipt } from "./paymentproof.js";
 import { convertResult } from "./status.js";
 import { decodeTransfer } from "./transfer.js";
 
-/** Selects the segment with the parent of child, or else the one with the first block after timestampMs. */
+/** Selects the segment with the parent of child, or else the one with the block at height, or else the one with the first block after timestampMs. */
 export interface SegmentQuery {
   shard: number;
   timestampMs: bigint;
   child?: Pick<ShardHeader, "shard" | "height" | "parent">;
+  height?: bigint;
 }
 
 type Block = ReturnType<typeof verifyBlock>;
@@ -30,7 +31,7 @@ export interface Segment {
 }
 
 /** Checks that response answers query. The caller must verify the result's final. */
-export function verifySegment({ blocks: messages, blockProof, parent }: GetSegmentResponse, { shard, timestampMs, child }: SegmentQuery): Segment {
+export function verifySegment({ blocks: messages, blockProof, parent }: GetSegmentResponse, { shard, timestampMs, child, height }: SegmentQuery): Segment {
   const { header: last, final } = verifyAncestry(blockProof);
   const blocks = messages.map(verifyBlock);
   blocks.reduceRight((expectedHash, { header }) => {
@@ -43,7 +44,8 @@ export function verifySegment({ blocks: messages, blockProof, parent }: GetSegme
   if (oldest !== first) assertEqualBytes(oldest.hash, first.parent, "the segment's parent");
   const hasTime = (oldest.timestampMs <= timestampMs || first.height === 1n) && timestampMs < last.timestampMs;
   const linked = blocks.find(({ header }) => child && equalBytes(header.hash, child.parent))?.header;
-  assertValid(child ? linked : hasTime, "the segment has other blocks");
+  const isSelected = height === undefined ? hasTime : first.height <= height && height <= last.height;
+  assertValid(child ? linked : isSelected, "the segment has other blocks");
   return { blocks, first, last, linked, final, blockProof };
 }
 

@@ -4,7 +4,7 @@ import { base64 } from "@scure/base";
 import { StaleAnswers, UNLIMITED_AGE_MS, type AgeOptions } from "./age.js";
 import { getRootReference, isAncestryError, parseRootReference } from "./ancestry.js";
 import { verifySegment, type Segment, type SegmentQuery } from "./archive.js";
-import { ArchiveSearch, MissingSegmentError, type SegmentReader } from "./archivesearch.js";
+import { ArchiveSearch, MissingSegmentError } from "./archivesearch.js";
 import { checkBigint, checkKeys, copyBytes } from "./arguments.js";
 import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
@@ -19,6 +19,7 @@ import { KeyCache } from "./keycache.js";
 import { normalizeAddress, SIGNATURE_SIZE, type Signer } from "./keys.js";
 import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.js";
 import { buildPaymentProof, verifyInclusion, verifyPayment, type PaymentProof, type Receipt } from "./paymentproof.js";
+import type { PrefetchSource } from "./prefetch.js";
 import { parsePaymentRequest } from "./paymentrequest.js";
 import { Session } from "./session.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
@@ -290,10 +291,14 @@ export class Client {
   }
 
   /** @internal */
-  createSegmentReader(signal?: AbortSignal, onUnavailable?: () => void): SegmentReader {
+  createSegmentReader(signal?: AbortSignal, onUnavailable?: () => void): PrefetchSource {
     const createSignal = () => signal ?? AbortSignal.timeout(DEFAULT_TIMEOUT_MS);
     return {
       fetchSegment: (query) => this.fetchSegment(query, createSignal(), onUnavailable),
+      prefetchSegment: async (query, prefetchSignal) => {
+        const { archive } = this.connections[Math.floor(Math.random() * this.connections.length)] as Connection;
+        return verifySegment(await archive.getSegment({ ...query, transfersOnly: true }, { signal: prefetchSignal, timeoutMs: SEGMENT_TIMEOUT_MS }), query);
+      },
       fetchHead: (shard, headSignal = createSignal()) => this.retryCall((connection) => this.fetchHead(connection, shard, headSignal), headSignal),
       fetchHeads: async () => (await this.readHeads(createSignal())).map(({ header }) => header),
     };

@@ -43,7 +43,8 @@ export class DebitScan {
       const timestampMs = head.height === 0n ? options.genesisTimeMs - 1n : head.timestampMs;
       return { head, first: buildChild(head), timestampMs, seekTimeMs: timestampMs, isOwner: false };
     });
-    this.cursors = [...cursors.splice(options.account.shard, 1), ...cursors];
+    // If the slot has never moved, no other shard can replace an unavailable segment.
+    this.cursors = [...cursors.splice(options.account.shard, 1), ...(options.account.position.coverage.ownedSince > 0n ? cursors : [])];
   }
 
   /** Reads at most one segment. startMs is that of the account proof's span, which moves back to the result once it has the debits. */

@@ -6,6 +6,7 @@ import { DebitLog, isCovering, type OrderDebit } from "./debitlog.js";
 import { readDebits } from "./debits.js";
 import { DebitScan } from "./debitscan.js";
 import type { JournalWriter } from "./orderjournal.js";
+import { SegmentPrefetcher } from "./prefetch.js";
 import { SharedCall } from "./sharedcall.js";
 
 /** The time after its arrival for which one account proof serves all orders. */
@@ -169,16 +170,21 @@ export class DebitTracker {
 
   private async scanArchive(account: Balance, isComplete: () => boolean, signal: AbortSignal): Promise<void> {
     const heads = (await this.client.readHeads(signal)).map(({ header }) => header);
-    const scan = new DebitScan({ reader: this.client.createSegmentReader(signal), payer: this.payer, account, heads, genesisTimeMs: this.getGenesisTime() });
+    const prefetcher = new SegmentPrefetcher(this.client.createSegmentReader(signal));
+    const scan = new DebitScan({ reader: prefetcher.reader, payer: this.payer, account, heads, genesisTimeMs: this.getGenesisTime() });
     const getStart = () => this.log.getSpan(account.debitCount).start;
-    while (!isComplete()) {
-      const { debits, startMs } = await scan.readBefore(getStart().timestampMs);
-      this.addDebits(debits);
-      if (startMs < getStart().timestampMs) {
-        const boundary = { count: getStart().count, timestampMs: startMs };
-        this.log.addBoundary(boundary);
-        this.journal?.addEntries({ boundaries: [boundary] });
+    try {
+      while (!isComplete()) {
+        const { debits, startMs } = await scan.readBefore(getStart().timestampMs);
+        this.addDebits(debits);
+        if (startMs < getStart().timestampMs) {
+          const boundary = { count: getStart().count, timestampMs: startMs };
+          this.log.addBoundary(boundary);
+          this.journal?.addEntries({ boundaries: [boundary] });
+        }
       }
+    } finally {
+      prefetcher.close();
     }
   }
 }
