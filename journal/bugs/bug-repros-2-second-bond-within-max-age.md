@@ -9,3 +9,6 @@ Found by the port of `second-bond-from-revoked-nodes.py`, one of [the reproducti
 **Cost.** About one root interval for a first join, plus the lead of the local clock. A clock that is behind shortens the wait by its error.
 
 **Test.** `TestAbsentRegistrationIsNotJudgedByAnEarlierEpoch` fails without the fix.
+
+**The first fix was wrong.** It read the newest epoch again for every state. With epochs that are shorter than a slow link's download, the state was never current, and `join-on-old-network.py` timed out.
+The command now keeps the first epoch that it has proved, and the test covers that.

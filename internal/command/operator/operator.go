@@ -33,6 +33,8 @@ type Operator struct {
 	client   *client.Client
 	progress io.Writer
 	openTime protocol.Timestamp
+	// openEpoch is the first result of awaitEpochSinceOpen. A slow link may never get the state of the newest epoch.
+	openEpoch *protocol.Epoch
 	// nextDepositEpoch keeps nodes that deny a deposit from causing another before it is refunded.
 	nextDepositEpoch protocol.Epoch
 }
@@ -168,18 +170,18 @@ func (o *Operator) submitRequest(ctx context.Context, state *rootchain.State, re
 
 // awaitEpochSinceOpen returns the epoch of a root block that is not older than the Operator.
 func (o *Operator) awaitEpochSinceOpen(ctx context.Context) (protocol.Epoch, error) {
-	for {
+	for o.openEpoch == nil {
 		heads, err := o.client.GetHeads(ctx)
 		if err != nil {
 			return 0, err
 		}
 		if heads.Timestamp >= o.openTime {
-			return heads.Epoch, nil
-		}
-		if !realtime.Sleep(ctx, headPollInterval) {
+			o.openEpoch = &heads.Epoch
+		} else if !realtime.Sleep(ctx, headPollInterval) {
 			return 0, fmt.Errorf("wait for a root block after %s: %w", o.openTime.Time().Format(time.RFC3339), context.Cause(ctx))
 		}
 	}
+	return *o.openEpoch, nil
 }
 
 func (o *Operator) payBond(ctx context.Context, parameters *protocol.Parameters) error {

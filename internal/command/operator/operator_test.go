@@ -43,14 +43,17 @@ func TestAbsentRegistrationIsNotJudgedByAnEarlierEpoch(t *testing.T) {
 	observer := apitest.NewClient(t, client.Options{Genesis: network.Genesis})
 	oldState, err := observer.AwaitEpochState(ctx, func(*client.EpochState) (bool, error) { return true, nil })
 	require.NoError(t, err)
-	var epoch protocol.Epoch
-	require.Eventually(t, func() bool {
-		network.Do(func(simulation *querytest.Network) {
-			epoch = simulation.Chain.State.Epoch
-			simulation.IsReshuffling = epoch == oldState.Epoch
-		})
-		return epoch > oldState.Epoch
-	}, time.Minute, 10*time.Millisecond)
+	endEpoch := func(last protocol.Epoch) {
+		var epoch protocol.Epoch
+		require.Eventually(t, func() bool {
+			network.Do(func(simulation *querytest.Network) {
+				epoch = simulation.Chain.State.Epoch
+				simulation.IsReshuffling = epoch <= last
+			})
+			return epoch > last
+		}, time.Minute, 10*time.Millisecond)
+	}
+	endEpoch(oldState.Epoch)
 
 	directory := filepath.Join(t.TempDir(), "validator")
 	_, err = CreateDirectory(directory, network.Genesis, node.Config{})
@@ -63,4 +66,9 @@ func TestAbsentRegistrationIsNotJudgedByAnEarlierEpoch(t *testing.T) {
 
 	_, err = o.Exit(ctx)
 	require.ErrorContains(t, err, "no validator has identity")
+
+	state, err := o.client.AwaitEpochState(ctx, func(*client.EpochState) (bool, error) { return true, nil })
+	require.NoError(t, err)
+	endEpoch(state.Epoch + 1)
+	require.ErrorContains(t, o.submitRequest(ctx, state, request), "no validator has identity", "a state from after the start suffices, although epochs have passed")
 }
