@@ -3,7 +3,7 @@
 Earlier testers (models) left 112 scripts. Each shows one old bug on real processes, and ends as right, as a bug, or with a set-up error. They are not in this repository.
 
 **110 are right: 81 unchanged, and 29 after a port.** The build was f9c61a39, except for `join-on-old-network` and `second-bond-from-revoked-nodes` (147c88f0), and for `kill-all-resumes-late` and
-`typescript-feed-falls-behind`, which need idle cores and last ran on 63e62345. Up to four ran at once, on two to five cores. An independent tester (a model) reviewed the ports.
+`typescript-feed-falls-behind`, which need idle cores and last ran on 63e62345. Up to four ran at once, on two to five cores. An independent tester (a model) reviewed the ports, except the two changes to set-ups that failed at random.
 The scripts' controls were not run, and no port was run against the build that had its bug.
 
 ## Not right
