@@ -115,3 +115,24 @@ Seeds 1 to 100 have the same trace hash before and after both fixes.
 At ec7a95ca, 9,256 new seeds from 100,000 up ran to their end; a time limit stopped six batches of 1,700 early. One failed, and broke no safety rule: seed 104749
 did not recover within 60 s. It has one attacker and 18 power losses. By its trace, the restarted members waited 30 s for a silent validator, and the collectors'
 [recheck of an old confirmation](confirm-then-sign.md) then waited again (K30).
+
+## One failure in 10,000 seeds at 0b970dea
+
+Seeds 700,001 to 710,000 broke no safety rule. In batches of 500, the recovery's p50 was 1.75-2.0 s and its p99 19.5-33.75 s (simulated).
+
+Seed 700185 did not recover within 60 s. It waits twice for one silent root member (K30):
+
+| Time | Event |
+|---|---|
+| 7.9 s | A full disk makes root members 2, 3 and 4 restart. Member 1 is silent. |
+| 12.5 s | The faults are removed. |
+| 40.5 s | The three have timed out on member 1, and are confirmed. |
+| 41.3 s | The next block ends the epoch before they have caught up, and member 4 leaves the root. The new root needs 2 or 3 for a quorum. |
+| About 44 s | Their confirmation is over 2 s old, so they [recheck](restart-recheck.md) it. `hasTimedOut` needs three collectors of the current epoch, and finds two. The other collectors start a new wait of 30 s. |
+| 74.3 s | The root resumes, 61.8 s after the faults were removed. |
+
+Logging the poll's results in a temporary build showed this. `hasTimedOut` could also count the collectors of the epoch in which the poll opened.
+That was not tried: it changes a rule that prevents forks, and saves 30 s in one seed of 10,000.
+The seed is the expected-failure test `TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator`. A change of an encoding can redraw its schedule, so a pass alone proves no fix.
+
+Seeds 701491 and 704784 passed, but took 63.5 s and 61.25 s: they needed `validator resume`, which the simulator runs after 60 s.
