@@ -73,7 +73,20 @@ func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
 		clitest.RequireFailure(t, "--outcomes is incomplete", append(arguments, "--outcomes", "/dev/full")...)
 	}
 	require.NoError(t, os.WriteFile("copy.json", []byte(readText(t, "payer.json")), 0o600))
-	require.Equal(t, rerun, clitest.RunJSONCommand[map[string]any](t, append(arguments, "--key", "copy.json")...))
+	copyRerun := clitest.RunJSONCommand[map[string]any](t, append(arguments, "--key", "copy.json")...)
+	// Tokens name the heads that a run has read, so they differ between runs. Those of each run must cover every row.
+	for _, report := range []map[string]any{rerun, copyRerun} {
+		require.NotEmpty(t, report["tokens"])
+		read := []string{"balance", "--genesis", getGenesisPath(c.Directory)}
+		for _, token := range report["tokens"].([]any) {
+			read = append(read, "--after", token.(string))
+		}
+		for payee, amount := range expected {
+			require.Equal(t, strconv.Itoa(amount)+"\n", string(clitest.RunCommand(t, append(read, payee)...)))
+		}
+		delete(report, "tokens")
+	}
+	require.Equal(t, rerun, copyRerun)
 	saveFile("copy.csv")
 	clitest.RequireFailure(t, "equals a payment of another file", append(arguments, "--file", "copy.csv")...)
 	saveFile("payouts.csv", "order 7\n", "Order 7\n")

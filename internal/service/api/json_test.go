@@ -68,7 +68,10 @@ func TestJSONPaymentHasVerifiableProofs(t *testing.T) {
 	transfer := network.NewTransfer(payer, payee, 25, func(transfer *protocol.Transfer) { transfer.Reference = []byte("order 1") })
 	message := formatTransfer(transfer)
 	require.Equal(t, "STATUS_UNKNOWN", postJSON(t, network, "AwaitStatus", object{"transfer": message}).Result.Status)
+	// Submit returns the latest status, so the transfer must not commit before the response.
+	network.Do(func(simulation *querytest.Network) { simulation.Shards[1].IsFrozen = true })
 	require.Equal(t, "STATUS_PENDING", postJSON(t, network, "Submit", object{"transfer": message}).Result.Status)
+	network.Do(func(simulation *querytest.Network) { simulation.Shards[1].IsFrozen = false })
 	delete(message, "signature")
 	committed := postJSON(t, network, "AwaitStatus", object{"transfer": message, "wait_for": "STATUS_COMMITTED"}).Result
 	require.Equal(t, "STATUS_COMMITTED", committed.Status)
