@@ -267,3 +267,7 @@ One machine holds none of the 25 largest, and the other 14 would occupy it for t
 
 **Question for many machines.** How does the last speed change compare with eb550a5 at 60,000/s, in three alternating runs on the same machines, and with a tenth and the root leader killed or two machines cut off?
 Does a history check pass through kills, a partition and a real power loss? Did the new admission rules shorten the wait for a block at 120,000/s and in committees of 100? All need 1,000 processes on 192 cores.
+
+## Internet conditions on format 4
+
+**Question for many machines.** Does `wide` hold 60,000/s within 3 s over real TCP with CUBIC, an MTU of 1,500, round trips of 105 ms and 0.5% loss? The test machine's kernel has neither `netem` nor CUBIC, and no run of format 4 had real loss.
