@@ -2,7 +2,7 @@
 
 Earlier testers (models) left 112 scripts. Each shows one old bug on real processes, and ends as right, as a bug, or with a set-up error. They are not in this repository.
 
-**110 are right: 81 unchanged, and 29 after a port.** The build was f9c61a39, except for `join-on-old-network` and `second-bond-from-revoked-nodes` (147c88f0), and for `kill-all-resumes-late` and
+**111 are right: 81 unchanged, and 30 after a port.** The build was f9c61a39, except for `join-on-old-network` and `second-bond-from-revoked-nodes` (147c88f0), for `archive-starvation` (the commit of its fix), and for `kill-all-resumes-late` and
 `typescript-feed-falls-behind`, which need idle cores and last ran on 63e62345. Up to four ran at once, on two to five cores. An independent tester (a model) reviewed the ports, except the two changes to set-ups that failed at random.
 The scripts' controls were not run, and no port was run against the build that had its bug.
 
@@ -10,7 +10,6 @@ The scripts' controls were not run, and no port was run against the build that h
 
 | Script | Result |
 |---|---|
-| `archive-starvation` | [An open regression](../bugs/bug-repros-4-archive-reads-under-a-flood.md): it failed in 4 of 6 runs. |
 | `last-holder-cannot-hand-over` | No result. It needs a member whose snapshot is 32,868 blocks old. Three runs on shared cores were stopped after 15 to 26 minutes, the last with longer epochs; the two that were inspected had gaps of 22,419 and 15,373. Whether format 4 reaches that gap on idle cores is unknown. `TestLastHolderHandsOverFromTheOldestCheckpoint` has the same gap in simulation, is unchanged, and passes. |
 
 ## Regressions that they found
@@ -20,8 +19,9 @@ The scripts' controls were not run, and no port was run against the build that h
 | `pruned-during-salvage` | [A feed reported `pruned` for blocks that its gateway had](../bugs/bug-repros-1-feed-scan-ignores-gateway.md). Fixed. |
 | `second-bond-from-revoked-nodes` | [A repeated join deposited a second bond](../bugs/bug-repros-2-second-bond-within-max-age.md). Fixed; `join-on-old-network` then found an error in that fix. |
 | `slow-link-never-settles` | [`pay` took four times as long on a slow link](../bugs/bug-repros-3-order-on-a-slow-link.md). It now takes three times as long. |
+| `archive-starvation` | [One client's flood made other archive reads `unavailable`](../bugs/bug-repros-4-archive-reads-under-a-flood.md). Fixed. |
 
-The first two were hidden behind set-up errors, and the third behind a right result.
+The first two were hidden behind set-up errors, and the last two behind right results.
 
 ## Where format 4 promises less
 
@@ -59,7 +59,7 @@ The review also added a check of the trigger to five ports.
 | history | `feed-credit-not-in-session`, `gateway-answers-from-cut-off-validator`, `leaver-drops-archive-tail`, `reads-go-back-across-shards`, `restart-loses-archived-blocks` | `pending-transfer-dropped` |
 | known | `exited-validators-fill-registry`, `slow-movers-block-reshuffles`, `slow-validator-loses-trust`, `thousands-separator-pays-one`, `weak-validator-never-ready` | `account-price-charged-after-settled`, `archive-gap-skips-former-owner`, `first-spend-refused-after-settled`, `kill-all-resumes-late`, `resumed-payment-stays-unknown`, `reused-id-pays-twice` |
 | ledger | `deferred-rejections-depose-honest-leaders/run-with-commands`, `deposit-busy-for-unrelated-committee` | `account-price-charged-again-after-slot-move`, `cumulative-fees-overflow`, `deferred-rejections-depose-honest-leaders`, `late-outcome-waits-for-unrelated-committee` |
-| limits | `balance-read-quota`, `blocked-response-memory`, `gateway-http1-stall`, `gateway-stop-hang`, `oversized-request-code` | `gateway-http1-after-pause`, `gateway-http1-fallback`, `gateway-stream-end`, `invalid-signature-busy`, `payment-table-share`, `state-proof-limit` |
+| limits | `balance-read-quota`, `blocked-response-memory`, `gateway-http1-stall`, `gateway-stop-hang`, `oversized-request-code` | `archive-starvation`, `gateway-http1-after-pause`, `gateway-http1-fallback`, `gateway-stream-end`, `invalid-signature-busy`, `payment-table-share`, `state-proof-limit` |
 | members | `address-change-during-pending-exit`, `admission-skips-epochs`, `assignment-after-restart`, `dead-validators-keep-seats`, `exits-leave-only-outbound`, `join-on-old-network`, `old-data-after-founders-left`, `released-without-sponsor` | `second-bond-from-revoked-nodes`, `status-from-revoked-node` |
 | merchant | `dead-committee-blocks-all-histories`, `gateway-stays-on-stale-url`, `history-skips-filling-gap`, `ledger-history-hides-gaps`, `pruned-during-salvage`, `ts-accepts-altered-signature`, `ts-balance-misses-archived-commit`, `ts-feed-ends-on-lagging-validator` | `backfill-stops-at-first-hole`, `gateway-hangs-on-full-disk`, `longer-retention-never-refills`, `one-bit-loses-whole-history`, `outage-reported-as-pruned`, `paid-request-gets-402` |
 | operator | `cluster-down-reports-stopped`, `config-error-prints-keys`, `feed-loses-last-payments`, `history-wrong-genesis`, `import-refused-outbound-only`, `init-amount-too-low`, `migrate-from-second-export`, `migrate-ignores-epoch-marker`, `migrate-refused-after-failed-start`, `ready-metric-expired-certificate`, `restore-stale-peer-fork`, `restored-founders-ignore-joiners`, `sigterm-before-registration`, `wiped-quorum-same-epoch-fork` | `ban-lost-in-migration`, `lost-keys-new-genesis` |

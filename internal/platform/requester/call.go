@@ -70,6 +70,14 @@ func (c *Call[P]) Accept(peer P, timeout time.Duration) bool {
 // Refuse notes that peer is busy or lacks the item. It reports whether peer had an unanswered request.
 func (c *Call[P]) Refuse(peer P) bool { return c.failAttempt(peer, 0) }
 
+// Postpone is Refuse for a peer whose capacity several calls compete for. The next attempt starts MinTimeout after the
+// refused one. With the back-off of Refuse, new calls would ask more often than those that have waited.
+func (c *Call[P]) Postpone(peer P) {
+	if isAwaited := c.IsAwaiting(peer); c.Refuse(peer) && isAwaited {
+		c.scheduleRetry(max(c.sendTime+c.requester.MinTimeout-c.requester.loop.Elapsed(), 0))
+	}
+}
+
 // Reject is Refuse for a response with invalid data.
 func (c *Call[P]) Reject(peer P) bool { return c.failAttempt(peer, invalidDataPenalty) }
 

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -174,6 +176,49 @@ func TestOneCallerDoesNotStarveTheOthers(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, len(node.service.fetcher.fetches["flooder"]), 20)
 	}
+}
+
+// archiveLargeRemoteSegment returns the query for a segment of over 400 kB that validator 0 does not hold.
+func (f *fixture) archiveLargeRemoteSegment() protocol.SegmentQuery {
+	f.transferCount = 3000
+	f.runRounds(1)
+	f.transferCount = 0
+	return f.findRemoteQuery()
+}
+
+func TestSingleCallerSkipsBusyHolders(t *testing.T) {
+	const fetchCount = 60
+	f := newFixture(t, 40)
+	query := f.archiveLargeRemoteSegment()
+	startTime := f.nodes[0].loop.Elapsed()
+	for range fetchCount {
+		_, err := f.fetchOnce(query)
+		require.NoError(t, err)
+	}
+	require.Less(t, f.nodes[0].loop.Elapsed()-startTime, fetchCount*hedgeDelay/2)
+}
+
+// The holders upload a few such segments per second, so most requests get ResultBusy.
+func TestAbandonedFetchesOfALargeSegmentDoNotStarveWaitingCallers(t *testing.T) {
+	const readerCount = 30
+	f := newFixture(t, 10)
+	node, query := f.nodes[0], f.archiveLargeRemoteSegment()
+	host.Repeat(node.loop, 10*time.Millisecond, func() {
+		endTime := node.loop.Elapsed() + 10*time.Millisecond
+		node.service.FetchSegment(Caller{ID: "flooder", HasLeft: func() bool { return node.loop.Elapsed() > endTime }}, query, func([]byte, error) {})
+	})
+	var fetchErrors []error
+	for index := range readerCount {
+		node.loop.After(5*time.Second+time.Duration(index)*700*time.Millisecond, func() {
+			node.service.FetchSegment(Caller{ID: fmt.Sprint("reader ", index)}, query, func(data []byte, err error) {
+				if fetchErrors = append(fetchErrors, err); err == nil {
+					require.Greater(t, len(data), 400_000)
+				}
+			})
+		})
+	}
+	require.True(t, f.world.RunUntil(func() bool { return len(fetchErrors) == readerCount }, time.Minute))
+	require.NoError(t, errors.Join(fetchErrors...))
 }
 
 func TestHeightSetMatchesItsModel(t *testing.T) {

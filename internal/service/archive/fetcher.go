@@ -236,7 +236,11 @@ func (r *fetcher) handleResponse(response *Response) {
 	case ResultBusy:
 		delete(r.attempts, response.Envelope)
 		a.asked[a.candidate] = false
-		a.call.Refuse(a.candidate)
+		if len(r.fetches) > 1 { // Several callers compete for the holders' upload, so all fetches ask at one rate.
+			a.call.Postpone(a.candidate)
+		} else {
+			a.call.Refuse(a.candidate)
+		}
 	case ResultMissing, ResultPending:
 		delete(r.attempts, response.Envelope)
 		if !r.directory.knowsHolders(a.query, r.retentionTime) {
