@@ -331,7 +331,8 @@ func TestBlockWithAWitnessIsServedAndCopiedByAPeer(t *testing.T) {
 	_, err = f.ledger.SubmitAndWait(f.ctx, transfer, client.StatusSettled)
 	require.NoError(t, err)
 	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), transfer.ID)
-	page, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, f.getCursor(), 1)
+	cursor := f.getCursor() // The history shows that the gateway has stored the blocks before it, which the validators then prune.
+	page, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, cursor, 1)
 	require.NoError(t, err)
 
 	gatewayClient := f.newClient(client.Options{URLs: []string{f.url}, DisableDirect: true})
@@ -339,7 +340,7 @@ func TestBlockWithAWitnessIsServedAndCopiedByAPeer(t *testing.T) {
 	require.NoError(t, err)
 	require.NotNil(t, segment.Blocks[len(segment.Blocks)-1].Body.Transfers[0].Witness)
 
-	faults.pruneBlockStores(f.getCursor())
+	faults.pruneBlockStores(cursor)
 	f.directory, f.peerURLs = t.TempDir(), []string{f.url}
 	f.startGateway()
 	f.waitForReadiness(http.StatusOK, "ready")
