@@ -19,6 +19,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [BLS verification](decisions/bls-verification.md)
 - [Bounded state](decisions/bounded-state.md)
 - [Measuring capacity, and the limiter that tests it](decisions/capacity-measurement.md)
+- [The Go client is one package for each job](decisions/client-layout.md)
 - [The client's retries](decisions/client-retries.md)
 - [A changing number of committees](decisions/committee-count.md)
 - [Complete histories: two account proofs and the events between them](decisions/complete-histories.md)
@@ -41,6 +42,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [One signed head poll before a halted root resumes](decisions/head-poll.md)
 - [Shard headers of a lost chain](decisions/headers-of-a-lost-chain.md)
 - [History that outlives an outage](decisions/history-archive.md)
+- [Orders, holds, upgrades and closing shards in the history checker](decisions/history-checker-of-format-4.md)
 - [Holds](decisions/holds.md)
 - [Choosing leaders and relays](decisions/leader-choice.md)
 - [Judging a shard leader](decisions/leader-judgment.md)
@@ -69,6 +71,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Peer transport](decisions/peer-transport.md)
 - [A proof that a restart is no revert](decisions/proof-of-continuity.md)
 - [The age of a read](decisions/read-age.md)
+- [Which ways to pay twice or lose funds are bugs](decisions/remaining-double-payments.md)
 - [Request routing and proofs for clients](decisions/request-routing.md)
 - [Three ways around the head poll](decisions/restart-recheck.md)
 - [Getting headers to the root and final blocks back](decisions/root-distribution.md)
@@ -101,11 +104,13 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Attacks on the assignment rule](experiments/assignment-attacks.md)
 - [Attack and handover scenarios on format 3](experiments/attack-and-handover-scenarios.md)
 - [Timelines of an attack](experiments/attack-timelines.md)
+- [Attacks on 1,000 processes](experiments/attacks-on-1000-processes.md)
 - [Why mean capacity exceeds 5%](experiments/capacity-balance.md)
 - [Tests that format 3 replaced](experiments/changed-tests.md)
 - [One committee against CometBFT](experiments/cometbft-comparison.md)
 - [Why a loaded committee collapsed](experiments/committee-collapse.md)
 - [The peak rate of one committee](experiments/committee-peak.md)
+- [Compatibility of format 4](experiments/compatibility-of-format-4.md)
 - [Review of the rebuilt core](experiments/core-review.md)
 - [What the fixes of format 3 cost](experiments/cost-of-format-3.md)
 - [A validator's CPU time in shape `wide`](experiments/cpu-in-wide.md)
@@ -118,6 +123,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [The cost of a handover](experiments/handover-cost.md)
 - [Episodes of the hottest committee](experiments/hot-committee.md)
 - [The hottest payer's committee](experiments/hot-payer.md)
+- [Independent check of format 4](experiments/independent-check-of-format-4.md)
 - [Independent check of restarts and check groups](experiments/independent-check-of-restarts-and-check-groups.md)
 - [Independent check of takeovers, holds and restarts](experiments/independent-check-of-takeovers-and-holds.md)
 - [Checking the promises independently](experiments/independent-checking.md)
@@ -125,17 +131,22 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Room for 300 million accounts](experiments/large-states.md)
 - [A member's cost for each transfer](experiments/member-cost.md)
 - [Memory and disk of a validator](experiments/memory-and-disk.md)
+- [The reproduction scripts of earlier testers, on format 4](experiments/old-reproductions.md)
 - [Payments and payouts under faults](experiments/payer-faults.md)
 - [Size of the payment path](experiments/payment-path-size.md)
 - [Power loss on every machine](experiments/power-loss.md)
+- [Commit 7822c169 against earlier versions and CometBFT](experiments/release-comparison.md)
 - [Reshuffles with 1,000 validators](experiments/reshuffle-at-scale.md)
 - [A power loss of 1,000 validators](experiments/restart-at-scale.md)
+- [Results before the release of format 4](experiments/results-before-the-release-of-format-4.md)
+- [Review of the fork fixes and of the replaced tests](experiments/review-of-fork-fixes.md)
 - [Roofline of a committee member](experiments/roofline.md)
 - [The hops of a root view on busy hosts](experiments/root-hops.md)
 - [The root under load](experiments/root-overload.md)
 - [Disabling each safety check](experiments/safety-mutations.md)
 - [Review against the safety rules](experiments/safety-review.md)
 - [Scenarios that failed on the second design](experiments/scenario-failures.md)
+- [Every scenario on format 4](experiments/scenarios-of-format-4.md)
 - [The cost of a single call](experiments/single-call.md)
 - [Sleeper strike](experiments/sleeper-strike.md)
 - [Attackers that serve slowly](experiments/slow-service-attacks.md)
@@ -148,6 +159,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [CPU per transfer outside the ledger](experiments/transfer-cost.md)
 - [Calls that a user waits for](experiments/user-latency.md)
 - [CPU of a validator at 40 shards](experiments/validator-cpu.md)
+- [Waiting for a block](experiments/waiting-for-a-block.md)
 - [The worst committee's p99](experiments/worst-committee.md)
 
 ## Bugs
@@ -164,18 +176,22 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [cheaters-7: A fifth made gateways report archived blocks as pruned](bugs/bug-cheaters-7-false-segments-give-pruned.md)
 - [cheaters-8: one member made every honest shard leader lose trust](bugs/bug-cheaters-8-excluded-transfers-cost-trust.md)
 - [cheaters-9: relayed head queries turned a stall into a halt](bugs/bug-cheaters-9-relayed-query-flood.md)
+- [A holder that claims a lost block delayed the copy of earlier blocks](bugs/bug-claimed-block-hides-earlier-blocks.md)
 - [A replayed page skips payments](bugs/bug-clients-1-replayed-page.md)
 - [clients-11: a stalled shard made a gateway refuse the payments of healthy ones](bugs/bug-clients-11-batch-holds-quota.md)
 - [clients-12: a gateway stayed on a first `--url` that answered `busy` or nothing](bugs/bug-clients-12-gateway-stays-on-first-url.md)
 - [clients-14: a payout row whose expiry v0.1.0 had proved was unknown after the upgrade](bugs/bug-clients-14-proved-expiry-unknown-after-upgrade.md)
 - [clients-15: a gateway's batch called a transfer expired that had settled before a move](bugs/bug-clients-15-gateway-batch-false-expiry.md)
 - [clients-16: one validator that altered epoch transitions blocked every command through a gateway](bugs/bug-clients-16-gateway-repeats-altered-reads.md)
+- [clients-17: a read missed an order that its client had repeated](bugs/bug-clients-17-repeated-order-without-tokens.md)
 - [A conflict was shown as expired](bugs/bug-clients-2-conflict-shown-as-expired.md)
 - [Replayed root blocks of any age passed for the present](bugs/bug-clients-3-replayed-root-blocks.md)
 - [clients-4: a TypeScript feed with a null cursor never yielded](bugs/bug-clients-4-null-cursor.md)
 - [clients-5 to clients-9: a gateway relayed each stream message as a call](bugs/bug-clients-5-gateway-stream-as-batches.md)
+- [copied-lost-chain: a validator copied a lost chain and was never ready](bugs/bug-copied-lost-chain.md)
 - [A download that started before discovery pinned its state at one node](bugs/bug-download-single-pin.md)
 - [The order of escalations decided whether a slow leader was replaced](bugs/bug-escalation-order.md)
+- [A gateway served invalid segments for blocks with a witness](bugs/bug-gateway-drops-witnesses.md)
 - [A known root block skips its certificate](bugs/bug-history-1-cached-root-skips-certificate.md)
 - [A stalled, unrelated shard left a settled payment unknown](bugs/bug-history-10-stalled-shard-blocks-late-outcome.md)
 - [history-11: `history --checkpoint` printed nothing if its page reached an older event](bugs/bug-history-11-page-reaches-the-checkpoint.md)
@@ -282,6 +298,8 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Through a gateway, a stalled shard still left a payment unknown](bugs/bug-merchant-4-gateway-hides-unavailable.md)
 - [merchant-5: a gateway withheld its own blocks while one validator was down](bugs/bug-merchant-5-gateway-withholds-stored-blocks.md)
 - [merchant-6: one cheater stalls a feed at deleted blocks (partly fixed)](bugs/bug-merchant-6-false-holder-hides-pruning.md)
+- [merchant-7: a seller of paid requests without an account was never paid](bugs/bug-merchant-7-seller-without-account-unpaid.md)
+- [merchant-8: a retired shard's lost blocks blocked every history of a new gateway](bugs/bug-merchant-8-retired-shard-blocks-histories.md)
 - [The export refused copies that held only an archive](bugs/bug-move-1-archive-only-copies.md)
 - [The history on a host that stopped early omitted settled payments](bugs/bug-move-2-history-on-stale-host.md)
 - [An outdated genesis reported paid rows as unpaid](bugs/bug-move-3-outdated-genesis.md)
@@ -384,6 +402,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [operator-8: the root halted after all its leaders had moved](bugs/bug-operator-8-no-dialable-collector.md)
 - [operator-9: a restarted root ran two head checks in sequence](bugs/bug-operator-9-sequential-head-checks.md)
 - [`exit_wait` called a healthy network offline](bugs/bug-operator-exit-wait-in-epoch-0.md)
+- [A repeated order read the archive through one node, one segment at a time](bugs/bug-order-scan-through-one-node.md)
 - [A payout's search stopped at a gateway's first gap](bugs/bug-payer-1-history-search-gap.md)
 - [payer-10: an interrupted payout paid twice after a move was repeated](bugs/bug-payer-10-expiry-from-a-discarded-move.md)
 - [payer-11: the advice for a lost payout was refused](bugs/bug-payer-11-lost-payout-advice.md)
@@ -396,6 +415,10 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A payout paid twice after a move was repeated](bugs/bug-payer-7-repeated-move-pays-twice.md)
 - [payer-8: a `conflict` later became `expired`](bugs/bug-payer-8-conflict-becomes-expired.md)
 - [payer-9: a slow audit through a load balancer never ended](bugs/bug-payer-9-audit-through-load-balancer.md)
+- [repros-1: a feed reported `pruned` for blocks that its gateway had](bugs/bug-repros-1-feed-scan-ignores-gateway.md)
+- [repros-2: a repeated `validator join` deposited a second bond](bugs/bug-repros-2-second-bond-within-max-age.md)
+- [repros-3: `pay` was four times as slow on a slow link (partly open)](bugs/bug-repros-3-order-on-a-slow-link.md)
+- [repros-4: one client's flood made other archive reads `unavailable`](bugs/bug-repros-4-archive-reads-under-a-flood.md)
 - [A missing segment of the transition log shifts every epoch](bugs/bug-root-1-missing-transition-segment.md)
 - [Restored outbound-only members forked past an outbound-only holder](bugs/bug-root-2-outbound-only-holder-skipped.md)
 - [`/ready` answered 200 while a restored validator abstained](bugs/bug-root-3-ready-while-abstaining.md)
@@ -404,6 +427,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A reverted root forked past an outbound-only holder with a slow uplink](bugs/bug-root-6-slow-outbound-only-holder.md)
 - [root-7: blocks that become final at once take quadratic memory](bugs/bug-root-7-quadratic-proof-memory.md)
 - [A header without a certificate halted the root](bugs/bug-root-8-uncertified-header-halts-root.md)
+- [Paid requests reported an unknown outcome as a loss](bugs/bug-x402-unknown-capture-reported-as-loss.md)
 - [Leads in the clients and the gateway](bugs/leads-clients.md)
 - [Untried leads in the fixes of format 3](bugs/leads-format-3.md)
 - [Leads in the ledger, the ingress, the queries and the API](bugs/leads-ledger.md)

@@ -483,3 +483,11 @@ By a second reviewer (a model), of the first reviewer's own changes.
 | `TestHistoryAcceptsTheLiveTransitionAfterTheLightClientAppliedALostOne` | Its light client mixed two chains, which `TestLightClientMixesNoTransitionsOfTwoChains` now shows to be refused. The `TestS25ClientThatFollowedALostChain` tests check the recovery. |
 | `TestS10LightClientFollowsEpochs` | It confirms a header before it takes the checkpoint |
 | `TestTransitionKeepsTheKeyOfAValidatorOutsideGenesis` | Its altered committee gets a matching hash, which the log now computes |
+
+## Races in three new or changed tests
+
+| Test | Fault | Change |
+|---|---|---|
+| `TestBlockWithAWitnessIsServedAndCopiedByAPeer` | It pruned the validators' blocks up to their head before the peer had stored them, with the archive lost. Nobody had them, and both gateways rightly said so. 37 of 48 processes hung under load. | It prunes up to the cursor that the peer has served. 144 of 144 runs pass under that load. Nobody else has checked this change. |
+| `TestJSONPaymentHasVerifiableProofs` | A commit could overtake the answer `pending`. | The shard is frozen until that answer. |
+| `TestMerchantCommands` | It compared two runs' read tokens, which name the heads that each has read. | The other fields must be equal, and each run's tokens must yield the exact balances. |

@@ -263,11 +263,66 @@ What breaks first at twice and three times that load, with `uniform` traffic, an
 **Question for many machines.** 39 scenario files need 100 to 1,000 validators, and most have never run at their size on format 4. Do they keep P1-P5, and which limits do they miss?
 One machine holds none of the 25 largest, and the other 14 would occupy it for two hours. Each group of machines is released when its files have run.
 
+**Answer:** [scenarios-of-format-4.md](scenarios-of-format-4.md#several-machines). None violated a promise.
+
 ## The release against eb550a5
 
 **Question for many machines.** How does the last speed change compare with eb550a5 at 60,000/s, in three alternating runs on the same machines, and with a tenth and the root leader killed or two machines cut off?
 Does a history check pass through kills, a partition and a real power loss? Did the new admission rules shorten the wait for a block at 120,000/s and in committees of 100? All need 1,000 processes on 192 cores.
 
+**Answer: the median is 27% lower, and the worst committee still misses 3 s in two runs of three.** Measured on 24 machines of 8 AMD EPYC (Zen 3) virtual cores, which have no AVX-512, and one more for the load:
+`wide`, `mixed`, `wan`, `retail` at 60,000/s, default settings. Each fault-free run had a new network and 95 s. Each kill followed on that network, about 15 s into a load of 55 s, and took 99 random validators and the root leader.
+Rows are in the order in which they ran. Nothing expired.
+
+| Commit | Seeds | Fault | p50, s | p99, s | Worst committee's p99, s | Worst 10 s window, s | Reshuffles | CPU, µs | Note |
+|---|---|---|---|---|---|---|---|---|---|
+| eb550a5 | 1 | | 2.27 | 3.13 | 4.26 | 4.05 | 3 | 81 | |
+| eb550a5 | 1 | Kill | 2.41 | 5.02 | 6.94 | 6.06 | 1 | 83 | |
+| 0b970dea | 1 | | 1.65 | 2.40 | 2.54 | 2.56 | 3 | 71 | |
+| 0b970dea | 1 | Kill | 1.61 | 2.33 | 4.32 | 3.34 | 2 | 73 | |
+| eb550a5 | 2 | | 2.28 | 3.71 | 6.79 | 5.75 | 2 | 80 | |
+| 0b970dea | 2 | | 1.67 | 2.47 | 4.02 | 3.62 | 3 | 71 | |
+| 0b970dea | 2 | Kill | 1.60 | 2.46 | 2.69 | 2.82 | 1 | 70 | |
+| eb550a5 | 3 | | 2.25 | 4.11 | 4.40 | 4.79 | 3 | 79 | No final audit: the fixed schedule started the next network during it. |
+| 0b970dea | 3 | 10% already down | 1.70 | 2.74 | 3.51 | 3.15 | 2 | 75 | That audit's timeout delayed the load until after the kill. |
+| 0b970dea | 3 | The same | 1.80 | 2.84 | 3.87 | 3.35 | 2 | 77 | |
+| 0b970dea | 3 | | 1.68 | 2.85 | 3.53 | 3.32 | 3 | 71 | The repetition of the two rows above |
+| 0b970dea | 3 | Kill | 1.68 | 7.34 | 7.78 | 7.96 | 1 | 71 | The generator sent 2.6 s late at p99. It started 36 s late, so the kill fell near the start of its load, and no log shows that it hit the root leader. |
+
+The generator's lag was under 5 ms in the other runs of 0b970dea; eb550a5 does not report it. No reshuffle was invisible. A first attempt was abandoned before its first result, because one machine was too slow to derive its accounts; it was replaced.
+
+Single runs of 0b970dea on other Zen 3 machines:
+
+| Shape, load | Cores | p50, s | Worst committee's p99, s | Expired | Note |
+|---|---|---|---|---|---|
+| `wide`, 60,000/s, two machines cut off for 35 s | 192 | 1.56 | 3.04 | 0 | The worst window had 2.75 s. With the trace. |
+| `wide`, 120,000/s | 192 | 2.9 | 58 | Not counted | [Sampled, without an audit](time-breakdown.md#at-0b970dea-after-those-changes) |
+| `deep`, 60,000/s | 320 | 2.37 | 38.7 | 60,899 | Two committees fell behind, and the median one had 4.5 s. `home` machines used 90% of their quota, and the hosts were 17-36% idle. |
+
+240,000/s with AVX-512 was not run, since 120,000/s already fails in one committee.
+
+**History checks.** `salvora-lab check` followed `bench` on `wide` at 10,000/s for 170 s, with a fee, an account price, 64 spend chains, 16 hold chains, 4 order chains and 200 reads a second.
+A tenth of the validators were killed and restarted, and the network was split in half for 12 s. Then every machine was cut off and lost power with its unsynced writes, which took 36-38 s in all. Two stayed down.
+
+| Commit | Transfers | Reads | Hold transfers | Order outcomes | Violations | Expired in the outages | Note |
+|---|---|---|---|---|---|---|---|
+| 0b970dea | 1,703,178 | 27,122 | 576 | 133 | 0 | 86,188 | `bench` failed: one repeated order [stayed `unknown`](../bugs/bug-order-scan-through-one-node.md) for 105 s. |
+| 346608c7 | 1,703,404 | 26,531 | 530 | 143 | 0 | 104,692 | Every order had its outcome. |
+
+In both, the backlog began to fall 15-25 s after the restart. The goal is 10 s.
+
 ## Internet conditions on format 4
 
 **Question for many machines.** Does `wide` hold 60,000/s within 3 s over real TCP with CUBIC, an MTU of 1,500, round trips of 105 ms and 0.5% loss? The test machine's kernel has neither `netem` nor CUBIC, and no run of format 4 had real loss.
+
+**Answer: no, and neither does eb550a5.** Measured on 64 machines of 4 AMD EPYC (Zen 4) virtual cores with AVX-512 off, for 95 s each with two reshuffles. The hosts were 9-54% idle, and lost up to 57% of their time to other tenants; about a third lost 18% or more.
+Every audit passed. The two runs of 346608c7 shared a network. We gave the third run's time to eb550a5, to learn whether this is a regression.
+
+| Commit | Seed | p50, s | Median committee's p99, s | Worst, s | Second worst, s | Expired |
+|---|---|---|---|---|---|---|
+| 346608c7 | 81 | 3.14 | 8.6 | 46.8 | 32.0 | 207,551 |
+| 346608c7 | 82 | 2.63 | 6.7 | 45.0 | 14.6 | 113,122 |
+| eb550a5 | 81 | 3.01 | 7.3 | 49.4 | 17.0 | 154,069 |
+
+The worst committee was the hottest payer's in all three. Format 2 had 5.4 and 2.5 s on other machines, whose instruction set was not recorded. CUBIC carries about 1.22 x MSS / (RTT x sqrt(loss)) = 1.9 Mbit/s on one such connection (computed),
+and that committee's blocks need about 6.5 Mbit/s, so its relays' connections are the first suspect. No run had BBR, a trace, or these hosts without loss.
