@@ -38,6 +38,8 @@ type entry struct {
 	view        *rootchain.State // At the block's RootHeight.
 	term        *rootchain.Term
 	arrivalTime time.Duration
+	// transmission is nil unless this validator has proposed the block.
+	transmission *transmission
 
 	state     *ledger.State             // Set once the block is validated, executed and durable.
 	certified *protocol.CertifiedHeader // Set once this validator has submitted it to the root.
@@ -215,8 +217,7 @@ func (p *pipeline) executeEntry(parent *ledger.State, e *entry) (err error) {
 }
 
 // addOwnBlock takes a block that this validator built from verified transfers.
-func (p *pipeline) addOwnBlock(term *rootchain.Term, proposal *Proposal, execution *ledger.Execution) *entry {
-	e := p.addEntry(&entry{reference: execution.Block.Header.Reference(), signed: proposal, view: p.root, term: term})
-	e.state = p.voter.VoteOnOwnBlock(term, execution, p.chain)
-	return e
+func (p *pipeline) addOwnBlock(e *entry, execution *ledger.Execution) {
+	p.addEntry(e)
+	e.state = p.voter.VoteOnOwnBlock(e.term, execution, p.chain)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
@@ -181,5 +182,16 @@ func TestL4TwoColludersEndNoHonestTermAfterTheLoadHasFallen(t *testing.T) {
 		n.world.RunFor(250 * time.Millisecond)
 	}
 	require.Empty(t, n.listFailedLeaders())
+	require.Equal(t, term.Number, n.getTerm().Number)
+}
+
+// No vote reaches the leader, so its backups certify every block.
+func TestLeaderKeepsProposingWhileBackupsCertifyItsBlocks(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, startHeight := n.getTerm(), n.root.GetHead(0).Height
+	filterMessages(n, func(packet hosttest.Packet, _ *shard.Vote) bool { return packet.To == term.Leader })
+	for n.root.GetHead(0).Height < startHeight+3*proposer.MaxUncertifiedBlocks {
+		n.measureSettlement()
+	}
 	require.Equal(t, term.Number, n.getTerm().Number)
 }
