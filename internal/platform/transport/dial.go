@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"syscall"
@@ -87,6 +88,9 @@ func (t *Transport) dialHost(p *peer, hostPort string) error {
 }
 
 func (t *Transport) dialAddress(p *peer, address string) error {
+	if _, isProbed := t.probedAddresses.Load(address); isProbed {
+		return fmt.Errorf("the key at %s is %w", address, errUnregistered)
+	}
 	dialer := net.Dialer{Timeout: t.timing.connectTimeout, KeepAlive: -1}
 	// A machine that has lost power refuses nothing, and must not count as accepting for the whole timeout.
 	overdue := time.AfterFunc(t.timing.connectTimeout/2, func() { p.isAccepting.Store(false) })

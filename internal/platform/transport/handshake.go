@@ -32,7 +32,8 @@ func newCertificate(identity *crypto.SigningKey) (tls.Certificate, error) {
 }
 
 // runHandshake authenticates conn and adds it to its peer, or closes it. dialed is the expected
-// peer, or nil for an accepted connection.
+// peer, or nil for an accepted connection. With an unregistered peer, a dial fails but its connection stays
+// open, and an accepted connection returns only once it has ended.
 func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *peer) error {
 	s, err := t.newSocket(conn, dialed)
 	if err != nil {
@@ -63,7 +64,7 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 			if remote, err = t.identifyPeer(state.PeerCertificates[0]); err == nil && dialed != nil && remote != dialed {
 				return fmt.Errorf("peer is validator %d, expected validator %d", remote.id, dialed.id)
 			}
-			if errors.Is(err, errUnregistered) && dialed == nil && len(t.getProbes()) > 0 {
+			if errors.Is(err, errUnregistered) && t.getProbes(dialed != nil) != nil {
 				return nil
 			}
 			return err
@@ -78,9 +79,9 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 	if dialed == nil || dialed.hasSlowHandshake {
 		timeout *= slowHandshakeFactor
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	handshakeCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := stream.HandshakeContext(ctx); err != nil {
+	if err := stream.HandshakeContext(handshakeCtx); err != nil {
 		_ = s.Close()
 		return explainRefusal(err, t.config.Network, offeredProtocols)
 	}
@@ -88,12 +89,16 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 	switch {
 	case remote != nil:
 		remote.addConnection(s, stream, identity)
-	case t.probedPeers.TryAcquire(1):
-		s.byteLimit = maxProbeBytes
-		t.goroutines.Go(func() { t.probePeer(s, stream, identity) })
+	case dialed == nil:
+		t.probePeer(ctx, s, stream, identity)
 	default:
-		_ = s.Close()
-		return fmt.Errorf("peer key %s is %w, and %d such peers are connected", identity, errUnregistered, maxProbedPeers)
+		address := conn.RemoteAddr().String()
+		t.probedAddresses.Store(address, nil)
+		t.goroutines.Go(func() {
+			defer t.probedAddresses.Delete(address)
+			t.probePeer(ctx, s, stream, identity)
+		})
+		return fmt.Errorf("peer key %s is %w", identity, errUnregistered)
 	}
 	return nil
 }

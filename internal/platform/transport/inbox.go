@@ -53,7 +53,8 @@ type inboundMessage struct {
 	sender   *peer
 	kind     host.Kind
 	payload  []byte
-	isShared bool // its cost is held in sharedBytes
+	isShared bool          // its cost is held in sharedBytes
+	handled  chan struct{} // if not nil, closed by Dispatch
 }
 
 func (m *inboundMessage) getCost() int { return len(m.payload) + messageOverhead }
@@ -69,16 +70,16 @@ func NewInbox(policy OverflowPolicy, notify func()) *Inbox {
 }
 
 // push queues message, unless it overflows under DropOnOverflow or ctx is canceled while it waits.
-func (b *Inbox) push(ctx context.Context, message inboundMessage, policy OverflowPolicy) {
+func (b *Inbox) push(ctx context.Context, message inboundMessage, policy OverflowPolicy) (isQueued bool) {
 	queuedBytes, drained := b.getFlowUsage(message.sender)
 	for drained != nil {
 		if policy == DropOnOverflow {
-			return
+			return false
 		}
 		select {
 		case <-drained:
 		case <-ctx.Done():
-			return
+			return false
 		}
 		queuedBytes, drained = b.getFlowUsage(message.sender)
 	}
@@ -86,7 +87,7 @@ func (b *Inbox) push(ctx context.Context, message inboundMessage, policy Overflo
 	message.isShared = queuedBytes+cost > reservedFlowBytes
 	if message.isShared && !b.sharedBytes.TryAcquire(int64(cost)) {
 		if policy == DropOnOverflow || b.sharedBytes.Acquire(ctx, int64(cost)) != nil {
-			return
+			return false
 		}
 	}
 
@@ -101,6 +102,7 @@ func (b *Inbox) push(ctx context.Context, message inboundMessage, policy Overflo
 	f.bytes += cost
 	b.mutex.Unlock()
 	b.notify()
+	return true
 }
 
 // getFlowUsage returns the bytes that sender has queued and, if its flow is full, a channel to wait on.

@@ -9,7 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/realtime"
 )
 
-// maxPendingHandshakes bounds the accepted connections that are not authenticated yet, beyond one for
+// maxPendingHandshakes bounds the accepted connections that are not of a registered validator, beyond one for
 // each validator. After a restart of the network, all of them dial each root member; a slow member that
 // evicted their handshakes would spend all its CPU time on their retries.
 const maxPendingHandshakes = 512
@@ -19,6 +19,17 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: -1}
 	config.SetMultipathTCP(false) // Go's default for listeners; such sockets refuse TCP_USER_TIMEOUT.
 	return config.Listen(ctx, "tcp", address)
+}
+
+// evictableConn is an entry of Transport.handshakes. Its Close also ends a reader that waits for the probeBudget.
+type evictableConn struct {
+	net.Conn
+	cancel context.CancelFunc
+}
+
+func (c *evictableConn) Close() error {
+	c.cancel()
+	return c.Conn.Close()
 }
 
 func (t *Transport) acceptConnections() {
@@ -34,12 +45,15 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		limit := min(t.handshakeLimit+len(t.registry.Load().endpoints), budget.Handshakes)
-		if evicted := t.handshakes.Add(conn, limit); evicted != nil {
+		ctx, cancel := context.WithCancel(t.ctx)
+		entry := &evictableConn{conn, cancel}
+		if evicted := t.handshakes.Add(entry, limit); evicted != nil {
 			_ = evicted.Close()
 		}
 		t.goroutines.Go(func() {
-			defer t.handshakes.Remove(conn)
-			if err := t.runHandshake(t.ctx, conn, nil); err != nil {
+			defer cancel()
+			defer t.handshakes.Remove(entry)
+			if err := t.runHandshake(ctx, conn, nil); err != nil {
 				t.logHandshakeError(conn.RemoteAddr().String(), err)
 			}
 		})

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
@@ -31,6 +30,7 @@ var (
 type peer struct {
 	transport *Transport
 	id        protocol.ValidatorID
+	probed    *probedPeer // nil for a registered validator
 	// penaltyEnd is the time at which the penalties for invalid messages have all expired.
 	penaltyEnd  atomic.Int64
 	addressHint atomic.Pointer[string]
@@ -52,7 +52,6 @@ type peer struct {
 	isDialing   bool
 	nextDialAt  time.Duration
 	backoff     time.Duration
-	openProbes  map[host.Kind]host.Message // the requests that an unregistered peer may still answer
 }
 
 func (p *peer) send(frame []byte) {
@@ -129,23 +128,26 @@ func (p *peer) needsConnection() bool {
 }
 
 func (p *peer) getEndpoint() Endpoint {
+	if p.probed != nil {
+		return Endpoint{Identity: p.probed.identity}
+	}
 	if endpoints := p.transport.registry.Load().endpoints; int(p.id) < len(endpoints) {
 		return endpoints[p.id]
 	}
 	return Endpoint{}
 }
 
-// addConnection makes an authenticated connection the active one.
-func (p *peer) addConnection(s *socket, stream *tls.Conn, identity protocol.Address) {
+// addConnection makes an authenticated connection the active one. It returns nil after Close.
+func (p *peer) addConnection(s *socket, stream *tls.Conn, identity protocol.Address) *connection {
 	t := p.transport
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if t.ctx.Err() != nil {
 		_ = s.Close()
-		return
+		return nil
 	}
 	p.isAccepting.Store(true)
-	s.isEstablished = p.id != UnregisteredID
+	s.isEstablished = true
 	isDialed := s.peer.Swap(p) != nil
 	c := &connection{peer: p, identity: identity, socket: s, stream: stream, isDialed: isDialed, establishedAt: t.getElapsed()}
 	c.ctx, c.cancel = context.WithCancel(t.ctx)
@@ -156,6 +158,7 @@ func (p *peer) addConnection(s *socket, stream *tls.Conn, identity protocol.Addr
 	// A new goroutine does not inherit the large stack that the handshake grew.
 	t.goroutines.Go(c.readFrames)
 	p.flushQueueLocked()
+	return c
 }
 
 // finishConnection handles the remote side's half-close of c.

@@ -1,73 +1,164 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
-	"maps"
+	"hash/maphash"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/platform/host"
-	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
-// UnregisteredID is the sender of each response to a probe. No message can be sent to it.
-const UnregisteredID = protocol.ValidatorID(protocol.MaxValidators)
+// clientQueueCount is the number of queues over which the addresses of unregistered peers are hashed.
+const clientQueueCount = 256
 
-// Anybody can create a key, so these limits bound the cost of all unregistered peers together.
-const (
-	maxProbedPeers = 8
-	// probeTicks is the time for which a connection counts toward maxProbedPeers, even if it closes earlier.
-	probeTicks = 4
-	// maxProbeBytes bounds what is read from one connection.
-	maxProbeBytes = 2 << 20
-	// probeBytesPerSecond bounds the responses above maxUnbudgetedPayload that reach a handler.
-	probeBytesPerSecond = 512 << 10
-)
+// probeBudget bounds the cost of all unregistered peers together. Anybody can create keys, so it divides everything by client
+// address, and has no slot that a connection can keep:
+//
+//   - An accepted connection stays in Transport.handshakes, where a new one evicts the oldest of the largest client.
+//   - The inboxes hold one of their messages at a time. The clients take turns, and so do the connections of one client.
+//   - The clients have equal shares of 1 MB/s. One that exceeds its share can still exchange proofs.
+type probeBudget struct {
+	seed maphash.Seed
+	// Each channel is a lock that serves its waiters in order.
+	clientLocks  [clientQueueCount]chan struct{}
+	dispatchLock chan struct{}
 
-// SetProbes sets the requests for each unregistered peer that dials this validator, by the kind of their responses. It keeps
-// the map. In each tick, such a peer gets the requests, and can deliver one response to each and no other message. Without
-// requests, its handshake fails.
-func (t *Transport) SetProbes(requests map[host.Kind]host.Message) { t.probes.Store(&requests) }
+	mutex sync.Mutex
+	bytes bounded.CostLimiter[string] // By client.
+}
 
-func (t *Transport) getProbes() map[host.Kind]host.Message { return *t.probes.Load() }
+func newProbeBudget() *probeBudget {
+	b := &probeBudget{seed: maphash.MakeSeed(), dispatchLock: make(chan struct{}, 1)}
+	for index := range b.clientLocks {
+		b.clientLocks[index] = make(chan struct{}, 1)
+	}
+	return b
+}
 
-// probePeer takes a connection that has acquired probedPeers. It closes it once identity is registered, so that the peer dials again.
-func (t *Transport) probePeer(s *socket, stream *tls.Conn, identity protocol.Address) {
-	defer t.probedPeers.Release(1)
-	p := &peer{transport: t, id: UnregisteredID, queue: sendQueue{totalBytes: &t.queuedBytes}}
-	p.addConnection(s, stream, identity)
-	for range probeTicks {
-		requests := t.getProbes()
-		if _, isRegistered := t.registry.Load().ids[identity]; isRegistered || len(requests) == 0 {
-			break
+func (b *probeBudget) chargeBytes(client string, size int, now time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.bytes.AddSharedCost(client, time.Duration(size+messageOverhead)*bounded.ByteCost, 0, now)
+}
+
+func (b *probeBudget) isExceeded(client string, now time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.bytes.IsExceeded(client, now)
+}
+
+// probedPeer is the part of a peer that only an unregistered one has. It lasts for one connection.
+type probedPeer struct {
+	identity protocol.Address
+	client   string
+	// receivedKinds holds the ProofKinds that have arrived in this tick. The peer's mutex guards it.
+	receivedKinds []host.Kind
+}
+
+// SetProbes keeps probes. With nil, the handshake of each unregistered peer fails.
+func (t *Transport) SetProbes(probes *host.Probes) { t.probes.Store(probes) }
+
+// getProbes returns nil unless unregistered peers are admitted on such a connection.
+func (t *Transport) getProbes(isDialed bool) *host.Probes {
+	if probes := t.probes.Load(); probes != nil && (isDialed || probes.IsAccepting) {
+		return probes
+	}
+	return nil
+}
+
+// addProbedPeer gives the connection the next unused ID above MaxValidators.
+func (t *Transport) addProbedPeer(s *socket, identity protocol.Address) *peer {
+	p := &peer{transport: t, queue: sendQueue{totalBytes: &t.queuedBytes}}
+	p.probed = &probedPeer{identity: identity, client: connlimit.IdentifyClient(s.RemoteAddr().String())}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for p.id == 0 || t.peers[p.id] != nil {
+		t.probedCount++
+		p.id = protocol.MaxValidators + 1 + t.probedCount%(2*protocol.MaxValidators)
+	}
+	t.peers[p.id] = p
+	return p
+}
+
+// probePeer returns once the connection has ended. It closes it when identity becomes registered, so that the next dial authenticates it.
+func (t *Transport) probePeer(ctx context.Context, s *socket, stream *tls.Conn, identity protocol.Address) {
+	p, isDialed := t.addProbedPeer(s, identity), s.peer.Load() != nil
+	defer t.removeProbedPeer(p)
+	c := p.addConnection(s, stream, identity)
+	for c != nil && c.ctx.Err() == nil && ctx.Err() == nil {
+		probes, directory := t.getProbes(isDialed), t.registry.Load()
+		if _, isRegistered := directory.ids[identity]; isRegistered || probes == nil {
+			return
 		}
-		p.sendProbes(requests)
-		if !realtime.Sleep(t.ctx, t.timing.tick) {
-			break
+		p.mutex.Lock()
+		p.probed.receivedKinds = nil
+		p.mutex.Unlock()
+		for _, request := range probes.Requests {
+			t.Send(request, p.id)
+		}
+		select {
+		case <-time.After(t.timing.tick):
+		case <-directory.replaced:
+		case <-c.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
+}
+
+func (t *Transport) removeProbedPeer(p *peer) {
+	t.mutex.Lock()
+	delete(t.peers, p.id)
+	t.mutex.Unlock()
 	p.closeConnections()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.queue.dropBefore(t.getElapsed() + 1)
 }
 
-func (p *peer) sendProbes(requests map[host.Kind]host.Message) {
-	p.mutex.Lock()
-	p.openProbes = maps.Clone(requests)
-	p.mutex.Unlock()
-	for _, request := range requests {
-		if frame, err := encodeFrame(request); err == nil {
-			p.send(frame)
-		}
-	}
-}
-
-// admitProbeResponse reports whether the message of header from an unregistered peer may reach its handler.
-func (p *peer) admitProbeResponse(header frameHeader) bool {
+// admitProof reports whether this is the first message of its kind in this tick.
+func (p *peer) admitProof(kind host.Kind) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	_, isRequested := p.openProbes[header.kind]
-	delete(p.openProbes, header.kind)
-	return isRequested && (header.size <= maxUnbudgetedPayload || p.transport.probeBytes.AllowN(time.Now(), header.size))
+	if slices.Contains(p.probed.receivedKinds, kind) {
+		return false
+	}
+	p.probed.receivedKinds = append(p.probed.receivedKinds, kind)
+	return true
+}
+
+// deliverProbed passes the message of an unregistered peer to inbox, if the probes and the budget admit it, and waits for its handler.
+func (c *connection) deliverProbed(inbox *Inbox, message inboundMessage) {
+	t, client := c.peer.transport, c.peer.probed.client
+	probes, budget := t.getProbes(c.isDialed), t.probeBudget
+	if probes == nil {
+		return
+	}
+	isProof := slices.Contains(probes.ProofKinds, message.kind)
+	if isProof && !c.peer.admitProof(message.kind) || !isProof && !slices.Contains(probes.DownloadKinds, message.kind) {
+		return
+	}
+	for _, lock := range []chan struct{}{budget.clientLocks[maphash.String(budget.seed, client)%clientQueueCount], budget.dispatchLock} {
+		select {
+		case lock <- struct{}{}:
+			defer func() { <-lock }()
+		case <-c.ctx.Done():
+			return
+		}
+	}
+	if (!isProof || len(message.payload) > maxUnbudgetedPayload) && budget.isExceeded(client, t.getElapsed()) {
+		return
+	}
+	budget.chargeBytes(client, len(message.payload), t.getElapsed())
+	if message.handled = make(chan struct{}); inbox.push(c.ctx, message, DropOnOverflow) {
+		select {
+		case <-message.handled:
+		case <-t.ctx.Done():
+		}
+	}
 }

@@ -31,8 +31,9 @@ const (
 var errReceiveBudget = errors.New("evicted when the budget for incomplete messages was exhausted")
 
 // receiveBudget bounds the memory of incomplete messages. Waiting for it would let a few slow senders block all others, so it
-// closes a connection instead: that of the oldest message of a peer with over maxProtectedPeerBytes, or else of a peer with over
-// its guaranteed part that was not asked for a download, or else one of the largest peer. A message is charged as it arrives.
+// closes a connection instead: that of the largest unregistered peer, or else that of the oldest message of a peer with over
+// maxProtectedPeerBytes, or else of a peer with over its guaranteed part that was not asked for a download, or else one of the
+// largest peer. A message is charged as it arrives.
 type receiveBudget struct {
 	limit int
 
@@ -76,6 +77,8 @@ func (b *receiveBudget) growReservation(c *connection, size int, now time.Durati
 func (b *receiveBudget) selectEvictedLocked(now time.Duration) *connection {
 	getRank := func(r reservation) int {
 		switch p := r.connection.peer; {
+		case p.probed != nil:
+			return maxProtectedPeerBytes + 3 + p.receivingBytes
 		case p.receivingBytes > maxProtectedPeerBytes:
 			return maxProtectedPeerBytes + 2
 		case p.receivingBytes > b.limit/guaranteedPeerCount && now >= time.Duration(p.downloadEnd.Load()):
@@ -193,13 +196,17 @@ func (c *connection) readMessage(header frameHeader) error {
 	}
 	payload, err := c.readPayload(header)
 	route := t.routes[header.kind].Load()
-	if err != nil || route == nil || c.peer.id == UnregisteredID && !c.peer.admitProbeResponse(header) {
+	if err != nil || route == nil {
 		return err
 	}
 	c.isReaderBlocked.Store(true)
 	defer c.isReaderBlocked.Store(false)
-	if realtime.Sleep(c.ctx, c.peer.getThrottleDelay()) {
-		route.inbox.push(c.ctx, inboundMessage{sender: c.peer, kind: header.kind, payload: payload}, route.inbox.policy)
+	switch message := (inboundMessage{sender: c.peer, kind: header.kind, payload: payload}); {
+	case !realtime.Sleep(c.ctx, c.peer.getThrottleDelay()):
+	case c.peer.probed != nil:
+		c.deliverProbed(route.inbox, message)
+	default:
+		route.inbox.push(c.ctx, message, route.inbox.policy)
 	}
 	return c.ctx.Err()
 }

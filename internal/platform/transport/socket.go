@@ -33,9 +33,8 @@ type socket struct {
 	transport      *Transport
 	peer           atomic.Pointer[peer] // nil until an accepted connection is authenticated
 	lastReadAt     atomic.Int64         // Transport.getElapsed
-	isEstablished  bool                 // set between the handshake and the start of a registered peer's reader
+	isEstablished  bool                 // set between the handshake and the start of the reader
 	handshakeBytes int
-	byteLimit      int // for handshakeBytes
 
 	// mutex orders the writer's flush with the alerts and key updates that TLS sends while reading.
 	mutex   sync.Mutex
@@ -50,7 +49,7 @@ func (t *Transport) newSocket(conn net.Conn, p *peer) (*socket, error) {
 			return nil, fmt.Errorf("set socket options: %w", err)
 		}
 	}
-	s := &socket{Conn: conn, transport: t, byteLimit: maxHandshakeBytes}
+	s := &socket{Conn: conn, transport: t}
 	s.peer.Store(p)
 	if t.config.WrapConn != nil {
 		s.Conn = t.config.WrapConn(conn, s.getPeerID)
@@ -74,15 +73,15 @@ func setSocketOptions(conn *net.TCPConn) error {
 }
 
 func (s *socket) getPeerID() (protocol.ValidatorID, bool) {
-	if p := s.peer.Load(); p != nil && p.id != UnregisteredID {
+	if p := s.peer.Load(); p != nil && p.probed == nil {
 		return p.id, true
 	}
 	return 0, false
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if !s.isEstablished && s.handshakeBytes > s.byteLimit {
-		return 0, fmt.Errorf("handshake exceeds the limit of %d bytes", s.byteLimit)
+	if !s.isEstablished && s.handshakeBytes > maxHandshakeBytes {
+		return 0, fmt.Errorf("handshake exceeds the limit of %d bytes", maxHandshakeBytes)
 	}
 	count, err := s.Conn.Read(buffer)
 	if count > 0 {

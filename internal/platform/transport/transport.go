@@ -33,7 +33,7 @@ const maxPinnedDialsPerTick = 32
 type Endpoint struct {
 	Identity  protocol.Address
 	Address   string // host:port; empty for a validator that accepts no connections
-	IsRevoked bool   // refuses every connection with the validator
+	IsRevoked bool   // treats the validator as unregistered
 }
 
 // ConnWrapper intercepts the bytes of a peer connection, below TLS. getPeer returns the remote
@@ -65,25 +65,28 @@ type Transport struct {
 	routes         [256]atomic.Pointer[route] // by host.Kind
 	queuedBytes    atomic.Int64               // sum over all send queues
 	receiving      receiveBudget
-	handshakes     connlimit.Table // accepted connections that are not authenticated yet
+	handshakes     connlimit.Table // accepted connections that are not of a registered validator
 	handshakeLimit int
 	redials        *semaphore.Weighted // see maxRefusedRedials
 	warnings       *rate.Limiter
 	writeBuffers   sync.Pool
 
-	probes      atomic.Pointer[map[host.Kind]host.Message] // see SetProbes
-	probedPeers *semaphore.Weighted
-	probeBytes  *rate.Limiter
+	probes      atomic.Pointer[host.Probes]
+	probeBudget *probeBudget
+	// probedAddresses holds each dialed address whose unregistered peer is still connected.
+	probedAddresses sync.Map
 
-	mutex  sync.Mutex
-	peers  map[protocol.ValidatorID]*peer // at most one for each registry entry
-	groups map[string][]protocol.ValidatorID
+	mutex       sync.Mutex
+	peers       map[protocol.ValidatorID]*peer // at most one for each registry entry, and one for each unregistered connection
+	probedCount protocol.ValidatorID
+	groups      map[string][]protocol.ValidatorID
 }
 
 // registry is an immutable copy of the peer directory.
 type registry struct {
 	endpoints []Endpoint
 	ids       map[protocol.Address]protocol.ValidatorID
+	replaced  chan struct{} // closed by the next SetEndpoints
 }
 
 type route struct {
@@ -108,14 +111,12 @@ func New(config Config) (*Transport, error) {
 		redials:        semaphore.NewWeighted(maxRefusedRedials),
 		warnings:       rate.NewLimiter(1, 20),
 		writeBuffers:   sync.Pool{New: func() any { return new(writeBuffers) }},
-		probedPeers:    semaphore.NewWeighted(maxProbedPeers),
-		probeBytes:     rate.NewLimiter(probeBytesPerSecond, maxProbeBytes),
+		probeBudget:    newProbeBudget(),
 		peers:          make(map[protocol.ValidatorID]*peer),
 		groups:         make(map[string][]protocol.ValidatorID),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.registry.Store(&registry{})
-	t.SetProbes(nil)
+	t.registry.Store(&registry{replaced: make(chan struct{})})
 	return t, nil
 }
 
@@ -152,7 +153,7 @@ func (t *Transport) SetEndpoints(endpoints []Endpoint) {
 			ids[endpoint.Identity] = protocol.ValidatorID(id)
 		}
 	}
-	t.registry.Store(&registry{endpoints: endpoints, ids: ids})
+	close(t.registry.Swap(&registry{endpoints: endpoints, ids: ids, replaced: make(chan struct{})}).replaced)
 }
 
 // SetAddressHint sets the address that is dialed after the directory's address of id has failed. "" removes it.
@@ -174,6 +175,9 @@ func (t *Transport) Dispatch(inbox *Inbox) bool {
 	message, ok := inbox.pop()
 	if !ok {
 		return false
+	}
+	if message.handled != nil {
+		defer close(message.handled)
 	}
 	if message.sender.getThrottleDelay() > 0 {
 		return true
@@ -199,6 +203,9 @@ func (t *Transport) Send(message host.Message, ids ...protocol.ValidatorID) {
 	for _, id := range ids {
 		switch p := t.getPeer(id); {
 		case p == nil:
+		case p.probed != nil:
+			t.probeBudget.chargeBytes(p.probed.client, len(encoded), t.getElapsed())
+			p.send(encoded)
 		case id != t.config.Self:
 			if isDownload {
 				p.downloadEnd.Store(int64(t.getElapsed() + downloadDuration))

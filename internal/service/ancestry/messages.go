@@ -15,6 +15,11 @@ const (
 	kindProofResponse
 )
 
+// ListKinds returns the kinds of all messages of a Service. None depends on the identity of its sender.
+func ListKinds() []host.Kind {
+	return []host.Kind{kindPageRequest, kindPageResponse, kindProofRequest, kindProofResponse}
+}
+
 // PageRequest asks a peer for a closed page.
 type PageRequest struct{ ID merkle.PageID }
 

@@ -67,7 +67,9 @@ func registerHeadVoter(tracker *headTracker) {
 			if tracker.chain.SubscribePeer(from, query.Position); tracker.isCollector(from) {
 				tracker.queryEnd = tracker.loop.Elapsed() + AnswerTimeout
 			}
-			voter.answerQuery(from, query.HeadSubject, tracker.IsHalted())
+			if !host.IsUnregistered(from) { // Such a peer gets only the proof.
+				voter.answerQuery(from, query.HeadSubject, tracker.IsHalted())
+			}
 		}
 		return nil
 	})

@@ -64,7 +64,7 @@ type testValidator struct {
 	node            *Node
 	last            *rootchain.Update
 	wait            string
-	probes          map[host.Kind]host.Message
+	probes          *host.Probes
 	peerAddress     string // Empty unless the validator has moved.
 	isRestored      bool   // The validator has no permission for a first start.
 	isOnLostChain   bool   // The cluster ignores its updates.
@@ -201,7 +201,7 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 			OnAddressHint: func(id protocol.ValidatorID, peerAddress string) {
 				v.process.SetDialable(id, peerAddress != "" && peerAddress == c.validators[id].peerAddress)
 			},
-			OnProbes: func(requests map[host.Kind]host.Message) { v.probes = requests },
+			OnProbes: func(probes *host.Probes) { v.probes = probes },
 			OnWait:   func(description string) { v.wait = description },
 			OnUpdate: func(update *rootchain.Update) {
 				if ancestors != nil {

@@ -97,7 +97,8 @@ func (t *copyTracker) excludeSource(source *protocol.ValidatorID) {
 }
 
 func (t *copyTracker) isExcluded(peer protocol.ValidatorID) bool {
-	return slices.Contains(t.excluded, peer)
+	// An unregistered peer gets another ID with each connection.
+	return slices.Contains(t.excluded, peer) || host.IsUnregistered(peer) && slices.ContainsFunc(t.excluded, host.IsUnregistered)
 }
 
 // checkOrigin takes a final header from peer that is newer than the head, and no descendant of it. If it descends from origin,

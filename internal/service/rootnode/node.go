@@ -44,8 +44,8 @@ type Config struct {
 	PeerAddress string
 	// OnAddressHint, if set, receives an address to dial if the registered one of validator id fails. "" withdraws it.
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
-	// OnProbes, if set, regularly receives the requests for peers that the registry lacks, by the kind of their responses.
-	OnProbes func(requests map[host.Kind]host.Message)
+	// OnProbes, if set, regularly receives what to exchange with peers that the registry lacks.
+	OnProbes func(*host.Probes)
 	// HasConnection, if set, reports whether a connection to a validator is open.
 	HasConnection func(protocol.ValidatorID) bool
 	// FindAncestor, if set, checks that each checkpoint descends from the head.
@@ -79,7 +79,7 @@ type Node struct {
 	stalls       *stallReporter
 	onCommit     func(*rootchain.Update)
 	hints        *hintExchange
-	onProbes     func(map[host.Kind]host.Message)
+	onProbes     func(*host.Probes)
 
 	descendants             descendantBuffer
 	syncedHeight            protocol.RootHeight
@@ -162,21 +162,19 @@ func (n *Node) Start() {
 	n.follower.start()
 	n.importer.isStarted = true
 	n.guard.Start()
-	n.updateProbes()
+	if n.onProbes != nil {
+		n.updateProbes()
+		host.Repeat(n.loop, n.follower.round, n.updateProbes)
+	}
 	host.Repeat(n.loop, time.Second, func() {
 		n.proofs.confirmCopy()
 		n.stalls.checkProgress()
-		n.updateProbes()
 		n.hints.runTick(n.guard.HasDuplicate())
 		n.checkpointer.saveIfDue()
 	})
 }
 
-func (n *Node) updateProbes() {
-	if n.onProbes != nil {
-		n.onProbes(n.proofs.listProbes())
-	}
-}
+func (n *Node) updateProbes() { n.onProbes(n.proofs.buildProbes()) }
 
 // Submit sends items to the root leaders until a final block includes them or makes them obsolete.
 // Readiness must carry only this validator's signature, and so must the reports on terms

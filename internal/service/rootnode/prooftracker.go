@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
@@ -62,7 +63,7 @@ func (t *proofTracker) GetProvedPosition() simplex.Position {
 }
 
 func (t *proofTracker) SubscribePeer(peer protocol.ValidatorID, position simplex.Position) {
-	if position.IsBefore(t.engine.GetNotarizedPosition()) {
+	if !host.IsUnregistered(peer) && position.IsBefore(t.engine.GetNotarizedPosition()) {
 		t.engine.SendCertificates(peer)
 	}
 	if !t.sendLaterProof(peer, position) && t.guard.IsHalted() {
@@ -104,9 +105,12 @@ func (t *proofTracker) findNewestProof(epoch protocol.Epoch) (newest *protocol.R
 	return newest
 }
 
+// handleProofRequest also asks a peer of a later epoch for its proof. That peer may not know this validator's key, and then sends nothing else.
 func (t *proofTracker) handleProofRequest(from protocol.ValidatorID, request *proofRequest) error {
 	if proof := t.findNewestProof(request.Epoch); proof != nil {
 		t.loop.Send(&proofResponse{*proof}, from)
+	} else if request.Epoch > t.store.head.state.Epoch && t.guard.IsHalted() {
+		t.ReportPeer(from)
 	}
 	return nil
 }
@@ -145,16 +149,19 @@ func (t *proofTracker) ReportPeer(peer protocol.ValidatorID) {
 	}
 }
 
-// listProbes returns the argument of Config.OnProbes, for the holders that a reverted registry lacks. Both responses carry
-// their own proofs. Blocks cost more to verify, so they are requested only while a later one is known and no registered
-// peer delivers it.
-func (t *proofTracker) listProbes() map[host.Kind]host.Message {
-	if !t.guard.IsHalted() {
-		return nil
+// buildProbes returns the argument of Config.OnProbes. After a revert, the registries of a holder and of the restarting quorum
+// can differ in any entry, so no proof or block depends on its sender's key. A holder's dial may precede its halt, so it always
+// shows its epoch. Blocks cost more to verify, so they are requested only while a later one is known and no peer delivers it.
+func (t *proofTracker) buildProbes() *host.Probes {
+	probes := &host.Probes{
+		Requests:   []host.Message{&proofRequest{t.store.head.state.Epoch}},
+		ProofKinds: []host.Kind{kindProofRequest, kindProofResponse, restart.KindHeadQuery},
 	}
-	probes := map[host.Kind]host.Message{kindProofResponse: &proofRequest{t.store.head.state.Epoch}}
+	if probes.IsAccepting = t.guard.IsHalted(); probes.IsAccepting {
+		probes.DownloadKinds = append(ancestry.ListKinds(), kindSyncRequest, kindSyncResponse)
+	}
 	if t.guard.LacksBlocks() && t.guard.IsStalled() {
-		probes[kindSyncResponse] = new(t.store.getProgress())
+		probes.Requests = append(probes.Requests, new(t.store.getProgress()))
 	}
 	return probes
 }

@@ -2,7 +2,6 @@ package rootnode
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -56,13 +55,13 @@ func (c *cluster) probeUnregisteredPeers(dialDelay time.Duration) {
 	dialTime, nextProbeTimes := c.world.Elapsed()+dialDelay, map[protocol.ValidatorID]time.Duration{}
 	c.blockPackets(func(packet hosttest.Packet) bool {
 		v := c.validators[packet.To]
-		if int(packet.From) < len(v.node.store.head.state.Validators) || v.probes[packet.Kind] != nil {
+		if int(packet.From) < len(v.node.store.head.state.Validators) || admitsKind(v.probes, packet.Kind) {
 			return false
 		}
-		if now := c.world.Elapsed(); now >= max(dialTime, nextProbeTimes[v.id]) {
+		if now := c.world.Elapsed(); now >= max(dialTime, nextProbeTimes[v.id]) && v.probes.IsAccepting {
 			nextProbeTimes[v.id] = now + time.Second
-			for _, kind := range slices.Sorted(maps.Keys(v.probes)) {
-				c.world.DeliverPacket(hosttest.Packet{From: v.id, To: packet.From, Kind: v.probes[kind].Kind(), Payload: codec.Encode(v.probes[kind])})
+			for _, request := range v.probes.Requests {
+				c.world.DeliverPacket(hosttest.Packet{From: v.id, To: packet.From, Kind: request.Kind(), Payload: codec.Encode(request)})
 			}
 		}
 		return true

@@ -54,7 +54,7 @@ type Config struct {
 	// OnAddressHint is that of rootnode.Config.
 	OnAddressHint func(id protocol.ValidatorID, peerAddress string)
 	// OnProbes is that of rootnode.Config.
-	OnProbes func(requests map[host.Kind]host.Message)
+	OnProbes func(*host.Probes)
 	// IsCopyMovable and ExcludedSources are those of rootnode.Config.
 	IsCopyMovable   bool
 	ExcludedSources []protocol.ValidatorID
