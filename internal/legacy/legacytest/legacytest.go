@@ -16,6 +16,9 @@
 // completed slot move, and lists their outcomes in outcomes.json. "format-3-carried" follows "first-epoch".
 // "format-3-fork" holds only the genesis and root/ of validators 0 and 1. Validator 0 stayed down while the other four were
 // reverted by 5 s, and settled a payment on a second chain.
+//
+// "format-4-changes" was killed under load after a key replacement, a join, three exits and the retirement of shard 1. It
+// also holds an open hold, a gateway store, a payer's journal, a proof, and expected.ledger with its archives.
 package legacytest
 
 import (

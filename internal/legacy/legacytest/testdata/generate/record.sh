@@ -1,7 +1,7 @@
 #!/bin/bash
-# Usage: record.sh PROGRAM_DIRECTORY load|move|membership|continued|rules|carried OUTPUT_DIRECTORY 2|3
+# Usage: record.sh PROGRAM_DIRECTORY load|move|membership|continued|rules|carried|changes OUTPUT_DIRECTORY 2|3|4
 # Writes one fixture of that format. PROGRAM_DIRECTORY holds salvora, salvora-lab, generate and rules, built at commit b671b9f
-# for format 2 and at eb550a5 for format 3.
+# for format 2, at eb550a5 for format 3 and at d197c9fd for format 4.
 set -eu
 salvora=$1/salvora testdata=$(realpath "$(dirname "$0")/..") format=$4 directory=$3/format-$4-$2
 export XDG_CONFIG_HOME=$directory/config TMPDIR=$directory/tmp
@@ -61,6 +61,27 @@ membership) # A validator joins, validator 1 exits, validator 2 is banned, and n
 	sleep $((format == 2 ? 70 : 150))
 	pay sal12dskcan0wfsjqanpd35kgct5daezqcn0dejzcgrxdaex6ct5yqcsnxp9cp --amount 1000
 	kill_validators
+	;;
+changes) # Validator 0 replaces its keys, a validator joins, three exit, shard 1 retires, and a hold stays open.
+	mkdir "$directory" && cd "$directory"
+	has_status() { $salvora status --dir cluster --json | jq -e "$1" >/dev/null; }
+	$salvora cluster up --dir cluster --validators 7 --committees 2 --committee-size 3 --max-committees 3 --accounts 200 --epoch 4s \
+		--fee 1 --account-price 50 --bond 1000
+	$salvora gateway --dir cluster --listen 127.0.0.1:0 2>/dev/null &
+	$salvora key development --index 0 --out payer.json
+	payee=$($salvora key generate --out payee.json)
+	pay "$payee" --amount 70 --reference invoice-1 --idempotency-key invoice-1 --proof proof.json
+	$salvora hold open --dir cluster --key payer.json --to "$payee" --amount 500 --duration 8000h --json >hold.json
+	$salvora hold capture "$(jq -r .hold hold.json)" --dir cluster --key payee.json --amount 100
+	config=cluster/validators/0/config.toml
+	identities=$($salvora validator next-keys --config $config | grep -o -- '--identity [^ ]* --new-identity [^ ]*')
+	$salvora validator replace-keys --config $config --approval "$($salvora validator approve --genesis cluster/genesis.json \
+		--key cluster/validators/0/keys/validator.json $identities 2>/dev/null | tail -1)"
+	$salvora cluster add --dir cluster --validators 1
+	for index in 4 5 6; do $salvora validator exit --config cluster/validators/$index/config.toml; done
+	until has_status '.seats.committee_count == 1'; do $salvora bench --dir cluster --rate 5 --duration 4s >/dev/null; done
+	$salvora bench --dir cluster --rate 20 --duration 20s >/dev/null &
+	sleep 8 && kill_validators
 	;;
 esac
 cd "$directory" && sleep 1
