@@ -66,7 +66,7 @@ func (e *encodedChunk) Code(c *codec.Codec) {
 }
 
 type encodedStream struct {
-	InboundDigest protocol.Hash
+	InboundDigest protocol.Hash // The one that Staged continues.
 	Staged        []*inboxEntry
 	PrunedDigest  protocol.Hash
 	Batches       [][]protocol.Payment
@@ -118,7 +118,7 @@ func (s *State) buildChunk(index int) *encodedChunk {
 	}
 	source := &s.streams[location.offset]
 	encoded.Stream = &encodedStream{
-		InboundDigest: source.inbound.digest,
+		InboundDigest: source.inbound.getBaseDigest(),
 		Staged:        source.inbound.entries,
 		PrunedDigest:  source.prunedDigest,
 		Path:          s.streamsTree.Prove(location.offset),
@@ -187,6 +187,9 @@ func (c *Chunk) decodeContents(header *protocol.ShardHeader, data []byte) (err e
 		return err
 	case table == protocol.TableCount && encoded.Stream != nil && encoded.Stream.Path.Index == offset:
 		c.stream = encoded.Stream.rebuildStream(header.Sent[offset])
+		if len(encoded.Stream.Staged) > 0 && encoded.Stream.Path.Verify(c.stream.computeHash(), summary.StreamsRoot) != nil {
+			c.stream.inbound.digest = getStartDigest(header.Cursors[offset]) // See getBaseDigest.
+		}
 		return encoded.Stream.Path.Verify(c.stream.computeHash(), summary.StreamsRoot)
 	default:
 		return errors.New("contents do not belong to the chunk's index")

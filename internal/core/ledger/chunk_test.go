@@ -130,3 +130,39 @@ func FuzzDecodeChunk(f *testing.F) {
 		require.Equal(t, decodeChunk(t, state.Header(), chunks[chunk.Index]), chunk)
 	})
 }
+
+// A faulty leader stages an invented credit from a shard that the root then deactivates. The entry outlasts the restart of its stream.
+func TestSnapshotLoadsWithAStagedCreditFromADeactivatedShard(t *testing.T) {
+	n := ledgertest.NewNetwork(2, 1, 0)
+	n.CommitBlock(1, newTransferBetween(n, 1, 0, 5))
+	inbound, _ := n.CommitBlock(0).State.GetStreamEnds(1)
+	n.CommitBlock(1)
+	stageInventedCredit := func() {
+		claim, invented := protocol.CreditClaim{Source: 1, Term: 1, Height: 20}, []protocol.Payment{{Payee: n.Accounts[0][0].Address, Amount: 9}}
+		execution, _ := n.States[0].Build(n.Root, ledger.Draft{Staged: []*protocol.StagedDelivery{ledgertest.ForgeStagedDelivery(claim, 0, inbound, invented)}})
+		require.Len(t, execution.Block.Body.Staged, 1)
+		n.FinalizeBlock(execution)
+		inbound, _ = n.States[0].GetStreamEnds(1)
+	}
+	restoreState := func() {
+		n.States[0] = importChunks(t, n.Config, n.States[0].Header(), encodeChunks(n.States[0]))
+	}
+	stageInventedCredit()
+	n.Root.Slots.InactiveCount = 1
+	n.CommitBlock(0)
+	restoreState()
+	stageInventedCredit()
+	restoreState()
+
+	n.States[1] = ledger.NewInactiveState(n.Config, n.CommitBlock(1).State.Header())
+	n.Root.Slots.InactiveCount = 0
+	n.CommitBlock(0)
+	restoreState()
+	n.CommitBlock(1)
+	n.CommitBlock(0, newTransferBetween(n, 0, 1, 7))
+	n.CommitBlock(1)
+	n.CommitBlock(1, newTransferBetween(n, 1, 0, 3))
+	n.CommitBlock(0)
+	restoreState()
+	requireBalance(t, n, n.Accounts[0][0].Address, initialBalance+5-7+3)
+}

@@ -26,10 +26,11 @@ type inboundStream struct {
 type inboxEntry struct {
 	claim   protocol.CreditClaim
 	credits []protocol.Payment
-	digest  protocol.Hash // of the stream after credits
+
+	parentDigest, digest protocol.Hash // of the stream before and after credits
 }
 
-// Code implements codec.Value. It omits the digest, which follows from the stream.
+// Code implements codec.Value. It omits the digests, which follow from the stream.
 func (e *inboxEntry) Code(c *codec.Codec) {
 	e.claim.Code(c)
 	codeBatch(c, &e.credits)
@@ -43,6 +44,15 @@ func (s *inboundStream) getStagedDigest() protocol.Hash {
 	return s.entries[len(s.entries)-1].digest
 }
 
+// getBaseDigest returns the digest that the entries continue. It differs from s.digest if the chain has restarted since
+// the first of them was staged. No header can confirm such entries, so they stay until a resolution or a delivery drops them.
+func (s *inboundStream) getBaseDigest() protocol.Hash {
+	if len(s.entries) == 0 {
+		return s.digest
+	}
+	return s.entries[0].parentDigest
+}
+
 func (s *inboundStream) countStaged() (count int) {
 	for _, entry := range s.entries {
 		count += len(entry.credits)
@@ -51,7 +61,8 @@ func (s *inboundStream) countStaged() (count int) {
 }
 
 func (s *inboundStream) appendEntry(claim protocol.CreditClaim, credits []protocol.Payment) {
-	s.entries = append(slices.Clip(s.entries), &inboxEntry{claim, credits, extendDigest(s.getStagedDigest(), hashBatch(credits))})
+	parentDigest := s.getStagedDigest()
+	s.entries = append(slices.Clip(s.entries), &inboxEntry{claim, credits, parentDigest, extendDigest(parentDigest, hashBatch(credits))})
 }
 
 // hashEntries needs at least one entry. The last digest covers the credits of all.

@@ -23,7 +23,7 @@
 // every 200 ms, for a third to a half of the handover period, at no less than 4 chunks per second. Each step frees
 // the records that it wrote, and the file is fsynced every 4 MiB. Meanwhile, written chunks are served from the file
 // and the others from memory. One write per shard runs at a time, and only the newest checkpoint waits for it. Both
-// stay paced, and a late step is at most 1.5 times as large.
+// stay paced, and a late step is at most 1.5 times as large. A snapshot with a chunk that does not verify is discarded.
 //
 // The root chain records a shard's last three checkpoints. Every member holds one of them, and these members write
 // the newest:

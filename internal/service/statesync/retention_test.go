@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -162,4 +163,18 @@ func TestDownloadOfAStalledHeadEndsWhenTheShardResumes(t *testing.T) {
 	n.publishRoot(func(root *rootchain.State, record *rootchain.ShardRecord) { record.ProgressTime = root.Timestamp })
 	n.runRounds(8)
 	require.True(t, lagging.isSynced())
+}
+
+func TestSnapshotThatWouldNotLoadReplacesNoEarlierData(t *testing.T) {
+	n := newTestNetwork(t, 1, 1, 1, 0)
+	member := n.validators[0]
+	n.runEpochs(1, 4, member)
+	files, header := member.listFiles(snapshotSuffix), *member.final.Header()
+	header.Height += 100
+	member.chain.store.writer.saveSnapshot(ledger.NewInactiveState(n.ledger.Config, &header), 0) // Its roots differ from the header's.
+	n.runRounds(40)
+	require.Equal(t, files, member.listFiles(snapshotSuffix))
+	require.Empty(t, member.listFiles(storage.TemporarySuffix))
+	n.runEpochs(1, 4, member)
+	require.NotEqual(t, files, member.listFiles(snapshotSuffix))
 }

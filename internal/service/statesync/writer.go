@@ -1,6 +1,8 @@
 package statesync
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
@@ -11,7 +13,7 @@ import (
 const writeInterval = 200 * time.Millisecond
 
 // snapshotWriter makes a store's snapshots durable in the background. It writes one at a time, and only
-// the newest one waits for it.
+// the newest one waits for it. It verifies each chunk, because a durable snapshot lets the store delete older data.
 type snapshotWriter struct {
 	store   *store
 	current *snapshot
@@ -39,8 +41,8 @@ func (w *snapshotWriter) removePace() { w.pace = chunkPace{} }
 
 func (w *snapshotWriter) startNextWrite() {
 	w.current = nil
-	if !w.store.getNewestSnapshot().isDurable() {
-		w.current, w.pace.startTime = w.store.getNewestSnapshot(), w.store.loop.Elapsed()
+	if newest := w.store.getNewestSnapshot(); newest != nil && !newest.isDurable() {
+		w.current, w.pace.startTime = newest, w.store.loop.Elapsed()
 		w.writeDueChunks()
 	}
 }
@@ -61,13 +63,21 @@ func (w *snapshotWriter) writeDueChunks() {
 		}
 		for index := start; err == nil && index < end; index++ {
 			w.buffer = state.AppendChunk(w.buffer[:0], index)
-			err = file.Append(firstStateChunk+index, w.buffer)
+			if _, err = ledger.DecodeChunkAt(state.Header(), index, w.buffer); err == nil {
+				err = file.Append(firstStateChunk+index, w.buffer)
+			}
 		}
 		if err == nil && isComplete {
 			err = file.Commit(name)
 		}
 	}, func() {
 		switch {
+		case errors.Is(err, ledger.ErrInvalidChunk):
+			s.loop.Logger().Error("discarded a snapshot that would not load; the previous one and all later blocks stay", "shard", s.shard, "error", err)
+			s.snapshots = slices.DeleteFunc(s.snapshots, func(other *snapshot) bool { return other == target })
+			if s.checkWrite(errors.Join(file.Close(), s.fs.Remove(name+storage.TemporarySuffix))) {
+				w.startNextWrite()
+			}
 		case !s.checkWrite(err):
 		case isComplete:
 			target.file, target.state, w.buffer = file, nil, nil
