@@ -274,6 +274,21 @@ func TestLastBlocksBeforeALongOutageAreArchived(t *testing.T) {
 	}
 }
 
+// A closed shard gets no further block, and no validator opens it to report its blocks again.
+func TestLastBlocksOfAClosedShardAreArchivedAfterARestart(t *testing.T) {
+	f := newFixture(t, 10)
+	f.runRounds(writeBlocks + writeBlocks/2)
+	f.isStalled = true
+	for _, record := range f.chain.State.Shards {
+		record.Checkpoints = []*protocol.ShardHeader{record.Head} // As the root chain does when it closes a shard.
+	}
+	for id := range f.nodes {
+		f.cutPower(id)
+	}
+	f.runRounds(40)
+	f.requireHistory()
+}
+
 // The soak's max_growth, applied to every file of the archive once that has filled for protocol.HistoryRetention.
 func TestDiskUseLevelsOffAfterTheRetentionPeriod(t *testing.T) {
 	longtest.SkipIfShort(t)

@@ -112,12 +112,21 @@ func (r *recorder) flushIfDue(shard protocol.ShardID, buffer *blockBuffer) {
 // buildSegments returns the first count blocks of buffer, or nil if no retained root block proves the last of them.
 func (r *recorder) buildSegments(buffer *blockBuffer, count int) []*protocol.Segment {
 	last := &buffer.blocks[count-1].Header
+	final, found := r.proveHeader(last.Shard, last.Height)
+	if !found {
+		return nil
+	}
+	return splitRun(&protocol.Segment{Parent: buffer.parent, Blocks: slices.Clone(buffer.blocks[:count]), Proof: protocol.BlockProof{Final: *final}})
+}
+
+// proveHeader is Update.ProveHeader of the newest retained root block that proves the header.
+func (r *recorder) proveHeader(shard protocol.ShardID, height protocol.Height) (*protocol.HeaderProof, bool) {
 	for _, update := range slices.Backward(r.updates) {
-		if final, found := update.ProveHeader(last.Shard, last.Height); found {
-			return splitRun(&protocol.Segment{Parent: buffer.parent, Blocks: slices.Clone(buffer.blocks[:count]), Proof: protocol.BlockProof{Final: *final}})
+		if final, found := update.ProveHeader(shard, height); found {
+			return final, true
 		}
 	}
-	return nil
+	return nil, false
 }
 
 // segmentReader reads one encoded segment of about size bytes. read calls done with nil after a failure.

@@ -44,7 +44,7 @@ type gapRetry struct {
 func (g gap) countBlocks() protocol.Height { return g.last - g.first + 1 }
 
 // refiller closes gaps, one segment at a time and newest first. It copies a segment from another holder, or
-// else builds one from the block store, with the proof of the segment that follows the gap.
+// else builds one from the block store, with the proof of the shard's head or of the segment that follows the gap.
 type refiller struct {
 	*environment
 	recorder      *recorder
@@ -220,22 +220,35 @@ func (r *refiller) verifySegment(query protocol.SegmentQuery, data []byte) (*pro
 	return segment, nil
 }
 
-// rebuildSegment calls done with the last blocks of target from the block store, or with nil.
+// rebuildSegment calls done with the last blocks of target from the block store, or with nil. No block may ever follow a
+// shard's head, so the root chain proves that one.
 func (r *refiller) rebuildSegment(target gap, done func(*protocol.Segment)) {
+	if final, found := r.recorder.proveHeader(target.shard, target.last); found {
+		r.readSegment(target, final.Header.Hash(), func(*protocol.ShardHeader) protocol.BlockProof { return protocol.BlockProof{Final: *final} }, done)
+		return
+	}
 	r.downloadSegment(target.shard, target.last+1, nil, func(successor *protocol.Segment, _ error) {
 		if successor == nil {
 			done(nil)
 			return
 		}
 		childIndex := int(target.last + 1 - successor.Blocks[0].Header.Height)
-		count := int(min(target.countBlocks(), protocol.MaxSegmentBlocks))
-		r.ReadAncestors(&successor.Blocks[childIndex].Header, count, writeBytes, func(parent *protocol.ShardHeader, blocks []*protocol.ShardBlock) {
-			var segment *protocol.Segment
-			if len(blocks) > 0 {
-				segment = &protocol.Segment{Parent: parent, Blocks: blocks, Proof: successor.ProveBlock(childIndex)}
-				segment.Proof.Ancestors = slices.Insert(segment.Proof.Ancestors, 0, blocks[len(blocks)-1].Header)
-			}
-			r.Loop.Post(func() { done(segment) })
-		})
+		r.readSegment(target, successor.Blocks[childIndex].Header.Parent, func(last *protocol.ShardHeader) protocol.BlockProof {
+			proof := successor.ProveBlock(childIndex)
+			proof.Ancestors = slices.Insert(proof.Ancestors, 0, *last)
+			return proof
+		}, done)
+	})
+}
+
+// readSegment calls done with the stored blocks that end target with lastHash, or with nil.
+func (r *refiller) readSegment(target gap, lastHash protocol.Hash, proveBlock func(*protocol.ShardHeader) protocol.BlockProof, done func(*protocol.Segment)) {
+	child := &protocol.ShardHeader{Shard: target.shard, Height: target.last + 1, Parent: lastHash}
+	r.ReadAncestors(child, int(min(target.countBlocks(), protocol.MaxSegmentBlocks)), writeBytes, func(parent *protocol.ShardHeader, blocks []*protocol.ShardBlock) {
+		var segment *protocol.Segment
+		if len(blocks) > 0 {
+			segment = &protocol.Segment{Parent: parent, Blocks: blocks, Proof: proveBlock(&blocks[len(blocks)-1].Header)}
+		}
+		r.Loop.Post(func() { done(segment) })
 	})
 }

@@ -100,11 +100,11 @@ func (b *backfiller) fillGaps(ctx context.Context) error {
 			failure := b.getFailure(child.Height - 1)
 			if time.Now().After(failure.retryTime) {
 				progress, progressErr := b.store.GetProgress()
-				previousHeight, heightErr := b.store.FindStoredHeight(b.shard, child.Height-1)
+				firstHeight, heightErr := b.store.FindGapStart(b.shard, child.Height-1)
 				if err := cmp.Or(progressErr, heightErr); err != nil {
 					return err
 				}
-				segment, cause := b.downloadSegment(ctx, previousHeight+1, child)
+				segment, cause := b.downloadSegment(ctx, firstHeight, child)
 				if cause == nil {
 					// Pruning ends the gap once the download has passed the retention time.
 					if err := cmp.Or(b.store.AddSegment(segment), b.pruner.repeatDeletion()); err != nil {
@@ -116,7 +116,7 @@ func (b *backfiller) fillGaps(ctx context.Context) error {
 					failure.refusalCount = 0
 				}
 				failure = gapFailure{
-					cause: cause, firstHeight: previousHeight + 1, refusalCount: failure.refusalCount,
+					cause: cause, firstHeight: firstHeight, refusalCount: failure.refusalCount,
 					count: failure.count + 1, retryTime: time.Now().Add(interval << min(failure.count, maxRetryDoublings)),
 					isRecent: !b.isRetired(child) && child.Height+maxBacklogBlocks > progress.Cursor[b.shard].GetHeight(),
 				}

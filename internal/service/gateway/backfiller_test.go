@@ -33,7 +33,8 @@ type historyFaults struct {
 	isArchiveLost      atomic.Bool
 	isArchiveBusy      atomic.Bool
 	isShardArchiveLost [shardCount]atomic.Bool
-	isShardUnavailable [shardCount]atomic.Bool // For GetFinalBlocks.
+	isShardUnavailable [shardCount]atomic.Bool   // For GetFinalBlocks.
+	firstLostHeights   [shardCount]atomic.Uint64 // Unless 0, the archive has only the lower ones.
 }
 
 func (h *historyFaults) wrapHandler(_ protocol.ValidatorID, next http.Handler) http.Handler {
@@ -47,6 +48,9 @@ func (h *historyFaults) wrapHandler(_ protocol.ValidatorID, next http.Handler) h
 			var message salvorav1.GetSegmentRequest
 			body, err := io.ReadAll(request.Body)
 			isPruned = errors.Join(err, proto.Unmarshal(body, &message)) == nil && h.isShardArchiveLost[message.GetShard()].Load()
+			if height := h.firstLostHeights[message.GetShard()].Load(); height > 0 && message.GetHeight() >= height {
+				isPruned = true
+			}
 			request.Body = io.NopCloser(bytes.NewReader(body))
 		}
 		if request.URL.Path == salvorav1connect.LedgerServiceGetFinalBlocksProcedure {
@@ -112,6 +116,20 @@ func TestFeedGapOutageAndEmptyStoreAreFilledFromTheArchive(t *testing.T) {
 		f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), expected...)
 		f.waitForReadiness(http.StatusOK, "ready")
 	}
+}
+
+func TestLostSegmentHidesNoEarlierBlockFromANewGateway(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{WrapHandler: faults.wrapHandler})
+	const firstLostHeight = protocol.MaxSegmentBlocks / 2
+	for f.getCursor()[1].GetHeight() < firstLostHeight+protocol.MaxSegmentBlocks/2 {
+		f.payMerchant(1)
+	}
+	faults.firstLostHeights[1].Store(firstLostHeight)
+	faults.floors[1].Store(uint64(f.getCursor()[1].GetHeight()))
+	f.startGateway()
+	_, err := f.readFeed(f.url, protocol.NewGenesisCursor(shardCount))
+	require.Regexp(t, `lacks heights \d\d to \d+ of shard 1`, err)
 }
 
 func TestFeedGapFailsReadinessUntilAPeerFillsIt(t *testing.T) {

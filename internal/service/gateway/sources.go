@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/salvora/salvora/internal/client/nodepool"
@@ -19,8 +20,19 @@ type blockSource interface {
 // archiveSource is the validators' archive, which deletes its oldest blocks first.
 type archiveSource struct{ *reader.Reader }
 
-func (s archiveSource) downloadSegment(ctx context.Context, _ protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error) {
-	return s.GetSegmentBefore(ctx, child)
+// downloadSegment looks below lost blocks at doubling distances, so that they do not hide the earlier ones.
+func (s archiveSource) downloadSegment(ctx context.Context, firstHeight protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error) {
+	segment, err := s.GetSegmentBefore(ctx, child)
+	probeCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	height, probeErr := child.Height-1, err
+	for distance := protocol.Height(protocol.MaxSegmentBlocks); errors.Is(probeErr, nodepool.ErrPruned) && height > firstHeight; distance *= 2 {
+		height -= min(distance, height-firstHeight)
+		if segment, probeErr = s.GetSegment(probeCtx, protocol.SegmentQuery{Shard: child.Shard, Height: height}); probeErr == nil {
+			return segment, nil
+		}
+	}
+	return segment, err
 }
 
 // peerSource is another gateway, whose store can have gaps.

@@ -48,6 +48,19 @@ func (s *Store) FindStoredHeight(shard protocol.ShardID, maxHeight protocol.Heig
 	return 0, nil
 }
 
+// FindGapStart returns the first height of the Gap of shard that ends at lastHeight.
+func (s *Store) FindGapStart(shard protocol.ShardID, lastHeight protocol.Height) (protocol.Height, error) {
+	storedHeight, err := s.FindStoredHeight(shard, lastHeight)
+	if err != nil {
+		return 0, err
+	}
+	stored, err := readCoverage(s.db, shard)
+	if err != nil {
+		return 0, s.reportDamage(err)
+	}
+	return max(storedHeight, stored.prunedHeight) + 1, nil
+}
+
 // ReadSegment returns the longest segment that ends at height, or nil if that block is not stored, or may not be whole.
 func (s *Store) ReadSegment(shard protocol.ShardID, height protocol.Height) (_ *protocol.Segment, err error) {
 	defer func() { err = s.reportDamage(err) }()
