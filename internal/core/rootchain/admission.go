@@ -158,13 +158,24 @@ func isHeaderPending(s *State, certified *protocol.CertifiedHeader) bool {
 
 func isReportPending(s *State, report *protocol.VoteReport) bool {
 	record, err := findRecord(s, report.Block.Shard)
-	if err != nil {
+	if err != nil || len(report.Delays) > 0 && hasLeaderOtherKeys(s, report.Block) {
 		return false
 	}
 	if index, isOpen := record.FindSample(report.Block); isOpen {
 		return record.Samples[index].isExtendedBy(report)
 	}
 	return canBecomeFinal(record, report.Block.Term, report.Block.Height)
+}
+
+// hasLeaderOtherKeys reports whether the leader of block has replaced the key with which it led. verifyReport uses the
+// current key, so a pool's result from before the replacement no longer holds, and a failure is no fault of the leader.
+func hasLeaderOtherKeys(s *State, block protocol.BlockReference) bool {
+	committee, leader, err := s.FindVoters(block)
+	if err != nil {
+		return false
+	}
+	seat, _ := committee.FindSeat(leader)
+	return committee.Keys[seat] != s.Validators[leader].VotingKey
 }
 
 func isReadyPending(s *State, ready *protocol.ReadyCertificate) bool {

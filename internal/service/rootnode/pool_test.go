@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -209,6 +210,28 @@ func TestUnfairScoreOmittedVotesAreAggregated(t *testing.T) {
 	require.True(t, sample.HasDelays)
 	require.Equal(t, sample.Committee.Size(), sample.Voted.Count())
 	require.Equal(t, 3, f.counter.VerifyCount, "expected checks of the delays, the leader's votes and the omitted votes")
+}
+
+func TestPoolProposesNoDelaysThatItsLeadersReplacedKeyHasSigned(t *testing.T) {
+	for name, isVerifiedBefore := range map[string]bool{"verified before": true, "verified after": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newPoolFixture()
+			f.Advance(f.State.Parameters.SampleInterval)
+			f.Commit(newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(0)))))
+			f.pool.observeFinal(f.State)
+			sample := &f.State.Shards[0].Samples[0]
+			f.pool.addItems(f.leader, &protocol.RootBody{Reports: []*protocol.VoteReport{f.SignReport(sample, slices.Repeat([]uint16{5}, sample.Committee.Size()))}})
+			if isVerifiedBefore {
+				require.Len(t, f.pool.collectCandidates(f.State, true).Reports, 1)
+			}
+			replaced := *f.State
+			replaced.Validators = slices.Clone(replaced.Validators)
+			replaced.Validators[f.leader].VotingKey = crypto.NewBLSSecretKey([32]byte{1}).Public()
+			f.pool.observeFinal(&replaced)
+			require.NoError(t, replaced.VerifySignatures(f.BLS, f.pool.collectCandidates(&replaced, true)))
+			require.Empty(t, f.pool.blocked)
+		})
+	}
 }
 
 func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
