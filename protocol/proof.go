@@ -25,6 +25,9 @@ func (p *RootProof) Code(c *codec.Codec) {
 	p.codeFinality(c)
 }
 
+// HasCertificate is false for a proof that is only a header. Such a header needs a trusted hash.
+func (p *RootProof) HasCertificate() bool { return len(p.Certificate.Signers) > 0 }
+
 // CodeCompact is Code without the fields of Header that a CompactTransition omits.
 func (p *RootProof) CodeCompact(c *codec.Codec) {
 	p.Header.codeFields(c, false)

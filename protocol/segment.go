@@ -76,6 +76,20 @@ func (s *Segment) ProveBlock(index int) BlockProof {
 	return proof
 }
 
+// Split divides s, which may exceed the limits of a Segment, into segments within them.
+func (s *Segment) Split() (segments []*Segment) {
+	parent, start, byteCount := s.Parent, 0, uint32(0)
+	for index, block := range s.Blocks {
+		byteCount += block.Header.PayloadSize
+		end := index + 1
+		if end == len(s.Blocks) || end-start == MaxSegmentBlocks || byteCount+s.Blocks[end].Header.PayloadSize > MaxSegmentPayload {
+			segments = append(segments, &Segment{Parent: parent, Blocks: s.Blocks[start:end], Proof: s.ProveBlock(index)})
+			parent, start, byteCount = &block.Header, end, 0
+		}
+	}
+	return segments
+}
+
 // GetRange returns the heights and block times of Blocks.
 func (s *Segment) GetRange() SegmentRange {
 	first, last := &s.Blocks[0].Header, &s.Blocks[len(s.Blocks)-1].Header

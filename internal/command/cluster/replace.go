@@ -9,9 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
@@ -46,12 +48,24 @@ func GetPredecessorDirectory(directory string, network protocol.NetworkID) strin
 
 // ListDataDirectories returns the data directories of this machine's validators. They need not exist.
 func ListDataDirectories(directory string, validatorCount int) (paths []string) {
-	for index := range validatorCount {
-		if v := (Validator{Directory: getValidatorDirectory(directory, index)}); pathExists(v.Directory) {
+	for _, index := range listValidatorIndices(directory) {
+		if v := (Validator{Directory: getValidatorDirectory(directory, index)}); index < validatorCount {
 			paths = append(paths, v.GetDataDirectory())
 		}
 	}
 	return paths
+}
+
+// listValidatorIndices returns those that have a directory, in ascending order.
+func listValidatorIndices(directory string) (indices []int) {
+	entries, _ := os.ReadDir(filepath.Join(directory, validatorsDirectoryName)) // A machine may have no validator.
+	for _, entry := range entries {
+		if index, err := strconv.Atoi(entry.Name()); err == nil && pathExists(getValidatorDirectory(directory, index)) {
+			indices = append(indices, index)
+		}
+	}
+	slices.Sort(indices)
+	return slices.Compact(indices)
 }
 
 func pathExists(elements ...string) bool {
@@ -78,11 +92,47 @@ func BeginReplacement(ctx context.Context, directory string) (*Replacement, erro
 	return r, nil
 }
 
-// ReplaceNetwork installs the network that writeNetwork writes to a directory. Each of founders that is on
-// this machine and in the new genesis keeps its keys and configuration, under its new index.
+// ListKeys returns the public keys in the key files of this machine's validators.
+func (r *Replacement) ListKeys() (infos []protocol.ValidatorInfo) {
+	for _, index := range listValidatorIndices(r.directory) {
+		infos = append(infos, readKeys(getValidatorDirectory(r.directory, index))...)
+	}
+	return infos
+}
+
+// listKeyFiles returns the current, next and replaced keys of a founder or a joiner, relative to validatorDirectory.
+func listKeyFiles(validatorDirectory string) (names []string) {
+	for _, pattern := range []string{keyFileName + "*", keysDirectoryName + "/" + keyFileName + "*"} {
+		matches, _ := fs.Glob(os.DirFS(validatorDirectory), pattern) // The pattern is valid.
+		names = append(names, matches...)
+	}
+	return names
+}
+
+// readKeys omits a file that holds no keys, such as an empty one that a killed command has left.
+func readKeys(validatorDirectory string) (infos []protocol.ValidatorInfo) {
+	for _, name := range listKeyFiles(validatorDirectory) {
+		if secrets, err := keys.ReadValidator(filepath.Join(validatorDirectory, name)); err == nil {
+			infos = append(infos, secrets.BuildInfo("", ""))
+		}
+	}
+	return infos
+}
+
+// ReplaceNetwork installs the network that writeNetwork writes to a directory. Each validator of this machine that is in the
+// new genesis keeps its keys and configuration, under its new index. Its key files identify it, or else its entry of founders.
 func (r *Replacement) ReplaceNetwork(founders []protocol.ValidatorInfo, writeNetwork func(directory string) (*protocol.Genesis, error)) error {
 	if err := errors.Join(os.RemoveAll(r.staging), storage.CreateDirectory(filepath.Join(r.staging, validatorsDirectoryName))); err != nil {
 		return err
+	}
+	oldIndices := make(map[protocol.Address]int)
+	for index, info := range founders {
+		oldIndices[info.Identity] = index
+	}
+	for _, index := range listValidatorIndices(r.directory) {
+		for _, info := range readKeys(getValidatorDirectory(r.directory, index)) {
+			oldIndices[info.Identity] = index
+		}
 	}
 	successor, err := writeNetwork(r.staging)
 	var validators []protocol.ValidatorInfo
@@ -90,8 +140,7 @@ func (r *Replacement) ReplaceNetwork(founders []protocol.ValidatorInfo, writeNet
 		validators = ListRunnableValidators(successor)
 	}
 	for index := 0; err == nil && index < len(validators); index++ {
-		identity := validators[index].Identity
-		if oldIndex := slices.IndexFunc(founders, func(v protocol.ValidatorInfo) bool { return v.Identity == identity }); oldIndex >= 0 {
+		if oldIndex, found := oldIndices[validators[index].Identity]; found {
 			err = r.copyValidator(oldIndex, index)
 		}
 	}
@@ -104,8 +153,11 @@ func (r *Replacement) ReplaceNetwork(founders []protocol.ValidatorInfo, writeNet
 func (r *Replacement) copyValidator(oldIndex, index int) error {
 	source, destination := getValidatorDirectory(r.directory, oldIndex), getValidatorDirectory(r.staging, index)
 	err := copyIfPresent(getLimitsPath(r.directory, oldIndex, false), getLimitsPath(r.staging, index, false))
-	for _, name := range []string{configFileName, limitsFileName, filepath.Join(keysDirectoryName, keyFileName)} {
+	for _, name := range append(listKeyFiles(source), configFileName, limitsFileName) {
 		err = errors.Join(err, copyIfPresent(filepath.Join(source, name), filepath.Join(destination, name)))
+	}
+	if pathExists(source, genesis.FileName) { // A joiner has its own copy.
+		err = errors.Join(err, copyIfPresent(filepath.Join(r.staging, genesis.FileName), filepath.Join(destination, genesis.FileName)))
 	}
 	if err != nil || !pathExists(source) {
 		return err

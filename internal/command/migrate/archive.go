@@ -34,7 +34,7 @@ func writeArchives(ctx context.Context, exported *export.Ledger, parent string) 
 		source := exported.Archives[predecessor.Network]
 		archive, err := offlinearchive.Open(&predecessor, offlinearchive.Source{Directories: source.Directories, Transitions: source.Transitions, AncestryHead: source.AncestryHead})
 		if err == nil {
-			ranges, err = archive.WriteCopy(ctx, parent)
+			ranges, err = archive.WriteCopy(ctx, parent, source.BuildMissingSegments)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("copy the archive of network %s: %w", predecessor.Network, err)

@@ -37,7 +37,7 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	if old.current != nil {
 		validators = cluster.ListRunnableValidators(old.current)
 	}
-	dataDirectories, localFounderCount := cluster.ListDataDirectories(directory, len(validators)), len(cluster.ListDataDirectories(directory, len(old.founders)))
+	dataDirectories, localFounderCount := cluster.ListDataDirectories(directory, protocol.MaxValidators), len(cluster.ListDataDirectories(directory, len(old.founders)))
 	if old.isUpToDate(exported, changes) {
 		if hasSeat, err := old.hasAnySeat(changes.RemovedValidators, dataDirectories); err != nil || !hasSeat {
 			return replacement.WasInterrupted, err
@@ -68,7 +68,7 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 			"and pass its file as --from on each machine", directory, localFounderCount, len(old.founders))
 	default:
 		changes.AcceptsUnknownOutcomes = true // The cluster keeps every file that could show one.
-		if err = old.checkRootShare(dataDirectories); err == nil {
+		if err = old.checkRootShare(dataDirectories, replacement.ListKeys()...); err == nil {
 			exported, err = old.exportLedger(ctx, dataDirectories, changes.Overrides)
 		}
 	}
@@ -84,15 +84,16 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	})
 }
 
-// checkRootShare fails if validators that joined later can have finalized blocks without the founders, whose data a cluster holds.
-func (n *network) checkRootShare(dataDirectories []string) error {
+// checkRootShare fails if other validators can have finalized blocks without those whose data a cluster holds: the
+// founders, and those with localKeys.
+func (n *network) checkRootShare(dataDirectories []string, localKeys ...protocol.ValidatorInfo) error {
 	root, err := n.ReadLastRoot(dataDirectories)
 	if err != nil {
 		return err
 	}
-	otherCount := 0
+	otherCount, members := 0, slices.Concat(n.founders, localKeys)
 	for _, key := range root.Keys {
-		if !slices.ContainsFunc(n.founders, func(v protocol.ValidatorInfo) bool { return v.VotingKey == key }) {
+		if !slices.ContainsFunc(members, func(v protocol.ValidatorInfo) bool { return v.VotingKey == key }) {
 			otherCount++
 		}
 	}
@@ -123,7 +124,7 @@ func (n *network) hasAnySeat(identities []protocol.Address, dataDirectories []st
 	if err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(listRegistry(root), func(v export.Validator) bool { return v.IsSeated && slices.Contains(identities, v.Identity) }), nil
+	return slices.ContainsFunc(listRegistry(root, root), func(v export.Validator) bool { return v.IsSeated && slices.Contains(identities, v.Identity) }), nil
 }
 
 // checkExportedChain refuses an export whose archive shows that dataDirectories hold another chain. n must have the current format.

@@ -132,7 +132,10 @@ func (r currentReader) ReadLedger(ctx context.Context, stateDirectory string, da
 func (r currentReader) readLedgerAt(ctx context.Context, stored *rootnode.OfflineChain, root *rootchain.State, stateDirectory string, dataDirectories []string) (*export.Source, error) {
 	source := &export.Source{
 		AncestryHead: encodeAncestryHead(stored, root),
-		Manifest:     r.buildManifest(root), Registry: listRegistry(root), Payouts: root.ListPendingPayouts(), Shards: make([]*export.Shard, len(root.Shards)),
+		Manifest:     r.buildManifest(root), Registry: listRegistry(root, stored.Last), Payouts: root.ListPendingPayouts(), Shards: make([]*export.Shard, len(root.Shards)),
+		BuildMissingSegments: func(ctx context.Context, archived []export.BlockRange) ([]*protocol.Segment, error) {
+			return buildMissingSegments(ctx, stored, root, dataDirectories, archived)
+		},
 	}
 	return source, parallel.Run(ctx, len(root.Shards), func(index int) error {
 		shard := protocol.ShardID(index)
@@ -181,19 +184,32 @@ func getShape(p protocol.Parameters) genesis.Shape {
 	}
 }
 
-func listRegistry(root *rootchain.State) (registry []export.Validator) {
-	for _, v := range root.Validators {
+// listRegistry returns the registry of root with the keys that the owners have approved up to last, which is root or a
+// descendant. Replaced keys may be stolen, so neither a move nor a rollback seats them.
+func listRegistry(root, last *rootchain.State) (registry []export.Validator) {
+	for id, v := range root.Validators {
 		m := v.Membership
+		if later := &last.Validators[id]; later.Membership.JoinHeight == m.JoinHeight && !v.Penalty.IsActive() { // A joiner can reuse an ID.
+			v.ValidatorInfo = applyApprovedKeys(v.ValidatorInfo, later)
+		}
 		if v.Penalty.HasEquivocated { // No later proof can raise its forfeit, because each names the network.
 			m.Status = rootchain.Exited
 		}
 		registry = append(registry, export.Validator{
 			ValidatorInfo: v.ValidatorInfo, Bond: m.Bond, Owed: m.Owed, Forfeit: v.Penalty.ComputeForfeit(m.Bond), IsBanned: v.Penalty.IsBanned,
 			IsSeated: m.Status == rootchain.Seated, IsExitRequested: m.IsExitRequested,
-			IsReleased: m.Status == rootchain.Released || m.Status == rootchain.Waiting && m.SeatEpoch > 0,
+			IsReleased: m.Status == rootchain.Released || m.Status == rootchain.Waiting && (m.SeatEpoch > 0 || m.JoinHeight == 0),
 		})
 	}
 	return registry
+}
+
+func applyApprovedKeys(info protocol.ValidatorInfo, later *rootchain.Validator) protocol.ValidatorInfo {
+	keys := cmp.Or(later.NextKeys, &rootchain.OnlineKeys{Identity: later.Identity, VotingKey: later.VotingKey, Possession: later.Possession})
+	if keys.Identity != info.Identity {
+		info.Owner, info.Identity, info.VotingKey, info.Possession = info.GetOwner(), keys.Identity, keys.VotingKey, keys.Possession
+	}
+	return info
 }
 
 func exportShard(root *rootchain.State, state *ledger.State) (*export.Shard, error) {

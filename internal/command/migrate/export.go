@@ -114,7 +114,7 @@ func WriteExport(ctx context.Context, request ExportRequest) (*export.Ledger, er
 	if err != nil {
 		return nil, err
 	}
-	if height := exported.GetSource().RootHeight; request.MinRootHeight == nil {
+	if height := max(exported.GetSource().RootHeight, exported.UndoneRootHeight); request.MinRootHeight == nil {
 		err = CheckAllDirectories(request.GenesisPath, request.DataDirectories, exported)
 	} else if height < *request.MinRootHeight {
 		err = fmt.Errorf("the data directories end at root height %d, expected at least %d; add those of other validators", height, *request.MinRootHeight)
@@ -131,7 +131,7 @@ func WriteExport(ctx context.Context, request ExportRequest) (*export.Ledger, er
 		if exported.GetSource().Version == legacy.Format1 {
 			nextStep = "this format has no archive, so "
 		}
-		return nil, newUnknownOutcomesError(exported, unknown, nextStep+"let payers finish their payments and payouts on the old network, "+
+		return nil, newUnknownOutcomesError(unknown, nextStep+"let payers finish their payments and payouts on the old network, "+
 			"keep the gateways' stores, and pass --accept-unknown-outcomes")
 	}
 	return exported, exported.WriteFile(storage.NewUnlockedDirectory(filepath.Dir(request.OutputPath)), filepath.Base(request.OutputPath))

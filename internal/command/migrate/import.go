@@ -105,7 +105,7 @@ func writeNetwork(ctx context.Context, source *export.Ledger, changes Changes, d
 	}
 	unknown, err := writeArchives(ctx, source, filepath.Join(directory, offlinearchive.DirectoryName))
 	if err == nil && countBlocks(unknown) > source.UnknownBlockCount && !changes.AcceptsUnknownOutcomes {
-		err = newUnknownOutcomesError(source, unknown, "put the directory FILE.archives, which \"salvora ledger export\" wrote, beside the export file, "+
+		err = newUnknownOutcomesError(unknown, "put the directory FILE.archives, which \"salvora ledger export\" of this release writes, beside the export file, "+
 			"or pass --accept-unknown-outcomes if payers get their files from another machine")
 	}
 	if err != nil {

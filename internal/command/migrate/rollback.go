@@ -52,6 +52,7 @@ func (r currentReader) rollBackLedger(ctx context.Context, cause error, stateDir
 		return nil, "", fmt.Errorf("%w: %w; add the data directories of that shard's current and earlier members. If no copy exists, pass --accept-lost-payments, with this result. %s", ErrLaterBlocks, cause, undone)
 	}
 	source, err := r.readLedgerAt(ctx, stored, root, stateDirectory, dataDirectories)
+	source.UndoneRootHeight = last.Height
 	return source, undone, err
 }
 

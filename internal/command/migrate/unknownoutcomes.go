@@ -3,9 +3,9 @@ package migrate
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -14,12 +14,16 @@ import (
 var ErrUnknownOutcomes = errors.New("the move would leave the outcomes of interrupted payments unknown")
 
 // listUnknownRanges returns the blocks of exported's last day that are not in archived, and whose outcomes may be pruned.
+// Since format 4 it returns the later ones too, because an order needs its payer's debits, which only blocks have.
 func listUnknownRanges(exported *export.Ledger, archived []export.BlockRange) (unknown []export.BlockRange) {
 	for shard, end := range exported.ShardEnds {
 		archived = append(archived, newEndMarker(shard, end.Height))
 	}
 	for _, missing := range listMissingRanges(archived) {
 		period := export.Period{First: max(exported.StartTime, exported.Timestamp.Add(-protocol.HistoryDuration)), Last: exported.ShardEnds[missing.Shard].Watermark}
+		if exported.GetSource().Version > legacy.Format3 {
+			period.Last = exported.Timestamp
+		}
 		if period.First <= period.Last && missing.MayOverlap(period) {
 			unknown = append(unknown, missing)
 		}
@@ -35,7 +39,6 @@ func countBlocks(ranges []export.BlockRange) (count uint64) {
 }
 
 // newUnknownOutcomesError takes a result of listUnknownRanges that is not empty.
-func newUnknownOutcomesError(exported *export.Ledger, unknown []export.BlockRange, nextStep string) error {
-	return fmt.Errorf("%w: the outcomes of transfers up to %s are pruned, and no archive has heights %d to %d of shard %d; %s", ErrUnknownOutcomes,
-		exported.GetSource().Watermark.Time().Format(time.RFC3339), unknown[0].FirstHeight, unknown[0].LastHeight, unknown[0].Shard, nextStep)
+func newUnknownOutcomesError(unknown []export.BlockRange, nextStep string) error {
+	return fmt.Errorf("%w: no archive has heights %d to %d of shard %d; %s", ErrUnknownOutcomes, unknown[0].FirstHeight, unknown[0].LastHeight, unknown[0].Shard, nextStep)
 }

@@ -125,6 +125,8 @@ type Segment struct {
 	Epoch      protocol.Epoch      // Of the root header.
 	RootHeight protocol.RootHeight // Of the root header.
 	RootID     protocol.RootID     // Of the root header, since format 4.
+	// UncertifiedRootHash is the hash of the root header if that has no certificate. Both functions are then nil.
+	UncertifiedRootHash *protocol.Hash
 	// VerifyFinality checks the certificate of the root header.
 	VerifyFinality func(network protocol.NetworkID, committee *protocol.Committee) error
 	// ProveTransfer returns the proof, without transitions, of the transfer at offset.

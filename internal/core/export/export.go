@@ -3,6 +3,7 @@
 package export
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,6 +35,8 @@ type Manifest struct {
 	UnknownBlockCount uint64
 	// ProtocolVersion is protocol.Genesis.ProtocolVersion of the successor.
 	ProtocolVersion protocol.Version `json:",omitzero"`
+	// UndoneRootHeight is the last root height that a rollback has undone, or 0. No file holds it.
+	UndoneRootHeight protocol.RootHeight `json:"-"`
 }
 
 // UnknownHeight is the ShardEnd.Height of a file of version 1. It exceeds every height.
@@ -63,7 +66,12 @@ type Archive struct {
 	Directories  []string
 	Transitions  [][]byte
 	AncestryHead []byte
+	// BuildMissingSegments is that of the Source, or nil.
+	BuildMissingSegments SegmentBuilder
 }
+
+// SegmentBuilder returns unverified segments of the final blocks that archived lacks.
+type SegmentBuilder func(ctx context.Context, archived []BlockRange) ([]*protocol.Segment, error)
 
 // AddArchive adds directories to the archive of network, and keeps the longer list of transitions.
 func (l *Ledger) AddArchive(network protocol.NetworkID, transitions [][]byte, directories ...string) {
@@ -102,6 +110,8 @@ type Source struct {
 	Shards          []*Shard
 	EarlierOutcomes [][]byte
 	AncestryHead    []byte // The encoded ancestry.Head of the last root block, since format 4.
+	// BuildMissingSegments reads the validators' block logs. It is nil before format 4.
+	BuildMissingSegments SegmentBuilder
 }
 
 // Build settles source, which it consumes, and checks that the result holds exactly the supply.
@@ -117,7 +127,7 @@ func Build(source *Source) (*Ledger, error) {
 	}
 	var outcomes []OutcomeRecord
 	predecessor := l.GetSource()
-	l.Archives = map[protocol.NetworkID]Archive{predecessor.Network: {AncestryHead: source.AncestryHead}}
+	l.Archives = map[protocol.NetworkID]Archive{predecessor.Network: {AncestryHead: source.AncestryHead, BuildMissingSegments: source.BuildMissingSegments}}
 	for slot := range l.Accounts {
 		owned := &source.Shards[authority.Slots[slot].Owner].Slots[slot]
 		l.Accounts[slot], outcomes = owned.Accounts, append(outcomes, owned.Outcomes...)

@@ -356,7 +356,7 @@ func TestLargeRunIsSplitIntoVerifiableSegments(t *testing.T) {
 		run.Blocks, run.Proof.Final.Header = append(run.Blocks, block), block.Header
 	}
 	var blocks []*protocol.ShardBlock
-	for _, segment := range splitRun(run) {
+	for _, segment := range run.Split() {
 		require.NoError(t, segment.VerifyBlocks())
 		require.Less(t, codec.MeasureSize(segment), protocol.MaxSegmentPayload)
 		blocks = append(blocks, segment.Blocks...)

@@ -116,7 +116,8 @@ func (r *recorder) buildSegments(buffer *blockBuffer, count int) []*protocol.Seg
 	if !found {
 		return nil
 	}
-	return splitRun(&protocol.Segment{Parent: buffer.parent, Blocks: slices.Clone(buffer.blocks[:count]), Proof: protocol.BlockProof{Final: *final}})
+	run := protocol.Segment{Parent: buffer.parent, Blocks: slices.Clone(buffer.blocks[:count]), Proof: protocol.BlockProof{Final: *final}}
+	return run.Split()
 }
 
 // proveHeader is Update.ProveHeader of the newest retained root block that proves the header.
@@ -160,18 +161,4 @@ func (r *recorder) findSegment(query protocol.SegmentQuery) *segmentReader {
 		var data []byte
 		r.Loop.RunBackground(func() { data = codec.Encode(segments[index]) }, func() { done(data) })
 	}}
-}
-
-// splitRun divides run into segments within the limits.
-func splitRun(run *protocol.Segment) (segments []*protocol.Segment) {
-	parent, start, byteCount := run.Parent, 0, uint32(0)
-	for index, block := range run.Blocks {
-		byteCount += block.Header.PayloadSize
-		end := index + 1
-		if end == len(run.Blocks) || end-start == protocol.MaxSegmentBlocks || byteCount+run.Blocks[end].Header.PayloadSize > protocol.MaxSegmentPayload {
-			segments = append(segments, &protocol.Segment{Parent: parent, Blocks: run.Blocks[start:end], Proof: run.ProveBlock(index)})
-			parent, start, byteCount = &block.Header, end, 0
-		}
-	}
-	return segments
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/legacy"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/ancestry"
@@ -192,6 +193,12 @@ func (a *Archive) verifySegment(segment *export.Segment, expected protocol.Segme
 	if height := segment.RootHeight; height > a.predecessor.RootHeight {
 		return fmt.Errorf("%w: root height %d is after the network's last one, %d", protocol.ErrInvalidProof, height, a.predecessor.RootHeight)
 	}
+	if hash := segment.UncertifiedRootHash; hash != nil {
+		if *hash != a.predecessor.RootHash {
+			return fmt.Errorf("%w: root block %s has no certificate, and is not the network's last one", protocol.ErrInvalidProof, *hash)
+		}
+		return nil
+	}
 	committee, err := a.GetCommittee(segment.Epoch)
 	if err != nil {
 		return err
@@ -247,31 +254,57 @@ func (a *Archive) VisitBlocks(ctx context.Context, isKnown func(protocol.Segment
 
 // WriteCopy durably stores the ancestry, the transitions and one verified copy of each block in GetDirectory of parent, and
 // returns the verified ranges. It writes no transitions if there is no segment. It keeps the segments that a restored file can verify.
-func (a *Archive) WriteCopy(ctx context.Context, parent string) ([]export.BlockRange, error) {
+// buildMissingSegments may be nil.
+func (a *Archive) WriteCopy(ctx context.Context, parent string, buildMissingSegments export.SegmentBuilder) ([]export.BlockRange, error) {
+	directory := GetDirectory(parent, a.predecessor.Network)
 	if a.chain != nil {
-		if err := a.chain.WriteCopy(GetDirectory(parent, a.predecessor.Network)); err != nil {
+		if err := a.chain.WriteCopy(directory); err != nil {
 			return nil, err
 		}
 	}
-	if len(a.files) == 0 {
-		return nil, nil
-	}
-	output := storage.NewUnlockedDirectory(GetDirectory(parent, a.predecessor.Network))
-	if err := storage.WriteChunkFile(output, transitionsFileName, len(a.transitions), func(index int) []byte { return a.transitions[index] }); err != nil {
-		return nil, err
-	}
-	ranges := make([][]export.BlockRange, len(a.files))
+	output, shardRanges := storage.NewUnlockedDirectory(directory), make([][]export.BlockRange, len(a.files))
 	err := parallel.Run(ctx, len(a.files), func(shard int) error {
 		return a.visitShard(ctx, shard, func(protocol.SegmentRange) bool { return false }, func(file segmentFile, segment *export.Segment, data []byte) error {
 			if segment != nil {
-				ranges[shard] = append(ranges[shard], export.BlockRange{
-					Shard: file.Shard, FirstHeight: file.FirstHeight, LastHeight: file.LastHeight, MinTime: segment.Blocks[0].Timestamp, MaxTime: file.LastTime,
-				})
+				shardRanges[shard] = append(shardRanges[shard], getBlockRange(segment))
 			}
 			return storage.WriteFile(output, segmentDirectoryName+"/"+filepath.Base(file.path), data)
 		})
 	})
-	return slices.Concat(ranges...), err
+	ranges := slices.Concat(shardRanges...)
+	if err == nil && buildMissingSegments != nil {
+		ranges, err = a.writeMissingSegments(ctx, output, ranges, buildMissingSegments)
+	}
+	if err != nil || len(a.files)+len(ranges) == 0 {
+		return nil, err
+	}
+	return ranges, storage.WriteChunkFile(output, transitionsFileName, len(a.transitions), func(index int) []byte { return a.transitions[index] })
+}
+
+// writeMissingSegments stores the results of buildSegments that verify, and appends their ranges to archived.
+func (a *Archive) writeMissingSegments(ctx context.Context, output storage.FS, archived []export.BlockRange, buildSegments export.SegmentBuilder) ([]export.BlockRange, error) {
+	segments, err := buildSegments(ctx, archived)
+	if err != nil {
+		return nil, err
+	}
+	for _, built := range segments {
+		data, r := codec.Encode(built), built.GetRange()
+		segment, err := a.format.DecodeSegment(data)
+		if err != nil || a.verifySegment(segment, r) != nil { // The caller sees which blocks are missing.
+			continue
+		}
+		name := fmt.Sprintf(segmentNameFormat, r.Shard, r.FirstHeight, r.LastHeight, r.FirstTime, r.LastTime, len(data))
+		if err := storage.WriteFile(output, segmentDirectoryName+"/"+name, data); err != nil {
+			return nil, err
+		}
+		archived = append(archived, getBlockRange(segment))
+	}
+	return archived, nil
+}
+
+func getBlockRange(segment *export.Segment) export.BlockRange {
+	r := segment.Range
+	return export.BlockRange{Shard: r.Shard, FirstHeight: r.FirstHeight, LastHeight: r.LastHeight, MinTime: segment.Blocks[0].Timestamp, MaxTime: r.LastTime}
 }
 
 // ListClaimedRanges returns the ranges in the names of the segments, which it does not verify.

@@ -54,6 +54,9 @@ func (currentFormat) DecodeSegment(data []byte) (*export.Segment, error) {
 			return receipt.NewSegmentProof(segment, int(offset.GetHeight()-segment.Blocks[0].Header.Height), offset.GetIndex())
 		},
 	}
+	if !final.Root.HasCertificate() {
+		result.UncertifiedRootHash, result.VerifyFinality, result.ProveTransfer = new(final.Root.Header.Hash()), nil, nil
+	}
 	for _, block := range segment.Blocks {
 		result.Blocks = append(result.Blocks, export.DescribeBlock(block))
 	}

@@ -92,6 +92,9 @@ func (s *Searcher) ProvePayment(transfer *export.Transfer, maxTransitionBytes in
 	if found.event == nil || found.event.Status != receipt.StatusCommitted {
 		return nil, fmt.Errorf("transfer %s is not committed", transfer.ID)
 	}
+	if found.segment.ProveTransfer == nil {
+		return nil, fmt.Errorf("transfer %s is in the last root block, which has no certificate", transfer.ID)
+	}
 	proof, byteCount := found.segment.ProveTransfer(found.event.Offset), 0
 	proof.Transitions = s.archive.transitions[:found.segment.Epoch]
 	for _, transition := range proof.Transitions {

@@ -28,8 +28,9 @@ type OfflineChain struct {
 	transitions    []*protocol.EpochTransition // That name committees[1:].
 	keys           *keyHistory                 // Of transitions.
 	blocks         map[protocol.Hash]*protocol.RootBlock
-	states         map[protocol.Hash]*rootchain.State // By block hash.
-	directoryIndex int                                // Of the one that is being read.
+	proofs         map[protocol.Hash]*protocol.RootProof // By block hash.
+	states         map[protocol.Hash]*rootchain.State    // By block hash.
+	directoryIndex int                                   // Of the one that is being read.
 
 	highestEpoch       protocol.Epoch
 	highestCertificate *simplex.Certificate // Unverified.
@@ -44,6 +45,7 @@ func ReadChain(genesis *rootchain.State, directories []storage.FS) (_ *OfflineCh
 	c := &OfflineChain{
 		Last: genesis, genesis: genesis, keys: newKeyHistory(genesis), committees: []*protocol.Committee{genesis.Assignment.Root},
 		blocks: map[protocol.Hash]*protocol.RootBlock{}, states: map[protocol.Hash]*rootchain.State{genesis.BlockHash: genesis},
+		proofs: map[protocol.Hash]*protocol.RootProof{},
 	}
 	var readErr error // Any other failure matters only if no copy replaces its file.
 	for index, directory := range directories {
@@ -69,6 +71,15 @@ func (c *OfflineChain) FindHeader(state *rootchain.State) *protocol.RootHeader {
 		return &block.Header
 	}
 	return nil
+}
+
+// FindUpdate returns nil where FindHeader does. If no directory has the block's proof, Proof has only the header.
+func (c *OfflineChain) FindUpdate(state *rootchain.State) *rootchain.Update {
+	block := c.blocks[state.BlockHash]
+	if block == nil {
+		return nil
+	}
+	return &rootchain.Update{State: state, Block: block, Proof: cmp.Or(c.proofs[state.BlockHash], &protocol.RootProof{Header: block.Header})}
 }
 
 // FindState returns the newest state that the files yield and that isMatch accepts, or nil. getHash returns the
@@ -144,6 +155,7 @@ func (c *OfflineChain) addFinalBlock(_ uint64, data []byte) error {
 func (c *OfflineChain) addProvedBlock(block *FinalBlock) {
 	c.addBlock(block.getBlock())
 	c.addProof(block.Proof)
+	c.proofs[block.Proof.Header.Hash()] = block.Proof
 	c.FinalRoots.AddBlock(c.directoryIndex, block.Proof.Header.GetReference())
 }
 

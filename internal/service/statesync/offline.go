@@ -65,7 +65,9 @@ func IndexStates(config *ledger.Config, shard protocol.ShardID, directories []st
 		}
 		return result
 	}
-	return func(head *protocol.ShardHeader) bool { return isReadable(head.Height, head.Hash()) }
+	return func(head *protocol.ShardHeader) bool {
+		return head.IsInactive() || isReadable(head.Height, head.Hash())
+	}
 }
 
 func readOfflineShard(config *ledger.Config, shard protocol.ShardID, directories []storage.FS) *offlineShard {

@@ -1,0 +1,48 @@
+package migrate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/protocol"
+)
+
+func newRegistryState(validators ...rootchain.Validator) *rootchain.State {
+	return &rootchain.State{Validators: validators}
+}
+
+func TestMoveSeatsNoKeysThatTheOwnerHasReplaced(t *testing.T) {
+	oldInfo, newInfo := keys.GenerateValidator().BuildInfo("host:1", ""), keys.GenerateValidator().BuildInfo("host:1", "")
+	newInfo.Owner = oldInfo.Identity
+	unchanged, replaced := newRegistryState(rootchain.Validator{ValidatorInfo: oldInfo}), newRegistryState(rootchain.Validator{ValidatorInfo: newInfo})
+	pending := newRegistryState(rootchain.Validator{
+		ValidatorInfo: oldInfo, NextKeys: &rootchain.OnlineKeys{Identity: newInfo.Identity, VotingKey: newInfo.VotingKey, Possession: newInfo.Possession},
+	})
+	reused := newRegistryState(rootchain.Validator{ValidatorInfo: newInfo, Membership: rootchain.Membership{JoinHeight: 9}})
+	for name, test := range map[string]struct {
+		root, last *rootchain.State
+		expected   protocol.ValidatorInfo
+	}{
+		"unchanged":                {unchanged, unchanged, oldInfo},
+		"pending":                  {pending, pending, newInfo},
+		"rollback of a request":    {unchanged, pending, newInfo},
+		"rollback of a change":     {unchanged, replaced, newInfo},
+		"rollback of a reuse of 0": {unchanged, reused, oldInfo},
+	} {
+		require.Equal(t, test.expected, listRegistry(test.root, test.last)[0].ValidatorInfo, name)
+	}
+}
+
+func TestMoveCarriesAWaitingValidatorOnlyIfItHasHadASeat(t *testing.T) {
+	root := newRegistryState(
+		rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Waiting}}, // An earlier move has carried it.
+		rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Waiting, JoinHeight: 9, SeatEpoch: 3}},
+		rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Waiting, JoinHeight: 9}},
+	)
+	for id, validator := range listRegistry(root, root) {
+		require.Equal(t, id < 2, validator.IsReleased, "validator %d", id)
+	}
+}
