@@ -16,11 +16,10 @@ type channel struct {
 	key   *protocol.SigningKey
 	terms *protocol.Hold
 	id    string
-	// firstSequence is the creation time in microseconds, so the vouchers of an earlier process have lower ones.
-	firstSequence uint64
 
-	mutex    sync.Mutex
-	sequence uint64
+	mutex sync.Mutex
+	// firstSequence is at least the sequence of each voucher of an earlier process. It starts at the time in microseconds.
+	firstSequence, sequence uint64
 	// total is earlierTotal plus the price of each request that is in flight or may have been charged.
 	total, earlierTotal protocol.Amount
 	// unconfirmed holds the payments that got no answer. The server may have charged one without serving its request.
@@ -114,10 +113,13 @@ func (c *channel) markRefused() {
 // covers it. It reports whether total now includes more such charges than the refused payment.
 func (c *channel) addEarlierCharges(refused payment, state extra) bool {
 	last := state.LastVoucher
-	isEarlier := last != nil && last.Sequence <= c.firstSequence && last.VerifySignature(c.terms) == nil
+	isValid := last != nil && last.VerifySignature(c.terms) == nil
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isProbed = true; isEarlier {
+	if isValid && !c.isProbed { // This process has signed no amount yet, and its clock may be behind.
+		c.firstSequence, c.sequence = max(c.firstSequence, last.Sequence), max(c.sequence, last.Sequence)
+	}
+	if c.isProbed = true; isValid && last.Sequence <= c.firstSequence {
 		earlierTotal := max(c.earlierTotal, min(state.Charged, last.Amount, c.terms.Amount))
 		c.total, c.earlierTotal = c.total-c.earlierTotal+earlierTotal, earlierTotal
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -125,7 +126,9 @@ func (f *fixture) copyDirectoryDuringCapture() string {
 	result := make(chan error)
 	go func() { result <- f.server.Load().CaptureAll(f.Context()) }()
 	require.Eventually(f, func() (isSent bool) {
-		f.network.Do(func(simulation *querytest.Network) { isSent = len(simulation.Shards[0].Queue) > 0 })
+		f.network.Do(func(simulation *querytest.Network) {
+			isSent = slices.ContainsFunc(simulation.Shards[0].Queue, func(transfer *protocol.Transfer) bool { return len(transfer.Payments) > 0 })
+		})
 		return isSent
 	}, time.Minute, 10*time.Millisecond)
 	crashDirectory := f.TempDir()

@@ -17,6 +17,9 @@ const (
 	HeaderResponse  = "Payment-Response"
 )
 
+// headerMethod tells a fetch the method of a refused request, which a redirect may have changed.
+const headerMethod = "Payment-Request-Method"
+
 const (
 	protocolVersion = 2
 	scheme          = "batch-settlement"

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -52,7 +53,7 @@ type ServerOptions struct {
 	// Directory keeps the vouchers. Only one server may use it, and each directory needs its own CaptureKey: two would
 	// both accept one voucher.
 	Directory string
-	// CaptureInterval is the time between two captures of one hold.
+	// CaptureInterval is the time between two captures of one hold. It is longer if the hold's reserve lacks that many fees.
 	CaptureInterval time.Duration
 	// CaptureMargin is the time before a hold's expiry at which the server refuses and closes it. A server that is down
 	// for longer can lose the vouchers that it has not captured.
@@ -78,6 +79,10 @@ type Server struct {
 
 // NewServer loads the vouchers in options.Directory, without waiting for the ledger. The caller must Close it.
 func NewServer(options ServerOptions) (*Server, error) {
+	return newServer(options, func(filesystem storage.FS) storage.FS { return filesystem })
+}
+
+func newServer(options ServerOptions, wrapFS func(storage.FS) storage.FS) (*Server, error) {
 	if options.Ledger == nil || options.CaptureKey == nil || options.Directory == "" {
 		return nil, errors.New("the options Ledger, CaptureKey and Directory are required")
 	}
@@ -92,7 +97,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 		MaxTimeoutSeconds: int(protocol.ExecutionWindow.Seconds()),
 		Extra:             extra{CaptureKey: captureKey, CaptureMarginSeconds: uint32(math.Ceil(options.CaptureMargin.Seconds()))},
 	}}
-	store, records, err := openStore(options.Directory)
+	store, records, err := openStore(options.Directory, wrapFS)
 	if err != nil {
 		return nil, err
 	}
@@ -104,20 +109,29 @@ func NewServer(options ServerOptions) (*Server, error) {
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.close())
 		}
-		if s.sessions[record.Hold] = newSession(record, terms); record.ProvedPayee != nil && *record.ProvedPayee == s.offer.PayTo {
+		if s.addSession(record, terms); record.ProvedPayee != nil && *record.ProvedPayee == s.offer.PayTo {
 			s.hasAccount.Store(true)
 		}
 	}
-	s.store, s.capturer = store, startCapturer(s)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.store = store
+	s.capturer = startCapturer(s)
 	return s, nil
+}
+
+func (s *Server) addSession(record sessionRecord, terms *protocol.Hold) {
+	session := newSession(record, terms)
+	s.sessions[record.Hold], session.shard = session, s.options.Ledger.GetShard(terms.Payer)
 }
 
 // CaptureAll captures what each hold owes, and waits until that is committed. A hold stays open if it can buy more requests,
 // and its reserve covers another capture. ErrUncollected and ErrCollectionUnknown cover all captures since the previous call,
-// also in the background.
+// also those in the background and before a restart.
 func (s *Server) CaptureAll(ctx context.Context) error { return s.capturer.captureAll(ctx) }
 
-// Close stops the captures. The next Server with the same Directory continues them.
+// Close stops the captures. The next Server with the same Directory continues them. A request in flight gets 503, so shut
+// the HTTP server down first.
 func (s *Server) Close() error {
 	s.capturer.stop()
 	return s.store.close()
@@ -131,10 +145,11 @@ func (s *Server) isExpiring(terms *protocol.Hold) bool {
 	return time.Until(terms.Expiry.Time()) < s.options.CaptureMargin
 }
 
-// updateClosing stops the requests of a hold that is about to expire, or whose reserve does not cover the fee of its last
-// capture. A scheduled upgrade counts, so that capture precedes its activation. The caller holds the mutex.
+// updateClosing stops the requests of a hold that is used up or about to expire, or whose reserve does not cover the fee of its
+// last capture. A scheduled upgrade counts, so that capture precedes its activation. The caller holds the mutex.
 func (s *Server) updateClosing(session *session) {
-	session.IsClosing = session.IsClosing || s.isExpiring(session.terms) || session.ChargeReserve < s.options.Ledger.GetFees(1)
+	session.IsClosing = session.IsClosing || session.getCapturableTotal() == session.terms.Amount || s.isExpiring(session.terms) ||
+		session.ChargeReserve < s.options.Ledger.GetFees(1)
 }
 
 // checkPayee fails unless a capture of price costs only its fee.
@@ -160,14 +175,14 @@ func (s *Server) checkPayee(ctx context.Context, price protocol.Amount) error {
 	return nil
 }
 
-// RequirePayment returns a handler that charges price for each request before it calls next. A response with a status from
-// 400 on costs nothing. It panics if price is 0.
+// RequirePayment returns a handler that reserves price before it calls next, and charges it when next begins a response with
+// a status below 400. It panics if price is 0.
 func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.Handler {
 	if price == 0 {
 		panic("x402: price is 0, expected at least 1")
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Add("Access-Control-Expose-Headers", HeaderRequired+", "+HeaderResponse)
+		writer.Header().Add("Access-Control-Expose-Headers", HeaderRequired+", "+HeaderResponse+", "+headerMethod)
 		writer.Header().Set("Cache-Control", "private, no-store")
 		offer, header := s.offer, request.Header.Get(HeaderSignature)
 		if offer.Amount = price; header == "" {
@@ -187,14 +202,14 @@ func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.H
 			writeRefusal(writer, request, offer, reasonRequirements)
 			return
 		}
-		session, reason, err := s.acceptPayment(request.Context(), payment.Payload, &offer)
+		accepted, reason, err := s.acceptPayment(request.Context(), payment.Payload, &offer)
 		switch {
 		case err != nil:
 			s.writeFailure(writer, err)
 		case reason != "":
 			writeRefusal(writer, request, offer, reason)
 		default:
-			s.serveRequest(&paidWriter{ResponseWriter: writer, server: s, session: session, sequence: payment.Payload.Voucher.Sequence, price: price}, request, next)
+			(&paidWriter{ResponseWriter: writer, server: s, request: accepted, ctx: request.Context()}).serveRequest(request, next)
 		}
 	})
 }
@@ -202,7 +217,7 @@ func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.H
 func (s *Server) writeFailure(writer http.ResponseWriter, err error) {
 	s.options.Logger.Warn("payment check failed", "error", err)
 	text := "the payment could not be checked, and nothing was charged"
-	if errors.Is(err, errNoAccount) {
+	if errors.Is(err, errNoAccount) || errors.Is(err, errBacklog) || errors.Is(err, errHoldClosed) {
 		text = err.Error()
 	}
 	writer.Header().Set(HeaderResponse, encodeHeader(settlementResponse{ErrorReason: reasonNotServed, Network: s.offer.Network}))
@@ -218,13 +233,14 @@ func writeRefusal(writer http.ResponseWriter, request *http.Request, offer requi
 	if writer.Header().Set(HeaderRequired, encodeHeader(required)); reason != reasonNoPayment {
 		writer.Header().Set(HeaderResponse, encodeHeader(settlementResponse{ErrorReason: reason, Network: offer.Network}))
 	}
+	writer.Header().Set(headerMethod, request.Method)
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(http.StatusPaymentRequired)
 	_, _ = writer.Write(encodeJSON(required)) // The client has gone.
 }
 
-// acceptPayment durably charges offer.Amount, or returns the reason for a refusal. It may add the session's state to offer.
-func (s *Server) acceptPayment(ctx context.Context, payment commitment, offer *requirements) (_ *session, reason string, _ error) {
+// acceptPayment syncs the voucher and reserves offer.Amount, or returns the reason for a refusal. It may add the session's state to offer.
+func (s *Server) acceptPayment(ctx context.Context, payment commitment, offer *requirements) (request *paidRequest, reason string, _ error) {
 	session, reason, err := s.findSession(ctx, payment)
 	if session == nil {
 		return nil, reason, err
@@ -236,20 +252,26 @@ func (s *Server) acceptPayment(ctx context.Context, payment commitment, offer *r
 	if s.updateClosing(session); s.hasAccount.Load() {
 		session.ProvedPayee = &s.offer.PayTo
 	}
-	if reason = session.chargeRequest(payment.Voucher, offer.Amount); reason != "" {
+	if !session.IsClosing {
+		err = s.capturer.schedule.admitRequest(session, time.Now())
+	}
+	if err == nil {
+		request, reason = session.acceptRequest(payment.Voucher, offer.Amount)
+	}
+	if request == nil {
 		if reason == reasonAmount {
-			offer.Extra.Charged, offer.Extra.LastVoucher = session.Charged, session.Voucher
+			offer.Extra.Charged, offer.Extra.LastVoucher = session.Charged+session.reserved, session.Voucher
 		}
 		s.mutex.Unlock()
-		return nil, reason, nil
+		return nil, reason, err
 	}
 	write := s.store.queueRecord(&session.sessionRecord, true)
 	s.mutex.Unlock()
-	if err := write.waitForWrite(); err != nil {
-		s.finishRequest(session, payment.Voucher.Sequence, false)
+	if err := write.waitForSync(); err != nil {
+		s.finishRequest(request, !request.isCharged)
 		return nil, "", err
 	}
-	return session, "", nil
+	return request, "", nil
 }
 
 // findSession checks the voucher's signature, and reads a hold that the server does not know.
@@ -288,79 +310,45 @@ func (s *Server) openSession(ctx context.Context, terms *protocol.Hold) (_ *sess
 	defer s.mutex.Unlock()
 	id := terms.String()
 	if s.sessions[id] == nil {
+		if !state.IsOpen() && state.Payer.BlockTime <= terms.OpenTime.Add(protocol.ExecutionWindow) { // A client never returns to a refused hold.
+			return nil, "", errors.New("the hold is absent, but its open may still execute")
+		}
 		if !state.IsOpen() || state.ChargeReserve < s.options.Ledger.GetFees(1) { // The last capture's fee could exceed the revenue.
 			return nil, reasonHold, nil
 		}
 		captured := terms.Amount - state.Remaining
-		s.sessions[id] = newSession(sessionRecord{Hold: id, Charged: captured, Captured: captured, ChargeReserve: state.ChargeReserve}, terms)
+		s.addSession(sessionRecord{Hold: id, Charged: captured, Captured: captured, ChargeReserve: state.ChargeReserve}, terms)
 	}
 	return s.sessions[id], "", nil
 }
 
-func (s *Server) finishRequest(session *session, sequence uint64, isServed bool) {
+// chargeRequest returns nil once the charge survives a kill. It waits for no fsync, during which a kill would charge
+// the request without a response.
+func (s *Server) chargeRequest(request *paidRequest) error {
+	session := request.session
 	s.mutex.Lock()
-	session.finishRequest(sequence, isServed)
-	write := s.store.queueRecord(&session.sessionRecord, !isServed)
+	defer s.mutex.Unlock()
+	if request.isCharged {
+		return nil
+	}
+	if session.isTotalFinal {
+		return errHoldClosed
+	}
+	request.startCharge()
+	write := s.store.queueRecord(&session.sessionRecord, false)
 	s.mutex.Unlock()
-	if !isServed { // A lost record of a served request lets its voucher buy one more, and a lost refund would charge.
-		_ = write.waitForWrite() // The next request reports a failure.
+	err := write.waitForWrite(session.Hold)
+	s.mutex.Lock()
+	if request.finishCharge(err == nil); request.isCharged {
+		return nil
 	}
+	s.store.queueRecord(&session.sessionRecord, false)
+	return cmp.Or(err, errHoldClosed)
 }
 
-func (s *Server) serveRequest(writer *paidWriter, request *http.Request, next http.Handler) {
-	defer func() { // A handler that panics before its header has served nothing.
-		if !writer.isRefunded {
-			s.finishRequest(writer.session, writer.sequence, writer.hasHeader)
-		}
-	}()
-	next.ServeHTTP(writer, request)
-	if !writer.hasHeader {
-		writer.settleRequest(http.StatusOK)
-	}
+func (s *Server) finishRequest(request *paidRequest, isAnswered bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	request.finishRequest(isAnswered)
+	s.store.queueRecord(&request.session.sessionRecord, false) // If it is lost, the voucher buys one repetition.
 }
-
-// paidWriter decides the charge by the response's status, and reports it in HeaderResponse.
-type paidWriter struct {
-	http.ResponseWriter
-	server                *Server
-	session               *session
-	sequence              uint64
-	price                 protocol.Amount
-	hasHeader, isRefunded bool
-}
-
-func (w *paidWriter) settleRequest(status int) {
-	terms := w.session.terms
-	response := settlementResponse{ErrorReason: reasonNotServed, Network: w.server.offer.Network, Payer: terms.Payer.String()}
-	if w.hasHeader, w.isRefunded = true, status >= http.StatusBadRequest; w.isRefunded {
-		w.server.finishRequest(w.session, w.sequence, false)
-	} else {
-		response.Success, response.ErrorReason, response.Amount, response.Transaction = true, "", w.price, fmt.Sprintf("%s:%d", terms.Hash(), w.sequence)
-	}
-	w.Header().Set(HeaderResponse, encodeHeader(response))
-}
-
-func (w *paidWriter) WriteHeader(status int) {
-	if !w.hasHeader && (status >= http.StatusOK || status == http.StatusSwitchingProtocols) {
-		w.settleRequest(status)
-	}
-	w.ResponseWriter.WriteHeader(status)
-}
-
-func (w *paidWriter) Write(data []byte) (int, error) {
-	if !w.hasHeader {
-		w.settleRequest(http.StatusOK)
-	}
-	return w.ResponseWriter.Write(data)
-}
-
-// Flush implements http.Flusher.
-func (w *paidWriter) Flush() {
-	if !w.hasHeader {
-		w.settleRequest(http.StatusOK)
-	}
-	_ = http.NewResponseController(w.ResponseWriter).Flush() // The next Write reports a failure.
-}
-
-// Unwrap serves http.ResponseController.
-func (w *paidWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -2,100 +2,143 @@ package x402
 
 import (
 	"maps"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/salvora/protocol"
 )
 
-// sessionRecord is the durable state of one hold at a server. A later record replaces it.
+// sessionRecord is the durable state of one hold at a server. A later record replaces it. docs/paid-requests.md has the states.
 type sessionRecord struct {
 	Hold string `json:"hold"`
-	// Voucher is the last accepted one. It covers Charged, the sum of the prices of the accepted requests.
+	// Voucher is the last accepted one. It covers Charged and the prices of the requests in flight.
 	Voucher *protocol.Voucher `json:"voucher,omitempty"`
-	Charged protocol.Amount   `json:"charged"`
-	// Unfinished holds, by sequence, the price of each charged request whose response may not have been sent.
+	// Charged is the sum of the prices of the requests whose successful response has begun.
+	Charged protocol.Amount `json:"charged"`
+	// Repeatable holds, by sequence, the charge so far of each request whose client may get no answer. Its voucher buys one repetition.
+	Repeatable map[uint64]protocol.Amount `json:"repeatable,omitempty"`
+	// Unfinished occurs only in records of format 4, whose Charged includes these prices of requests without a response.
 	Unfinished map[uint64]protocol.Amount `json:"unfinished,omitempty"`
-	// Captured is the value of Charged that the ledger is known to have reached.
+	// Captured is the value of Charged that the ledger is proved to have reached.
 	Captured protocol.Amount `json:"captured"`
-	// Submitted is the highest value of Charged that a capture may have reached. It is durable before that capture is sent.
+	// Submitted is the highest value of Charged that a capture may have reached. It is synced before that capture is sent.
 	Submitted protocol.Amount `json:"submitted,omitempty"`
+	// LastCaptures holds the encoded attempts of the last capture. Once the hold is closed, only their outcomes prove Submitted.
+	LastCaptures [][]byte `json:"lastCaptures,omitempty"`
+	// CaptureTime is the time of the latest capture, or else of the first request.
+	CaptureTime time.Time `json:"captureTime,omitzero"`
 	// ChargeReserve is what the hold has left for the charges of captures.
 	ChargeReserve protocol.Amount `json:"chargeReserve"`
 	// ProvedPayee is PayTo, if that is proved to have an account. A restart then needs no read of it.
 	ProvedPayee *protocol.Address `json:"provedPayee,omitempty"`
-	// IsClosing is set once the hold buys no more requests. It is durable before the last capture is sent.
+	// IsClosing is set once the hold buys no more requests. It is synced before the last capture is sent.
 	IsClosing bool `json:"closing,omitempty"`
 	// IsClosed keeps the record until the hold's expiry, because a lagging node could still prove the hold open.
 	IsClosed bool `json:"closed,omitempty"`
+	// Uncollected and Unknown are the loss and the unproved charges of a closed hold, until CaptureAll has reported them.
+	Uncollected protocol.Amount `json:"uncollected,omitempty"`
+	Unknown     protocol.Amount `json:"unknown,omitempty"`
 }
 
-// maxUnfinished bounds the concurrent requests of one hold, and so the size of its record.
-const maxUnfinished = 256
+// maxRepeatable bounds the size of a record. The voucher of an older request buys no repetition, and is charged by the same rule.
+const maxRepeatable = 256
 
 // session decides which vouchers of one hold buy a request. Server.mutex guards it.
 type session struct {
 	sessionRecord
 	terms *protocol.Hold
-	// inFlight holds the keys of Unfinished that this process serves. A crash has interrupted the others.
+	// inFlight holds the sequences of the requests that this process serves.
 	inFlight map[uint64]bool
-
-	// captureLock orders the attempts. Of two concurrent ones, the second would wait for its timeout.
-	captureLock *semaphore.Weighted
-	isCapturing bool      // In the background.
-	captureTime time.Time // Of the latest such attempt.
-	// shortfall is the part of Charged that the last capture cannot collect.
-	shortfall protocol.Amount
+	// reserved is the sum of their prices that are not charged yet, and unwritten the part of Charged whose record is being written.
+	reserved, unwritten protocol.Amount
+	// isTotalFinal is set once the last capture has fixed its total. No request is charged afterwards.
+	isTotalFinal bool
+	requestTime  time.Time
+	captureState
 }
 
 func newSession(record sessionRecord, terms *protocol.Hold) *session {
-	s := &session{sessionRecord: record, terms: terms, inFlight: map[uint64]bool{}, captureLock: semaphore.NewWeighted(1), captureTime: time.Now()}
-	s.Unfinished = map[uint64]protocol.Amount{}
-	maps.Copy(s.Unfinished, record.Unfinished)
+	s := &session{sessionRecord: record, terms: terms, inFlight: map[uint64]bool{}, requestTime: time.Now()}
+	s.Repeatable, s.Unfinished = map[uint64]protocol.Amount{}, nil
+	maps.Copy(s.Repeatable, record.Repeatable)
+	for sequence, price := range record.Unfinished {
+		s.Charged, s.Repeatable[sequence] = s.Charged-price, 0
+	}
+	if s.CaptureTime.IsZero() || s.CaptureTime.After(s.requestTime) {
+		s.CaptureTime = s.requestTime
+	}
 	return s
 }
 
-// chargeRequest accepts a voucher with a valid signature for one request, or returns the reason why not.
-func (s *session) chargeRequest(voucher *protocol.Voucher, price protocol.Amount) (reason string) {
+// paidRequest is a request whose voucher is accepted.
+type paidRequest struct {
+	session  *session
+	sequence uint64
+	price    protocol.Amount
+	// isCharged is set from the start for the repetition of a charged request.
+	isCharged bool
+}
+
+// acceptRequest reserves price under a voucher with a valid signature, or returns the reason why not.
+func (s *session) acceptRequest(voucher *protocol.Voucher, price protocol.Amount) (_ *paidRequest, reason string) {
+	request, total := &paidRequest{session: s, sequence: voucher.Sequence, price: price}, s.Charged+s.reserved
+	charge, isRepeatable := s.Repeatable[voucher.Sequence]
+	isRepeatable = isRepeatable && !s.inFlight[voucher.Sequence]
+	isCovered := func(voucher *protocol.Voucher) bool { return total+price <= min(voucher.Amount, s.terms.Amount) }
 	switch {
+	case isRepeatable && charge == price:
+		request.isCharged = true
 	case s.IsClosing:
-		return reasonHold
-	case s.Unfinished[voucher.Sequence] == price && !s.inFlight[voucher.Sequence]: // It is paid, and its response is lost.
-	case s.Voucher != nil && voucher.Sequence <= s.Voucher.Sequence, len(s.inFlight) >= maxUnfinished:
-		return reasonSequence
-	case price > s.terms.Amount-s.Charged:
-		return reasonHold
-	case voucher.Amount < s.Charged+price:
-		return reasonAmount
+		return nil, reasonHold
+	case isRepeatable && charge == 0 && price <= s.terms.Amount && isCovered(s.Voucher):
+		s.reserved += price
+	case s.Voucher != nil && voucher.Sequence <= s.Voucher.Sequence && voucher.Amount > 0: // A probe learns the sequence too.
+		return nil, reasonSequence
+	case price > s.terms.Amount-total:
+		return nil, reasonHold
+	case !isCovered(voucher):
+		return nil, reasonAmount
 	default:
-		s.Voucher, s.Charged, s.Unfinished[voucher.Sequence] = voucher, s.Charged+price, price
-		if len(s.Unfinished) > maxUnfinished { // No client has come back for the interrupted ones.
-			maps.DeleteFunc(s.Unfinished, func(sequence uint64, _ protocol.Amount) bool {
-				return !s.inFlight[sequence] && sequence != voucher.Sequence
-			})
-		}
+		s.Voucher, s.reserved = voucher, s.reserved+price
+		s.setRepeatable(voucher.Sequence, 0)
 	}
-	s.inFlight[voucher.Sequence] = true
-	return ""
+	s.inFlight[voucher.Sequence], s.requestTime = true, time.Now()
+	return request, ""
 }
 
-// getCapturableTotal omits the requests in flight, which may still fail. A final capture cannot wait for them.
-func (s *session) getCapturableTotal(isFinal bool) protocol.Amount {
-	total := s.Charged
-	if !isFinal {
-		for sequence := range s.inFlight {
-			total -= s.Unfinished[sequence]
-		}
+func (s *session) setRepeatable(sequence uint64, charge protocol.Amount) {
+	if _, exists := s.Repeatable[sequence]; !exists && len(s.Repeatable) >= maxRepeatable {
+		delete(s.Repeatable, slices.Min(slices.Collect(maps.Keys(s.Repeatable))))
 	}
-	return total
+	s.Repeatable[sequence] = charge
 }
 
-// finishRequest ends a request that chargeRequest has accepted. One that was not served costs nothing.
-func (s *session) finishRequest(sequence uint64, isServed bool) {
-	if !isServed {
-		s.Charged -= s.Unfinished[sequence]
+// getCapturableTotal omits the charges that a failed write could still revert.
+func (s *session) getCapturableTotal() protocol.Amount { return s.Charged - s.unwritten }
+
+// startCharge moves the price from reserved to Charged. The caller writes the record, and then calls finishCharge.
+func (r *paidRequest) startCharge() {
+	s := r.session
+	s.reserved, s.Charged, s.unwritten = s.reserved-r.price, s.Charged+r.price, s.unwritten+r.price
+	s.setRepeatable(r.sequence, r.price)
+}
+
+// finishCharge reverts startCharge unless its record is written, and the last capture can still include it.
+func (r *paidRequest) finishCharge(isWritten bool) {
+	s := r.session
+	if s.unwritten, r.isCharged = s.unwritten-r.price, isWritten && !s.isTotalFinal; !r.isCharged {
+		s.reserved, s.Charged = s.reserved+r.price, s.Charged-r.price
+		s.setRepeatable(r.sequence, 0)
 	}
-	delete(s.Unfinished, sequence)
-	delete(s.inFlight, sequence)
+}
+
+// finishRequest releases a price that is not charged. The voucher stays repeatable if its client has got no answer.
+func (r *paidRequest) finishRequest(isAnswered bool) {
+	s := r.session
+	if !r.isCharged {
+		s.reserved -= r.price
+	}
+	if delete(s.inFlight, r.sequence); isAnswered {
+		delete(s.Repeatable, r.sequence)
+	}
 }

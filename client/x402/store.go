@@ -6,16 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/salvora/salvora/internal/platform/storage"
 )
 
-// minCompactionSize is the size of the log's records from which it is replaced by the latest ones.
-const minCompactionSize = 16 << 20
+const (
+	// minCompactionSize is the size of the log's records from which it is replaced by the latest ones.
+	minCompactionSize = 16 << 20
+	logDirectory      = "vouchers"
+)
 
 // store keeps the latest sessionRecord of each hold in a log. One goroutine writes all records that have arrived during
-// its previous fsync. After a failed write it fails every batch, because the kernel may have dropped the data.
+// its previous fsync. After a failed write the kernel may have dropped the data, so it fails every batch until
+// flushRecords has written all records again.
 type store struct {
 	wakeups chan struct{}
 	stopped chan struct{}
@@ -25,6 +30,7 @@ type store struct {
 	isClosed bool
 
 	// Only the writing goroutine uses the other fields.
+	filesystem          storage.FS
 	directory           *storage.Directory
 	log                 *storage.Log
 	latest              map[string][]byte
@@ -35,29 +41,47 @@ type store struct {
 
 // batch is the records of one write.
 type batch struct {
-	records   map[string][]byte // By hold. Nil is a deletion.
-	needsSync bool
-	done      chan struct{}
-	err       error
+	records               map[string][]byte // By hold. Nil is a deletion.
+	needsSync, needsRetry bool
+	written, synced       chan struct{}
+	writeErrors           map[string]error // By hold.
+	syncError             error
 }
 
-func newBatch() *batch { return &batch{records: map[string][]byte{}, done: make(chan struct{})} }
-
-func (b *batch) waitForWrite() error {
-	<-b.done
-	return b.err
+func newBatch() *batch {
+	return &batch{records: map[string][]byte{}, written: make(chan struct{}), synced: make(chan struct{}), writeErrors: map[string]error{}}
 }
 
-// openStore locks directory, and returns its records.
-func openStore(directory string) (_ *store, records []sessionRecord, err error) {
-	if err := storage.CreateDirectory(directory); err != nil {
-		return nil, nil, err
+// waitForWrite returns nil once the record of hold survives a kill. After an error, no restart finds that record.
+func (b *batch) waitForWrite(hold string) error {
+	<-b.written
+	return b.writeErrors[hold]
+}
+
+// waitForSync returns nil once the records that have needsSync survive a power loss.
+func (b *batch) waitForSync() error {
+	<-b.synced
+	return b.syncError
+}
+
+// openStore locks directory, and returns its records. wrapFS lets a test inject faults.
+func openStore(directory string, wrapFS func(storage.FS) storage.FS) (_ *store, records []sessionRecord, err error) {
+	hasFile := func(name string) bool {
+		_, err := os.Stat(filepath.Join(directory, name))
+		return err == nil
+	}
+	if hasFile("vouchers.jsonl") && !hasFile(logDirectory) {
+		return nil, nil, fmt.Errorf("%s has the vouchers of a TypeScript server, which only such a server can capture; expected the directory of a Go server, or a new one", directory)
 	}
 	s := &store{wakeups: make(chan struct{}, 1), stopped: make(chan struct{}), next: newBatch(), latest: map[string][]byte{}}
 	if s.directory, err = storage.OpenDirectory(directory); err != nil {
 		return nil, nil, err
 	}
-	if s.log, err = storage.OpenLog(s.directory, "vouchers"); err != nil {
+	s.filesystem = wrapFS(s.directory)
+	if err = storage.CreateDirectory(filepath.Join(directory, logDirectory)); err == nil { // A TypeScript server looks for it.
+		s.log, err = storage.OpenLog(s.filesystem, logDirectory)
+	}
+	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the vouchers in %s: %w", directory, err), s.directory.Close())
 	}
 	byHold := map[string]sessionRecord{}
@@ -80,22 +104,33 @@ func openStore(directory string) (_ *store, records []sessionRecord, err error) 
 	return s, records, nil
 }
 
-// queueRecord starts to write record, which then survives a kill, and with needsSync a power loss too. The caller orders
-// the calls for one hold.
+// queueRecord starts to write record. The caller orders the calls for one hold.
 func (s *store) queueRecord(record *sessionRecord, needsSync bool) *batch {
-	return s.queueData(record.Hold, encodeJSON(record), needsSync)
+	data := encodeJSON(record)
+	if next := s.updateBatch(func(next *batch) { next.records[record.Hold], next.needsSync = data, next.needsSync || needsSync }); next != nil {
+		return next
+	}
+	return &batch{written: s.stopped, synced: s.stopped, writeErrors: map[string]error{record.Hold: os.ErrClosed}, syncError: os.ErrClosed}
 }
 
 // deleteRecord takes effect with a later compaction. Until then, a restart finds the record again.
-func (s *store) deleteRecord(hold string) { s.queueData(hold, nil, false) }
+func (s *store) deleteRecord(hold string) {
+	s.updateBatch(func(next *batch) { next.records[hold] = nil })
+}
 
-func (s *store) queueData(hold string, data []byte, needsSync bool) *batch {
+// flushRecords starts to sync all records, and to repair the log after a failure.
+func (s *store) flushRecords() {
+	s.updateBatch(func(next *batch) { next.needsSync, next.needsRetry = true, true })
+}
+
+// updateBatch returns nil after close.
+func (s *store) updateBatch(update func(*batch)) *batch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
-		return &batch{done: s.stopped, err: os.ErrClosed}
+		return nil
 	}
-	s.next.records[hold], s.next.needsSync = data, s.next.needsSync || needsSync
+	update(s.next)
 	select {
 	case s.wakeups <- struct{}{}:
 	default:
@@ -110,30 +145,48 @@ func (s *store) writeBatches() {
 		current := s.next
 		s.next = newBatch()
 		s.mutex.Unlock()
-		if s.err == nil {
-			s.err = s.writeBatch(current)
-		}
-		current.err = s.err
-		close(current.done)
+		s.writeBatch(current)
+	}
+	if s.err != nil {
+		s.err = s.repairLog()
 	}
 	s.err = cmp.Or(s.err, s.log.Sync(), s.log.Close(), s.directory.Close())
 }
 
-func (s *store) writeBatch(current *batch) error {
+func (s *store) writeBatch(current *batch) {
+	if s.err != nil && current.needsRetry {
+		s.err = s.repairLog()
+	}
 	for hold, data := range current.records {
 		if s.latest[hold], s.size = data, s.size+len(data); data == nil {
 			delete(s.latest, hold)
-		} else if _, err := s.log.Append(s.generation, data); err != nil {
-			return err
+		} else if s.err == nil {
+			_, s.err = s.log.Append(s.generation, data)
+		}
+		if s.err != nil {
+			current.writeErrors[hold] = s.err
 		}
 	}
+	close(current.written)
 	switch {
+	case s.err != nil:
 	case s.size > minCompactionSize+2*s.compactedSize:
-		return s.compactLog()
+		s.err = s.compactLog()
 	case current.needsSync:
-		return s.log.Sync()
+		s.err = s.log.Sync()
 	}
-	return nil
+	current.syncError = s.err
+	close(current.synced)
+}
+
+func (s *store) repairLog() error {
+	_ = s.log.Close() // It has failed already.
+	log, err := storage.OpenLog(s.filesystem, logDirectory)
+	if err != nil {
+		return err
+	}
+	s.log = log
+	return s.compactLog()
 }
 
 func (s *store) compactLog() error {

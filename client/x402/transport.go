@@ -2,33 +2,29 @@ package x402
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
-
-// DefaultHoldDuration is the default of Wallet.HoldDuration.
-const DefaultHoldDuration = time.Hour
 
 const (
 	// maxAttempts bounds the vouchers for one request. Of concurrent requests, each round serves at least one.
 	maxAttempts = 64
 	// maxOffers bounds the cache of prices.
 	maxOffers = 4096
-	// maxCaptureMargin bounds the time by which a server can prolong a new hold.
-	maxCaptureMargin = 24 * time.Hour
+	// maxRepetitionDelay bounds the random delay after a stale voucher, which doubles with each attempt.
+	maxRepetitionDelay = time.Second
 )
 
 // Errors of a Transport, after which an honest server has charged nothing.
@@ -53,25 +49,17 @@ type TransportOptions struct {
 	Wallet *Wallet
 }
 
-// Wallet lets a Transport open holds for any server that asks for payment.
-type Wallet struct {
-	Ledger *client.Client
-	Key    *protocol.SigningKey
-	// HoldAmount is the amount of each hold.
-	HoldAmount protocol.Amount
-	// HoldDuration is the time for which each buys requests.
-	HoldDuration time.Duration
-	// MaxHolds bounds the holds that the Transport opens, and so what it spends. The default is 1.
-	MaxHolds int
-}
-
 // Transport is an http.RoundTripper that pays when a server answers 402. It remembers prices, so later requests take one
-// round trip. Whatever a server answers, it gets at most the price of each request that the caller has made: a redirect of
-// a paid request is sent without a payment.
+// round trip. Whatever a server answers, it gets at most the price of each request that the caller has made.
+//
+// A paid redirect is followed without a payment. If its target answers with 400 or more, the caller gets the paid redirect
+// without its Location and body, and the response's Request is that of the target.
 type Transport struct {
 	options     TransportOptions
 	opening     *semaphore.Weighted
 	openedCount int // Guarded by opening.
+	// pendingOpen has an unknown outcome. It is guarded by opening.
+	pendingOpen *protocol.Transfer
 
 	mutex    sync.Mutex
 	channels []*channel
@@ -105,8 +93,8 @@ func getOfferKey(request *http.Request) string {
 
 // RoundTrip implements http.RoundTripper. It returns a 402 that no further voucher can change.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if isRedirectOfPaidRequest(request) {
-		return t.sendRequest(request)
+	if redirect := findPaidRedirect(request); redirect != nil {
+		return t.followPaidRedirect(request, redirect)
 	}
 	request, err := makeRepeatable(request)
 	if err != nil {
@@ -117,17 +105,20 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	t.mutex.Unlock()
 	var current payment
 	if offer != nil {
-		if current, err = t.signPayment(request.Context(), offer); err != nil {
-			return nil, err
+		if current, _ = t.signWithKnownHold(offer); current.channel == nil { // Another query of the URL may be free.
+			offer = nil
 		}
 	}
 	for attempt := 1; ; attempt++ {
 		response, next, err := t.sendAttempt(request, offer, current)
-		if next == nil || attempt == maxAttempts {
+		if next == nil {
 			return response, err
 		}
 		previous := current
-		if current, err = t.signNextPayment(request, next, previous); current.channel == nil {
+		if current = (payment{}); attempt < maxAttempts {
+			current, err = t.signNextPayment(request, next, previous, attempt)
+		}
+		if current.channel == nil {
 			if previous.channel != nil {
 				previous.channel.releaseReservation(previous)
 			}
@@ -135,35 +126,56 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 				return response, nil
 			}
 		}
-		_, _ = io.CopyN(io.Discard, response.Body, maxHeaderSize) // It frees the connection.
-		if _ = response.Body.Close(); err != nil {
+		if discardBody(response); err != nil {
 			return nil, err
 		}
 		offer = next
 	}
 }
 
-// isRedirectOfPaidRequest reports whether an http.Client has derived request from one with a payment.
-func isRedirectOfPaidRequest(request *http.Request) bool {
+// discardBody frees the connection of a response that the caller does not get.
+func discardBody(response *http.Response) {
+	_, _ = io.CopyN(io.Discard, response.Body, maxHeaderSize)
+	_ = response.Body.Close()
+}
+
+// findPaidRedirect returns the response to a payment from which an http.Client has derived request, or nil.
+func findPaidRedirect(request *http.Request) *http.Response {
 	for cause := request.Response; cause != nil && cause.Request != nil; cause = cause.Request.Response {
 		if cause.Request.Header.Get(HeaderSignature) != "" {
-			return true
+			return cause
 		}
 	}
-	return false
+	return nil
+}
+
+// followPaidRedirect keeps a call that is charged from ending with a status of 400 or more.
+func (t *Transport) followPaidRedirect(request *http.Request, redirect *http.Response) (*http.Response, error) {
+	response, err := t.sendRequest(request)
+	var settlement settlementResponse
+	if err != nil || response.StatusCode < http.StatusBadRequest || decodeHeader(redirect.Header.Get(HeaderResponse), &settlement) != nil || !settlement.Success {
+		return response, err
+	}
+	discardBody(response)
+	result := *redirect
+	result.Header, result.Body, result.ContentLength, result.Request = redirect.Header.Clone(), http.NoBody, 0, request
+	for _, name := range []string{"Location", "Content-Length", "Set-Cookie"} { // The http.Client has applied them.
+		result.Header.Del(name)
+	}
+	return &result, nil
 }
 
 func (t *Transport) sendRequest(request *http.Request) (*http.Response, error) {
 	response, err := t.options.Base.RoundTrip(request)
 	if err == nil {
-		response.Request = request // For isRedirectOfPaidRequest.
+		response.Request = request // For findPaidRedirect.
 	}
 	return response, err
 }
 
 // signNextPayment returns no payment and no error if the hold of previous cannot pay for offer. A server can capture a
 // refused voucher too, so one request pays from one hold.
-func (t *Transport) signNextPayment(request *http.Request, offer *requirements, previous payment) (payment, error) {
+func (t *Transport) signNextPayment(request *http.Request, offer *requirements, previous payment, attempt int) (payment, error) {
 	if offer.Amount > t.options.MaxPrice {
 		return payment{}, fmt.Errorf("%w: it is %d, expected at most %d", ErrPriceTooHigh, offer.Amount, t.options.MaxPrice)
 	}
@@ -174,6 +186,10 @@ func (t *Transport) signNextPayment(request *http.Request, offer *requirements, 
 	t.offers[getOfferKey(request)] = offer
 	t.mutex.Unlock()
 	if reservation := previous.getReservation(); reservation > 0 {
+		// Concurrent requests that repeat at once would overtake each other again.
+		if !realtime.Sleep(request.Context(), rand.N(min(time.Millisecond<<min(attempt, 16)/4, maxRepetitionDelay))) {
+			return payment{}, request.Context().Err()
+		}
 		next, _ := previous.channel.signPayment(offer, reservation)
 		return next, nil
 	}
@@ -283,28 +299,4 @@ func (t *Transport) signWithKnownHold(offer *requirements) (payment, bool) {
 		}
 	}
 	return payment{}, false
-}
-
-func (t *Transport) openHold(ctx context.Context, offer *requirements) error {
-	wallet, margin := t.options.Wallet, time.Duration(offer.Extra.CaptureMarginSeconds)*time.Second
-	switch {
-	case wallet == nil:
-		return errors.New("each hold is for another server, used up, about to expire or refused, and there is no Wallet")
-	case t.openedCount >= cmp.Or(wallet.MaxHolds, 1):
-		return fmt.Errorf("the Wallet has opened its MaxHolds of %d", t.openedCount)
-	case offer.Amount > wallet.HoldAmount || margin > maxCaptureMargin:
-		return fmt.Errorf("HoldAmount is %d and the server's margin is %s, expected at least the price and at most %s", wallet.HoldAmount, margin, maxCaptureMargin)
-	}
-	hold, _, err := wallet.Ledger.OpenHold(ctx, wallet.Key, client.HoldOptions{
-		Amount: wallet.HoldAmount, Payees: []protocol.Address{offer.PayTo}, Duration: cmp.Or(wallet.HoldDuration, DefaultHoldDuration) + getClientMargin(offer),
-		CaptureKey: &offer.Extra.CaptureKey, VoucherKey: new(protocol.Address(t.options.VoucherKey.Public())),
-	})
-	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) { // The server refuses a hold whose open has not executed.
-		t.openedCount++
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		current := slices.DeleteFunc(slices.Clone(t.channels), func(c *channel) bool { return time.Now().After(c.terms.Expiry.Time()) })
-		t.channels = slices.Concat(current, []*channel{newChannel(t.options.VoucherKey, hold)})
-	}
-	return err
 }

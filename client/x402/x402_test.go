@@ -1,6 +1,7 @@
 package x402_test
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -133,7 +134,9 @@ func (f *fixture) sendVoucher(holdID string, voucher *protocol.Voucher, accepted
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(f, errors.Join(err, response.Body.Close()))
 	settlement := decodeHeader(f.T, response.Header.Get("PAYMENT-RESPONSE"))
-	require.Equal(f, map[any]int{true: http.StatusOK, false: http.StatusPaymentRequired}[settlement["success"]], response.StatusCode)
+	expectedStatuses := map[any]int{nil: http.StatusOK, "request_failed": http.StatusServiceUnavailable}
+	require.Equal(f, cmp.Or(expectedStatuses[settlement["errorReason"]], http.StatusPaymentRequired), response.StatusCode)
+	require.Equal(f, response.StatusCode == http.StatusOK, settlement["success"])
 	return settlement
 }
 
@@ -173,6 +176,8 @@ func TestS30ReplayedReorderedAndForeignVouchersBuyNothing(t *testing.T) {
 
 	unopened := *other
 	unopened.Amount++
+	requireRefused("request_failed", &unopened, sign(&unopened, 1, price)) // Its open may still execute.
+	unopened.OpenTime = unopened.OpenTime.Add(-2 * protocol.ExecutionWindow)
 	for _, unusable := range []*protocol.Hold{
 		&unopened,
 		f.openHold(client.HoldOptions{Amount: 100, Payees: []protocol.Address{f.payer.Public()}, CaptureKey: &hold.CaptureKey}),
@@ -306,13 +311,17 @@ func TestRequestInFlightDoesNotDelayTheLastCaptureUntilTheExpiry(t *testing.T) {
 	const holdDuration = 24 * time.Second
 	f := newFixture(t, x402.ServerOptions{CaptureMargin: holdDuration - 8*time.Second})
 	hold := f.openHold(client.HoldOptions{Amount: 100, Duration: holdDuration})
+	agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})
+	require.NoError(t, f.buyEcho(agent))
 	f.onRequest.Store(new(func() {
 		assert.Eventually(t, func() bool {
-			merchant, err := f.ledger.GetBalance(t.Context(), f.merchant.Public())
-			return err == nil && merchant.Amount == protocol.DevelopmentBalance+price
+			state, err := f.ledger.GetHold(t.Context(), hold)
+			return err == nil && !state.IsOpen()
 		}, time.Until(hold.Expiry.Time()), 200*time.Millisecond)
 	}))
-	require.NoError(t, f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})))
+	require.ErrorContains(t, f.buyEcho(agent), "the last capture of the hold has preceded the response")
+	require.NoError(t, f.server.Load().CaptureAll(t.Context()))
+	f.waitForBalance(protocol.DevelopmentBalance + price)
 }
 
 func TestRequestThatACrashInterruptsIsPaidOnce(t *testing.T) {

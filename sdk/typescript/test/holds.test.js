@@ -210,7 +210,8 @@ test("S30: a replayed, reordered or foreign voucher buys nothing, also after a k
   assert.equal(await sendVoucher(4n, 2n * PRICE - 1n), "402 insufficient_voucher");
   assert.equal(await sendVoucher(4n, 2n * PRICE, { price: "1" }), "402 invalid_payment_requirements");
   assert.equal(await sendVoucher(4n, 2n * PRICE, { terms: other, id: formatHold(hold) }), "402 invalid_voucher_signature");
-  for (const terms of [...unusable, { ...other, amount: 1000n }]) assert.equal(await sendVoucher(1n, PRICE, { terms }), "402 unusable_hold");
+  assert.equal(await sendVoucher(1n, PRICE, { terms: { ...other, amount: 1000n } }), "503 request_failed"); // Its open may still execute.
+  for (const terms of [...unusable, { ...other, openTimeMs: other.openTimeMs - 120_000n }]) assert.equal(await sendVoucher(1n, PRICE, { terms }), "402 unusable_hold");
   for (const header of ["?", btoa("null"), btoa('{"x402Version":2,"payload":{"hold":1}}')]) {
     assert.equal((await fetch(`${server.url}/number`, { headers: { "PAYMENT-SIGNATURE": header } })).status, 400);
   }

@@ -22,7 +22,7 @@ const server = createServer((request, response) => {
 server.listen(Number(flags.port), "127.0.0.1", () => console.log(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`));
 
 async function stopServer() {
-  server.close();
+  await new Promise((resolve) => server.close(resolve)); // It waits for the requests in flight.
   await payments.captureAll();
   await payments.close();
   process.exit();

@@ -1,4 +1,4 @@
-import { computeHoldHash, computeVoucherMessage, formatHold, formatVoucher, isValidVoucher, parseVoucher, type Hold } from "../hold.js";
+import { computeHoldHash, computeVoucherMessage, formatHold, formatVoucher, isValidVoucher, parseVoucher, type Hold, type Voucher } from "../hold.js";
 import type { Signer } from "../keys.js";
 import type { Requirements } from "./messages.js";
 
@@ -27,8 +27,8 @@ export class Channel {
   readonly id: string;
   isRefused = false;
   private readonly hash: Uint8Array;
-  /** The creation time in microseconds, so the vouchers of an earlier process have lower sequences. */
-  private readonly firstSequence = BigInt(Date.now()) * 1000n;
+  /** At least the sequence of each voucher of an earlier process. It starts at the time in microseconds. */
+  private firstSequence = BigInt(Date.now()) * 1000n;
   private sequence = this.firstSequence;
   /** earlierTotal plus the price of each request that is in flight or may have been charged. */
   private total = 0n;
@@ -79,19 +79,24 @@ export class Channel {
    * Reports whether total now includes more such charges than the refused payment.
    */
   addEarlierCharges(refused: VoucherPayment, chargedText: unknown, voucherText: unknown): boolean {
+    const state = this.parseState(chargedText, voucherText);
+    // This process has signed no amount yet, and its clock may be behind.
+    if (state && !this.isProbed && state.last.sequence > this.firstSequence) this.firstSequence = state.last.sequence;
+    if (this.sequence < this.firstSequence) this.sequence = this.firstSequence;
     this.isProbed = true;
-    const increase = this.readEarlierTotal(chargedText, voucherText) - this.earlierTotal;
-    if (increase > 0n) [this.total, this.earlierTotal] = [this.total + increase, this.earlierTotal + increase];
+    if (state && state.last.sequence <= this.firstSequence) {
+      const increase = (state.charged < state.last.amount ? state.charged : state.last.amount) - this.earlierTotal;
+      if (increase > 0n) [this.total, this.earlierTotal] = [this.total + increase, this.earlierTotal + increase];
+    }
     return this.earlierTotal > refused.earlierTotal;
   }
 
-  private readEarlierTotal(chargedText: unknown, voucherText: unknown): bigint {
+  private parseState(chargedText: unknown, voucherText: unknown): { last: Voucher; charged: bigint } | undefined {
     try {
-      const [last, charged] = [parseVoucher(voucherText as string), BigInt(chargedText as string)];
-      if (last.sequence > this.firstSequence || !isValidVoucher(this.terms, last)) return 0n;
-      return charged < last.amount ? charged : last.amount;
+      const [last, charged] = [parseVoucher(voucherText as string), BigInt((chargedText ?? 0) as string)];
+      return isValidVoucher(this.terms, last) ? { last, charged } : undefined;
     } catch {
-      return 0n;
+      return undefined;
     }
   }
 }

@@ -4,6 +4,8 @@ import { base64 } from "@scure/base";
 export const HEADER_REQUIRED = "Payment-Required";
 export const HEADER_SIGNATURE = "Payment-Signature";
 export const HEADER_RESPONSE = "Payment-Response";
+/** Tells a fetch the method of a refused request, which a redirect may have changed. */
+export const HEADER_METHOD = "Payment-Request-Method";
 export const PROTOCOL_VERSION = 2;
 export const SCHEME = "batch-settlement";
 export const ASSET = "salvora";

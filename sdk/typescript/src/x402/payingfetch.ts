@@ -2,14 +2,20 @@ import { checkBigint, checkKeys, checkString } from "../arguments.js";
 import { OutcomeUnknownError, type Client } from "../client.js";
 import type { Hold } from "../hold.js";
 import { SigningKey, type Signer } from "../keys.js";
+import { EXECUTION_WINDOW_MS, type Transfer } from "../transfer.js";
 import { WebCryptoKey } from "../webcryptokey.js";
+import { awaitWithSignal, runWithTimeout } from "./cancellation.js";
 import { Channel, getClientMarginMs, type VoucherPayment } from "./channel.js";
-import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
+import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_METHOD, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
 import type { PaymentRequired, Requirements, SettlementResponse } from "./messages.js";
 
 const DEFAULT_HOLD_DURATION_MS = 3_600_000;
 /** Bounds the vouchers for one request. Of concurrent requests, each round serves at least one. */
 const MAX_ATTEMPTS = 64;
+/** Bounds the random delay after a stale voucher, which doubles with each attempt. */
+const MAX_REPETITION_DELAY_MS = 1_000;
+/** It outlasts the validity of an open. */
+const OPEN_TIMEOUT_MS = 2 * Number(EXECUTION_WINDOW_MS);
 const MAX_OFFERS = 4096;
 /** Bounds the time by which a server can prolong a new hold. */
 const MAX_CAPTURE_MARGIN_SECONDS = 86_400;
@@ -60,10 +66,22 @@ export async function createPayingFetch(options: PayingFetchOptions): Promise<ty
   // WebCrypto signs several times faster, but a page without HTTPS lacks it.
   const key = voucherKey instanceof SigningKey && "subtle" in crypto ? await WebCryptoKey.fromSigningKey(voucherKey) : voucherKey;
   const payer = new RequestPayer({ ...options, voucherKey: key });
-  return (input, init) => payer.fetchPaid(input, init);
+  return (input, init) => payer.fetchPaid(input, init, true);
 }
 
 type FetchInput = Parameters<typeof fetch>[0];
+type OpenTransfer = Transfer & { hold: { terms: Hold } };
+
+/** Returns the request that the unpaid redirects of original have led to, as fetch derives it. Returns undefined if its method is unknown. */
+async function deriveRedirectedRequest(original: Request, response: Response): Promise<Request | undefined> {
+  const method = ["GET", "HEAD"].includes(original.method) ? original.method : response.headers.get(HEADER_METHOD);
+  if (method !== original.method && method !== "GET") return undefined;
+  const [headers, { signal, credentials, mode, cache, referrerPolicy }] = [new Headers(original.headers), original];
+  if (new URL(response.url).origin !== new URL(original.url).origin) for (const name of ["Authorization", "Proxy-Authorization", "Cookie", "Host"]) headers.delete(name);
+  if (method !== original.method) for (const name of ["Type", "Length", "Encoding", "Language", "Location"]) headers.delete(`Content-${name}`);
+  const body = method === original.method && original.body ? await original.blob() : undefined;
+  return new Request(response.url, { method, headers, body, signal, credentials, mode, cache, referrerPolicy });
+}
 
 class RequestPayer {
   private channels: Channel[];
@@ -71,12 +89,14 @@ class RequestPayer {
   private readonly offers = new Map<string, Requirements>();
   private opening?: Promise<void>;
   private openedCount = 0;
+  /** Its outcome is unknown. */
+  private pendingOpen?: OpenTransfer;
 
   constructor(private readonly options: PayingFetchOptions) {
     this.channels = (options.holds ?? []).map((hold) => new Channel(options.voucherKey, hold));
   }
 
-  async fetchPaid(input: FetchInput, init?: RequestInit): Promise<Response> {
+  async fetchPaid(input: FetchInput, init: RequestInit | undefined, canPayRedirect: boolean): Promise<Response> {
     // Only a Request can repeat a stream, and it costs more than a payment.
     const request = input instanceof Request || (init?.body && typeof init.body !== "string") ? new Request(input, init) : undefined;
     const url = request?.url ?? (input as string | URL).toString();
@@ -88,17 +108,27 @@ class RequestPayer {
       const overrides: RequestInit = { headers, ...(payment !== undefined && { redirect: "manual" }) };
       return request ? baseFetch(request.clone(), overrides) : baseFetch(input, { ...init, ...overrides });
     };
+    const signal = (request ?? init)?.signal ?? undefined;
+    signal?.throwIfAborted();
     let offer = this.offers.get(offerKey);
-    let payment = offer && (await this.signPayment(offer));
+    let payment = offer && this.signWithKnownHold(offer); // Without one it asks again, because another query of the URL may be free.
     for (let attempt = 1; ; attempt++) {
-      const { response, next } = offer && payment ? await this.sendPayment(sendRequest, offer, payment) : await this.sendUnpaid(sendRequest);
-      if (!next || attempt === MAX_ATTEMPTS) return response;
+      const { response, next } = offer && payment ? await this.sendPayment(sendRequest, offer, payment, signal) : await this.sendUnpaid(sendRequest);
+      if (!next) return response;
+      if (!payment && response.redirected) {
+        const target = canPayRedirect && (await deriveRedirectedRequest(request ?? new Request(input, init), response));
+        if (!target) return response;
+        void response.body?.cancel().catch(() => undefined);
+        return this.fetchPaid(target, undefined, false);
+      }
       const previous = payment;
-      payment = await this.signNextPayment(offerKey, (offer = next), previous).catch(async (error: unknown) => {
+      try {
+        payment = attempt < MAX_ATTEMPTS ? await this.signNextPayment(offerKey, (offer = next), previous, attempt, signal) : undefined;
+      } catch (error) {
         previous?.channel.releaseReservation(previous);
-        await response.body?.cancel();
+        void response.body?.cancel().catch(() => undefined);
         throw error;
-      });
+      }
       if (!payment) {
         previous?.channel.releaseReservation(previous);
         return response;
@@ -108,22 +138,25 @@ class RequestPayer {
   }
 
   /** Returns undefined if the hold of previous cannot pay for offer. A server can capture a refused voucher too, so one request pays from one hold. */
-  private async signNextPayment(offerKey: string, offer: Requirements, previous?: VoucherPayment): Promise<VoucherPayment | undefined> {
+  private async signNextPayment(offerKey: string, offer: Requirements, previous: VoucherPayment | undefined, attempt: number, signal?: AbortSignal): Promise<VoucherPayment | undefined> {
     if (BigInt(offer.amount) > this.options.maxPrice) throw new PaymentRefusedError(`the price is ${offer.amount}, expected at most the maxPrice of ${this.options.maxPrice}`);
     if (this.offers.size >= MAX_OFFERS) this.offers.clear();
     this.offers.set(offerKey, offer);
-    return previous?.reservation ? previous.channel.signPayment(offer, previous.reservation) : this.signPayment(offer);
+    if (!previous?.reservation) return this.signPayment(offer, signal);
+    // Concurrent requests that repeat at once would overtake each other again.
+    await awaitWithSignal(new Promise((resolve) => setTimeout(resolve, Math.random() * Math.min(2 ** attempt / 4, MAX_REPETITION_DELAY_MS))), signal);
+    return previous.channel.signPayment(offer, previous.reservation);
   }
 
   private async sendUnpaid(sendRequest: () => Promise<Response>) {
     const response = await sendRequest();
-    return { response, next: response.redirected ? undefined : this.readOffer(response)?.offer };
+    return { response, next: this.readOffer(response)?.offer };
   }
 
   /** Also returns the offer for a further attempt. */
-  private async sendPayment(sendRequest: (payment: string) => Promise<Response>, offer: Requirements, payment: VoucherPayment): Promise<{ response: Response; next?: Requirements }> {
+  private async sendPayment(sendRequest: (payment: string) => Promise<Response>, offer: Requirements, payment: VoucherPayment, signal?: AbortSignal): Promise<{ response: Response; next?: Requirements }> {
     const { channel } = payment;
-    const voucher = await payment.voucher.catch((error: unknown) => {
+    const voucher = await awaitWithSignal(payment.voucher, signal).catch((error: unknown) => {
       channel.releaseReservation(payment);
       throw error;
     });
@@ -159,41 +192,61 @@ class RequestPayer {
     return isValid ? { offer: { ...found, extra } as Requirements, charged, lastVoucher } : undefined;
   }
 
-  private async signPayment(offer: Requirements): Promise<VoucherPayment> {
+  private signWithKnownHold(offer: Requirements): VoucherPayment | undefined {
+    for (const channel of this.channels) {
+      const payment = channel.signPayment(offer);
+      if (payment) return payment;
+    }
+    return undefined;
+  }
+
+  private async signPayment(offer: Requirements, signal?: AbortSignal): Promise<VoucherPayment> {
+    const startOpening = () => runWithTimeout(OPEN_TIMEOUT_MS, signal, (openSignal) => this.openHold(offer, openSignal)).finally(() => (this.opening = undefined));
     for (;;) {
-      for (const channel of this.channels) {
-        const payment = channel.signPayment(offer);
-        if (payment) return payment;
-      }
-      // Another request's failure may concern another server.
-      await (this.opening?.catch(() => undefined) ?? (this.opening = this.openHold(offer).finally(() => (this.opening = undefined))));
+      const payment = this.signWithKnownHold(offer);
+      if (payment) return payment;
+      // Another request's failure may concern another server, or its own signal.
+      await awaitWithSignal(this.opening?.catch(() => undefined) ?? (this.opening = startOpening()), signal);
     }
   }
 
-  private async openHold(offer: Requirements): Promise<void> {
+  /** Opens a hold for offer, or first resolves an earlier open. If it returns, the caller looks for a hold again. */
+  private async openHold(offer: Requirements, signal: AbortSignal): Promise<void> {
     const { amount, payTo, extra } = offer;
     const { wallet, voucherKey } = this.options;
     const createError = (cause: string) => new PaymentRefusedError(`no hold can pay ${amount} to ${JSON.stringify(payTo)}: ${cause}`);
     if (!wallet) throw createError("each hold is for another server, used up, about to expire or refused, and there is no wallet");
     const { client, key, holdAmount, holdDurationMs = DEFAULT_HOLD_DURATION_MS, maxHolds = 1 } = wallet;
+    if (this.pendingOpen) return void (await this.submitOpen(client, this.pendingOpen, signal));
     if (this.openedCount >= maxHolds) throw createError(`the wallet has opened its maxHolds of ${maxHolds}`);
     if (BigInt(amount) > holdAmount || extra.captureMarginSeconds > MAX_CAPTURE_MARGIN_SECONDS) {
       throw createError(`holdAmount is ${holdAmount} and the server's margin is ${extra.captureMarginSeconds} s, expected at least the price and at most a day`);
     }
     const durationMs = holdDurationMs + getClientMarginMs(offer);
-    const open = await client.createOpen(key, { amount: holdAmount, payees: [payTo], durationMs, captureKey: checkString("captureKey", extra.captureKey), voucherKey: voucherKey.address });
-    const addChannel = () => {
-      this.openedCount++;
-      this.channels = [...this.channels.filter(({ terms }) => terms.expiryMs > Date.now()), new Channel(voucherKey, open.hold.terms)];
-    };
-    const receipt = await client.submitTransfer(open).catch((error: unknown) => {
-      if (error instanceof OutcomeUnknownError) addChannel(); // The server refuses a hold whose open has not executed.
-      throw error;
-    });
-    if (receipt.status !== "committed") {
+    const terms = { amount: holdAmount, payees: [payTo], durationMs, captureKey: checkString("captureKey", extra.captureKey), voucherKey: voucherKey.address };
+    const open = await awaitWithSignal(client.createOpen(key, terms, { signal }), signal);
+    const receipt = await this.submitOpen(client, open, signal);
+    const isOvertakenByUpgrade = receipt.status === "expired" && open.maxCharge < client.computeFees(1);
+    if (receipt.status !== "committed" && !isOvertakenByUpgrade) {
       const reason = receipt.reason ?? (receipt.status === "rejected" ? "insufficient funds" : "it was not executed");
       throw createError(`the open of a hold is ${receipt.status}: ${reason}`);
     }
-    addChannel();
+  }
+
+  /** Offers a hold to servers only once its open can no longer execute, because a refusal is permanent. */
+  private async submitOpen(client: Client, open: OpenTransfer, signal: AbortSignal) {
+    this.pendingOpen = undefined;
+    const addChannel = () => {
+      this.openedCount++;
+      this.channels = [...this.channels.filter(({ terms }) => terms.expiryMs > Date.now()), new Channel(this.options.voucherKey, open.hold.terms)];
+    };
+    const receipt = await client.submitTransfer(open, { signal }).catch((error: unknown) => {
+      // Without an abort, no node has its outcome any more.
+      if (error instanceof OutcomeUnknownError && signal.aborted) this.pendingOpen = open;
+      else if (error instanceof OutcomeUnknownError) addChannel();
+      throw error;
+    });
+    if (receipt.status === "committed") addChannel();
+    return receipt;
   }
 }

@@ -7,10 +7,13 @@ import type { CallOptions, Client } from "../client.js";
 import { formatHold, parseHold, parseVoucher, type Hold, type Voucher } from "../hold.js";
 import { normalizeAddress, type Signer } from "../keys.js";
 import { EXECUTION_WINDOW_MS } from "../transfer.js";
-import { Capturer, isExpiring, updateClosing, type CapturerOptions } from "./capturer.js";
-import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
+import { isExpiring, updateClosing, type CapturerOptions } from "./attempt.js";
+import { Capturer } from "./capturer.js";
+import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_METHOD, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
 import type { PaymentPayload, Requirements } from "./messages.js";
-import { VoucherSession } from "./session.js";
+import { hasEnded, PaidResponse, writeFailure } from "./paidresponse.js";
+import { UncollectableError } from "./schedule.js";
+import { VoucherSession, type PaidRequest } from "./session.js";
 import { SessionStore } from "./store.js";
 
 const DEFAULT_CAPTURE_INTERVAL_MS = 60_000;
@@ -20,11 +23,7 @@ const HOLD_READ_TIMEOUT_MS = 10_000;
 /** Bounds the concurrent reads of unknown holds and of payTo, which anyone can cause. */
 const MAX_HOLD_READS = 128;
 
-export { CollectionUnknownError, UncollectedError } from "./capturer.js";
-
-class NoAccountError extends Error {
-  override name = "NoAccountError";
-}
+export { CollectionUnknownError, UncollectedError } from "./attempt.js";
 
 export interface PaymentServerOptions {
   client: Client;
@@ -34,7 +33,7 @@ export interface PaymentServerOptions {
   payTo?: string;
   /** Keeps the vouchers. Only one server may use it, and each directory needs its own captureKey: two would both accept one voucher. */
   directory: string;
-  /** The time between two captures of one hold. The default is a minute. */
+  /** The time between two captures of one hold. It is longer if the hold's reserve lacks that many fees. The default is a minute. */
   captureIntervalMs?: number;
   /** The time before a hold's expiry at which the server refuses and closes it. A server that is down for longer can lose the vouchers that it has not captured. The default is 10 minutes. */
   captureMarginMs?: number;
@@ -49,7 +48,8 @@ export type Middleware = (request: IncomingMessage, response: ServerResponse, ne
 export class PaymentServer {
   private readonly offer: Omit<Requirements, "amount">;
   private readonly capturer: Capturer;
-  private holdReadCount = 0;
+  /** The pending ones, by hold id or address. */
+  private readonly reads = new Map<string, Promise<unknown>>();
   /** Is set once payTo is proved to have an account, which is never deleted. */
   private hasAccount: boolean;
 
@@ -87,31 +87,35 @@ export class PaymentServer {
 
   /**
    * Captures what each hold owes, and waits until that is committed. A hold stays open if it can buy more requests, and its reserve
-   * covers another capture. UncollectedError and CollectionUnknownError cover all captures since the previous call, also in the
-   * background. If both apply, the second is the cause of the first.
+   * covers another capture. UncollectedError and CollectionUnknownError cover all captures since the previous call, also those in the
+   * background and before a restart. If both apply, the second is the cause of the first.
    */
-  captureAll({ signal = AbortSignal.timeout(2 * Number(EXECUTION_WINDOW_MS)) }: CallOptions = {}): Promise<void> {
+  captureAll({ signal }: CallOptions = {}): Promise<void> {
     return this.capturer.captureAll(signal);
   }
 
-  /** Stops the captures. The next server with the same directory continues them. */
+  /** Stops the captures. The next server with the same directory continues them. A request in flight is not served, so close the HTTP server first. */
   async close(): Promise<void> {
     await this.capturer.stop();
     await this.store.close();
   }
 
-  /** Returns a middleware that charges price for each request before it calls next. A response with a status from 400 on costs nothing. */
+  /** Returns a middleware that reserves price before it calls next, and charges it when the handler begins a response with a status below 400. */
   requirePayment(price: bigint): Middleware {
     if (checkBigint("price", price) <= 0n) throw new RangeError(`price is ${price}, expected at least 1`);
-    const offer = { ...this.offer, amount: String(price) };
-    const handleError = (response: ServerResponse, error: unknown) => {
-      this.options.onError(error);
-      response.setHeader(HEADER_RESPONSE, encodeHeader({ success: false, errorReason: Reason.NotServed, transaction: "", network: offer.network }));
-      const text = error instanceof NoAccountError ? error.message : "the payment could not be checked, and nothing was charged";
-      response.writeHead(503, { "Content-Type": "text/plain" }).end(`${text}\n`);
+    const [offer, { onError, captureMarginMs }] = [{ ...this.offer, amount: String(price) }, this.options];
+    const serveRequest: (...parameters: Parameters<Middleware>) => Promise<void> = async (request, response, next) => {
+      const accepted = await this.acceptPayment(request, response, offer);
+      if (!accepted) return;
+      const paid = new PaidResponse(response, accepted, { store: this.store, network: offer.network, abandonedTimeoutMs: captureMarginMs / 2, onError });
+      if (hasEnded(response)) paid.finishRequest(false);
+      else await paid.runHandler(next);
     };
     return (request, response, next) => {
-      void this.acceptPayment(request, response, offer).then((isPaid) => isPaid && next(), (error: unknown) => handleError(response, error));
+      serveRequest(request, response, next).catch((error: unknown) => {
+        if (!hasEnded(response)) writeFailure(response, offer.network, error);
+        onError(error);
+      });
     };
   }
 
@@ -119,9 +123,11 @@ export class PaymentServer {
     return captureKey === this.offer.extra.captureKey && voucherKey !== undefined && payees.includes(this.offer.payTo);
   }
 
-  /** Durably charges offer.amount, or answers the request. */
-  private async acceptPayment(request: IncomingMessage, response: ServerResponse, offer: Requirements): Promise<boolean> {
-    response.appendHeader("Access-Control-Expose-Headers", `${HEADER_REQUIRED}, ${HEADER_RESPONSE}`).setHeader("Cache-Control", "private, no-store");
+  /** Syncs the voucher and reserves offer.amount, or answers the request. */
+  private async acceptPayment(request: IncomingMessage, response: ServerResponse, offer: Requirements): Promise<PaidRequest | false> {
+    if (hasEnded(response)) return false;
+    response.appendHeader("Access-Control-Expose-Headers", `${HEADER_REQUIRED}, ${HEADER_RESPONSE}, ${HEADER_METHOD}`);
+    response.setHeader("Cache-Control", "private, no-store");
     const header = request.headers[HEADER_SIGNATURE.toLowerCase()];
     if (!header) {
       await this.checkPayee(BigInt(offer.amount)); // The client would open a hold in vain.
@@ -138,20 +144,19 @@ export class PaymentServer {
     await this.checkPayee(BigInt(offer.amount));
     if (this.hasAccount) session.provedPayee = offer.payTo;
     updateClosing(session, this.options);
-    const reason = session.chargeRequest(payment.voucher, BigInt(offer.amount));
-    if (reason) {
-      const state = reason === Reason.Amount && { charged: String(session.charged), lastVoucher: session.voucherText };
-      return writeRefusal(request, response, { ...offer, extra: { ...offer.extra, ...state } }, reason);
+    if (!session.isClosing) this.capturer.schedule.admitRequest(session, Date.now());
+    const accepted = session.acceptRequest(payment.voucher, BigInt(offer.amount));
+    if (typeof accepted === "string") {
+      const state = accepted === Reason.Amount && { charged: String(session.charged + session.reserved), lastVoucher: session.voucherText };
+      return writeRefusal(request, response, { ...offer, extra: { ...offer.extra, ...state } }, accepted);
     }
-    const { sequence } = payment.voucher;
     this.store.writeRecord(session.toRecord());
     await this.store.syncRecords().catch((error: unknown) => {
-      session.finishRequest(sequence, false);
+      session.finishRequest(accepted, !accepted.isCharged);
+      this.store.writeRecord(session.toRecord());
       throw error;
     });
-    if (response.destroyed) session.interruptRequest(sequence);
-    else this.watchResponse(response, session, sequence, offer);
-    return !response.destroyed;
+    return accepted;
   }
 
   /** Checks the voucher's signature, and reads a hold that the server does not know. */
@@ -162,11 +167,13 @@ export class PaymentServer {
     const known = this.sessions.get(session.id);
     if (known) return known;
     const { client } = this.options;
-    const state = await this.readLedger((options) => client.getHold(session.terms, options));
+    const state = await this.readLedger(session.id, (options) => client.getHold(session.terms, options));
     if (!this.sessions.has(session.id)) {
+      // A client never returns to a refused hold.
+      if (!state.isOpen && state.payer.blockTimeMs <= session.terms.openTimeMs + EXECUTION_WINDOW_MS) throw new Error("the hold is absent, but its open may still execute");
       if (!state.isOpen || state.chargeReserve < client.computeFees(1)) return Reason.Hold; // The last capture's fee could exceed the revenue.
       session.charged = session.captured = session.terms.amount - state.remaining;
-      session.chargeReserve = state.chargeReserve;
+      [session.chargeReserve, session.shard] = [state.chargeReserve, state.payer.shard];
       this.sessions.set(session.id, session);
     }
     return this.sessions.get(session.id) ?? session;
@@ -176,18 +183,21 @@ export class PaymentServer {
   private async checkPayee(price: bigint): Promise<void> {
     const { client, payTo } = this.options;
     if (this.hasAccount || price >= client.getPrices().limits.accountPrice) return;
-    const { exists } = await this.readLedger((options) => client.getBalance(payTo, options));
+    const { exists } = await this.readLedger(payTo, (options) => client.getBalance(payTo, options));
     const { accountPrice } = client.getPrices().limits;
     if (exists) this.hasAccount = true;
     else if (price < accountPrice) {
-      throw new NoAccountError(`the seller cannot collect the price of ${price}, because ${payTo} has no account; a payment of at least ${accountPrice} to that address creates it`);
+      throw new UncollectableError(`the seller cannot collect the price of ${price}, because ${payTo} has no account; a payment of at least ${accountPrice} to that address creates it`);
     }
   }
 
-  private async readLedger<T>(read: (options: CallOptions) => Promise<T>): Promise<T> {
-    if (this.holdReadCount >= MAX_HOLD_READS) throw new Error(`${MAX_HOLD_READS} reads of the ledger are pending`);
-    this.holdReadCount++;
-    return read({ signal: AbortSignal.timeout(HOLD_READ_TIMEOUT_MS) }).finally(() => this.holdReadCount--);
+  /** Concurrent requests share the read of one key. */
+  private readLedger<T>(key: string, read: (options: CallOptions) => Promise<T>): Promise<T> {
+    if (!this.reads.has(key)) {
+      if (this.reads.size >= MAX_HOLD_READS) throw new Error(`${MAX_HOLD_READS} reads of the ledger are pending`);
+      this.reads.set(key, read({ signal: AbortSignal.timeout(HOLD_READ_TIMEOUT_MS) }).finally(() => this.reads.delete(key)));
+    }
+    return this.reads.get(key) as Promise<T>;
   }
 
   /** Uses the canonical id, so that another spelling of a hold gets the same session. */
@@ -198,26 +208,6 @@ export class PaymentServer {
     } catch {
       return undefined;
     }
-  }
-
-  /** Decides the charge by the response's status, and reports it in a header. */
-  private watchResponse(response: ServerResponse, session: VoucherSession, sequence: bigint, { network, amount }: Requirements): void {
-    let isFinished = false;
-    const finishRequest = (isServed: boolean) => {
-      if (isFinished) return;
-      isFinished = true;
-      session.finishRequest(sequence, isServed);
-      this.store.writeRecord(session.toRecord());
-    };
-    const writeHead = response.writeHead.bind(response) as (status: number, ...rest: unknown[]) => ServerResponse;
-    response.writeHead = (status: number, ...rest: unknown[]) => {
-      const result = status < 400 ? { success: true, transaction: `${session.hash.toString("hex")}:${sequence}`, amount } : { success: false, transaction: "", errorReason: Reason.NotServed };
-      if (!result.success) finishRequest(false);
-      response.setHeader(HEADER_RESPONSE, encodeHeader({ ...result, network, payer: session.terms.payer }));
-      return writeHead(status, ...rest);
-    };
-    // The handler runs on after its client has gone, so that request is charged too.
-    response.once("close", () => finishRequest(true));
   }
 }
 
@@ -231,10 +221,11 @@ function parsePayment(header: unknown) {
 }
 
 function writeRefusal(request: IncomingMessage, response: ServerResponse, offer: Requirements, reason: Reason): false {
+  if (hasEnded(response)) return false;
   const path = ((request as { originalUrl?: string }).originalUrl ?? request.url ?? "/").replace(/\?.*/s, "");
-  const url = `${"encrypted" in request.socket ? "https" : "http"}://${request.headers.host}${path}`;
+  const url = `${"encrypted" in request.socket ? "https" : "http"}://${request.headers.host ?? String(request.headers[":authority"])}${path}`;
   const required = { x402Version: PROTOCOL_VERSION, error: reason, resource: { url }, accepts: [offer] };
   if (reason !== Reason.NoPayment) response.setHeader(HEADER_RESPONSE, encodeHeader({ success: false, errorReason: reason, transaction: "", network: offer.network }));
-  response.writeHead(402, { "Content-Type": "application/json", [HEADER_REQUIRED]: encodeHeader(required) }).end(JSON.stringify(required));
+  response.writeHead(402, { "Content-Type": "application/json", [HEADER_METHOD]: request.method, [HEADER_REQUIRED]: encodeHeader(required) }).end(JSON.stringify(required));
   return false;
 }

@@ -1,67 +1,62 @@
 /// <reference types="node" />
-import { writeSync } from "node:fs";
-import { mkdir, open, readFile, rename, rm, writeFile, type FileHandle } from "node:fs/promises";
+import { renameSync, writeSync } from "node:fs";
+import { mkdir, open, readdir, readFile, rm, type FileHandle } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
 
+import { lockDirectory } from "./lock.js";
 import type { SessionRecord } from "./session.js";
 
 /** The size of the log from which it is replaced by the latest records. */
 const MIN_COMPACTION_SIZE = 16 << 20;
-
-/** The directories that this process has locked. */
-const lockedDirectories = new Set<string>();
-
-function hasCode(error: unknown, code: string): boolean {
-  return (error as NodeJS.ErrnoException).code === code;
-}
-
-async function readIfExists(path: string): Promise<string> {
-  return readFile(path, "utf8").catch((error: unknown) => (hasCode(error, "ENOENT") ? "" : Promise.reject(error as Error)));
-}
+const LOG_NAME = "vouchers.jsonl";
 
 async function syncDirectory(path: string): Promise<void> {
   const directory = await open(path);
   await directory.sync().finally(() => directory.close());
 }
 
-function isRunning(pid: number): boolean {
-  try {
-    return pid > 0 && pid !== process.pid && process.kill(pid, 0);
-  } catch (error) {
-    return hasCode(error, "EPERM");
-  }
+function writeLines(file: FileHandle, lines: string): void {
+  const size = writeSync(file.fd, lines);
+  if (size !== lines.length) throw new Error(`a write of ${lines.length} bytes of vouchers has ended after ${size}`);
 }
 
 /**
  * Keeps the latest record of each hold in a log of JSON lines. The records that arrive during one fsync share the next.
- * After a failed write it fails every call, because the kernel may have dropped the data.
+ * After a failed write the kernel may have dropped the data, so it fails every call until flushRecords has written all records again.
  */
 export class SessionStore {
   private readonly latest = new Map<string, string>();
   private file?: FileHandle;
   private size = 0;
   private compactedSize = 0;
-  /** The lines that arrive while a compaction has no file open. */
-  private backlog = "";
+  /** The lines that have arrived during the running compaction. */
+  private backlog?: string;
   private lastSync = Promise.resolve();
   private nextSync?: Promise<void>;
+  private hasUnsyncedLines = false;
   private failure?: Error;
+  private needsRetry = false;
+  private closing?: Promise<void>;
 
-  private constructor(private readonly directory: string) {}
+  private constructor(
+    private readonly directory: string,
+    private readonly unlockDirectory: () => Promise<void>,
+  ) {}
 
-  /** Locks directory, and returns its records. The lock is a process id, so it sees only the processes of one machine or container. */
+  /** Locks directory, and returns its records. */
   static async open(path: string): Promise<{ store: SessionStore; records: SessionRecord[] }> {
-    const store = new SessionStore(resolve(path));
-    await mkdir(store.directory, { recursive: true });
-    await syncDirectory(dirname(store.directory));
-    const owner = Number(await readIfExists(store.getPath("lock")));
-    if (lockedDirectories.has(store.directory) || isRunning(owner)) throw new Error(`process ${owner} uses the vouchers; if it is no server, delete ${store.getPath("lock")}`);
-    lockedDirectories.add(store.directory);
+    const directory = resolve(path);
+    await mkdir(directory, { recursive: true });
+    await syncDirectory(dirname(directory));
+    const names = await readdir(directory);
+    if (names.includes("vouchers") && !names.includes(LOG_NAME)) {
+      throw new Error(`${directory} has the vouchers of a Go server, which only such a server can capture; expected the directory of a TypeScript server, or a new one`);
+    }
+    const store = new SessionStore(directory, await lockDirectory(directory, LOG_NAME));
     try {
-      await writeFile(store.getPath("lock"), String(process.pid));
       return { store, records: await store.loadRecords() };
     } catch (error) {
-      lockedDirectories.delete(store.directory);
+      await store.unlockDirectory();
       throw error;
     }
   }
@@ -70,10 +65,11 @@ export class SessionStore {
     return join(this.directory, name);
   }
 
-  /** Skips the lines that a power loss has torn. Each line is whole by itself. */
+  /** Skips the lines that a power loss or a failed write has torn. Each line is whole by itself. */
   private async loadRecords(): Promise<SessionRecord[]> {
     const records = new Map<string, SessionRecord>();
-    for (const line of (await readIfExists(this.getPath("vouchers.jsonl"))).split("\n")) {
+    const text = await readFile(this.getPath(LOG_NAME), "utf8").catch((error: NodeJS.ErrnoException) => (error.code === "ENOENT" ? "" : Promise.reject(error)));
+    for (const line of text.split("\n").slice(0, -1)) {
       try {
         const record = JSON.parse(line) as SessionRecord;
         records.set(record.hold, record);
@@ -86,11 +82,18 @@ export class SessionStore {
     return [...records.values()];
   }
 
-  /** Makes record survive a kill. syncRecords reports a failure. */
-  writeRecord(record: SessionRecord): void {
+  /** Makes record survive a kill, or returns the failure. The caller must then write the record that a restart may find instead. */
+  writeRecord(record: SessionRecord): Error | undefined {
     const line = `${JSON.stringify(record)}\n`;
     this.latest.set(record.hold, line);
-    this.appendLines(line);
+    if (this.backlog !== undefined) this.backlog += line;
+    try {
+      if (!this.failure && this.file) writeLines(this.file, line);
+      [this.size, this.hasUnsyncedLines] = [this.size + line.length, true];
+    } catch (error) {
+      this.failure = error as Error;
+    }
+    return this.failure;
   }
 
   /** Takes effect with a later compaction. Until then, a restart finds the record again. */
@@ -98,23 +101,14 @@ export class SessionStore {
     this.latest.delete(hold);
   }
 
-  private appendLines(lines: string): void {
-    if (this.failure) return;
-    try {
-      if (!this.file) this.backlog += lines;
-      else if (writeSync(this.file.fd, lines) !== lines.length) throw new Error(`a write to ${this.directory} was cut short`);
-      this.size += lines.length;
-    } catch (error) {
-      this.failure = error as Error;
-    }
-  }
-
   /** Makes every written record survive a power loss. */
   syncRecords(): Promise<void> {
     const runSync = async () => {
-      this.nextSync = undefined;
+      const needsCompaction = this.failure ? this.needsRetry : this.size > MIN_COMPACTION_SIZE + 2 * this.compactedSize;
+      [this.nextSync, this.needsRetry, this.hasUnsyncedLines] = [undefined, false, false];
       try {
-        if (!this.failure) await (this.size > MIN_COMPACTION_SIZE + 2 * this.compactedSize ? this.compactLog() : this.file?.datasync());
+        if (needsCompaction) await this.compactLog();
+        else if (!this.failure) await this.file?.datasync();
       } catch (error) {
         this.failure = error as Error;
       }
@@ -123,26 +117,40 @@ export class SessionStore {
     return (this.nextSync ??= this.lastSync = this.lastSync.then(runSync, runSync));
   }
 
-  private async compactLog(): Promise<void> {
-    const [previous, text] = [this.file, [...this.latest.values()].join("")];
-    this.file = undefined;
-    await previous?.close();
-    const file = await open(this.getPath("vouchers.new"), "w");
-    await file.writeFile(text);
-    await file.sync();
-    await rename(this.getPath("vouchers.new"), this.getPath("vouchers.jsonl"));
-    await syncDirectory(this.directory);
-    const { backlog } = this;
-    [this.file, this.size, this.compactedSize, this.backlog] = [file, text.length, text.length, ""];
-    this.appendLines(backlog);
+  /** Is syncRecords, except that it repairs the log after a failure. */
+  async flushRecords(): Promise<void> {
+    if (this.closing || !(this.failure || this.hasUnsyncedLines)) return;
+    this.needsRetry = true;
+    await this.syncRecords();
   }
 
-  async close(): Promise<void> {
-    await this.syncRecords().finally(async () => {
-      this.failure ??= new Error("the server is closed");
+  /** The old log takes each record until the new one replaces it. */
+  private async compactLog(): Promise<void> {
+    const path = this.getPath("vouchers.new");
+    let unused: FileHandle | undefined = await open(path, "w");
+    try {
+      const [file, text] = [unused, [...this.latest.values()].join("")];
+      this.backlog = "";
+      await file.writeFile(text);
+      await file.sync();
+      writeLines(file, this.backlog);
+      renameSync(path, this.getPath(LOG_NAME));
+      [unused, this.file, this.failure, this.size, this.compactedSize] = [this.file, file, undefined, text.length + this.backlog.length, text.length];
+    } finally {
+      this.backlog = undefined;
+      await unused?.close();
+      await rm(path, { force: true });
+    }
+    await syncDirectory(this.directory);
+  }
+
+  close(): Promise<void> {
+    this.needsRetry ||= !this.closing;
+    return (this.closing ??= this.syncRecords().finally(async () => {
+      this.failure = new Error("the server is closed");
+      await this.lastSync.catch(() => undefined);
       await this.file?.close();
-      await rm(this.getPath("lock"), { force: true });
-      lockedDirectories.delete(this.directory);
-    });
+      await this.unlockDirectory();
+    }));
   }
 }

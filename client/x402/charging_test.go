@@ -1,0 +1,187 @@
+package x402_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/client/x402"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// restartOnFS replaces the server by one whose vouchers are in filesystem.
+func (f *fixture) restartOnFS(filesystem *storagetest.MemoryFS) {
+	_ = f.server.Load().Close() // Its disk may have failed.
+	server, err := x402.NewServerOnFS(f.options, filesystem)
+	require.NoError(f, err)
+	f.server.Store(server)
+	f.Cleanup(func() { _ = server.Close() })
+}
+
+func (f *fixture) fetchStatus(agent *http.Client, url string) int {
+	response, err := agent.Get(url)
+	require.NoError(f, err)
+	require.NoError(f, response.Body.Close())
+	return response.StatusCode
+}
+
+func (f *fixture) requireCaptured(hold *protocol.Hold) protocol.Amount {
+	require.NoError(f, f.server.Load().CaptureAll(f.Context()))
+	state, err := f.ledger.GetHold(f.Context(), hold)
+	require.NoError(f, err)
+	return hold.Amount - state.Remaining
+}
+
+func TestFailureOfEachDiskOperationChargesOnlyServedRequests(t *testing.T) {
+	for name, isPowerLoss := range map[string]bool{"kill": false, "power loss": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, x402.ServerOptions{Logger: slog.New(slog.DiscardHandler)})
+			for operation := 1; operation <= 16; operation++ {
+				filesystem, hold := storagetest.NewMemoryFS(), f.openHold(client.HoldOptions{Amount: 100})
+				agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})
+				f.restartOnFS(filesystem)
+				filesystem.CrashAtOperation(operation)
+				var served protocol.Amount
+				for _, path := range []string{"/", "/missing", "/", "/"} {
+					if f.fetchStatus(agent, f.url+path) == http.StatusOK {
+						served += price
+					}
+				}
+				filesystem.CrashAtOperation(1)
+				_ = f.server.Load().Close() // It writes nothing.
+				remains := filesystem.Clone()
+				if isPowerLoss {
+					filesystem.Crash(rand.New(rand.NewPCG(uint64(operation), 0)))
+					remains = filesystem
+				}
+				f.restartOnFS(remains)
+				// A power loss can drop the one charge that no later voucher has synced.
+				if captured := f.requireCaptured(hold); !isPowerLoss || captured+price != served {
+					require.Equal(t, served, captured, "operation %d", operation)
+				}
+			}
+		})
+	}
+}
+
+func TestServerCapturesWithAFullDiskAndServesOnceItHasSpace(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{Logger: slog.New(slog.DiscardHandler)})
+	filesystem, hold := storagetest.NewMemoryFS(), f.openHold(client.HoldOptions{Amount: 100})
+	agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})
+	f.restartOnFS(filesystem)
+	require.NoError(t, f.buyEcho(agent))
+	f.onRequest.Store(new(func() { filesystem.SetCapacity(1) }))
+	for range 2 {
+		require.ErrorContains(t, f.buyEcho(agent), "nothing was charged")
+	}
+	require.EqualValues(t, price, f.requireCaptured(hold))
+	filesystem.SetCapacity(1 << 30)
+	require.Eventually(t, func() bool { return f.buyEcho(agent) == nil }, time.Minute, 50*time.Millisecond)
+	f.restartOnFS(filesystem)
+	require.EqualValues(t, 2*price, f.requireCaptured(hold))
+}
+
+func TestHandlerWithoutASuccessfulResponseCostsNothing(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	hold := f.openHold(client.HoldOptions{Amount: 100})
+	require.NoError(t, f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})))
+	for name, handleRequest := range map[string]func(http.ResponseWriter, *endingContext){
+		"it returns after its client has gone": func(_ http.ResponseWriter, ctx *endingContext) { ctx.err = context.Canceled },
+		"it answers after its deadline": func(writer http.ResponseWriter, ctx *endingContext) {
+			ctx.err = context.DeadlineExceeded
+			writer.Header().Set("Location", "/content")
+			_, _ = io.WriteString(writer, "content")
+		},
+	} {
+		agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}, Base: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+			ctx := &endingContext{Context: request.Context()}
+			handler := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { handleRequest(writer, ctx) })
+			f.server.Load().RequirePayment(price, handler).ServeHTTP(writer, request.WithContext(ctx))
+			assert.NotContains(t, writer.(*httptest.ResponseRecorder).Body.String()+writer.Header().Get("Location"), "content")
+		})})
+		require.Equal(t, http.StatusServiceUnavailable, f.fetchStatus(agent, f.url), name)
+	}
+	f.requireRevenue(1)
+}
+
+// endingContext ends when err is set.
+type endingContext struct {
+	context.Context
+	err error
+}
+
+func (c *endingContext) Err() error { return c.err }
+
+func TestHijackedConnectionIsCharged(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	listener := httptest.NewServer(f.server.Load().RequirePayment(price, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		connection, _, err := http.NewResponseController(writer).Hijack()
+		if assert.NoError(t, err) {
+			_, err = io.WriteString(connection, "HTTP/1.1 204 No Content\r\n\r\n")
+			assert.NoError(t, errors.Join(err, connection.Close()))
+		}
+	})))
+	defer listener.Close()
+	hold := f.openHold(client.HoldOptions{Amount: 100})
+	require.Equal(t, http.StatusNoContent, f.fetchStatus(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}}), listener.URL))
+	require.EqualValues(t, price, f.requireCaptured(hold))
+}
+
+func TestLossOfAClosingHoldIsReportedAfterARestart(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	hold := f.openHold(client.HoldOptions{Amount: 100})
+	require.NoError(t, errors.Join(f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})), f.server.Load().Close()))
+	_, err := f.ledger.VoidHold(t.Context(), f.merchant, hold)
+	require.NoError(t, err)
+	losses := make(logLines, 1)
+	f.options.CaptureMargin, f.options.Logger = 2*time.Hour, slog.New(slog.NewTextHandler(losses, &slog.HandlerOptions{Level: slog.LevelError}))
+	f.startServer(f.options.Directory)
+	require.Contains(t, <-losses, "were not collected")
+	require.NoError(t, f.server.Load().Close())
+	f.startServer(f.options.Directory)
+	require.ErrorIs(t, f.server.Load().CaptureAll(t.Context()), x402.ErrUncollected)
+	require.NoError(t, f.server.Load().CaptureAll(t.Context()))
+}
+
+// logLines takes the lines of a log.
+type logLines chan string
+
+func (lines logLines) Write(line []byte) (int, error) {
+	lines <- string(line)
+	return len(line), nil
+}
+
+func TestWalletResolvesALateOpenBeforeItUsesTheHold(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	agent := f.newAgent(x402.TransportOptions{Wallet: &x402.Wallet{Ledger: f.ledger, Key: f.payer, HoldAmount: 100}})
+	f.network.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = true })
+	agent.Timeout = time.Second
+	for range 2 {
+		require.Error(t, f.buyEcho(agent))
+	}
+	f.network.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = false })
+	agent.Timeout = 0
+	require.NoError(t, f.buyEcho(agent))
+	f.requireRevenue(1)
+}
+
+func TestAgentWhoseClockWentBackContinuesItsHold(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	hold := f.openHold(client.HoldOptions{Amount: 2 * price})
+	sequence := uint64(time.Now().Add(time.Hour).UnixMicro())
+	require.Equal(t, true, f.sendVoucher(hold.String(), protocol.SignVoucher(f.agent, hold, sequence, price), "5")["success"])
+	require.NoError(t, f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})))
+	f.requireRevenue(2)
+}

@@ -1,0 +1,264 @@
+// Tests the TypeScript seller and buyer against a ledger in memory.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import fs, { cpSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import http2 from "node:http2";
+import { syncBuiltinESMExports } from "node:module";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+import { createPayingFetch, OutcomeUnknownError, SigningKey } from "salvora";
+import { PaymentServer } from "salvora/x402-server";
+
+import { buildCaptureBody, buildOpenBody, buildVoidBody } from "../dist/holdbody.js";
+import { createTransferId, signBody } from "../dist/transfer.js";
+import { CaptureSchedule } from "../dist/x402/schedule.js";
+import { VoucherSession } from "../dist/x402/session.js";
+import { SessionStore } from "../dist/x402/store.js";
+
+const [PRICE, HOUR_MS, networkId] = [5n, 3_600_000, "01".repeat(16)];
+
+/** @typedef {import("node:test").TestContext} TestContext */
+/** @typedef {import("salvora").Client} Client */
+/** @typedef {(request: import("node:http").IncomingMessage, response: import("node:http").ServerResponse) => unknown} Handler */
+
+/** @param {TestContext} context */
+function createDirectory(context) {
+  const directory = mkdtempSync(join(tmpdir(), "salvora-"));
+  process.once("exit", () => rmSync(directory, { recursive: true, force: true }));
+  return join(directory, context.name.repeat(2)); // It is longer than the path of a socket.
+}
+
+/** @param {() => unknown} isReady */
+async function waitUntil(isReady) {
+  for (const signal = AbortSignal.timeout(60_000); !(await isReady()); await setTimeout(20)) signal.throwIfAborted();
+}
+
+/** Returns a client whose ledger has one hold at a time. */
+function createLedger() {
+  const state = { isOpen: true, revenue: 0n, fee: 1n, openCount: 0 };
+  const createHead = () => ({ networkId, id: createTransferId(), validUntilMs: BigInt(Date.now() + 30_000), maxCharge: state.fee });
+  const methods = {
+    getCheckpoint: () => ({ network_id: networkId }),
+    getPrices: () => ({ limits: { accountPrice: 0n } }),
+    computeFees: () => state.fee,
+    refreshPrices: () => Promise.resolve(),
+    getRequiredCharge: () => Promise.resolve(state.fee),
+    getLimitedCharge: () => Promise.resolve(state.fee),
+    getHold: (/** @type {import("salvora").Hold} */ { amount, expiryMs }) =>
+      Promise.resolve({ isOpen: state.isOpen, remaining: amount - state.revenue, chargeReserve: 8n, payer: { shard: 0, blockTimeMs: expiryMs } }),
+    createOpen: /** @type {Client["createOpen"]} */ ((key, options) => signBody(key, buildOpenBody(createHead(), key.address, BigInt(Date.now()), options))),
+    createCapture: /** @type {Client["createCapture"]} */ ((key, hold, options) => signBody(key, buildCaptureBody(createHead(), hold, options))),
+    createVoid: /** @type {Client["createVoid"]} */ ((key, hold) => signBody(key, buildVoidBody(createHead(), hold))),
+    submitTransfer: (/** @type {import("salvora").Transfer} */ { payments, hold }) => {
+      state.revenue += payments[0]?.amount ?? 0n;
+      if (hold?.kind === "open") state.openCount++;
+      return Promise.resolve({ status: "committed" });
+    },
+  };
+  return { state, client: /** @type {Client} */ (/** @type {unknown} */ (methods)) };
+}
+
+/**
+ * Starts a seller whose handler and options the test can replace, and a buyer with a wallet.
+ * @param {TestContext} context
+ */
+async function startShop(context, createHTTPServer = createServer) {
+  const [{ state, client }, key, errors] = [createLedger(), SigningKey.generate(), /** @type {string[]} */ ([])];
+  const options = { client, captureKey: key, directory: createDirectory(context), onError: (/** @type {unknown} */ error) => errors.push(String(error)) };
+  const shop = {
+    state, client, errors, key, options, url: "",
+    payments: await PaymentServer.open(options),
+    /** @type {Handler} */
+    runBefore: () => undefined,
+    /** @type {Handler} */
+    handleRequest: (_, response) => response.end("content"),
+    async restartSeller(captureMarginMs = 600_000) {
+      await shop.payments.close();
+      shop.payments = await PaymentServer.open({ ...options, captureMarginMs });
+    },
+    createBuyer: (/** @type {Partial<import("salvora").PayingFetchOptions>} */ changes = {}) =>
+      createPayingFetch({ networkId, voucherKey: key, maxPrice: PRICE, wallet: { client, key, holdAmount: 100n }, ...changes }),
+    async collectRevenue() {
+      await shop.payments.captureAll();
+      return state.revenue;
+    },
+  };
+  const server = createHTTPServer((request, response) => {
+    shop.payments.requirePayment(PRICE)(request, response, () => void shop.handleRequest(request, response));
+    shop.runBefore(request, response);
+  });
+  context.after(() => (server.close(), shop.payments.close()));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  shop.url = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+  const fetchPaid = await shop.createBuyer();
+  return Object.assign(shop, { fetchStatus: async (signal = AbortSignal.timeout(60_000)) => (await fetchPaid(shop.url, { signal })).status });
+}
+
+test("a request that the application has answered first, or whose handler throws, costs nothing", async (context) => {
+  const shop = await startShop(context);
+  assert.equal(await shop.fetchStatus(), 200);
+  shop.runBefore = (_, response) => response.writeHead(504).end();
+  assert.deepEqual([await shop.fetchStatus(), (await fetch(shop.url)).status], [504, 504]);
+  shop.runBefore = () => undefined;
+  shop.handleRequest = () => assert.fail("the handler has failed");
+  assert.equal(await shop.fetchStatus(), 503);
+  assert.match(String(shop.errors), /the handler has failed/);
+  assert.equal(await shop.collectRevenue(), PRICE);
+});
+
+test("a seller under node:http2 charges by the same rule", async (context) => {
+  const shop = await startShop(context, /** @type {typeof createServer} */ (/** @type {unknown} */ (http2.createServer)));
+  const session = http2.connect(shop.url);
+  /** @type {typeof fetch} */
+  const fetchHTTP2 = async (_, init) => {
+    const stream = session.request(Object.fromEntries(new Headers(init?.headers))).resume();
+    /** @type {Record<string, string>} */
+    const { ":status": status, ...headers } = await new Promise((resolve) => stream.once("response", resolve));
+    return new Response(null, { status: Number(status), headers: Object.entries(headers) });
+  };
+  const fetchPaid = await shop.createBuyer({ fetch: fetchHTTP2 });
+  const statuses = [(await fetchPaid(shop.url)).status];
+  for (const status of [201, 500]) {
+    shop.handleRequest = (_, response) => response.writeHead(status).end();
+    statuses.push((await fetchPaid(shop.url)).status);
+  }
+  session.destroy();
+  assert.deepEqual([statuses, await shop.collectRevenue()], [[200, 201, 500], 2n * PRICE]);
+});
+
+test("a seller captures with a full disk, and serves once it has space", async (context) => {
+  const shop = await startShop(context);
+  const { handleRequest } = shop;
+  assert.equal(await shop.fetchStatus(), 200);
+  const { writeSync } = fs;
+  shop.handleRequest = (_, response) => {
+    // All but the newline of a record fits.
+    context.mock.method(fs, "writeSync", (/** @type {number} */ descriptor, /** @type {string} */ text) => (text === "" ? -1 : writeSync(descriptor, text.slice(0, -1))));
+    syncBuiltinESMExports();
+    response.end("content");
+  };
+  assert.deepEqual([await shop.fetchStatus(), await shop.fetchStatus(), await shop.collectRevenue()], [503, 503, PRICE]);
+  const copy = `${shop.options.directory}2`;
+  cpSync(join(shop.options.directory, "vouchers.jsonl"), join(copy, "vouchers.jsonl"));
+  context.mock.restoreAll();
+  syncBuiltinESMExports();
+  const { store, records } = await SessionStore.open(copy);
+  await store.close();
+  assert.deepEqual(records.map(({ charged }) => charged), ["5"]);
+  shop.handleRequest = handleRequest;
+  await waitUntil(async () => (await shop.fetchStatus()) === 200);
+  await shop.restartSeller();
+  assert.equal(await shop.collectRevenue(), 2n * PRICE);
+});
+
+test("a request in flight at the last capture is neither charged nor served", async (context) => {
+  const shop = await startShop(context);
+  assert.equal(await shop.fetchStatus(), 200);
+  shop.handleRequest = (_, response) => {
+    const nowMs = Date.now() + HOUR_MS + 500_000;
+    context.mock.method(Date, "now", () => nowMs);
+    void shop.payments.captureAll().then(() => response.setHeader("Location", "/content").end("content"));
+  };
+  assert.deepEqual([await shop.fetchStatus(), shop.state.revenue], [503, PRICE]);
+});
+
+test("the loss of a closing hold is reported after a restart", async (context) => {
+  const shop = await startShop(context);
+  assert.equal(await shop.fetchStatus(), 200);
+  shop.state.isOpen = false;
+  await shop.restartSeller(2 * HOUR_MS);
+  await waitUntil(() => String(shop.errors).includes("UncollectedError"));
+  writeFileSync(join(shop.options.directory, "lock"), String(process.ppid)); // The lock of format 4, after a reboot.
+  await shop.restartSeller();
+  await assert.rejects(shop.payments.captureAll(), { name: "UncollectedError", amount: PRICE });
+  await shop.payments.captureAll();
+});
+
+test("a buyer ends with its signal while a signer hangs", async (context) => {
+  const shop = await startShop(context);
+  for (const name of ["voucherKey", "key"]) {
+    const controller = new AbortController();
+    const signer = { address: shop.key.address, signMessage: () => new Promise(() => void setImmediate(() => controller.abort(new Error(name)))) };
+    const fetchPaid = await shop.createBuyer(name === "key" ? { wallet: { client: shop.client, key: signer, holdAmount: 100n } } : { voucherKey: signer });
+    await assert.rejects(fetchPaid(shop.url, { signal: controller.signal }), { message: name });
+  }
+});
+
+test("a wallet resolves a late open before it uses the hold, and repeats one that an upgrade has overtaken", async (context) => {
+  const [shop, controller] = [await startShop(context), new AbortController()];
+  const { mock } = context.mock.method(shop.client, "submitTransfer");
+  mock.mockImplementationOnce(() => ((shop.state.fee = 2n), Promise.resolve({ status: "expired" })), 0);
+  mock.mockImplementationOnce((transfer) => (controller.abort(), Promise.reject(new OutcomeUnknownError(transfer, "timeout"))), 1);
+  await assert.rejects(shop.fetchStatus(controller.signal));
+  assert.deepEqual([await shop.fetchStatus(), shop.state.openCount], [200, 1]);
+  assert.equal(mock.calls[2]?.arguments[0], mock.calls[1]?.arguments[0]);
+});
+
+test("a buyer whose clock went back continues its hold", async (context) => {
+  const shop = await startShop(context);
+  const { hold } = await shop.client.createOpen(shop.key, { amount: 2n * PRICE, payees: [shop.key.address], voucherKey: shop.key.address, durationMs: HOUR_MS });
+  const { mock } = context.mock.method(Date, "now", () => Number(hold.terms.expiryMs));
+  const earlier = await shop.createBuyer({ holds: [hold.terms], wallet: undefined });
+  mock.restore();
+  for (const fetchPaid of [earlier, await shop.createBuyer({ holds: [hold.terms], wallet: undefined })]) assert.equal((await fetchPaid(shop.url)).status, 200);
+  assert.equal(await shop.collectRevenue(), 2n * PRICE);
+});
+
+// The server of format 4 has captured 3 requests of one hold, served 2 more, failed 1, and was killed during 4. It has closed another hold.
+test("a directory of format 4 continues, and that of a Go server is refused", async (context) => {
+  const openTestdata = (/** @type {string} */ name) => {
+    const directory = createDirectory(context);
+    cpSync(fileURLToPath(new URL(`../../../client/x402/testdata/${name}`, import.meta.url)), directory, { recursive: true });
+    return SessionStore.open(directory);
+  };
+  await assert.rejects(openTestdata("format4-go"), /vouchers of a Go server/);
+  const { store, records } = await openTestdata("format4-typescript");
+  await store.close();
+  const sessions = records.map((record) => new VoucherSession(record));
+  assert.deepEqual(sessions.map(({ charged, captured, isClosed }) => [charged, captured, isClosed]), [[25n, 15n, false], [10n, 10n, true]]);
+  const [session] = sessions;
+  assert(session?.voucher);
+  for (const sequence of Object.keys(records[0]?.unfinished ?? {})) {
+    const request = session.acceptRequest({ ...session.voucher, sequence: BigInt(sequence) }, PRICE);
+    assert(typeof request !== "string");
+    session.setCharged(request, true);
+    session.finishRequest(request, true);
+  }
+  assert.deepEqual([new VoucherSession(session.toRecord()).charged, session.acceptRequest(session.voucher, PRICE)], [45n, "stale_voucher"]);
+});
+
+test("the schedule collects all that it admits from a ledger that commits 5 captures a second", () => {
+  const [rate, marginMs] = [5, 600_000];
+  const schedule = new CaptureSchedule(60_000, marginMs);
+  let [sessions, attempts, servedCount] = [/** @type {VoucherSession[]} */ ([]), /** @type {VoucherSession[]} */ ([]), 0];
+  for (let nowMs = HOUR_MS, second = 0; second < 600 || sessions.length > 0; second++, nowMs += 1000) {
+    for (let index = 0; index < 20 && second < 600; index++) {
+      const amounts = { terms: { amount: 1000n, chargeReserve: 8n }, chargeReserve: 8n, charged: PRICE, reserved: 0n, captured: 0n, requiredTotal: 0n };
+      const fields = { ...amounts, shard: 0, inFlight: new Set(), expiryMs: nowMs + 900_000, captureTimeMs: nowMs, requestTimeMs: nowMs, attemptTimeMs: 0 };
+      const session = /** @type {VoucherSession} */ (/** @type {unknown} */ (fields));
+      try {
+        schedule.admitRequest(session, nowMs);
+        servedCount += Math.sign(sessions.push(session));
+      } catch (error) {
+        assert.match(String(error), /captures are behind/);
+      }
+    }
+    for (const session of sessions) {
+      assert(session.expiryMs > nowMs, "a hold has expired with uncaptured charges");
+      session.isClosing = session.expiryMs - nowMs < marginMs;
+    }
+    for (const [index, session] of attempts.entries()) {
+      if (index < rate) session.captured = session.charged;
+      if (index < rate || nowMs - session.attemptTimeMs >= 10_000) schedule.finishAttempt(session, index < rate ? "committed" : "failed", nowMs);
+    }
+    [attempts, sessions] = [attempts.filter(({ isCapturing }) => isCapturing), sessions.filter(({ captured }) => captured === 0n)];
+    schedule.planCaptures(sessions, 1n, nowMs);
+    for (let session; (session = schedule.startAttempt(nowMs)); ) attempts.push(session);
+  }
+  assert(servedCount > 600 * rate, `it has served ${servedCount} requests`);
+});
