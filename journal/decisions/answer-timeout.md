@@ -1,5 +1,12 @@
 # How long a restart waits for a silent validator
 
+**The wait is 30 s again, at every size and after any halt.** The sections from "Options" to "Result" describe the rule that format 4 was released with.
+It traded the first promise, that no payment is reversed, for a restart time that real runs missed anyway. Its argument was only that a large revert is implausible, but one
+storage system or one provider's snapshot tool reverts a thousand machines as easily as four. No faster rule can be as safe, as the two runs below show.
+
+The cost, simulated with 320 validators, a silent fifth and a power loss of 8 s: the root resumes after 32.2 s, where the test had required under 10 s. Without a connected silent validator nothing changes.
+So the goal of 10 s does not apply while a connected validator stays silent, which includes a machine that is too slow to answer. That took 37 s among 1,000 real processes (below).
+
 ## The problem
 
 After a power loss of 1,000 validators, the root resumed 37 s after the restart began (measured, one run). The head poll waited 30 s for validators that accepted connections and did not answer.

@@ -97,3 +97,12 @@ func TestPeerThatAlwaysExceedsTheHandshakeTimeoutConnects(t *testing.T) {
 	})
 	sendUntilReceived(t, nodes[0], nodes[1], 1)
 }
+
+func TestQueuedMessageOfAReplacedKeyIsDropped(t *testing.T) {
+	nodes := startNodes(t, 2, nil)
+	nodes[1].Send(&testMessage{}, 0)
+	<-nodes[0].wakeup
+	nodes[0].SetEndpoints([]Endpoint{nodes[0].registry.Load().endpoints[0], {Identity: protocol.Address{1}}})
+	require.True(t, nodes[0].Dispatch(nodes[0].inbox))
+	require.Nil(t, nodes[0].received)
+}

@@ -50,11 +50,12 @@ type flow struct {
 }
 
 type inboundMessage struct {
-	sender   *peer
-	kind     host.Kind
-	payload  []byte
-	isShared bool          // its cost is held in sharedBytes
-	handled  chan struct{} // if not nil, closed by Dispatch
+	sender     *peer
+	connection *connection // nil for a message of the local validator
+	kind       host.Kind
+	payload    []byte
+	isShared   bool          // its cost is held in sharedBytes
+	handled    chan struct{} // if not nil, closed by Dispatch
 }
 
 func (m *inboundMessage) getCost() int { return len(m.payload) + messageOverhead }

@@ -201,7 +201,7 @@ func (c *connection) readMessage(header frameHeader) error {
 	}
 	c.isReaderBlocked.Store(true)
 	defer c.isReaderBlocked.Store(false)
-	switch message := (inboundMessage{sender: c.peer, kind: header.kind, payload: payload}); {
+	switch message := (inboundMessage{sender: c.peer, connection: c, kind: header.kind, payload: payload}); {
 	case !realtime.Sleep(c.ctx, c.peer.getThrottleDelay()):
 	case c.peer.probed != nil:
 		c.deliverProbed(route.inbox, message)

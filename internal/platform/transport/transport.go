@@ -170,7 +170,8 @@ func (t *Transport) Register(kind host.Kind, inbox *Inbox, handler host.Handler)
 }
 
 // Dispatch handles the next message of inbox on the calling goroutine, and reports false if there
-// is none. A handler error counts against the sender; a throttled sender's messages are dropped.
+// is none. A handler error counts against the sender; a throttled sender's messages are dropped,
+// and so are those of a key that has lost its ID.
 func (t *Transport) Dispatch(inbox *Inbox) bool {
 	message, ok := inbox.pop()
 	if !ok {
@@ -179,7 +180,7 @@ func (t *Transport) Dispatch(inbox *Inbox) bool {
 	if message.handled != nil {
 		defer close(message.handled)
 	}
-	if message.sender.getThrottleDelay() > 0 {
+	if c := message.connection; message.sender.getThrottleDelay() > 0 || c != nil && c.identity != message.sender.getEndpoint().Identity {
 		return true
 	}
 	if err := t.routes[message.kind].Load().handler(message.sender.id, message.payload); err != nil {

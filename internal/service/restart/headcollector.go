@@ -45,9 +45,9 @@ type collectedRequest struct {
 }
 
 type headBatch struct {
-	tree                     *merkle.Tree
-	wait                     peerWait
-	queryTime, answerTimeout time.Duration
+	tree      *merkle.Tree
+	wait      peerWait
+	queryTime time.Duration
 	// pushTime is the earliest for the next unrequested result, and pushedCount the length of the latest one's Awaited.
 	pushTime    time.Duration
 	pushedCount int
@@ -132,7 +132,7 @@ func (c *headCollector) runTick() {
 
 func (c *headCollector) openBatch(requests []*collectedRequest) {
 	dialTime := max(c.dialTime, c.loop.Elapsed()+c.getRound()-DialTimeout) // The first queries may cause dials too.
-	batch := &headBatch{answerTimeout: c.getAnswerTimeout(), received: map[protocol.ValidatorID]*HeadVote{}}
+	batch := &headBatch{received: map[protocol.ValidatorID]*HeadVote{}}
 	batch.wait = newPeerWait(dialTime, c.loop.Elapsed(), math.MaxInt64/2, c.getRound(), c.isFirstStart()) // answerDeadlines end it.
 	var nonces []protocol.Hash
 	for index, request := range requests {
@@ -162,7 +162,10 @@ func (c *headCollector) handleVote(from protocol.ValidatorID, vote *HeadVote) er
 // aggregateVotes treats the claim of a later block like silence, until this validator holds that block.
 func (c *headCollector) aggregateVotes(batch *headBatch) {
 	state, result := c.chain.GetHead(), &batch.result
-	if batch.registry == nil || batch.registry.Size() != len(state.Validators) {
+	if !hasKeysOf(batch.registry, state) {
+		if batch.registry != nil { // A vote may have failed only because the head had other keys.
+			c.invalidVoters = voting.InvalidVoters{}
+		}
 		batch.registry, batch.collectors = buildRegistryCommittee(state), map[simplex.Position]*voting.Collector{}
 	} else if len(batch.received) == 0 {
 		return
@@ -204,7 +207,7 @@ func addVoters(voters map[protocol.ValidatorID]bool, signers protocol.Bitmap) {
 	}
 }
 
-// updateAwaited gives each validator one answerTimeout, however many batches lack its vote. One that has sent a proof is not silent.
+// updateAwaited gives each validator one AnswerTimeout, however many batches lack its vote. One that has sent a proof is not silent.
 func (c *headCollector) updateAwaited(batch *headBatch) (isKnown bool) {
 	now, expired := c.loop.Elapsed(), []protocol.ValidatorID(nil)
 	batch.result.Awaited, isKnown = batch.wait.listAwaited(now, batch.missing, func(id protocol.ValidatorID) bool {
@@ -212,7 +215,7 @@ func (c *headCollector) updateAwaited(batch *headBatch) (isKnown bool) {
 		case !c.config.isConnected(id) && now >= deadline: // Before that, a watchdog may be restarting a hung holder.
 			delete(c.answerDeadlines, id)
 		case !isSet || c.LacksBlocks() && c.config.isConnected(id):
-			c.answerDeadlines[id] = now + batch.answerTimeout
+			c.answerDeadlines[id] = now + AnswerTimeout
 		case now >= deadline:
 			expired = append(expired, id)
 		}

@@ -45,15 +45,14 @@ type headPoll struct {
 	recheckCollectors []protocol.ValidatorID
 	isRepeated        bool
 
-	nonce       protocol.Hash
-	epoch       protocol.Epoch // Of the keys of voters.
+	nonce protocol.Hash
+	// epoch and registry are those of the head at which voters were counted.
+	epoch       protocol.Epoch
+	registry    *protocol.Committee
 	requestTime time.Duration
-	// startTime is when the poll opened, and askTime when it first had two thirds of the seats. The collectors may have been absent until
-	// then. But each voter has run for DialTimeout, which a reduced answerTimeout includes.
+	// startTime is when the poll opened, and askTime when it first had two thirds of the seats. The collectors may have been absent until then.
 	startTime, askTime time.Duration
 	hadQuorum          bool
-	// answerTimeout never falls, so a replay of later blocks does not shorten it.
-	answerTimeout time.Duration
 	// results holds the latest one of each collector whose position this validator has reached.
 	results map[protocol.ValidatorID]*HeadResult
 	// pending holds the collectors without a result, or with one that awaits a validator outside voters. A later epoch does not replace them, so no replay restarts the wait.
@@ -64,7 +63,7 @@ type headPoll struct {
 
 // advancePoll opens the poll, repeats its request, and returns its outcome, or "".
 func (p *headPoller) advancePoll() event {
-	now, epoch := p.loop.Elapsed(), p.chain.GetHead().Epoch
+	now, state := p.loop.Elapsed(), p.chain.GetHead()
 	if p.poll == nil {
 		p.poll = &headPoll{
 			openTimestamp: p.loop.Now(), nonce: host.DrawNonce(p.loop), startTime: now, askTime: now, requestTime: now,
@@ -72,17 +71,17 @@ func (p *headPoller) advancePoll() event {
 		}
 	}
 	poll := p.poll
-	if poll.voters == nil || poll.epoch != epoch { // An ID may have passed to a joiner.
-		poll.epoch, poll.voters = epoch, map[protocol.ValidatorID]bool{}
+	if poll.epoch != state.Epoch || !hasKeysOf(poll.registry, state) { // An ID may have passed to a joiner.
+		poll.epoch, poll.registry, poll.voters = state.Epoch, buildRegistryCommittee(state), map[protocol.ValidatorID]bool{}
 	}
 	if now >= poll.requestTime {
-		poll.requestTime, poll.answerTimeout = now+p.getRetryInterval(), max(poll.answerTimeout, p.getAnswerTimeout())
+		poll.requestTime = now + p.getRetryInterval()
 		collectors := slices.Compact(slices.Sorted(slices.Values(slices.Concat(poll.pending, p.listAllCollectors()))))
 		p.loop.Send(&HeadRequest{poll.nonce, p.engine.GetNotarizedPosition()}, collectors...)
 	}
 	hasSeats := p.hasQuorum(false)
 	if poll.hadQuorum = poll.hadQuorum || hasSeats; !poll.hadQuorum && !p.isFirstStart() {
-		poll.askTime = max(poll.startTime, now-min(DialTimeout, AnswerTimeout-poll.answerTimeout))
+		poll.askTime = now
 	}
 	switch {
 	case !hasSeats || p.LacksBlocks() || !p.isWaitOver():
@@ -191,14 +190,14 @@ func (p *headPoller) hasQuorum(hasLostVotes bool) bool {
 
 // isWaitOver needs no collector once every validator has voted, because none can have omitted anybody.
 func (p *headPoller) isWaitOver() bool {
-	wait := newPeerWait(p.poll.startTime, p.poll.askTime, p.poll.answerTimeout, p.getRound(), p.isFirstStart())
+	wait := newPeerWait(p.poll.startTime, p.poll.askTime, AnswerTimeout, p.getRound(), p.isFirstStart())
 	return wait.isOver(p.loop.Elapsed(), p.poll.pending, p.config.isConnected) || len(listMissingVoters(p.chain.GetHead(), p.poll.voters)) == 0
 }
 
 func (p *headPoller) describeWait(hasLostVotes bool) string {
 	height := p.chain.GetHead().Height
 	if !p.isWaitOver() && (p.poll.hadQuorum || p.loop.Elapsed() < p.poll.startTime+DialTimeout) {
-		return fmt.Sprintf("validators %v to ask every validator for a block above root height %d, for at most %s", p.poll.pending, height, p.poll.answerTimeout)
+		return fmt.Sprintf("validators %v to ask every validator for a block above root height %d, for at most %s", p.poll.pending, height, AnswerTimeout)
 	}
 	var claims []protocol.ValidatorID
 	for _, result := range p.poll.results {

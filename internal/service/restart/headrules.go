@@ -14,11 +14,9 @@ const (
 	// DialTimeout is the time for a connection to open in either direction, and to deliver a proof. The transport repeats a
 	// failed dial within 1 s.
 	DialTimeout = 2 * time.Second
-	// AnswerTimeout is the longest time for a connected validator to answer. It bounds the delay that a faulty one causes.
+	// AnswerTimeout is the time for a connected validator to answer. No protocol can tell a paused holder from a silent cheater, so it
+	// is also the delay that a faulty validator can cause (journal/decisions/answer-timeout.md).
 	AnswerTimeout = 30 * time.Second
-	// A network of up to fullTimeoutSeatCount seats waits for all of it, and so does one that has been halted for fullTimeoutHalt.
-	fullTimeoutSeatCount = 64
-	fullTimeoutHalt      = 15 * time.Minute
 	// firstStartRounds replaces both timeouts at the genesis of a Config.IsNewNetwork.
 	firstStartRounds = 2
 )
@@ -32,15 +30,6 @@ func getVoteTime(startTime, now, round time.Duration, isFirstStart bool) time.Du
 		return now + round
 	}
 	return max(now+round, startTime+DialTimeout)
-}
-
-// computeAnswerTimeout weighs a faulty validator's silence against a paused holder's, which no protocol can tell apart.
-//
-// The wait matters only if two thirds of the seats were reverted to the same block, and no other holder answers. That takes
-// more machines the larger the network is, and all of them within haltDuration (journal/decisions/answer-timeout.md).
-func computeAnswerTimeout(seatCount int, haltDuration time.Duration) time.Duration {
-	bySize, byHalt := AnswerTimeout*fullTimeoutSeatCount/time.Duration(seatCount), haltDuration/(fullTimeoutHalt/AnswerTimeout)
-	return min(max(DialTimeout, bySize, byHalt), AnswerTimeout)
 }
 
 // peerWait is the rule by which a requester waits for the collectors, and a collector for the validators.
@@ -97,6 +86,19 @@ func buildRegistryCommittee(state *rootchain.State) *protocol.Committee {
 		committee.Members, committee.Keys = append(committee.Members, id), append(committee.Keys, state.Validators[id].VotingKey)
 	}
 	return committee
+}
+
+// hasKeysOf reports whether committee, which may be nil, equals buildRegistryCommittee(state).
+func hasKeysOf(committee *protocol.Committee, state *rootchain.State) bool {
+	if committee == nil || committee.Size() != len(state.Validators) {
+		return false
+	}
+	for id := range state.Validators {
+		if committee.Keys[id] != state.Validators[id].VotingKey {
+			return false
+		}
+	}
+	return true
 }
 
 // ListCollectors returns the first distinct root members with a peer address, in the order of the relays, whose draw

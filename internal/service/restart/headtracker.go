@@ -51,10 +51,6 @@ func (t *headTracker) getRetryInterval() time.Duration {
 	return max(DialTimeout/2, t.getRound())
 }
 
-func (t *headTracker) getAnswerTimeout() time.Duration {
-	return computeAnswerTimeout(len(t.listSeated()), t.loop.Now().Sub(t.chain.GetHead().Timestamp))
-}
-
 func (t *headTracker) listSeated() (seated []protocol.ValidatorID) {
 	for _, committee := range t.chain.GetHead().Assignment.Shards {
 		seated = append(seated, committee.Members...)

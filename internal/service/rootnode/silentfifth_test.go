@@ -66,30 +66,25 @@ func TestMembersOfASmallRootShareTheWaitForASilentValidator(t *testing.T) {
 	c.waitUntil("a new block is final", 5*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
 }
 
-// A connected validator among largeValidatorCount has 6 s to answer after a brief halt.
 const largeValidatorCount = 320
 
-func TestLargeNetworkRestartsWithinTenSecondsBesideASilentFifth(t *testing.T) {
+func TestSilentFifthDelaysTheRestartOfALargeNetworkByOneAnswerTimeout(t *testing.T) {
 	t.Parallel()
-	require.Less(t, measureRestartBesideASilentFifth(t, largeValidatorCount), 10*time.Second)
+	duration := measureRestartBesideASilentFifth(t, largeValidatorCount)
+	t.Log("the root has resumed after", duration)
+	require.Less(t, duration, restart.AnswerTimeout+5*time.Second)
 }
 
-func TestS6LargeNetworkWaitsForAPausedHolder(t *testing.T) {
+func TestS6LargeNetworkWaitsForAPausedHolderAfterABriefHalt(t *testing.T) {
 	t.Parallel()
-	for downtime, pause := range map[time.Duration]time.Duration{0: 6*time.Second - testRound, 15 * time.Minute: restart.AnswerTimeout} {
-		t.Run(fmt.Sprint("down for ", downtime), func(t *testing.T) {
-			t.Parallel()
-			c, followers := startClusterWithRootOf10(t, 1, largeValidatorCount)
-			holder := followers[0]
-			reverted := c.revertAllButHolders(holder)
-			holder.process.Pause()
-			c.world.RunFor(downtime)
-			c.startValidators(reverted...)
-			c.world.RunFor(pause)
-			holder.process.Resume()
-			c.waitUntilSynced(30 * time.Second)
-		})
-	}
+	c, followers := startClusterWithRootOf10(t, 1, largeValidatorCount)
+	holder := followers[0]
+	reverted := c.revertAllButHolders(holder)
+	holder.process.Pause()
+	c.startValidators(reverted...)
+	c.world.RunFor(restart.AnswerTimeout)
+	holder.process.Resume()
+	c.waitUntilSynced(30 * time.Second)
 }
 
 // The disks lose two rounds or 3 s, and the processes start 1 s or 10 s after their stop.
