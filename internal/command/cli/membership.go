@@ -38,6 +38,7 @@ func newValidatorGroup() *cobra.Command {
 func newValidatorInitCommand() *cobra.Command {
 	var directory, genesisPath, peerAddress, apiURL string
 	var owner protocol.Address
+	var timeout time.Duration
 	var asJSON bool
 	config := node.Config{PeerAddress: &peerAddress, APIURL: &apiURL}
 	command := &cobra.Command{
@@ -63,13 +64,21 @@ func newValidatorInitCommand() *cobra.Command {
 				return err
 			}
 			configPath := filepath.Join(directory, operator.ConfigFileName)
-			cost := network.Parameters.Bond + network.Parameters.Fee + network.Parameters.AccountPrice
-			if network.Parameters.Bond == 0 {
-				cost = 0
+			o, err := operator.Open(configPath, 0, command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			defer o.Close()
+			ctx, cancel := applyTimeoutFlag(command, timeout)
+			defer cancel()
+			cost, isCurrent := o.GetJoinCost(ctx)
+			prices := "the current prices"
+			if !isCurrent {
+				prices = "the prices of the genesis (no node has proved the current ones)"
 			}
 			text := fmt.Sprintf(
-				"At the prices of the genesis, joining needs %d units in the validator's account, %s. Once it holds them, run:\n"+
-					"  salvora validator join --config %[3]q\n  salvora validator --config %[3]q", cost, identity, configPath)
+				"At %s, joining needs %d units in the validator's account, %s. Once it holds them, run:\n"+
+					"  salvora validator join --config %[4]q\n  salvora validator --config %[4]q", prices, cost, identity, configPath)
 			return printFields(command, map[string]any{"identity": identity, "config": configPath, "join_cost": cost}, text, asJSON)
 		},
 	}
@@ -82,6 +91,7 @@ func newValidatorInitCommand() *cobra.Command {
 	flags.StringVar(&config.APIListenAddress, "api-listen-address", "", "`host:port` on which to serve the API (default: no API)")
 	flags.StringSliceVar(&config.BootstrapURLs, "url", nil, "API `URLs` through which to find the network (default: those in the genesis)")
 	addOwnerFlag(command, &owner)
+	flags.DurationVar(&timeout, "timeout", defaultReadTimeout, "time after which the command stops waiting for the current prices")
 	AddJSONFlag(command, &asJSON)
 	RequireFlags(command, "out", "genesis")
 	return command

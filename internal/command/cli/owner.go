@@ -10,7 +10,6 @@ import (
 
 	"github.com/salvora/salvora/internal/command/operator"
 	"github.com/salvora/salvora/internal/platform/keys"
-	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -60,27 +59,32 @@ func newApproveCommand() *cobra.Command {
 
 func newNextKeysCommand() *cobra.Command {
 	var configPath string
+	var timeout time.Duration
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "next-keys --config FILE",
 		Short: "Create the online keys that are to replace the current ones",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := node.ReadConfig(configPath)
+			o, err := operator.Open(configPath, 0, command.ErrOrStderr())
 			if err != nil {
 				return err
 			}
-			current, next, err := operator.PrepareNextKeys(config)
+			defer o.Close()
+			ctx, cancel := applyTimeoutFlag(command, timeout)
+			defer cancel()
+			current, next, err := o.PrepareNextKeys(ctx)
 			if err != nil {
 				return err
 			}
 			text := fmt.Sprintf("The next keys are in %s. Where the owner's key is, run:\n"+
 				"  salvora validator approve --key OWNER --genesis FILE --identity %s --new-identity %s\n"+
-				"Then pass its output here:\n  salvora validator replace-keys --config %q --approval TEXT", config.GetNextKeyFile(), current, next, configPath)
+				"Then pass its output here:\n  salvora validator replace-keys --config %q --approval TEXT", o.GetNextKeyFile(), current, next, configPath)
 			return printFields(command, map[string]any{"identity": current, "next_identity": next}, text, asJSON)
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the validator's TOML configuration `file`")
+	command.Flags().DurationVar(&timeout, "timeout", defaultReadTimeout, "time after which the command stops waiting for the registry")
 	AddJSONFlag(command, &asJSON)
 	RequireFlags(command, "config")
 	return command

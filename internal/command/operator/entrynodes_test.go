@@ -75,3 +75,19 @@ func TestListEntryURLs(t *testing.T) {
 		require.Equal(t, test.expected, listEntryURLs(&test.config, genesis))
 	}
 }
+
+func TestJoinCostFollowsTheCurrentRules(t *testing.T) {
+	o := openWithoutFounders(t)
+	current, outdated := o.genesis.Parameters, *o.genesis
+	outdated.Parameters.Bond += 1000
+	o.genesis = &outdated
+	cost, isCurrent := o.GetJoinCost(t.Context())
+	require.True(t, isCurrent)
+	require.LessOrEqual(t, cost, current.Bond+current.Fee+current.AccountPrice)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	genesisCost, isCurrent := o.GetJoinCost(ctx)
+	require.False(t, isCurrent)
+	require.Equal(t, current.Bond+1000+current.Fee+current.AccountPrice, genesisCost)
+}

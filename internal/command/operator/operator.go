@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,12 +25,15 @@ const (
 	// maxClaimAttempts bounds the nodes that are tried after a deposit, since some may not have seen it yet.
 	maxClaimAttempts = 4
 	headPollInterval = 100 * time.Millisecond
+	// contactTimeout is the time after which a command that also works offline does without the network.
+	contactTimeout = 3 * time.Second
 )
 
 // Operator acts for the validator of one configuration file. The caller must Close it.
 type Operator struct {
 	config   *node.Config
-	keys     *keys.Validator
+	genesis  *protocol.Genesis
+	keys     *keys.Validator // Those of the key file that the latest state has listed, or else of key_file.
 	client   *client.Client
 	progress io.Writer
 	openTime protocol.Timestamp
@@ -55,7 +59,7 @@ func Open(configPath string, maxAge time.Duration, progress io.Writer) (*Operato
 	if err != nil {
 		return nil, err
 	}
-	return &Operator{config: config, keys: secrets, client: ledgerClient, progress: progress, openTime: protocol.NewTimestamp(time.Now())}, nil
+	return &Operator{config: config, genesis: genesis, keys: secrets, client: ledgerClient, progress: progress, openTime: protocol.NewTimestamp(time.Now())}, nil
 }
 
 // listEntryURLs returns bootstrap_urls, or else the API URLs of the founders and of this validator, which may outlast them.
@@ -91,6 +95,30 @@ func (o *Operator) GetStatus(ctx context.Context) (*Status, error) {
 	return o.awaitStatus(ctx, func(*rootchain.State) (bool, error) { return true, nil })
 }
 
+// fetchStateIfOnline fails after contactTimeout if no node answers.
+func (o *Operator) fetchStateIfOnline(ctx context.Context) (*rootchain.State, error) {
+	contactCtx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	if _, err := o.client.GetNetworkStatus(contactCtx, false); err != nil {
+		return nil, err
+	}
+	return o.client.AwaitEpochState(ctx, func(*rootchain.State) (bool, error) { return true, nil })
+}
+
+// GetJoinCost returns what the validator's account needs for Join. isCurrent is false if no node has proved the current
+// rules, and the cost is that of the genesis.
+func (o *Operator) GetJoinCost(ctx context.Context) (cost protocol.Amount, isCurrent bool) {
+	parameters := &o.genesis.Parameters
+	state, err := o.fetchStateIfOnline(ctx)
+	if err == nil {
+		parameters = &state.Parameters
+	}
+	if parameters.Bond > 0 {
+		cost = parameters.Bond + parameters.Fee + parameters.AccountPrice
+	}
+	return cost, err == nil
+}
+
 // Join registers the validator, and pays the bond from its account. For a registered validator it
 // publishes the configured addresses, and asks for a released seat back.
 func (o *Operator) Join(ctx context.Context) (*Status, error) {
@@ -116,11 +144,12 @@ func (o *Operator) Join(ctx context.Context) (*Status, error) {
 
 // Exit requests the validator's exit, which cannot be revoked.
 func (o *Operator) Exit(ctx context.Context) (*Status, error) {
-	return o.awaitStatus(ctx, func(state *rootchain.State) (bool, error) {
-		entry, _ := o.findEntry(state)
-		if entry.Membership.IsExitRequested {
+	getIdentity := func(state *rootchain.State) protocol.Address { return followIdentity(state, o.keys.Identity.Public()) }
+	return o.awaitStatusOf(ctx, getIdentity, func(state *rootchain.State) (bool, error) {
+		if entry := findSeat(state, o.keys.Identity.Public()); entry != nil && entry.Membership.IsExitRequested {
 			return true, nil
 		}
+		entry, _ := o.findEntry(state)
 		request := &protocol.MembershipRequest{Info: entry.ValidatorInfo, Sequence: entry.Membership.RequestCount, IsExit: true}
 		return false, o.submitRequest(ctx, state, request)
 	})
@@ -202,14 +231,19 @@ func (o *Operator) payBond(ctx context.Context, parameters *protocol.Parameters)
 }
 
 func (o *Operator) awaitStatus(ctx context.Context, isDone func(*rootchain.State) (bool, error)) (*Status, error) {
-	return o.awaitStatusOf(ctx, o.keys.Identity.Public(), isDone)
+	return o.awaitStatusOf(ctx, func(*rootchain.State) protocol.Address { return o.keys.Identity.Public() }, isDone)
 }
 
-// awaitStatusOf returns the status of identity in the first epoch whose state satisfies isDone.
-func (o *Operator) awaitStatusOf(ctx context.Context, identity protocol.Address, isDone func(*rootchain.State) (bool, error)) (*Status, error) {
+// awaitStatusOf returns the status of getIdentity in the first epoch whose state satisfies isDone.
+func (o *Operator) awaitStatusOf(ctx context.Context, getIdentity func(*rootchain.State) protocol.Address, isDone func(*rootchain.State) (bool, error)) (*Status, error) {
 	hasState := false
 	state, err := o.client.AwaitEpochState(ctx, func(state *rootchain.State) (bool, error) {
 		hasState = true
+		files, err := o.config.ReadKeyFiles() // The keys may change during the wait.
+		if err != nil {
+			return false, err
+		}
+		o.keys = cmp.Or(files.SelectRegistered(state), o.keys)
 		entry, _ := o.findEntry(state)
 		if err := o.config.CheckVotingKey(o.keys, entry.VotingKey); err != nil {
 			return false, err
@@ -222,6 +256,7 @@ func (o *Operator) awaitStatusOf(ctx context.Context, identity protocol.Address,
 	if err != nil {
 		return nil, err
 	}
+	identity := getIdentity(state)
 	balance, err := o.client.GetBalance(ctx, identity)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -69,8 +68,10 @@ func newStatus(state *rootchain.State, identity protocol.Address, balance protoc
 	if entry.NextKeys != nil {
 		status.NextIdentity = entry.NextKeys.Identity
 	}
-	if err := rootchain.CheckExit(state, id); err != nil && !errors.Is(err, rootchain.ErrNoSample) && m.IsExitRequested && m.Status == rootchain.Seated {
-		status.ExitWait = err.Error()
+	if m.IsExitRequested && m.Status == rootchain.Seated {
+		if err := rootchain.ExplainExitWait(state, id); err != nil {
+			status.ExitWait = err.Error()
+		}
 	}
 	if err := rootchain.CheckAdmission(state, id); err != nil && m.Status == rootchain.Waiting {
 		status.AdmissionWait = err.Error()

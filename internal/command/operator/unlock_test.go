@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -57,7 +58,8 @@ func TestStatusReportsAHandoverThatOutlastsTheBondLock(t *testing.T) {
 }
 
 func TestStatusReportsNoExitWaitBeforeTheFirstEvidence(t *testing.T) {
-	state := &rootchain.State{Validators: make([]rootchain.Validator, 4), Assignment: new(rootchain.Assignment)}
+	state := rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, time.Minute)).NewGenesisState()
+	state.Validators[0].Identity = protocol.Address{}
 	state.Validators[0].Membership.IsExitRequested, state.Parameters.WindowEpochs = true, 8
 	for state.Epoch = range 2 {
 		require.Empty(t, newStatus(state, protocol.Address{}, 0, t.TempDir()).ExitWait)

@@ -67,67 +67,73 @@ func (d *peerDirectory) updateFrom(state *rootchain.State) bool {
 	return true
 }
 
-// assignID sets identity.ID, and reports false if the directory does not list identity.
-func (d *peerDirectory) assignID(identity *Identity) bool {
-	address := identity.Keys.Identity.Public()
-	index := slices.IndexFunc(d.endpoints, func(endpoint transport.Endpoint) bool { return endpoint.Identity == address })
-	identity.ID = protocol.ValidatorID(max(index, 0))
-	return index >= 0
+// findID returns the ID of identity, or -1.
+func (d *peerDirectory) findID(identity protocol.Address) int {
+	return slices.IndexFunc(d.endpoints, func(endpoint transport.Endpoint) bool { return endpoint.Identity == identity })
 }
 
-// loadPeerDirectory returns a directory that lists identity, and sets identity.ID. Peers accept only
-// registered validators, so one that is not in the genesis finds its ID as a light client (S10).
+// loadPeerDirectory returns a directory that lists identity, and sets identity.ID and identity.Keys. A
+// validator that is not in the genesis finds both as a light client (S10).
 func loadPeerDirectory(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*peerDirectory, error) {
 	lookup, err := findRegistration(ctx, config, identity, data, logger)
 	if err != nil {
 		return nil, err
 	}
-	lookup.assignID(identity)
+	identity.Keys = identity.getKeyFiles().Find(lookup.entry.Identity)
+	identity.ID = protocol.ValidatorID(max(lookup.findID(lookup.entry.Identity), 0))
 	return &lookup.peerDirectory, identity.checkRegistration(config, lookup.entry)
 }
 
-// findRegistration reads the genesis, the stored lookup or the network, whichever is the first to list identity.
+// findRegistration reads the stored lookup, the genesis or the network, whichever is the first to list one of the key files.
 func findRegistration(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*storedLookup, error) {
-	lookup, registry, address := new(storedLookup), identity.Genesis.ListRegistry(), identity.Keys.Identity.Public()
-	for _, info := range registry {
-		if lookup.endpoints = append(lookup.endpoints, getEndpoint(&info)); info.Identity == address {
-			lookup.entry = info
-		}
-	}
-	if lookup.entry.Identity == address {
-		return lookup, nil
-	}
 	stored, err := storage.ReadFile(data, peerFileName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, storage.ErrCorrupt) {
 		return nil, err
 	}
-	if lookup = new(storedLookup); err == nil && codec.Decode(stored, lookup) == nil && lookup.entry.Identity == address {
+	files, lookup := identity.getKeyFiles(), new(storedLookup)
+	if err == nil && codec.Decode(stored, lookup) == nil && files.Find(lookup.entry.Identity) != nil {
 		return lookup, nil
 	}
-	state, err := awaitRegistration(ctx, config, identity, data, logger)
-	if err != nil {
+	lookup, registry := new(storedLookup), identity.Genesis.ListRegistry()
+	for _, info := range registry {
+		lookup.endpoints = append(lookup.endpoints, getEndpoint(&info))
+	}
+	if secrets := files.Select(func(address protocol.Address) bool { return lookup.findID(address) >= 0 }); secrets != nil {
+		lookup.entry = registry[lookup.findID(secrets.Identity.Public())]
+		return lookup, nil
+	}
+	if lookup, err = awaitRegistration(ctx, config, identity, data, logger); err != nil {
 		return nil, fmt.Errorf("key_file: no validator in %s has the keys in %s, and the lookup failed: %w", config.GenesisFile, config.KeyFile, err)
 	}
-	id, _ := state.FindIdentity(address)
-	lookup = &storedLookup{entry: state.Validators[id].ValidatorInfo}
-	lookup.updateFrom(state)
 	return lookup, storage.WriteFile(data, peerFileName, codec.Encode(lookup))
 }
 
-// awaitRegistration needs no proof of the heads, because a halted root may need this validator's vote to resume.
-func awaitRegistration(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*rootchain.State, error) {
+// awaitRegistration asks APIs and peers. It needs no proof of the heads, because a halted root may need this validator's vote to resume.
+func awaitRegistration(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*storedLookup, error) {
 	ledgerClient, err := config.NewClient(identity.Genesis, 0) // Refuses a malformed or empty list of URLs.
 	if err != nil {
 		return nil, err
 	}
 	ledgerClient.Close()
-	address := protocol.Address(identity.Keys.Identity.Public())
-	logger.Info(`waiting for the registry to list this validator; "salvora validator join" registers it`, "identity", address)
+	logger.Info(`waiting for the registry to list this validator; "salvora validator join" registers it`, "identity", protocol.Address(identity.Keys.Identity.Public()))
+	lookupCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var lookup *storedLookup
 	discovery := peerDiscovery{genesis: identity.Genesis, urls: config.listBootstrapURLs(identity.Genesis)}
-	stop, err := startJoinerReports(ctx, config, identity, data, &discovery, logger)
+	stop, err := startJoiner(ctx, config, identity, data, &discovery, logger, func(state *rootchain.State) {
+		if secrets := identity.getKeyFiles().SelectRegistered(state); secrets != nil {
+			id, _ := state.FindIdentity(secrets.Identity.Public())
+			lookup = &storedLookup{entry: state.Validators[id].ValidatorInfo}
+			lookup.updateFrom(state)
+			cancel()
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer stop()
-	return discovery.awaitIdentity(ctx, address, logger)
+	err = discovery.pollStates(lookupCtx, logger)
+	if stop(); lookup == nil {
+		return nil, err
+	}
+	return lookup, nil
 }

@@ -82,3 +82,11 @@ func TestS16PeersAcceptAnExitedValidatorUntilItsArchiveExpires(t *testing.T) {
 	peers.updateFrom(state)
 	require.True(t, peers.endpoints[0].IsRevoked)
 }
+
+func TestOtherIdentityAtTheOwnIDNamesEachPossibleCause(t *testing.T) {
+	n := &node{config: new(Config), identity: &Identity{Keys: keys.GenerateValidator()}}
+	entry := &rootchain.Validator{ValidatorInfo: keys.GenerateValidator().BuildInfo("", "")}
+	require.ErrorContains(t, n.handleOtherIdentity(entry), "lost chain")
+	entry.RetiredKeys = &rootchain.OnlineKeys{Identity: n.identity.Keys.Identity.Public()}
+	require.ErrorContains(t, n.handleOtherIdentity(entry), "from a later backup")
+}

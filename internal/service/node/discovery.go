@@ -116,9 +116,9 @@ func (d *peerDiscovery) runLookups(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// awaitIdentity returns a verified state whose registry lists identity. Its timeout doubles after each pass in which a
+// pollStates passes the state of each new epoch to onState until ctx ends. Its timeout doubles after each pass in which a
 // download has timed out.
-func (d *peerDiscovery) awaitIdentity(ctx context.Context, identity protocol.Address, logger *slog.Logger) (*rootchain.State, error) {
+func (d *peerDiscovery) pollStates(ctx context.Context, logger *slog.Logger) error {
 	interval := min(d.genesis.Parameters.EpochDuration/lookupsPerEpoch, discoveryInterval)
 	var knownEpoch protocol.Epoch
 	for timeout := minDownloadTimeout; ; {
@@ -132,15 +132,11 @@ func (d *peerDiscovery) awaitIdentity(ctx context.Context, identity protocol.Add
 					timeout = min(2*passTimeout, maxDownloadTimeout)
 				}
 			} else if state != nil {
-				if _, isRegistered := state.FindIdentity(identity); isRegistered {
-					return state, nil
-				}
-				if knownEpoch = state.Epoch; d.onState != nil {
-					d.onState(state)
-				}
+				knownEpoch = state.Epoch
+				d.onState(state)
 			}
 			if !realtime.Sleep(ctx, interval) {
-				return nil, cmp.Or(err, context.Cause(ctx))
+				return cmp.Or(err, context.Cause(ctx))
 			}
 		}
 	}

@@ -14,7 +14,11 @@ type Identity struct {
 	Network protocol.NetworkID
 	ID      protocol.ValidatorID
 	Keys    *keys.Validator
+	// nextKeys may be nil. They become Keys if the registry lists them instead.
+	nextKeys *keys.Validator
 }
+
+func (i *Identity) getKeyFiles() KeyFiles { return KeyFiles{i.Keys, i.nextKeys} }
 
 // loadIdentity reads the genesis and key files. It leaves ID to loadPeerDirectory.
 func loadIdentity(config *Config) (*Identity, error) {
@@ -27,11 +31,11 @@ func loadIdentity(config *Config) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("genesis_file: %w", err)
 	}
-	secrets, err := keys.ReadValidator(config.KeyFile)
+	files, err := config.ReadKeyFiles()
 	if err != nil {
 		return nil, fmt.Errorf("key_file: %w", err)
 	}
-	return &Identity{Genesis: genesis, Network: genesis.NetworkID(), Keys: secrets}, nil
+	return &Identity{Genesis: genesis, Network: genesis.NetworkID(), Keys: files.Current, nextKeys: files.Next}, nil
 }
 
 // checkRegistration checks that the keys and config agree with the registry entry.

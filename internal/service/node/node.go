@@ -170,10 +170,10 @@ func (n *node) start(ctx context.Context) error {
 	} else if destination != "" {
 		n.logger.Warn("moved a copy of a lost chain aside, which may be the only record of lost payments; synchronizing again", "path", destination)
 	}
-	adoptNextKeys(n.config, n.identity, directory)
 	if n.peers, err = loadPeerDirectory(ctx, n.config, n.identity, directory, n.logger); err != nil {
 		return err
 	}
+	n.promoteNextKeys()
 	n.logger, n.limiter = n.logger.With("validator", n.identity.ID), hardware.NewLimiter(n.identity.ID)
 	n.limiter.Timers = realtime.GetProcessTimers()
 	if n.options.Configure != nil {
