@@ -116,4 +116,4 @@ The code did not shrink: the files involved have about 1,440 lines, against 1,34
 ## What remains
 
 - A holder that joined later needs one of a validator's 8 connections for unknown keys, which anybody can occupy, or an entry in `bootstrap_urls`. It gets 2 s and not 30, because anybody could cause the longer wait.
-- `cluster up` shortens the first poll of a network that it has just created to two rounds, through the hidden flag `--new-network`. An operator who stores that flag in a service loses the timeouts at genesis.
+- `cluster up` shortens the first poll of a network that it has just created to two rounds, through the hidden flag `--new-network`. The flag names the parent process, so a stored copy has no effect.

@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"os"
+	"strconv"
+
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/service/node"
@@ -24,7 +27,11 @@ func NewValidatorCommand(options *node.Options) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "TOML configuration `file`")
-	command.Flags().BoolVar(&options.IsNewNetwork, "new-network", false, "set by the command that has just created the genesis; never store it")
+	// A stored copy of this flag names no parent, so it cannot shorten the waits after a revert to the genesis (S6).
+	command.Flags().BoolFunc("new-network", "process ID of the parent that has just created the genesis", func(value string) error {
+		options.IsNewNetwork = value == strconv.Itoa(os.Getppid())
+		return nil
+	})
 	command.Flags().Lookup("new-network").Hidden = true
 	RequireFlags(command, "config")
 	return command

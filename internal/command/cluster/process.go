@@ -102,7 +102,7 @@ func (c *Cluster) buildCommand(validator *Validator) (*exec.Cmd, error) {
 	}
 	arguments := validator.getArguments()
 	if c.isNew {
-		arguments = append(arguments, "--new-network")
+		arguments = append(arguments, "--new-network="+strconv.Itoa(os.Getpid()))
 	}
 	if c.GetArguments != nil {
 		arguments = append(arguments, c.GetArguments(validator.Index)...)

@@ -29,7 +29,30 @@ func TestClockFollowsOnlyALastingStep(t *testing.T) {
 	}
 }
 
-// A root quorum that follows this step puts block time a day ahead, and no block follows until then.
+// A root quorum that follows a wrong step puts block time ahead, and no block follows until then.
+func TestClockFollowsALargeForwardStepOnlyToAProvedTime(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, test := range map[string]struct{ wallOffset, blockOffset, expectedOffset time.Duration }{
+		"wrong step":                       {day, 0, 0},
+		"wrong step and a leader's lead":   {day, 2 * time.Second, 0},
+		"wrong step in a halt":             {time.Hour, -day, 0},
+		"correction that blocks show":      {day, day, day},
+		"clock that boots before a halt":   {day, day - time.Hour, day},
+		"small correction in a halt":       {time.Minute, -day, time.Minute},
+		"correction of a clock in advance": {-day, -day, -day},
+	} {
+		origin := time.Unix(1_800_000_000, 0)
+		filter := stepFilter{origin: origin, needsBlockTime: true}
+		var offset time.Duration
+		for _, elapsed := range []time.Duration{0, 2 * time.Minute, time.Hour} {
+			filter.blockTime = origin.Add(elapsed + test.blockOffset)
+			offset = filter.filterTime(origin.Add(elapsed+test.wallOffset), elapsed, func() time.Duration { return 0 }).Sub(origin) - elapsed
+		}
+		require.Equal(t, test.expectedOffset, offset, name)
+	}
+}
+
+// A development network follows such a step, and so does any validator that starts after it.
 func TestClockIgnoresAWrongStepOfTwoMinutes(t *testing.T) {
 	measureOffset := func(stepDuration time.Duration) time.Duration {
 		origin := time.Unix(1_800_000_000, 0)

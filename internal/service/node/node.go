@@ -100,6 +100,7 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer, options Optio
 		if copied = nil; !errors.As(err, &copied) && !errors.Is(err, errNextKeysActive) {
 			return err
 		}
+		options.IsNewNetwork = false
 	}
 }
 
@@ -199,6 +200,9 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.loops = newLoopGroup(n.transport, n.traffic, n.limiter, n.logger)
+	if !n.identity.Genesis.Parameters.Development { // Its machines sleep together, and no block then shows the right time.
+		n.loops.clock.RequireBlockTime()
+	}
 	n.cleanups = append(n.cleanups, n.loops.stop)
 	handler, err := n.buildValidator(directory, access)
 	if err != nil {
@@ -395,6 +399,10 @@ func (n *node) observeRoot(update *rootchain.Update) {
 	n.loops.gate.isEnabled.Store(runtime.GOMAXPROCS(0) == 1 && rootnode.NeedsPriority(update, n.identity.ID))
 	n.updatePeers(update.State)
 	n.discovery.head.Store(update.State)
+	if n.loops.clock.ObserveBlockTime(update.State.Timestamp.Time()) {
+		n.logger.Warn("the system clock has stepped forward to a time that no final block shows, so this validator ignores the step; " +
+			"correct the clock, or restart the validator if the clock is right")
+	}
 	n.earnings.ObserveState(update.State)
 	if n.options.OnUpdate != nil {
 		n.options.OnUpdate(update)
