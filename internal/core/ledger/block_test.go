@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/protocol"
@@ -64,6 +65,19 @@ func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
 	inactive.Header.Slots.InactiveCount = len(inactive.Header.Sent)
 	_, err := parent.Execute(inactive)
 	require.ErrorContains(t, err, "shards are inactive")
+}
+
+func TestOversizedSlotChangesCostNoExecutionAndNoLongError(t *testing.T) {
+	n := ledgertest.NewNetwork(2, 1, 0)
+	block, change := n.BuildBlock(0).Block, protocol.SlotChange{}
+	for slot := range protocol.Slot(protocol.SlotCount) {
+		change.Slots = append(change.Slots, slot)
+	}
+	block.Body.SlotChanges = slices.Repeat([]protocol.SlotChange{change}, 3)
+	sealPayload(block)
+	require.Less(t, len(n.States[0].Validate(n.Root, block).Error()), 200)
+	_, err := n.States[0].Execute(block)
+	require.ErrorContains(t, err, "list over 4096 slots")
 }
 
 func TestBodyAtEveryLimitFitsInPayload(t *testing.T) {

@@ -77,7 +77,7 @@ func (s *State) validateSlotFields(slots *protocol.SlotMap, block *protocol.Shar
 		nextVersion = report.Version
 	}
 	if nextVersion != slots.Version || !slices.EqualFunc(body.SlotChanges, s.listSlotChanges(slots), isSameChange) {
-		return fmt.Errorf("slot changes %v do not lead from version %d to version %d", body.SlotChanges, version, slots.Version)
+		return fmt.Errorf("%d slot changes do not lead from version %d to version %d", len(body.SlotChanges), version, slots.Version)
 	}
 	if err := compareField("inactive shard count", report.InactiveCount, slots.InactiveCount); err != nil {
 		return err
@@ -106,7 +106,12 @@ func (s *State) applySlotFields(block *protocol.ShardBlock) (*State, error) {
 	}
 	state := new(*s)
 	state.header, state.exports = new(*s.header), body.SlotExports
+	slotCount := 0
 	for _, change := range body.SlotChanges {
+		// A lagging member executes a proposal without Validate. The largest valid changes list each slot once.
+		if slotCount += max(len(change.Slots), 1); slotCount > protocol.SlotCount {
+			return nil, fmt.Errorf("the slot changes list over %d slots", protocol.SlotCount)
+		}
 		if int(change.Owner) >= len(s.streams) {
 			return nil, fmt.Errorf("slot owner %d is not one of the %d shards", change.Owner, len(s.streams))
 		}

@@ -104,14 +104,28 @@ func addSaturating(a, b protocol.Amount) protocol.Amount { return a + min(b, pro
 
 // ProveStaged proves the staged credits of payee against the state summary.
 func (s *State) ProveStaged(payee protocol.Address) *protocol.InboxProof {
-	bucket := protocol.GetBucketIndex(&payee, s.staged.bucketCount)
-	proof := &protocol.InboxProof{Path: s.staged.tree.Prove(bucket)}
-	for credit := range s.staged.iterateCredits() {
-		if protocol.GetBucketIndex(&credit.Payee, s.staged.bucketCount) == bucket {
+	return s.staged.proveBuckets([]protocol.Address{payee})[0]
+}
+
+// proveBuckets returns a proof for each of payees. Those of one bucket share it, and none retains another bucket.
+func (i *stagedIndex) proveBuckets(payees []protocol.Address) (proofs []*protocol.InboxProof) {
+	if len(payees) == 0 {
+		return nil
+	}
+	byBucket := make([]*protocol.InboxProof, i.bucketCount)
+	for index := range payees {
+		bucket := protocol.GetBucketIndex(&payees[index], i.bucketCount)
+		if byBucket[bucket] == nil {
+			byBucket[bucket] = &protocol.InboxProof{Path: i.tree.Prove(bucket)}
+		}
+		proofs = append(proofs, byBucket[bucket])
+	}
+	for credit := range i.iterateCredits() {
+		if proof := byBucket[protocol.GetBucketIndex(&credit.Payee, i.bucketCount)]; proof != nil {
 			proof.Bucket = append(proof.Bucket, credit)
 		}
 	}
-	return proof
+	return proofs
 }
 
 // getStagedBalance returns what payer could spend if all its staged credits applied, and whether it has any.

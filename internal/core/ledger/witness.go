@@ -10,19 +10,21 @@ import (
 
 // ProvePayees returns a proof for each of payees. final proves the header of s as a head.
 func (s *State) ProvePayees(final *protocol.HeaderProof, payees []protocol.Address) []*protocol.PayeeProof {
-	head, proofs := final.GetHeadState(), make([]*protocol.PayeeProof, len(payees))
-	var buckets []protocol.InboxBucket
+	proofs := make([]*protocol.PayeeProof, len(payees))
+	var absentProofs []*protocol.PayeeProof
+	var absentPayees []protocol.Address
 	for index, payee := range payees {
-		key, hasRecord := payee.AccountKey(), false
+		key := payee.AccountKey()
 		proof := &protocol.PayeeProof{Payee: payee, RootHeight: final.Root.Header.Height, Summary: s.summary}
-		if proof.Record, hasRecord = s.tables[protocol.TableAccounts].ProveMembership(key[:]); !hasRecord {
-			if buckets == nil {
-				buckets = s.staged.fillBuckets(new([]protocol.StagedCredit))
-			}
-			bucket := protocol.GetBucketIndex(&payee, len(buckets))
-			proof.Inbox = &protocol.InboxProof{Bucket: buckets[bucket], Path: s.staged.tree.Prove(bucket)}
+		if proof.Record, proof.Exists = s.tables[protocol.TableAccounts].ProveMembership(key[:]); !proof.Exists {
+			absentProofs, absentPayees = append(absentProofs, proof), append(absentPayees, payee)
 		}
-		proof.Exists, proofs[index] = proof.DeriveExists(head), proof
+		proofs[index] = proof
+	}
+	head := final.GetHeadState()
+	for index, inbox := range s.staged.proveBuckets(absentPayees) {
+		absentProofs[index].Inbox = inbox
+		absentProofs[index].Exists = absentProofs[index].DeriveExists(head)
 	}
 	return proofs
 }

@@ -85,6 +85,7 @@ func NewHandler(config Config) http.Handler {
 func newHandlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxStreamMessageBytes),
+		connect.WithInterceptors(limitBalanceBytes()),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithCompression("gzip", nil, nil), // Hashes and signatures do not compress.

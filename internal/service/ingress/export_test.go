@@ -16,3 +16,16 @@ func (s *Service) CountEntries() int {
 
 // CountGuarantees returns the weight of all guarantees.
 func (s *Service) CountGuarantees() int { return s.guarantees.quota.GetReserved() }
+
+// MaxWitnessBytes is the capacity for witnesses.
+const MaxWitnessBytes = maxWitnessBytes
+
+// MeasureWitnesses returns the size of the witnesses of all entries.
+func (s *Service) MeasureWitnesses() (byteCount int) {
+	for _, entries := range s.entries {
+		for _, e := range entries {
+			byteCount += e.transfer.Witness.GetSize()
+		}
+	}
+	return byteCount
+}

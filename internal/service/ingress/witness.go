@@ -5,18 +5,25 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxWitnessProofs bounds the proofs that a node has requested or holds for open transfers. Each takes about 5 kB.
-const maxWitnessProofs = 1 << 15
+const (
+	// maxWitnessBytes bounds the proofs that a node has requested or holds for open transfers.
+	maxWitnessBytes = 160 << 20
+	// requestedProofBytes is reserved for a proof until it arrives. Payers can make one of absence over 200 times as large.
+	requestedProofBytes = 5 << 10
+)
 
 // pendingWitness collects the proofs for one entry, which may come from several shards.
 type pendingWitness struct {
 	*entry
 	proofs       []*protocol.PayeeProof
 	missingCount int
+	// byteCount is the size of proofs, and reservedCount that of entry.proofReservation.
+	byteCount, reservedCount int
 	// isOutdated says that a payee is absent at a root block from before the request's arrival. Its first credit may
 	// have settled in between.
 	isOutdated bool
@@ -45,7 +52,7 @@ func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBat
 		return false
 	}
 	if !a.proofBudget.isExceeded(e.request, false) {
-		e.proofReservation, _ = a.witnessQuota.Reserve(len(payees), nil, uint64(a.getCaller(e.request).ID)) // Nil beyond the share.
+		a.reserveWitness(e, len(payees)*requestedProofBytes)
 	}
 	if e.proofReservation == nil {
 		a.getForwarder(e.request.Shard).refuseEntry(e, BusyNodeFull)
@@ -55,7 +62,7 @@ func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBat
 	if batch.waiters == nil {
 		*batch = witnessBatch{make([][]protocol.Address, len(root.Shards)), make(map[protocol.Address][]*pendingWitness)}
 	}
-	pending := &pendingWitness{entry: e, missingCount: len(payees)}
+	pending := &pendingWitness{entry: e, missingCount: len(payees), reservedCount: len(payees) * requestedProofBytes}
 	for _, payee := range payees {
 		if shard := root.Slots.GetOwner(payee); batch.waiters[payee] == nil {
 			batch.payees[shard] = append(batch.payees[shard], payee)
@@ -70,14 +77,20 @@ func (a *admitter) fetchWitnesses(r *request, batch *witnessBatch) {
 	for shard, shardPayees := range batch.payees {
 		for payees := range slices.Chunk(shardPayees, protocol.MaxPayees) {
 			a.View.ProvePayees(a.getCaller(r), protocol.ShardID(shard), payees, func(proved *query.ProvedPayees, err error) {
-				completed := batch.addProofs(r, payees, proved, err)
+				completed := a.addProofs(r, batch, payees, proved, err)
 				a.Loop.Post(func() { a.attachWitnesses(r, completed) }) // An error may come before ProvePayees returns.
 			})
 		}
 	}
 }
 
-// releaseWitness frees the proofs of e, and their share of maxWitnessProofs.
+// reserveWitness replaces the reservation of e, which becomes nil beyond its client's share of maxWitnessBytes.
+func (t *table) reserveWitness(e *entry, byteCount int) {
+	e.proofReservation.Release()
+	e.proofReservation, _ = t.witnessQuota.Reserve(byteCount, nil, uint64(t.getCaller(e.request).ID))
+}
+
+// releaseWitness frees the proofs of e, and their share of maxWitnessBytes.
 func (t *table) releaseWitness(e *entry) {
 	e.proofReservation.Release()
 	e.proofReservation = nil
@@ -95,22 +108,40 @@ func (t *table) getCaller(r *request) query.Caller {
 }
 
 // addProofs takes the result of one read, and returns the witnesses that wait for no other.
-func (b *witnessBatch) addProofs(r *request, payees []protocol.Address, proved *query.ProvedPayees, err error) (completed []*pendingWitness) {
+func (t *table) addProofs(r *request, b *witnessBatch, payees []protocol.Address, proved *query.ProvedPayees, err error) (completed []*pendingWitness) {
 	for index, payee := range payees {
+		var size int
+		if err == nil {
+			size = codec.MeasureSize(proved.Proofs[index])
+		}
 		for _, pending := range b.waiters[payee] {
+			pending.missingCount--
 			if err != nil {
 				pending.err = err
 			} else {
 				proof := proved.Proofs[index]
-				pending.proofs = append(pending.proofs, proof)
 				pending.isOutdated = pending.isOutdated || !proof.Exists && proved.Final.Root.Header.Timestamp < r.admissionTimestamp
+				t.addProof(pending, proof, size)
 			}
-			if pending.missingCount--; pending.missingCount == 0 {
+			if pending.missingCount == 0 {
 				completed = append(completed, pending)
 			}
 		}
 	}
 	return completed
+}
+
+// addProof extends the reservation of pending to the true size of its proofs, or else drops them.
+func (t *table) addProof(pending *pendingWitness, proof *protocol.PayeeProof, size int) {
+	pending.proofs, pending.byteCount = append(pending.proofs, proof), pending.byteCount+size
+	if pending.proofReservation != nil && pending.byteCount > pending.reservedCount {
+		pending.reservedCount = pending.byteCount + pending.missingCount*requestedProofBytes
+		t.reserveWitness(pending.entry, pending.reservedCount)
+	}
+	if pending.proofReservation == nil {
+		pending.err = query.ErrBusy
+		clear(pending.proofs) // Their number still counts as unpaid.
+	}
 }
 
 func (a *admitter) attachWitnesses(r *request, completed []*pendingWitness) {

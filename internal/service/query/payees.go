@@ -63,5 +63,15 @@ func (r *replica) provePayees(request *Request) *Response {
 	if !r.final.IsHead() || receipt.CheckRootHeight(r.final, receipt.GetRootHeight(request.After)) != nil {
 		return nil
 	}
-	return &Response{Result: ResultDone, Payees: &ProvedPayees{Final: *r.final, Proofs: r.getState().ProvePayees(r.final, request.Payees)}}
+	proofs, creditCount := r.getState().ProvePayees(r.final, request.Payees), 0
+	for _, proof := range proofs {
+		if proof.Inbox != nil {
+			creditCount += len(proof.Inbox.Bucket)
+		}
+	}
+	// Payers choose the bucket of an address, and each proof repeats its own. A whole inbox fits, so one payee always gets a proof.
+	if creditCount > protocol.MaxBlockCredits {
+		return &Response{Result: ResultBusy}
+	}
+	return &Response{Result: ResultDone, Payees: &ProvedPayees{Final: *r.final, Proofs: proofs}}
 }

@@ -58,11 +58,12 @@ type Network struct {
 
 // Shard is the script's chain of one shard.
 type Shard struct {
-	Executions []*ledger.Execution  // Final, by height.
-	Queue      []*protocol.Transfer // Shared by the shard's leaders.
-	IsFrozen   bool                 // The shard produces no block.
-	IsWithheld bool                 // No other shard gets its credits.
-	Refusal    ingress.BusyReason   // If set, leaders refuse every transfer with it.
+	Executions []*ledger.Execution        // Final, by height.
+	Queue      []*protocol.Transfer       // Shared by the shard's leaders.
+	Staged     []*protocol.StagedDelivery // For the shard's next block.
+	IsFrozen   bool                       // The shard produces no block.
+	IsWithheld bool                       // No other shard gets its credits.
+	Refusal    ingress.BusyReason         // If set, leaders refuse every transfer with it.
 }
 
 // GetState returns the newest final state.
@@ -126,7 +127,7 @@ func (n *Network) runRound() {
 		if !shard.IsFrozen {
 			execution := n.buildBlock(protocol.ShardID(id))
 			shard.Executions = append(shard.Executions, execution)
-			body.Headers = append(body.Headers, n.Chain.Certify(&execution.Block.Header))
+			body.Headers = append(body.Headers, execution.Block.Certify(&n.Chain.Certify(&execution.Block.Header).Certificate))
 		}
 		if root.NextAssignment != nil {
 			body.Ready = append(body.Ready, n.Chain.SignReady(protocol.ShardID(id)))
@@ -160,7 +161,7 @@ func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 	root, shard := n.Chain.State, n.Shards[id]
 	record := root.Shards[id]
 	draft := ledger.Draft{Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.IsHandoverDue}
-	draft.Transfers, shard.Queue = shard.Queue, nil
+	draft.Transfers, draft.Staged, shard.Queue, shard.Staged = shard.Queue, shard.Staged, nil, nil
 	for source, cursor := range record.Head.Cursors {
 		head := root.Shards[source].Head
 		if cursor < head.Sent[id] && !n.Shards[source].IsWithheld {
