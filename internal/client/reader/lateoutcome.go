@@ -9,34 +9,11 @@ import (
 	"github.com/salvora/salvora/internal/client/nodepool"
 	"github.com/salvora/salvora/internal/core/orders"
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
 // maxOwnerReads bounds the concurrent reads of LocatePayees.
 const maxOwnerReads = 16
-
-// SearchArchive decides a transfer that the header of pruned has proved StatusPruned. It blocks while it
-// downloads, and any number of calls may run at once. After a failure, the status stays StatusPruned.
-func (r *Reader) SearchArchive(ctx context.Context, subject *receipt.Subject, pruned *protocol.HeaderProof, watermark protocol.Timestamp) receipt.ArchivedStatus {
-	if min(subject.ValidUntil, watermark) < r.Genesis.Timestamp {
-		return receipt.NewExpiredStatus(subject, pruned)
-	}
-	var status receipt.ArchivedStatus
-	for attempt := 0; ; attempt++ { // Each search passes over the unavailable segments, such as those of a stalled shard.
-		segments := r.NewSegmentReader(ctx)
-		status = receipt.SearchArchive(segments, subject, pruned, watermark)
-		if status.Status != receipt.StatusPruned || !segments.WasUnavailable || !realtime.Sleep(ctx, nodepool.ComputeRetryDelay(attempt)) {
-			break
-		}
-	}
-	if status.Status == receipt.StatusCommitted {
-		transfer, header := status.GetExecution()
-		r.LocatePayees(ctx, transfer.Payments, header.Slots.Version)
-		status.Tokens = r.Session.GetBlockTokens(header, &status.Final.Root.Header, transfer.Payments)
-	}
-	return status
-}
 
 // LocatePayees reads a proof of each payee's owner at version or later, so that settlement waits for no other shard.
 func (r *Reader) LocatePayees(ctx context.Context, payments []protocol.Payment, version protocol.SlotVersion) {
@@ -94,8 +71,7 @@ func (r *SegmentReader) getSegment(request segmentRequest) (*receipt.IndexedSegm
 // ReadAfter doubles its distance from timestamp until it reaches a segment that the client's checkpoint can prove.
 // The hashes of that segment's ancestors then prove the earlier blocks.
 func (r *SegmentReader) ReadAfter(shard protocol.ShardID, timestamp protocol.Timestamp) (*receipt.IndexedSegment, error) {
-	// Rounding up lets transfers of about one age share a request, also one that fails.
-	query := protocol.SegmentQuery{Shard: shard, Timestamp: timestamp | protocol.Timestamp(receipt.SegmentTimeResolution.Milliseconds()-1)}
+	query := protocol.SegmentQuery{Shard: shard, Timestamp: receipt.RoundUpSegmentTime(timestamp)}
 	for step := receipt.SegmentTimeResolution; ; step *= 2 {
 		segment, err := r.getSegment(segmentRequest{SegmentQuery: query})
 		if !errors.Is(err, errBeforeCheckpoint) {

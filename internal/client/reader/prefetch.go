@@ -14,7 +14,7 @@ const (
 	maxPrefetchRanges = 7
 )
 
-// PrefetchingReader implements orders.SegmentReader. While a scan follows one shard backwards, it downloads the ranges
+// PrefetchingReader implements the interfaces of SegmentReader. While a scan follows one shard backwards, it downloads the ranges
 // below the scan concurrently, from random nodes. They only fill the cache: a read also asks the entry node, and never gets the
 // error of a prefetch, so a slow or lying validator cannot delay the scan. It is not safe for concurrent use.
 type PrefetchingReader struct {
@@ -43,6 +43,9 @@ func (r *PrefetchingReader) ReadParent(child *protocol.ShardHeader) (*receipt.In
 	if child.Shard != r.shard || child.Epoch < r.reader.InitialCheckpoint.Epoch { // Only its child proves a block before the checkpoint.
 		r.Close()
 		r.shard = child.Shard
+	}
+	if segment := r.reader.segments.findSegment(newParentRequest(child)); segment != nil && r.readCount == 0 {
+		return segment, nil // A scan of cached segments causes no request.
 	}
 	for first, cancel := range r.cancels {
 		if first >= child.Height {

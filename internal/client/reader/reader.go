@@ -39,6 +39,7 @@ type Reader struct {
 	Nodes    *nodepool.Pool
 	History  *verifier.TransitionHistory
 	segments *segmentCache
+	lookups  lookupQueue
 	cancel   context.CancelCauseFunc
 
 	GetAccountReader func() *Reader // Calls newAccountReader once.

@@ -80,7 +80,7 @@ func (r *Reader) FetchProvenStatus(ctx context.Context, transfer *protocol.Trans
 		return nil, fmt.Errorf("read the status of transfer %s: %w", transfer.ID, err)
 	}
 	if status.Status == receipt.StatusPruned {
-		archived := r.SearchArchive(ctx, new(receipt.NewSubject(transfer)), status.Final, status.Watermark)
+		archived := r.searchArchive(ctx, receipt.ArchiveQuery{Subject: new(receipt.NewSubject(transfer)), Pruned: status.Final, Watermark: status.Watermark})
 		status = &ProvenStatus{archived.Result, archived.Final, archived.ProvePayment}
 	}
 	r.Session.AddTokens(status.Tokens)

@@ -258,7 +258,7 @@ func (t *Submitter) handleUpdate(s *submission) {
 	switch {
 	case s.Status == receipt.StatusPruned && !s.wasSearched:
 		s.wasSearched = true
-		go t.searchArchive(s, s.Final, s.Watermark)
+		t.searchArchive(s)
 	case s.Status == receipt.StatusInvalid:
 		t.finishSubmission(s, s.Signed.VerifySignature())
 	case s.IsDone:
@@ -268,13 +268,15 @@ func (t *Submitter) handleUpdate(s *submission) {
 	}
 }
 
-func (t *Submitter) searchArchive(s *submission, pruned *protocol.HeaderProof, watermark protocol.Timestamp) {
-	archived := t.reader.SearchArchive(s.ctx, &s.Subject, pruned, watermark)
-	t.postTask(func() {
-		if s.group != nil {
-			t.core.ReplaceResult(&s.Transfer, archived.Result, cmp.Or(archived.Final, pruned))
-			t.requestFlush()
-		}
+func (t *Submitter) searchArchive(s *submission) {
+	query := receipt.ArchiveQuery{Subject: &s.Subject, Pruned: s.Final, Watermark: s.Watermark}
+	t.reader.StartArchiveLookup(s.ctx, query, func(archived receipt.ArchivedStatus) {
+		t.postTask(func() {
+			if s.group != nil {
+				t.core.ReplaceResult(&s.Transfer, archived.Result, archived.Final)
+				t.requestFlush()
+			}
+		})
 	})
 }
 

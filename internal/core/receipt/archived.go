@@ -1,11 +1,8 @@
 package receipt
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/protocol"
@@ -28,7 +25,7 @@ type versionedSlot struct {
 
 // NewIndexedSegment indexes segment, which the caller must have verified.
 func NewIndexedSegment(segment *protocol.Segment) *IndexedSegment {
-	s := &IndexedSegment{segment, make(map[protocol.TransferKey][]transferLocation), make(map[versionedSlot]bool)}
+	s := &IndexedSegment{Segment: segment, locations: make(map[protocol.TransferKey][]transferLocation), ownedSlots: make(map[versionedSlot]bool)}
 	for blockIndex, block := range segment.Blocks {
 		for index, transfer := range block.Body.Transfers {
 			key := transfer.Key()
@@ -46,6 +43,11 @@ func (s *IndexedSegment) ShowsOwnership(slot protocol.Slot, version protocol.Slo
 
 // SegmentTimeResolution is the most by which a SegmentReader may round a timestamp up.
 const SegmentTimeResolution = 4096 * time.Millisecond
+
+// RoundUpSegmentTime lets transfers of about one age share a call of SegmentReader.ReadAfter, also one that fails.
+func RoundUpSegmentTime(timestamp protocol.Timestamp) protocol.Timestamp {
+	return timestamp | protocol.Timestamp(SegmentTimeResolution.Milliseconds()-1)
+}
 
 // SegmentReader supplies verified segments.
 type SegmentReader interface {
@@ -68,9 +70,11 @@ func NewChildHeader(parent *protocol.ShardHeader) *protocol.ShardHeader {
 type ArchivedStatus struct {
 	Result
 	// Final is the proving header. An executed transfer is in its block or in an ancestor.
-	Final    *protocol.HeaderProof
-	segment  *protocol.Segment
-	location transferLocation
+	Final *protocol.HeaderProof
+	// ReadErrors holds the failures that have left the status at StatusPruned.
+	ReadErrors []error
+	segment    *protocol.Segment
+	location   transferLocation
 }
 
 // GetExecution returns the transfer of a status with StatusCommitted, and the header of its block.
@@ -91,128 +95,10 @@ func (s *ArchivedStatus) ProvePayment() *PaymentProof {
 // hasRootProof is false for a segment that a SegmentReader has verified by the hash in its child.
 func hasRootProof(segment *protocol.Segment) bool { return segment.Proof.Final.Root.Header.Height > 0 }
 
-// SearchArchive decides a subject for which a state proof against pruned has shown StatusPruned with watermark.
-//
-// It reads the blocks of the subject's execution window (S7).
-func SearchArchive(reader SegmentReader, subject *Subject, pruned *protocol.HeaderProof, watermark protocol.Timestamp) ArchivedStatus {
-	return searchPeriod(reader, subject, pruned, blockPeriod{protocol.GetAnchorTime(subject.ValidUntil), min(subject.ValidUntil, watermark)})
-}
-
-// blockPeriod is an inclusive range of block times.
-type blockPeriod struct{ start, end protocol.Timestamp }
-
-// searchPeriod returns StatusExpired if no block of period holds the subject's key.
-//
-// A transfer executes only in the shard that then owns its payer (S7). The state proof names the owner at one slot
-// version. Unless the period's blocks show that the same shard was the owner then, the search covers every shard. If
-// it finds nothing, a block that cannot be read leaves the status at StatusPruned.
-func searchPeriod(reader SegmentReader, subject *Subject, pruned *protocol.HeaderProof, period blockPeriod) ArchivedStatus {
-	s := archiveSearch{reader: reader, subject: subject, period: period, slot: subject.Payer.Slot(), owner: &pruned.Header, final: pruned}
-	isDecided, err := s.searchShard(s.owner.Shard)
-	for shard := range protocol.ShardID(len(s.owner.Sent)) {
-		if !isDecided && s.owner.Slots.Version > 0 && shard != s.owner.Shard { // No slot has moved at version 0.
-			var shardErr error
-			isDecided, shardErr = s.searchShard(shard)
-			err = cmp.Or(err, shardErr)
-		}
-	}
-	switch {
-	case !isDecided && err != nil:
-		return ArchivedStatus{Result: Result{Status: StatusPruned, Reason: fmt.Sprintf("the state has pruned the outcome: %v", err)}, Final: pruned}
-	case s.found != nil:
-		return *s.found
-	}
-	return NewExpiredStatus(subject, pruned)
-}
-
 // NewExpiredStatus returns the status of a subject that no block of its validity period holds.
 func NewExpiredStatus(subject *Subject, pruned *protocol.HeaderProof) ArchivedStatus {
 	reason := fmt.Sprintf("no block up to block time %d holds the transfer", subject.ValidUntil)
 	return ArchivedStatus{Result: Result{Status: StatusExpired, Reason: reason}, Final: pruned}
-}
-
-type archiveSearch struct {
-	reader  SegmentReader
-	subject *Subject
-	period  blockPeriod
-	slot    protocol.Slot         // Of the payer.
-	owner   *protocol.ShardHeader // Its shard owns slot at its slot version.
-
-	found *ArchivedStatus       // The subject's execution, or else a conflict.
-	final *protocol.HeaderProof // The latest proof with a root block.
-}
-
-// searchShard reads backwards from a block after the period to one before it. It reports whether it
-// found the subject, or else that shard owned the payer throughout.
-func (s *archiveSearch) searchShard(shard protocol.ShardID) (isDecided bool, err error) {
-	isOwner := map[protocol.SlotVersion]bool{} // At each version of the blocks so far.
-	segment, err := s.readLastSegment(shard)
-	if segment == nil && err == nil {
-		return false, nil
-	}
-	for err == nil {
-		if s.searchSegment(segment) {
-			return true, nil
-		}
-		for _, block := range segment.Blocks {
-			if version := block.Header.Slots.Version; !isOwner[version] {
-				isOwner[version] = shard == s.owner.Shard && version == s.owner.Slots.Version || segment.ShowsOwnership(s.slot, version)
-			}
-		}
-		first := &segment.Blocks[0].Header
-		if first.Height == 1 || first.Timestamp < s.period.start {
-			return !slices.Contains(slices.Collect(maps.Values(isOwner)), false), nil
-		}
-		segment, err = s.reader.ReadParent(first)
-	}
-	return s.searchForwards(shard), err
-}
-
-// readLastSegment returns a segment that ends after the period, or with the last block of an inactive shard. It returns nil if
-// such a shard has no block in the period: it owns no slot before its next block is final.
-func (s *archiveSearch) readLastSegment(shard protocol.ShardID) (_ *IndexedSegment, err error) {
-	var head *protocol.ShardHeader
-	if int(shard) >= s.owner.CountActiveShards() {
-		if head, err = s.reader.FindInactiveHead(shard); err != nil {
-			return nil, err
-		}
-	}
-	switch {
-	case head != nil && (head.Height == 0 || head.Timestamp < s.period.start):
-		return nil, nil
-	case head != nil && head.Timestamp.Sub(s.period.end) <= SegmentTimeResolution:
-		return s.reader.ReadParent(NewChildHeader(head))
-	}
-	return s.reader.ReadAfter(shard, s.period.end)
-}
-
-// searchForwards reports whether the subject is between the start of the period and the first missing block.
-func (s *archiveSearch) searchForwards(shard protocol.ShardID) bool {
-	segment, err := s.reader.ReadAfter(shard, s.period.start.Add(-SegmentTimeResolution))
-	for err == nil {
-		last := &segment.Blocks[len(segment.Blocks)-1].Header
-		if isFound := s.searchSegment(segment); isFound || last.Timestamp > s.period.end {
-			return isFound
-		}
-		segment, err = s.reader.ReadChild(last)
-	}
-	return false
-}
-
-// searchSegment reports whether segment holds the subject itself.
-func (s *archiveSearch) searchSegment(segment *IndexedSegment) bool {
-	if hasRootProof(segment.Segment) {
-		s.final = &segment.Proof.Final
-	}
-	for _, location := range segment.locations[s.subject.Key] {
-		block, final := segment.Blocks[location.blockIndex], s.final
-		outcome := NewBlockOutcome(&block.Header, block.Body.Transfers[location.index], block.Body.Debits[location.index])
-		result := classifyOutcome(final, s.subject, &outcome)
-		if s.found = (&ArchivedStatus{result, final, segment.Segment, location}); result.Status != StatusConflict {
-			return true
-		}
-	}
-	return false
 }
 
 // NewBlockOutcome returns the outcome of a transfer that has debit in the block of header. A block does not name the

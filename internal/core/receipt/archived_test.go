@@ -48,7 +48,8 @@ func TestS7ArchiveSearchDecidesBesideInactiveShards(t *testing.T) {
 		archive = append(archive, &protocol.ShardBlock{Header: header})
 	}
 	pruned := &protocol.HeaderProof{Header: protocol.ShardHeader{Sent: make([]protocol.Position, len(archive)), Slots: protocol.SlotReport{Version: 1, InactiveCount: 3}}}
-	require.Equal(t, receipt.StatusExpired, receipt.SearchArchive(archive, &subject, pruned, subject.ValidUntil).Status)
+	query := receipt.ArchiveQuery{Subject: &subject, Pruned: pruned, Watermark: subject.ValidUntil}
+	require.Equal(t, receipt.StatusExpired, listArchivedStatuses(t, archive, query)[0])
 	archive[1].Body = protocol.ShardBody{Transfers: []*protocol.Transfer{transfer}, Debits: []protocol.Debit{{Result: protocol.ResultCommitted}}}
-	require.Equal(t, receipt.StatusCommitted, receipt.SearchArchive(archive, &subject, pruned, subject.ValidUntil).Status)
+	require.Equal(t, receipt.StatusCommitted, listArchivedStatuses(t, archive, query)[0])
 }

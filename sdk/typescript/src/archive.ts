@@ -14,7 +14,7 @@ import { decodeTransfer } from "./transfer.js";
 export interface SegmentQuery {
   shard: number;
   timestampMs: bigint;
-  child?: Pick<ShardHeader, "shard" | "height" | "parent">;
+  child?: Pick<ShardHeader, "shard" | "height" | "parent"> & { timestampMs?: bigint };
   height?: bigint;
 }
 

@@ -8,12 +8,16 @@ import type { Receipt } from "./paymentproof.js";
 import { computeSlot } from "./status.js";
 import { computeBodyHash, EXECUTION_WINDOW_MS, type Transfer } from "./transfer.js";
 
-const FIRST_STEP_MS = 4_096n;
+/** The most by which a search rounds a time, so that transfers of about one age share their first download. */
+const TIME_RESOLUTION_MS = 4_096n;
 
 /** The nodes do not have a segment. */
 export class MissingSegmentError extends Error {
   override name = "MissingSegmentError";
 }
+
+/** The holders of a segment cannot be reached at present. */
+export class UnavailableSegmentError extends MissingSegmentError {}
 
 /** Supplies verified data. */
 export interface SegmentReader {
@@ -34,6 +38,26 @@ interface Outcome {
   receipt: Receipt;
   /** Of the block that holds the transfer. */
   header?: ShardHeader;
+}
+
+interface BlockIndex {
+  entriesById: Map<string, [number, Transfer][]>;
+  payerSlots: Set<number>;
+}
+
+/** Many searches read one block. */
+const blockIndexes = new WeakMap<object, BlockIndex>();
+
+function getBlockIndex(block: Segment["blocks"][number]): BlockIndex {
+  let blockIndex = blockIndexes.get(block);
+  if (blockIndex) return blockIndex;
+  blockIndex = { entriesById: new Map(), payerSlots: new Set() };
+  for (const [index, transfer] of block.transfers.entries()) {
+    blockIndex.entriesById.set(transfer.id, [...(blockIndex.entriesById.get(transfer.id) ?? []), [index, transfer]]);
+    blockIndex.payerSlots.add(computeSlot(transfer.payer));
+  }
+  blockIndexes.set(block, blockIndex);
+  return blockIndex;
 }
 
 /**
@@ -80,7 +104,7 @@ export class ArchiveSearch {
       return await search;
     } catch (error) {
       if (!(error instanceof MissingSegmentError)) throw error;
-      this.gap ??= error;
+      if (!this.gap || error instanceof UnavailableSegmentError) this.gap = error;
       return undefined;
     }
   }
@@ -92,11 +116,13 @@ export class ArchiveSearch {
     const head = await this.findInactiveHead(shard);
     // An inactive shard owns no slot before its next block is final.
     if (head && (head.height === 0n || head.timestampMs < startMs)) return false;
-    const last = head && head.timestampMs <= endMs ? readParent(this.reader, buildChild(head)) : readAfter(this.reader, shard, endMs);
+    const roundedMs = endMs | (TIME_RESOLUTION_MS - 1n);
+    const last = head && head.timestampMs <= roundedMs ? readParent(this.reader, buildChild(head)) : readAfter(this.reader, shard, roundedMs);
     for (let segment = await last; ; segment = await readParent(this.reader, segment.first)) {
       if (this.searchSegment(segment)) return true;
-      for (const { header, transfers } of listProvenBlocks(segment)) {
-        if (!isOwnerByVersion.get(header.slotVersion)) isOwnerByVersion.set(header.slotVersion, transfers.some(({ payer }) => computeSlot(payer) === slot));
+      for (const block of listProvenBlocks(segment)) {
+        const { slotVersion } = block.header;
+        if (!isOwnerByVersion.get(slotVersion)) isOwnerByVersion.set(slotVersion, getBlockIndex(block).payerSlots.has(slot));
       }
       if (segment.first.height === 1n || segment.first.timestampMs < startMs) return [...isOwnerByVersion.values()].every(Boolean);
     }
@@ -110,7 +136,7 @@ export class ArchiveSearch {
 
   /** Reports whether the transfer is between the start of the period and the first missing block. */
   private async searchForwards(shard: number, { startMs, endMs }: BlockPeriod): Promise<boolean> {
-    for (let timestampMs = startMs - 1n; timestampMs <= endMs; ) {
+    for (let timestampMs = startMs - (startMs % TIME_RESOLUTION_MS) - 1n; timestampMs <= endMs; ) {
       const segment = await readAfter(this.reader, shard, timestampMs);
       if (this.searchSegment(segment)) return true;
       timestampMs = segment.last.timestampMs;
@@ -122,12 +148,13 @@ export class ArchiveSearch {
   private searchSegment(segment: Segment): boolean {
     const [payer, id] = [normalizeAddress(this.transfer.payer), this.transfer.id.toLowerCase()];
     for (const block of listProvenBlocks(segment)) {
-      const index = block.transfers.findIndex((other) => equalBytes(computeBodyHash(other), this.bodyHash));
-      if (index >= 0) {
-        this.found = { receipt: buildReceipt(segment, block, index), header: block.header };
-        return true;
+      for (const [index, other] of getBlockIndex(block).entriesById.get(id) ?? []) {
+        if (equalBytes(computeBodyHash(other), this.bodyHash)) {
+          this.found = { receipt: buildReceipt(segment, block, index), header: block.header };
+          return true;
+        }
+        if (other.payer === payer) this.found = { receipt: { status: "conflict" } };
       }
-      if (block.transfers.some((other) => other.id === id && other.payer === payer)) this.found = { receipt: { status: "conflict" } };
     }
     return false;
   }
@@ -135,7 +162,7 @@ export class ArchiveSearch {
 
 /** Doubles its distance from timestampMs until the checkpoint can prove a segment, whose hashes then prove the earlier ones. */
 export async function readAfter(reader: SegmentReader, shard: number, timestampMs: bigint): Promise<Segment> {
-  for (let step = FIRST_STEP_MS, queryTimeMs = timestampMs; ; step *= 2n) {
+  for (let step = TIME_RESOLUTION_MS, queryTimeMs = timestampMs; ; step *= 2n) {
     const segment = await reader.fetchSegment({ shard, timestampMs: queryTimeMs });
     if (segment) return segment;
     const head = await reader.fetchHead(shard);

@@ -4,7 +4,7 @@ import { base64 } from "@scure/base";
 import { StaleAnswers, UNLIMITED_AGE_MS, type AgeOptions } from "./age.js";
 import { getRootReference, isAncestryError, parseRootReference } from "./ancestry.js";
 import { verifySegment, type Segment, type SegmentQuery } from "./archive.js";
-import { ArchiveSearch, MissingSegmentError } from "./archivesearch.js";
+import { ArchiveSearch, MissingSegmentError, UnavailableSegmentError } from "./archivesearch.js";
 import { checkBigint, checkKeys, copyBytes } from "./arguments.js";
 import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
@@ -21,6 +21,7 @@ import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.j
 import { buildPaymentProof, verifyInclusion, verifyPayment, type PaymentProof, type Receipt } from "./paymentproof.js";
 import type { PrefetchSource } from "./prefetch.js";
 import { parsePaymentRequest } from "./paymentrequest.js";
+import { SegmentQueue } from "./segmentqueue.js";
 import { Session } from "./session.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
 import { verifyStatus, type Outcome, type ProvenStatus } from "./status.js";
@@ -86,6 +87,8 @@ export class Client {
   /** They have an account, which is never deleted. */
   private readonly knownPayees = new Set<string>();
   private readonly session = new Session();
+  private readonly availableSegments = new SegmentQueue((query, signal) => this.fetchSegment(query, signal, true), DEFAULT_TIMEOUT_MS);
+  private readonly awaitedSegments = new SegmentQueue((query, signal) => this.fetchSegment(query, signal), DEFAULT_TIMEOUT_MS);
   /** @internal */
   readonly verifier: Verifier;
 
@@ -291,10 +294,10 @@ export class Client {
   }
 
   /** @internal */
-  createSegmentReader(signal?: AbortSignal, onUnavailable?: () => void): PrefetchSource {
+  createSegmentReader(signal?: AbortSignal): PrefetchSource {
     const createSignal = () => signal ?? AbortSignal.timeout(DEFAULT_TIMEOUT_MS);
     return {
-      fetchSegment: (query) => this.fetchSegment(query, createSignal(), onUnavailable),
+      fetchSegment: (query) => this.fetchSegment(query, createSignal()),
       prefetchSegment: async (query, prefetchSignal) => {
         const { archive } = this.connections[Math.floor(Math.random() * this.connections.length)] as Connection;
         return verifySegment(await archive.getSegment({ ...query, transfersOnly: true }, { signal: prefetchSignal, timeoutMs: SEGMENT_TIMEOUT_MS }), query);
@@ -419,12 +422,14 @@ export class Client {
   }
 
   private async searchArchive(transfer: Transfer, pruned: HeaderProof, watermarkMs: bigint, options: CallOptions): Promise<Receipt> {
-    const findOutcome = (onUnavailable?: () => void) =>
-      new ArchiveSearch(transfer, pruned.header, this.createSegmentReader(options.signal, onUnavailable)).findOutcome(watermarkMs);
+    const readSignal = options.signal && AbortSignal.any([options.signal]); // Adding a listener takes longer on a signal that many calls share.
+    const findOutcome = (queue: SegmentQueue) => {
+      const fetchSegment = (query: SegmentQuery) => queue.fetchSegment(query, readSignal);
+      return new ArchiveSearch(transfer, pruned.header, { ...this.createSegmentReader(options.signal), fetchSegment }).findOutcome(watermarkMs);
+    };
     // The first search passes over the unavailable segments, such as those of a stalled shard. The second waits for them.
-    let wasUnavailable = false;
-    const { receipt, header } = await findOutcome(() => (wasUnavailable = true)).catch((error: unknown) => {
-      if (wasUnavailable && error instanceof MissingSegmentError) return findOutcome();
+    const { receipt, header } = await findOutcome(this.availableSegments).catch((error: unknown) => {
+      if (error instanceof UnavailableSegmentError) return findOutcome(this.awaitedSegments);
       throw error;
     });
     if (header && receipt.status === "committed") this.session.recordProof({ header, root: pruned.root }, estimateDestinationMask(header, transfer));
@@ -489,9 +494,9 @@ export class Client {
 
   /**
    * Returns undefined for a segment from before the checkpoint, unless the hash in query.child proves it.
-   * With onUnavailable, it calls that and throws MissingSegmentError instead of waiting for an unavailable segment.
+   * With endsIfUnavailable, it throws UnavailableSegmentError instead of waiting for an unavailable segment.
    */
-  private async fetchSegment(query: SegmentQuery, signal: AbortSignal, onUnavailable?: () => void): Promise<Segment | undefined> {
+  private async fetchSegment(query: SegmentQuery, signal: AbortSignal, endsIfUnavailable = false): Promise<Segment | undefined> {
     const request = { shard: query.shard, height: (query.child?.height ?? 1n) - 1n, timestampMs: query.timestampMs, transfersOnly: true };
     const fetchVerified = async (connection: Connection) => {
       const segment = verifySegment(await connection.archive.getSegment(request, { signal, timeoutMs: SEGMENT_TIMEOUT_MS }), query);
@@ -510,8 +515,8 @@ export class Client {
     const countRefusal = (connection: Connection, error: unknown) => {
       const { code } = ConnectError.from(error);
       if (code === Code.NotFound) refusals.push(connection);
-      if (onUnavailable && code === Code.Unavailable && ++unavailableCount === MAX_REFUSALS) onUnavailable();
-      else if (refusals.length < MAX_REFUSALS || 2 * new Set(refusals).size <= this.connections.length) throw error;
+      if (endsIfUnavailable && code === Code.Unavailable && ++unavailableCount === MAX_REFUSALS) return new UnavailableSegmentError(String(error), { cause: error });
+      if (refusals.length < MAX_REFUSALS || 2 * new Set(refusals).size <= this.connections.length) throw error;
       return new MissingSegmentError(String(error), { cause: error });
     };
     const result = await this.retryCall((connection) => fetchVerified(connection).catch((error: unknown) => countRefusal(connection, error)), signal);
