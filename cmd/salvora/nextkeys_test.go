@@ -181,9 +181,7 @@ func TestS6QuorumRevertedToRetiredKeysResumesTheChainOfAHolder(t *testing.T) {
 			exits := make(chan error, len(quorum))
 			for index, o := range operators {
 				reverts[index]()
-				content, err := os.ReadFile(o.configPath)
-				require.NoError(t, err)
-				require.NoError(t, os.WriteFile(o.configPath, fmt.Appendf(nil, "bootstrap_urls = [%q]\n%s", n.Validators[quorum[index]].APIURL, content), 0o600))
+				o.useOnlyOwnAPI(n.Validators[quorum[index]].APIURL)
 				process := startProcess(t, "validator", "--config", o.configPath)
 				go func() {
 					_, err := process.Process.Wait()
@@ -208,4 +206,29 @@ func TestS6QuorumRevertedToRetiredKeysResumesTheChainOfAHolder(t *testing.T) {
 			require.EqualValues(t, amount, clitest.RunJSONCommand[struct{ Balance protocol.Amount }](t, "balance", "--dir", n.Directory, payee).Balance)
 		})
 	}
+}
+
+// The chain runs without the reverted validator, so only its readiness shows what it has learned. It can reach no API of a holder.
+func TestS6RunningChainShowsItsProofToARetiredKey(t *testing.T) {
+	t.Parallel()
+	n := startOpenNetwork(t, 4, "--committees", "1")
+	validator := &n.Validators[0]
+	o := n.newKeyOperator(filepath.Join(validator.Directory, "config.toml"))
+	require.NoError(t, n.Signal(syscall.SIGSTOP, 0))
+	time.Sleep(100 * time.Millisecond) // The running system calls return.
+	revert := takeDiskSnapshot(t, validator.Directory)
+	require.NoError(t, n.Signal(syscall.SIGCONT, 0))
+	o.submitReplacement(o.prepareNextKeys())
+	o.waitUntilKeysMove()
+	require.NoError(t, n.Kill(0))
+	revert()
+	o.useOnlyOwnAPI(validator.APIURL)
+	startProcess(t, "validator", "--config", o.configPath)
+	waitForResponse(t, validator.APIURL+"/ready", "a peer that has view")
+}
+
+func (o *keyOperator) useOnlyOwnAPI(url string) {
+	content, err := os.ReadFile(o.configPath)
+	require.NoError(o.t, err)
+	require.NoError(o.t, os.WriteFile(o.configPath, fmt.Appendf(nil, "bootstrap_urls = [%q]\n%s", url, content), 0o600))
 }

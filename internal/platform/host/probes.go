@@ -1,6 +1,10 @@
 package host
 
-import "github.com/salvora/salvora/protocol"
+import (
+	"time"
+
+	"github.com/salvora/salvora/protocol"
+)
 
 // Probes is what a validator exchanges with a peer whose key its registry lacks or has revoked. Either side's registry may be
 // the older one, so the exchange is the same on dialed and accepted connections. Each listed kind is public or proves itself.
@@ -9,10 +13,10 @@ type Probes struct {
 	Requests []Message
 	// ProofKinds are small. Each connection can deliver one message of each kind in a second, whatever other peers send.
 	ProofKinds []Kind
-	// DownloadKinds are large, or have large responses. They share a budget of bytes.
+	// DownloadKinds are large, or have large responses. They share a budget of bytes. Without any, a large message ends its connection.
 	DownloadKinds []Kind
-	// IsAccepting admits such peers on accepted connections too.
-	IsAccepting bool
+	// MessageInterval is the least time between two messages of all such peers together.
+	MessageInterval time.Duration
 }
 
 // IsUnregistered reports whether sender is no validator ID, but names the connection of a peer under Probes.

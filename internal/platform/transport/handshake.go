@@ -64,7 +64,7 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 			if remote, err = t.identifyPeer(state.PeerCertificates[0]); err == nil && dialed != nil && remote != dialed {
 				return fmt.Errorf("peer is validator %d, expected validator %d", remote.id, dialed.id)
 			}
-			if errors.Is(err, errUnregistered) && t.getProbes(dialed != nil) != nil {
+			if errors.Is(err, errUnregistered) && t.probes.Load() != nil {
 				return nil
 			}
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -64,14 +65,6 @@ type probedPeer struct {
 // SetProbes keeps probes. With nil, the handshake of each unregistered peer fails.
 func (t *Transport) SetProbes(probes *host.Probes) { t.probes.Store(probes) }
 
-// getProbes returns nil unless unregistered peers are admitted on such a connection.
-func (t *Transport) getProbes(isDialed bool) *host.Probes {
-	if probes := t.probes.Load(); probes != nil && (isDialed || probes.IsAccepting) {
-		return probes
-	}
-	return nil
-}
-
 // addProbedPeer gives the connection the next unused ID above MaxValidators.
 func (t *Transport) addProbedPeer(s *socket, identity protocol.Address) *peer {
 	p := &peer{transport: t, queue: sendQueue{totalBytes: &t.queuedBytes}}
@@ -88,11 +81,11 @@ func (t *Transport) addProbedPeer(s *socket, identity protocol.Address) *peer {
 
 // probePeer returns once the connection has ended. It closes it when identity becomes registered, so that the next dial authenticates it.
 func (t *Transport) probePeer(ctx context.Context, s *socket, stream *tls.Conn, identity protocol.Address) {
-	p, isDialed := t.addProbedPeer(s, identity), s.peer.Load() != nil
+	p := t.addProbedPeer(s, identity)
 	defer t.removeProbedPeer(p)
 	c := p.addConnection(s, stream, identity)
 	for c != nil && c.ctx.Err() == nil && ctx.Err() == nil {
-		probes, directory := t.getProbes(isDialed), t.registry.Load()
+		probes, directory := t.probes.Load(), t.registry.Load()
 		if _, isRegistered := directory.ids[identity]; isRegistered || probes == nil {
 			return
 		}
@@ -135,7 +128,7 @@ func (p *peer) admitProof(kind host.Kind) bool {
 // deliverProbed passes the message of an unregistered peer to inbox, if the probes and the budget admit it, and waits for its handler.
 func (c *connection) deliverProbed(inbox *Inbox, message inboundMessage) {
 	t, client := c.peer.transport, c.peer.probed.client
-	probes, budget := t.getProbes(c.isDialed), t.probeBudget
+	probes, budget := t.probes.Load(), t.probeBudget
 	if probes == nil {
 		return
 	}
@@ -158,6 +151,7 @@ func (c *connection) deliverProbed(inbox *Inbox, message inboundMessage) {
 	if message.handled = make(chan struct{}); inbox.push(c.ctx, message, DropOnOverflow) {
 		select {
 		case <-message.handled:
+			realtime.Sleep(t.ctx, probes.MessageInterval)
 		case <-t.ctx.Done():
 		}
 	}

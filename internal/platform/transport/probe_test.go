@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -22,7 +23,7 @@ type unrequestedMessage struct{ testMessage }
 func (*unrequestedMessage) Kind() host.Kind { return testKind + 1 }
 
 func newTestProbes(sequence int) *host.Probes {
-	return &host.Probes{Requests: []host.Message{&testMessage{Sequence: sequence}}, ProofKinds: []host.Kind{testKind}, IsAccepting: true}
+	return &host.Probes{Requests: []host.Message{&testMessage{Sequence: sequence}}, ProofKinds: []host.Kind{testKind}}
 }
 
 func startProbingNode(t *testing.T, probes *host.Probes) *testNode {
@@ -81,6 +82,14 @@ func TestUnregisteredPeerDeliversOnlyOneProofInATick(t *testing.T) {
 	require.Equal(t, []int{1}, deliverMessages(t, node, dialUnregistered(t, node), new(unrequestedMessage), &testMessage{Sequence: 1}, &testMessage{Sequence: 2}))
 }
 
+func TestLargeMessageOfAnUnregisteredPeerNeedsADownloadKind(t *testing.T) {
+	stream := dialUnregistered(t, startProbingNode(t, newTestProbes(0)))
+	_, err := stream.Write(frameHeader{kind: testKind, size: maxUnbudgetedPayload + 1}.appendTo(nil))
+	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, stream)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
 // The other peers have the holder's address, and have used up its bytes.
 func TestS6UnregisteredPeersAreBoundedButCannotExcludeAProof(t *testing.T) {
 	probes := newTestProbes(0)
@@ -130,7 +139,7 @@ func TestS6PeersWithDifferentRegistriesExchangeProofs(t *testing.T) {
 				prober, responder := nodes[editors[0]], nodes[1-editors[0]]
 				for request := responder.receiveMessage(t); prober.received == nil || prober.received.Sequence != 8; request = responder.receiveMessage(t) {
 					responder.Send(&testMessage{Sequence: 8}, request.from)
-					responder.SetProbes(&host.Probes{ProofKinds: []host.Kind{testKind}, IsAccepting: true}) // Its requests have the kind of the response.
+					responder.SetProbes(&host.Probes{ProofKinds: []host.Kind{testKind}}) // Its requests have the kind of the response.
 					prober.Dispatch(prober.inbox)
 				}
 				require.True(t, host.IsUnregistered(prober.received.from))

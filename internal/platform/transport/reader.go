@@ -191,6 +191,9 @@ func (c *connection) growPayload(payload []byte, size int) ([]byte, error) {
 func (c *connection) readMessage(header frameHeader) error {
 	t := c.peer.transport
 	if header.size > maxUnbudgetedPayload {
+		if probes := t.probes.Load(); c.peer.probed != nil && (probes == nil || len(probes.DownloadKinds) == 0) {
+			return fmt.Errorf("a message of %d bytes from an unregistered peer exceeds the limit of %d", header.size, maxUnbudgetedPayload)
+		}
 		t.receiving.reserve(c)
 		defer t.receiving.release(c)
 	}

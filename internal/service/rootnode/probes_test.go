@@ -36,7 +36,7 @@ func (m *probeModel) interceptPacket(packet hosttest.Packet) (isIntercepted bool
 		return false
 	}
 	isProbed := host.IsUnregistered(packet.To)
-	isAccepted := m.hasKey(recipient, sender) || recipient.probes != nil && recipient.probes.IsAccepting
+	isAccepted := m.hasKey(recipient, sender) || recipient.probes != nil
 	if !isProbed && !m.isConnected[[2]*testValidator{sender, recipient}] && m.isDialable(recipient) && recipient.process.IsRunning() && isAccepted {
 		m.probePeer(sender, recipient)
 		m.probePeer(recipient, sender)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
@@ -15,6 +16,9 @@ import (
 	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
+
+// runningProbeInterval keeps unregistered peers from taking the root loop's time while the chain runs.
+const runningProbeInterval = 5 * time.Millisecond
 
 // proofTracker implements restart.Chain. It exchanges the proofs of later blocks while the root is halted (S6).
 type proofTracker struct {
@@ -150,15 +154,17 @@ func (t *proofTracker) ReportPeer(peer protocol.ValidatorID) {
 }
 
 // buildProbes returns the argument of Config.OnProbes. After a revert, the registries of a holder and of the restarting quorum
-// can differ in any entry, so no proof or block depends on its sender's key. A holder's dial may precede its halt, so it always
-// shows its epoch. Blocks cost more to verify, so they are requested only while a later one is known and no peer delivers it.
+// can differ in any entry, so no proof or block depends on its sender's key. The chain may run without that quorum, so proofs
+// are always served. Blocks cost more to verify, so they are requested only while a later one is known and no peer delivers it.
 func (t *proofTracker) buildProbes() *host.Probes {
 	probes := &host.Probes{
 		Requests:   []host.Message{&proofRequest{t.store.head.state.Epoch}},
 		ProofKinds: []host.Kind{kindProofRequest, kindProofResponse, restart.KindHeadQuery},
 	}
-	if probes.IsAccepting = t.guard.IsHalted(); probes.IsAccepting {
+	if t.guard.IsHalted() {
 		probes.DownloadKinds = append(ancestry.ListKinds(), kindSyncRequest, kindSyncResponse)
+	} else {
+		probes.MessageInterval = runningProbeInterval
 	}
 	if t.guard.LacksBlocks() && t.guard.IsStalled() {
 		probes.Requests = append(probes.Requests, new(t.store.getProgress()))

@@ -39,7 +39,7 @@ func (l *RegistryLookup) BuildRequest() *SyncRequest {
 
 // BuildProbes returns the exchange with the peers that the known registry lacks.
 func (l *RegistryLookup) BuildProbes() *host.Probes {
-	return &host.Probes{Requests: []host.Message{l.BuildRequest()}, DownloadKinds: []host.Kind{kindSyncResponse}, IsAccepting: true}
+	return &host.Probes{Requests: []host.Message{l.BuildRequest()}, DownloadKinds: []host.Kind{kindSyncResponse}}
 }
 
 func (l *RegistryLookup) handleResponse(from protocol.ValidatorID, payload []byte) error {

@@ -58,7 +58,7 @@ func (c *cluster) probeUnregisteredPeers(dialDelay time.Duration) {
 		if int(packet.From) < len(v.node.store.head.state.Validators) || admitsKind(v.probes, packet.Kind) {
 			return false
 		}
-		if now := c.world.Elapsed(); now >= max(dialTime, nextProbeTimes[v.id]) && v.probes.IsAccepting {
+		if now := c.world.Elapsed(); now >= max(dialTime, nextProbeTimes[v.id]) && v.node.guard.IsHalted() {
 			nextProbeTimes[v.id] = now + time.Second
 			for _, request := range v.probes.Requests {
 				c.world.DeliverPacket(hosttest.Packet{From: v.id, To: packet.From, Kind: request.Kind(), Payload: codec.Encode(request)})
