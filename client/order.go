@@ -12,11 +12,15 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Errors of an order for which the call has signed nothing.
+// Errors of an order for which the call has signed nothing. ErrFeeNotCovered and a ChargeError of PayOrder also prove that the order
+// had not executed when the call began. The transfer of another call can still be pending.
 var (
 	ErrInvalidOrder  = errors.New("invalid order")
 	ErrFeeNotCovered = errors.New("the payer cannot pay the fees")
 )
+
+// ErrOrderCanceled reports a debit with the id Order.CanceledBy. It comes with ErrOutcomeUnknown.
+var ErrOrderCanceled = errors.New("the order is canceled")
 
 // Order is a set of payments that executes at most once for its payer and name, however often and wherever it is repeated.
 type Order struct {
@@ -34,6 +38,11 @@ type Order struct {
 	Reference []byte
 	// MaxCharge limits fees and account prices. The default is the fees alone. The transfer allows only what the payees need.
 	MaxCharge protocol.Amount
+	// HasMaxCharge makes a MaxCharge of 0 a limit too.
+	HasMaxCharge bool
+	// CanceledBy is optional. Once the payer has a debit with that id, each transfer of this order has an anchor of at most that
+	// debit's block time, and so cannot execute more than protocol.ExecutionWindow after it.
+	CanceledBy protocol.TransferID
 }
 
 // OrderResult is the client's knowledge of one order. Transfer is the one that has executed, or else the last that the
@@ -42,7 +51,8 @@ type OrderResult struct {
 	Receipt
 	DebitIndex protocol.DebitIndex // Of the execution.
 	Timestamp  protocol.Timestamp  // Its block time.
-	// IsRepeat is set if another call has signed Transfer. Concurrent calls can sign the same bytes, and then none is a repeat.
+	// IsRepeat is set if another call has signed Transfer. Calls that share the state of one account proof, which can be
+	// Options.MaxAge old, can sign the same bytes, and then none is a repeat.
 	IsRepeat bool
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/orders"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -423,4 +424,43 @@ func TestRepeatedOrderIsNotCommittedWithoutTokens(t *testing.T) {
 	found, err := payer.FindOrder(ctx, order)
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	require.Equal(t, client.StatusUnknown, found.Status)
+}
+
+func TestCanceledOrderIsNotSigned(t *testing.T) {
+	n := newOrderNetwork(t, apitest.Options{})
+	order := n.newOrder("first", 5)
+	order.CanceledBy = client.ComputeOrderID("cancellation")
+	n.payOrder(n.newPayer(nil), order, nil)
+	outdated := n.newPayer(nil)
+	_, err := outdated.ListDebits(t.Context(), time.Time{})
+	require.NoError(t, err)
+	cancellation := n.payOrder(n.newPayer(nil), n.newOrder("cancellation", 1), nil)
+	require.True(t, n.payOrder(n.newPayer(nil), order, nil).IsRepeat)
+	order.Name = "second"
+	require.Nil(t, n.payOrder(n.newPayer(nil), order, client.ErrOrderCanceled).Transfer)
+	require.LessOrEqual(t, n.payOrder(outdated, order, nil).Transfer.AnchorTime, cancellation.Timestamp)
+}
+
+func TestOrderIsRefusedOnlyByAProofFromAfterItsStart(t *testing.T) {
+	n := newOrderNetwork(t, apitest.Options{Options: querytest.Options{Fee: 1}})
+	ledger, order := n.newClient(), n.newOrder("free", 5)
+	order.HasMaxCharge = true
+	for key, expected := range map[*protocol.SigningKey]string{n.payer: "the max charge is 0", protocol.NewSigningKey([32]byte{7}): client.ErrFeeNotCovered.Error()} {
+		payer, startTime := ledger.NewPayer(key, client.PayerOptions{}), time.Now()
+		_, err := payer.PayOrder(t.Context(), order, client.StatusCommitted)
+		require.ErrorContains(t, errors.Join(err, payer.Close()), expected)
+		require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.Greater(t, ledger.GetRootBlock().Timestamp, protocol.NewTimestamp(startTime.Add(simplex.MaxTimestampLead)))
+	}
+}
+
+func TestEqualBytesOfAnEarlierCallAreARepeat(t *testing.T) {
+	n := newOrderNetwork(t, apitest.Options{})
+	order := n.newOrder("same", 5)
+	order.CreatedAt = time.Now() // Without debits, the anchor follows from it.
+	n.payOrder(n.newPayer(nil), n.newOrder("other", 1), nil)
+	first := n.payOrder(n.newPayer(nil), order, nil)
+	second := n.payOrder(n.newPayer(nil), order, nil)
+	require.Equal(t, first.Transfer.Signature, second.Transfer.Signature)
+	require.Equal(t, []bool{false, true}, []bool{first.IsRepeat, second.IsRepeat})
 }

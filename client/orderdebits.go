@@ -274,6 +274,12 @@ func (t *debitTracker) lowerStart(account *Balance, timestamp protocol.Timestamp
 	}
 }
 
+func (t *debitTracker) hasDebit(id protocol.TransferID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.log.FindDebit(id) != nil
+}
+
 func (t *debitTracker) getStart(account *Balance) protocol.Timestamp {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -15,6 +15,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// refusalPollInterval is the time between the reads of a call that waits for a newer proof before it refuses an order.
+const refusalPollInterval = 250 * time.Millisecond
+
 // PayerOptions names the sources of a payer's earlier debits. The validators' archive of 24 hours is always the last.
 type PayerOptions struct {
 	// Journal keeps the debits between processes. By default they are only in memory.
@@ -78,7 +81,7 @@ func (p *Payer) PayOrder(ctx context.Context, order Order, until Status, after .
 		switch outcome := &submitted.outcome; submitted.Status {
 		case StatusCommitted, StatusSettled, StatusRejected:
 			p.debits.addDebits(newDebit(transfer, outcome))
-			return OrderResult{Receipt: submitted, DebitIndex: outcome.DebitIndex, Timestamp: outcome.Timestamp}, err
+			return OrderResult{Receipt: submitted, DebitIndex: outcome.DebitIndex, Timestamp: outcome.Timestamp, IsRepeat: outcome.DebitIndex <= call.earlierDebitCount}, err
 		case StatusConflict:
 			return call.resolveConflict(ctx, outcome)
 		case StatusExpired, StatusPruned:
@@ -141,12 +144,17 @@ func (p *Payer) ReadTokens(ctx context.Context, payments ...protocol.Payment) ([
 type orderCall struct {
 	*Payer
 	template    *protocol.Transfer
-	chargeLimit protocol.Amount // 0 for the fees.
+	chargeLimit *protocol.Amount // Nil for the fees.
+	canceledBy  protocol.TransferID
 	until       Status
 	query       debitQuery
+	// startBound is orders.GetStartBound, or 0 for an order that cannot have executed before the call.
+	startBound protocol.Timestamp
 
 	sent       []*protocol.Transfer
 	lastReason string // Of the latest expiry.
+	// earlierDebitCount is from the proof before the first signature. Another call may have signed the same bytes for one of those.
+	earlierDebitCount protocol.DebitIndex
 }
 
 func (p *Payer) startCall(ctx context.Context, order *Order, after []protocol.Token) (*orderCall, error) {
@@ -154,9 +162,10 @@ func (p *Payer) startCall(ctx context.Context, order *Order, after []protocol.To
 	if err != nil {
 		return nil, err
 	}
-	call := &orderCall{
-		Payer: p, template: template, chargeLimit: order.MaxCharge,
-		query: debitQuery{id: &template.ID, after: after},
+	startTime := time.Now()
+	call := &orderCall{Payer: p, template: template, canceledBy: order.CanceledBy, query: debitQuery{id: &template.ID, after: after}}
+	if order.MaxCharge > 0 || order.HasMaxCharge {
+		call.chargeLimit = &order.MaxCharge
 	}
 	if !p.client.session.IsOwnerCurrent(template.Payer) { // The session's tokens then miss credits, but a new read has them.
 		call.query.minReadTime = time.Now()
@@ -169,43 +178,59 @@ func (p *Payer) startCall(ctx context.Context, order *Order, after []protocol.To
 		call.query.earliest = account.BlockTime
 		return call, nil
 	}
+	call.startBound = orders.GetStartBound(startTime, account.Timestamp)
 	call.query.earliest, err = getEarliestTime(p.client.genesis, order.CreatedAt, account.BlockTime)
 	return call, err
 }
 
-// prepareTransfer returns the order's debit, or else a signed transfer that cannot execute besides one.
+// prepareTransfer returns the order's debit, or else a signed transfer that cannot execute besides one. The ledger checks a
+// signature, but nothing checks a refusal, so that needs all debits of a proof from after the call's start.
 func (c *orderCall) prepareTransfer(ctx context.Context) (*Debit, *protocol.Transfer, error) {
 	for attempt := 0; ; attempt++ {
 		check, err := c.debits.checkOrder(ctx, c.query)
 		if err != nil || check.debit != nil {
 			return check.debit, nil, err
 		}
-		parameters := c.client.withPrices(c.client.GetRules())
-		spendable, fees := parameters.GetSpendableAmount(check.account.Amount), parameters.GetFees(len(c.template.Payments))
-		switch blockTime := check.account.BlockTime; {
-		case !orders.IsProofRecent(blockTime, protocol.NewTimestamp(time.Now())):
+		if c.canceledBy != (protocol.TransferID{}) && c.debits.hasDebit(c.canceledBy) { // All debits before the anchor are known.
+			return nil, nil, fmt.Errorf("%w by transfer %s", ErrOrderCanceled, c.canceledBy)
+		}
+		if blockTime := check.account.BlockTime; !orders.IsProofRecent(blockTime, protocol.NewTimestamp(time.Now())) {
 			if !realtime.Sleep(ctx, nodepool.ComputeRetryDelay(attempt)) {
 				return nil, nil, fmt.Errorf("%w (the newest block of the payer's shard is %v old; check the local clock)",
 					context.Cause(ctx), time.Since(blockTime.Time()).Round(time.Second))
 			}
-		case check.account.Exists && spendable >= fees:
-			transfer, err := c.signTransfer(ctx, check.anchor)
-			return nil, transfer, err
-		case c.query.needsAll:
-			return nil, nil, fmt.Errorf("%w: %s can spend %d, expected at least %d", ErrFeeNotCovered, c.template.Payer, spendable, fees)
-		default: // A credit may be newer than the proof, or the order itself may have taken the balance.
-			c.query.needsAll, c.query.minReadTime = true, time.Now()
+			continue
 		}
+		if len(c.sent) == 0 {
+			c.earlierDebitCount = check.account.DebitCount
+		}
+		transfer, err := c.signTransfer(ctx, check)
+		if !isRefusal(err) || c.query.needsAll && check.account.Timestamp > c.startBound {
+			return nil, transfer, err
+		}
+		if c.query.needsAll && !realtime.Sleep(ctx, refusalPollInterval) {
+			return nil, nil, fmt.Errorf("%w (no node has proved a block from after the call's start; by an older one, %s)", context.Cause(ctx), err.Error())
+		}
+		c.query.needsAll, c.query.minReadTime = true, time.Now()
 	}
 }
 
-func (c *orderCall) signTransfer(ctx context.Context, anchor protocol.Timestamp) (*protocol.Transfer, error) {
-	charge, err := c.client.GetLimitedCharge(ctx, cmp.Or(c.chargeLimit, c.client.GetFees(len(c.template.Payments))), c.template.Payments...)
+func isRefusal(err error) bool {
+	_, isChargeError := errors.AsType[*ChargeError](err)
+	return isChargeError || errors.Is(err, ErrFeeNotCovered)
+}
+
+func (c *orderCall) signTransfer(ctx context.Context, check orderCheck) (*protocol.Transfer, error) {
+	parameters, paymentCount := c.client.withPrices(c.client.GetRules()), len(c.template.Payments)
+	if spendable, fees := parameters.GetSpendableAmount(check.account.Amount), parameters.GetFees(paymentCount); !check.account.Exists || spendable < fees {
+		return nil, fmt.Errorf("%w: %s can spend %d, expected at least %d", ErrFeeNotCovered, c.template.Payer, spendable, fees)
+	}
+	charge, err := c.client.GetLimitedCharge(ctx, *cmp.Or(c.chargeLimit, new(c.client.GetFees(paymentCount))), c.template.Payments...)
 	if err != nil {
 		return nil, err
 	}
 	transfer := *c.template
-	transfer.AnchorTime, transfer.MaxCharge = anchor, charge
+	transfer.AnchorTime, transfer.MaxCharge = check.anchor, charge
 	transfer.Sign(c.key)
 	return &transfer, nil
 }
@@ -241,7 +266,7 @@ func (c *orderCall) reportDebit(ctx context.Context, debit *Debit) (OrderResult,
 	result := OrderResult{
 		Receipt:    Receipt{Transfer: debit.Transfer, Done: true, Shard: c.client.GetShard(debit.Transfer.Payer), RootHeight: c.client.session.GetRootHeight()},
 		DebitIndex: debit.Index, Timestamp: debit.Timestamp,
-		IsRepeat: !slices.ContainsFunc(c.sent, func(sent *protocol.Transfer) bool { return sent.Signature == debit.Transfer.Signature }),
+		IsRepeat: debit.Index <= c.earlierDebitCount || !slices.ContainsFunc(c.sent, func(sent *protocol.Transfer) bool { return sent.Signature == debit.Transfer.Signature }),
 	}
 	switch {
 	case !isSameOrder(debit.Transfer, c.template):
@@ -259,8 +284,7 @@ func (c *orderCall) reportDebit(ctx context.Context, debit *Debit) (OrderResult,
 
 // reportFailure returns the result of a call that has not found the order's outcome.
 func (c *orderCall) reportFailure(err error) (OrderResult, error) {
-	_, isChargeError := errors.AsType[*ChargeError](err)
-	if !isChargeError && !errors.Is(err, ErrFeeNotCovered) && !errors.Is(err, ErrOutcomeUnknown) {
+	if !isRefusal(err) && !errors.Is(err, ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	if len(c.sent) == 0 {

@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -13,9 +15,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
@@ -76,6 +80,8 @@ func TestPayments(t *testing.T) {
 		"an unreadable directory stops a rerun": testUnreadableJournal,
 		"one proof path serves one payment":     testConcurrentProofs,
 		"bad arguments change nothing":          testBadPayArguments,
+		"no repeated flag is dropped":           testRepeatedFlags,
+		"outcomes are of one payout":            testOutcomesOfAnotherPayout,
 		"bad transfers change nothing":          testBadTransfers,
 	} {
 		t.Run(name, func(t *testing.T) { runTest(t, c) })
@@ -178,6 +184,7 @@ func testBadPayArguments(t *testing.T, c *cluster.Cluster) {
 		"--record is empty":          {"--record", ""},
 		"--idempotency-key is empty": {"--idempotency-key", ""},
 		"--created-at needs":         {"--created-at", "2027-01-01T00:00:00Z"},
+		"expected UTF-8 text":        {"--idempotency-key", "m\xe4rz"},
 		`amount "1.5"`:               {"--max-charge", "1.5"},
 	} {
 		clitest.RequireFailure(t, expectedError, append(arguments, override...)...)
@@ -185,18 +192,62 @@ func testBadPayArguments(t *testing.T, c *cluster.Cluster) {
 	requireBalance(t, c, payee, "0")
 }
 
+func testRepeatedFlags(t *testing.T, c *cluster.Cluster) {
+	payee, arguments := preparePayment(t, c)
+	for _, arguments := range [][]string{
+		append(arguments, "--amount=7"),
+		{"verify", "proof.json", "--dir", c.Directory, "--to", protocol.Address{2}.String(), "--to", payee},
+		{"key", "generate", "--out", "first.json", "--out", "second.json"},
+	} {
+		output, err := clitest.NewVerbatimCommand(t, arguments...).CombinedOutput()
+		require.EqualError(t, err, "exit status 1", "%s", output)
+		require.Contains(t, string(output), "expected one")
+	}
+	output, err := clitest.NewVerbatimCommand(t, "balance", "--dir", c.Directory, "--dir", c.Directory, "--url", c.Validators[0].APIURL, "--url", c.Validators[1].APIURL, payee).Output()
+	require.NoError(t, err)
+	require.Equal(t, "0\n", string(output))
+}
+
+func testOutcomesOfAnotherPayout(t *testing.T, c *cluster.Cluster) {
+	_, _, payout := preparePayout(t, c)
+	require.NoError(t, os.WriteFile("invalid.csv", []byte("to,amount\nnobody,5\n"), 0o600))
+	for _, flags := range [][]string{{"--url", startFilteredNode(t, c, func(string) bool { return false }), "--timeout", "1s"}, {"--genesis", "missing"}, {"--file", "invalid.csv"}, {"--unknown"}} {
+		clitest.RunCommand(t, payout...)
+		earlier, err := os.Open("outcomes.csv")
+		require.NoError(t, err)
+		require.Error(t, clitest.NewCommand(t, slices.Concat(payout, flags, []string{"--record", "april"})...).Run())
+		require.NotContains(t, readText(t, "outcomes.csv"), "paid,", flags)
+		text, err := io.ReadAll(earlier)
+		require.NoError(t, errors.Join(err, earlier.Close()))
+		require.Contains(t, string(text), ",paid,", "a reader keeps the complete earlier file")
+	}
+}
+
 func TestPayStopsAtItsMaxCharge(t *testing.T) {
 	c := startCluster(t, "--fee", "1", "--account-price", "1000")
 	payee, arguments := preparePayment(t, c)
 	arguments = slices.Clip(append(arguments, "--idempotency-key", "order-1"))
-	clitest.RequireFailure(t, "pass --max-charge 1001", arguments...)
-	clitest.RequireFailure(t, "pass --max-charge 1001", append(arguments, "--max-charge", "1000")...)
+	// Each refusal of a name takes an execution window.
+	var refusals sync.WaitGroup
+	defer refusals.Wait()
+	for name, flags := range map[string][]string{"default": nil, "too low": {"--max-charge", "1000"}, "zero": {"--max-charge", "0"}} {
+		expected := map[bool]string{true: "pass --max-charge 1\n", false: "pass --max-charge 1001"}[name == "zero"]
+		command := clitest.NewCommand(t, slices.Concat(arguments, flags, []string{"--to", protocol.Address{2, 1}.String(), "--idempotency-key", name})...)
+		refusals.Go(func() {
+			output, err := command.CombinedOutput()
+			assert.EqualError(t, err, "exit status 1", "%s", output)
+			assert.Contains(t, string(output), expected)
+		})
+	}
 	unanswered := clitest.NewCommand(t, append(arguments, "--max-charge", "1001", "--url", startReadOnlyNode(t, c), "--timeout", "2s")...)
 	require.EqualError(t, unanswered.Run(), "exit status 3")
 	require.EqualError(t, clitest.NewCommand(t, arguments...).Run(), "exit status 3", "the signed transfer can still execute")
+	require.NoError(t, os.WriteFile("copy.json", []byte(readText(t, "payer.json")), 0o600))
+	otherMachine := clitest.NewCommand(t, append(arguments, "--key", "copy.json", "--timeout", "10s")...)
+	otherMachine.Env = append(otherMachine.Env, "HOME="+t.TempDir())
+	require.EqualError(t, otherMachine.Run(), "exit status 3", "no journal shows that transfer")
 	require.Contains(t, string(clitest.RunCommand(t, append(arguments, "--max-charge", "5000")...)), "Charge: at most 1001\n")
 	clitest.RunCommand(t, append(arguments, "--max-charge", "0")...)
-	clitest.RequireFailure(t, "pass --max-charge 1\n", append(arguments, "--idempotency-key", "order-2", "--max-charge", "0")...)
 	require.Contains(t, string(clitest.RunCommand(t, append(arguments, "--idempotency-key", "order-2")...)), "Charge: 1\n")
 
 	rows := "to,amount\n" + payee + ",5\n" + strings.Repeat(protocol.Address{2}.String()+",5\n", 8)
@@ -204,10 +255,10 @@ func TestPayStopsAtItsMaxCharge(t *testing.T) {
 	payout := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", "payer.json", "--file", "rows.csv"}
 	clitest.RequireFailure(t, "belongs to a single payment", append(payout, "--idempotency-key", "order-1")...)
 	payout = append(payout, "--idempotency-key", "payout")
-	clitest.RequireFailure(t, "pass --max-charge 1009", payout...)
-	require.Subset(t, clitest.RunJSONCommand[map[string]any](t, append(payout, "--max-charge", "1009")...), map[string]any{"paid": 9.0, "max_charge": "1009"})
+	clitest.RequireFailure(t, "pass --max-charge 1010", payout...)
+	require.Subset(t, clitest.RunJSONCommand[map[string]any](t, append(payout, "--max-charge", "1010")...), map[string]any{"paid": 9.0, "max_charge": "1010"})
 	clitest.RequireFailure(t, "belongs to a payout", append(arguments, "--idempotency-key", "payout")...)
-	requireBalance(t, c, protocol.Address(protocol.DeriveDevelopmentKey(0).Public()).String(), strconv.Itoa(1_000_000-2*250-1002-9*5-1009))
+	requireBalance(t, c, protocol.Address(protocol.DeriveDevelopmentKey(0).Public()).String(), strconv.Itoa(1_000_000-2*250-1002-9*5-1010))
 }
 
 func TestPayTakesARequestURI(t *testing.T) {

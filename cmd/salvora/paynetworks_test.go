@@ -58,5 +58,5 @@ func TestRepetitionAfterAMoveReportsNoPaidRowAsUnpaidAndNoOldToken(t *testing.T)
 		require.Equal(t, outcomes, readText(t, "outcomes.csv"))
 	}
 	payer := protocol.Address(protocol.DeriveDevelopmentKey(0).Public()).String()
-	requireBalance(t, c, payer, strconv.Itoa(1_000_000-250-5-1))
+	requireBalance(t, c, payer, strconv.Itoa(1_000_000-250-5-2))
 }

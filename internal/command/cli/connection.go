@@ -97,7 +97,7 @@ func (c *connection) addAcceptFrozenFlag(command *cobra.Command) {
 }
 
 func (c *connection) addAfterFlag(command *cobra.Command) {
-	command.Flags().Func("after", "comma-separated read `tokens` of earlier payments to wait for", func(list string) error {
+	command.Flags().Func("after", "comma-separated read `tokens` of earlier payments to wait for; repeatable", func(list string) error {
 		for text := range strings.SplitSeq(list, ",") {
 			token, err := protocol.ParseToken(text)
 			if err != nil {

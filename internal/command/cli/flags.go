@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // RequireFlags marks flags of command as mandatory.
@@ -16,6 +17,29 @@ func RequireFlags(command *cobra.Command, names ...string) {
 			panic(err)
 		}
 	}
+}
+
+// IsRepeatable reports whether flag keeps each of its values. Its type or its help text declares that.
+func IsRepeatable(flag *pflag.Flag) bool {
+	_, isList := flag.Value.(pflag.SliceValue)
+	return isList || strings.Contains(flag.Usage, "repeatable")
+}
+
+// checkRepeatedFlags refuses arguments that give different values to a flag of command which keeps only the last.
+func checkRepeatedFlags(command *cobra.Command, arguments []string) error {
+	values, flags := make(map[string]string), pflag.NewFlagSet(command.Name(), pflag.ContinueOnError) // Parsing replaces a set's arguments.
+	flags.AddFlagSet(command.Flags())
+	err := flags.ParseAll(arguments, func(flag *pflag.Flag, value string) error {
+		if earlier, isSet := values[flag.Name]; isSet && earlier != value && !IsRepeatable(flag) {
+			return fmt.Errorf("--%s has the values %q and %q, expected one", flag.Name, earlier, value)
+		}
+		values[flag.Name] = value
+		return nil
+	})
+	if err != nil {
+		return command.FlagErrorFunc()(command, err)
+	}
+	return nil
 }
 
 // AddJSONFlag adds --json to command.

@@ -98,7 +98,7 @@ and cannot be a --peer. Removing an account makes its stored history unreadable.
 	})
 	flags.DurationVar(&config.Retention, "retention", defaultRetention, "time for which transfers are kept; with --account, the default is no limit")
 	addAddressFlag(command, "account", "keep only the transfers of this `address`; repeatable", func(address protocol.Address) { config.Accounts = append(config.Accounts, address) })
-	flags.Func("accounts-file", "`file` with one --account on each line", func(path string) error {
+	flags.Func("accounts-file", "`file` with one --account on each line; repeatable", func(path string) error {
 		addresses, err := parseFile(path, parseAddresses)
 		config.Accounts = append(config.Accounts, addresses...)
 		return err

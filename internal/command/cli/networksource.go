@@ -18,7 +18,7 @@ type networkSource struct {
 func (s *networkSource) addSourceFlags(command *cobra.Command) {
 	flags := command.Flags()
 	s.addGenesisFlags(command)
-	flags.Func("url", "API `URLs` of the only nodes to contact (default: those in the genesis)", func(list string) error {
+	flags.Func("url", "API `URLs` of the only nodes to contact; repeatable (default: those in the genesis)", func(list string) error {
 		s.urls = append(s.urls, strings.Split(list, ",")...) // An empty value stays, so the client refuses it as a URL.
 		return nil
 	})

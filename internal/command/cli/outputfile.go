@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+
+	"github.com/salvora/salvora/internal/platform/storage"
 )
 
 // outputFiles opens the files that a command writes. An output replaces only an earlier output of the same kind.
@@ -15,10 +19,14 @@ type outputFiles struct {
 	files      []*outputFile
 }
 
-// outputFile keeps its earlier contents until the first write.
+// outputFile replaces a regular file atomically when it is closed, if it has been written to without an error.
 type outputFile struct {
-	file                            *os.File
-	isRegular, isCreated, isWritten bool
+	file                 *os.File
+	isRegular, isCreated bool
+	// replacement gets the writes, and is renamed to targetPath. That is empty once it has been.
+	replacement *os.File
+	targetPath  string
+	writeErr    error
 }
 
 // openFile returns nil if path is empty. It accepts a new or empty file, a pipe, a character device, and a file that
@@ -68,35 +76,77 @@ func (o *outputFiles) checkFile(output *outputFile, prefix string) error {
 	if _, err := output.file.ReadAt(start, 0); info.Size() > 0 && (err != nil || string(start) != prefix) {
 		return fmt.Errorf("is not an earlier output of this flag: it does not start with %q. Name another file, or delete it", prefix)
 	}
+	if err := output.createReplacement(); err != nil { // A command must not learn that after its work.
+		return fmt.Errorf("cannot be replaced: %w", err)
+	}
+	replacement := output.replacement
+	output.replacement = nil
+	return errors.Join(replacement.Close(), os.Remove(replacement.Name()))
+}
+
+// Write implements io.Writer. Any call replaces the earlier contents, even if data is empty.
+func (f *outputFile) Write(data []byte) (count int, err error) {
+	if !f.isRegular {
+		return f.file.Write(data)
+	}
+	if f.replacement == nil && f.writeErr == nil {
+		f.writeErr = f.createReplacement()
+	}
+	if f.writeErr == nil {
+		count, f.writeErr = f.replacement.Write(data)
+	}
+	return count, f.writeErr
+}
+
+func (f *outputFile) createReplacement() error {
+	info, err := f.file.Stat()
+	if err == nil {
+		f.targetPath, err = storage.ResolvePath(f.file.Name())
+	}
+	if err == nil {
+		f.replacement, err = os.CreateTemp(filepath.Dir(f.targetPath), ".salvora-output-*")
+	}
+	if err != nil {
+		return err
+	}
+	return f.replacement.Chmod(info.Mode().Perm())
+}
+
+func (f *outputFile) publishReplacement() error {
+	if f.replacement == nil || f.targetPath == "" {
+		return nil
+	}
+	err := cmp.Or(f.writeErr, f.replacement.Sync())
+	if err == nil {
+		err = os.Rename(f.replacement.Name(), f.targetPath)
+	}
+	if f.targetPath = ""; err != nil {
+		return errors.Join(err, os.Remove(f.replacement.Name()))
+	}
 	return nil
 }
 
-// Write implements io.Writer. The first call discards the earlier contents, even if data is empty.
-func (f *outputFile) Write(data []byte) (int, error) {
-	if !f.isWritten && f.isRegular {
-		if err := f.file.Truncate(0); err != nil {
-			return 0, err
-		}
-	}
-	f.isWritten = true
-	return f.file.Write(data)
-}
-
-// discardOutputs empties outputs from openFile, so that a killed run leaves no earlier result. It skips nil ones.
+// discardOutputs empties outputs from openFile, so that a killed run leaves no earlier result. Later writes are visible at once. It
+// skips nil ones.
 func discardOutputs(outputs ...io.Writer) error {
 	for _, output := range outputs {
-		if output == nil {
-			continue
-		}
-		if _, err := output.Write(nil); err != nil {
-			return err
+		if file, isFile := output.(*outputFile); isFile {
+			if _, err := file.Write(nil); err != nil {
+				return err
+			}
+			if err := file.publishReplacement(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 func (f *outputFile) close() error {
-	if info, err := f.file.Stat(); err == nil && f.isCreated && !f.isWritten && info.Size() == 0 {
+	if f.replacement != nil {
+		return errors.Join(f.publishReplacement(), f.replacement.Close(), f.file.Close())
+	}
+	if info, err := os.Stat(f.file.Name()); err == nil && f.isCreated && info.Size() == 0 {
 		return errors.Join(os.Remove(f.file.Name()), f.file.Close())
 	}
 	return f.file.Close()

@@ -39,6 +39,8 @@ type payFlags struct {
 	maxCharge                                    *protocol.Amount
 
 	isResume, isNew bool
+	// readRows reads filePath once, because it may be a pipe.
+	readRows func() ([]payout.Row, error)
 }
 
 func newPayCommand() *cobra.Command {
@@ -53,11 +55,14 @@ Exit code 0 means paid, and 1 means not paid. Exit code %d means that it may be 
 by this command or an earlier one: repeat the command with the name in its message.
 Exit code %d means paid, but --proof was not written: repeat the command likewise.
 Until then, an equal payment without a name stops with exit code %[1]d, unless it has --new.
+A command that cannot pay its name exits with 1 only after about a minute, when the
+transfers of earlier commands have expired.
 
 With --file, exit code 0 means that every row is paid. Exit code 1 means that the
 command stopped for the cause that it names, and some rows may be paid. Exit code %[1]d
 means that a row's outcome is unknown. Repeating the command pays only the unpaid rows,
-and --timeout applies to each wait.
+and --timeout applies to each wait. The payout registers its file in the ledger, by a
+payment of 1 unit from the payer to itself, which costs one fee.
 
 The journal of earlier payments is the directory KEYFILE.journal, at about 250 bytes for
 each. If that is not writable, it is in salvora/journals in the user's configuration
@@ -117,9 +122,6 @@ func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) (err erro
 	} else {
 		err = f.payAccount(ctx, command)
 	}
-	if charge, isTooHigh := errors.AsType[*client.ChargeError](err); isTooHigh {
-		return fmt.Errorf("%w\nTo accept that charge, pass --max-charge %d", err, charge.Required)
-	}
 	if errors.Is(err, client.ErrForked) {
 		return fmt.Errorf("%w\nEarlier payments may be on the lost chain. Once the network's operators keep this one, drop the read tokens, "+
 			"delete the journal, which by default is %s.journal, and repeat the commands", err, f.keyPath)
@@ -127,7 +129,18 @@ func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) (err erro
 	if _, isUnchecked := errors.AsType[*client.UncheckedOrderError](err); isUnchecked {
 		return fmt.Errorf("%w\nPass --gateway URL, or --created-at TIME", err)
 	}
+	return addChargeAdvice(err)
+}
+
+func addChargeAdvice(err error) error {
+	if charge, isTooHigh := errors.AsType[*client.ChargeError](err); isTooHigh {
+		return fmt.Errorf("%w\nTo accept that charge, pass --max-charge %d", err, charge.Required)
+	}
 	return err
+}
+
+func printWait(command *cobra.Command, duration time.Duration, reason string) {
+	command.PrintErrf("Waiting up to %v, because %s\n", duration.Round(time.Second), reason)
 }
 
 // openWallet returns the payer's Wallet, and a function that writes the rest of its journal.
@@ -157,7 +170,10 @@ func (f *payFlags) openWallet(ctx context.Context, command *cobra.Command) (_ *w
 		Journal: w.Journal, Gateways: gateways, CheckEarlierRootBlock: w.Ledger.CheckEarlierRootBlock,
 		ReadEarlierDebits: func(ctx context.Context) ([]client.Debit, error) { return w.Ledger.ReadEarlierDebits(ctx, w.Address) },
 	})
-	w.Records = &payerrecord.Reader{KeyPath: f.keyPath, Payer: w.Address, Genesis: f.genesis, Ledger: w.Ledger, OnWarning: func(err error) { printWarning(command, err) }}
+	w.Records = &payerrecord.Reader{
+		KeyPath: f.keyPath, Payer: w.Address, Genesis: f.genesis, Ledger: w.Ledger, IsNameNoPath: f.idempotencyKey != "",
+		OnWarning: func(err error) { printWarning(command, err) },
+	}
 	return w, func() { printWarning(command, w.Payer.Close()) }, nil
 }
 
@@ -174,9 +190,13 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 	if err != nil {
 		return err
 	}
+	var requestErr error
 	if f.request != nil {
 		if err := f.request.Validate(f.client.GetNetworkID()); err != nil {
-			return fmt.Errorf("--request: %w", err)
+			// The payment of a request from before a migration may have executed there.
+			if requestErr = fmt.Errorf("--request: %w", err); f.genesis.FindPredecessor(f.request.Network) == nil {
+				return requestErr
+			}
 		}
 	}
 	if !f.createdAt.IsZero() && f.getTypedName() == "" {
@@ -188,12 +208,18 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 	}
 	defer closeWallet()
 	_ = f.client.RefreshPrices(ctx) // The payment's own reads fail too, and know whether it may have been sent.
-	fees := f.client.GetFees(1)
-	order.Name, order.MaxCharge = f.getName(), *cmp.Or(f.maxCharge, &fees)
-	request := wallet.Request{Order: order, RecordPath: f.getTypedName(), IgnoresInterrupted: f.isNew, IsPayoutRow: payout.NewRowMatcher(order.Name)}
+	if order.Name = f.getName(); f.maxCharge != nil {
+		order.MaxCharge, order.HasMaxCharge = *f.maxCharge, true
+	}
+	request := wallet.Request{
+		Order: order, RecordPath: f.getTypedName(), IgnoresInterrupted: f.isNew, IsPayoutRow: payout.NewRowMatcher(order.Name), Refusal: requestErr,
+		OnWait: func(duration time.Duration, cause error) {
+			printWait(command, duration, fmt.Sprintf("a transfer of an earlier command may be pending, and this one sends nothing: %v", addChargeAdvice(cause)))
+		},
+	}
 	if err := f.checkProofPath(); err != nil {
 		request.Refusal = fmt.Errorf("nothing was sent: %w", err)
-	} else if fee := f.client.GetRules().Fee; order.MaxCharge < fee {
+	} else if fee := f.client.GetRules().Fee; order.HasMaxCharge && order.MaxCharge < fee {
 		request.Refusal = &client.ChargeError{Required: fee, Limit: order.MaxCharge}
 	}
 	payment, err := w.OpenPayment(ctx, request)

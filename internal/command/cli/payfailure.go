@@ -26,10 +26,10 @@ func (f *payFlags) classifyFailures(command *cobra.Command) {
 			_ = flag.Value.Set(value) // err reports the first invalid value.
 			return nil
 		})
-		return f.classifyFailure(err)
+		return f.classifyFailure(errors.Join(err, f.resetOutcomes()))
 	})
 	command.Args = func(command *cobra.Command, arguments []string) error {
-		return f.classifyFailure(cmp.Or(checkArguments(command, arguments), command.ValidateRequiredFlags(), command.ValidateFlagGroups()))
+		return f.classifyFailure(cmp.Or(f.resetOutcomes(), checkArguments(command, arguments), command.ValidateRequiredFlags(), command.ValidateFlagGroups()))
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return f.classifyFailure(run(command, arguments))

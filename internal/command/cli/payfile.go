@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -18,6 +20,7 @@ import (
 const progressInterval = 100 * time.Millisecond
 
 func (f *payFlags) addFileFlags(command *cobra.Command) {
+	f.readRows = sync.OnceValues(func() ([]payout.Row, error) { return parseFile(f.filePath, payout.ReadRows) })
 	flags := command.Flags()
 	flags.StringVar(&f.filePath, "file", "", "CSV `file` of payments with the columns to, amount and optionally reference")
 	flags.StringVar(&f.outcomesPath, "outcomes", "", "with --file: CSV `file` to write, with the status of each row")
@@ -34,7 +37,7 @@ func (f *payFlags) addFileFlags(command *cobra.Command) {
 }
 
 func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
-	rows, err := parseFile(f.filePath, payout.ReadRows)
+	rows, err := f.readRows()
 	if err != nil {
 		return fmt.Errorf("%w; this run sent nothing", err)
 	}
@@ -42,7 +45,7 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	outputs := outputFiles{inputPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
+	outputs := f.newOutputFiles()
 	outcomes, err := outputs.openFile("outcomes", f.outcomesPath, payout.OutcomesHeader)
 	if err != nil {
 		return err
@@ -54,23 +57,19 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	defer closeWallet()
 
 	_ = f.client.RefreshPrices(ctx) // The payout's own reads fail too.
-	rules := f.genesis.GetRules()
-	rules.SetRuleSet(f.client.GetPriceLimits())
 	command.PrintErrf("Paying %d rows; if interrupted, repeat the command\n", len(rows))
 	bar := progressbar.NewOptions(len(rows), progressbar.OptionSetWriter(command.ErrOrStderr()),
 		progressbar.OptionShowCount(), progressbar.OptionThrottle(progressInterval), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	report, err := payout.Run(command.Context(), rows, payout.Options{
-		Ledger: w.Ledger, Payer: w.Payer, Records: w.Records, Address: w.Address, Parameters: rules.Parameters,
-		Networks: w.Ledger.Networks, After: w.After, JournalDirectory: w.Journal.Directory,
+		Ledger: w.Ledger, Payer: w.Payer, Records: w.Records, Address: w.Address,
+		Networks: w.Ledger.Networks, After: w.After, JournalDirectories: w.Journal.ListDirectories(),
 		Name: f.getName(), RecordPath: f.getTypedName(), IsIdempotencyKey: f.idempotencyKey != "", CreatedAt: f.createdAt, MaxCharge: f.maxCharge,
 		FileName: fileName, IsResume: f.isResume, IgnoresOtherPayouts: f.isNew, Timeout: f.timeout,
 		OnProgress: func(addedCount int) { _ = bar.Add(addedCount) }, // Payments outlive a closed terminal.
-		OnWait: func(expiryTime time.Time) {
-			command.PrintErrf("Waiting until %s, when the transfers of a run with other rows have expired\n", expiryTime.Format(time.TimeOnly))
-		},
-		OnWarning: func(err error) { printWarning(command, err) },
+		OnWait:     func(duration time.Duration, reason string) { printWait(command, duration, reason) },
+		OnWarning:  func(err error) { printWarning(command, err) },
 		// If this run is killed, the outcomes of an earlier one must not list the rows that it has paid as unpaid.
-		BeforeSigning: func() error { return discardOutputs(outcomes) },
+		BeforeSigning: func() error { return f.replaceOutcomes(func(io.Writer, []byte) error { return nil }) },
 	})
 	command.PrintErrln()
 	printWarning(command, PrintResult(command, report, f.asJSON))
@@ -78,13 +77,52 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 		command.PrintErrln("Earlier runs paid every row. To pay them again, give the payout a new name")
 	}
 	var outcomesErr error
-	if outcomes != nil && !report.IsRefused() {
-		outcomesErr = report.WriteOutcomes(outcomes)
+	if outcomes != nil {
+		outcomesErr = report.WriteOutcomes(outcomes, f.readOutcomes())
 	}
 	if outcomesErr = errors.Join(outcomesErr, outputs.closeFiles()); outcomesErr != nil {
 		outcomesErr = fmt.Errorf("--outcomes is incomplete: %w; repeat the command, which pays no row twice", outcomesErr)
 	}
 	return errors.Join(addPayoutAdvice(err), outcomesErr)
+}
+
+func (f *payFlags) newOutputFiles() outputFiles {
+	return outputFiles{inputPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
+}
+
+// readOutcomes returns the contents of --outcomes, or nil unless it is a readable regular file.
+func (f *payFlags) readOutcomes() []byte {
+	if info, err := os.Stat(f.outcomesPath); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	text, _ := os.ReadFile(f.outcomesPath) // openFile reports the error.
+	return text
+}
+
+// replaceOutcomes passes the earlier contents of --outcomes to write, if there are any.
+func (f *payFlags) replaceOutcomes(write func(writer io.Writer, earlier []byte) error) error {
+	earlier, outputs := f.readOutcomes(), f.newOutputFiles()
+	if len(earlier) == 0 {
+		return nil
+	}
+	outcomes, err := outputs.openFile("outcomes", f.outcomesPath, payout.OutcomesHeader)
+	if err != nil {
+		return err
+	}
+	_, err = outcomes.Write(nil)
+	return errors.Join(err, write(outcomes, earlier), outputs.closeFiles())
+}
+
+// resetOutcomes runs before anything can fail, so that --outcomes never describes another payout, or a row as unpaid by an
+// earlier proof.
+func (f *payFlags) resetOutcomes() error {
+	if f.filePath == "" {
+		return nil
+	}
+	return f.replaceOutcomes(func(writer io.Writer, earlier []byte) error {
+		rows, _ := f.readRows() // payFile reports the error.
+		return payout.NewUnknownReport(rows, f.getName()).WriteOutcomes(writer, earlier)
+	})
 }
 
 func addPayoutAdvice(err error) error {
@@ -96,6 +134,8 @@ func addPayoutAdvice(err error) error {
 		return fmt.Errorf("%w\nTo pay only the rows that are not yet paid, pass --resume. %s", err, newPaymentsAdvice)
 	case errors.Is(err, payout.ErrOtherPayout):
 		return fmt.Errorf("%w\nTo continue that payout, use its name. To pay the rows again, pass --new", err)
+	case errors.Is(err, payout.ErrUnfinished):
+		return fmt.Errorf("%w\nFinish that payout first. If this file replaces it, pass --resume. %s", err, newPaymentsAdvice)
 	case errors.Is(err, payout.ErrChangedRow):
 		return fmt.Errorf("%w\nIf the file was edited, restore that transfer's row. %s", err, newPaymentsAdvice)
 	}

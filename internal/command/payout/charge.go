@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,22 +16,84 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxPayeeReads bounds the concurrent lookups of payees.
+// maxPayeeReads bounds the concurrent lookups of one shard's payees.
 const maxPayeeReads = 64
 
-// schedule orders the open rows so that a new payee costs one account price at most.
+// schedule has a queue for each shard of the open rows' payees, so that a stalled committee delays only its own rows.
 type schedule struct {
-	// charges is by the largest row of each payee that is new and has a row below the account price. Any other row costs the fee.
-	charges map[int]protocol.Amount
-	// first holds those of them whose payee has more rows, and the paid rows of new payees. They settle before the rest is signed.
-	first, rest []int
+	queues []*queue
+	// prices are those that each transfer may cost.
+	prices protocol.RuleSet
 }
 
-func (r *run) newSchedule(ctx context.Context) (*schedule, error) {
-	rowsByPayee := make(map[protocol.Address][]int)
-	var payees []protocol.Address
+// queue orders rows so that a new payee costs one account price at most.
+type queue struct {
+	// isCreating is by the largest row of each payee that is new and has a row below the account price. Any other row costs the fee.
+	isCreating map[int]bool
+	// first holds those of them whose payee has more rows, and the paid rows of new payees. They settle before the rest is signed.
+	first, rest []int
+	// rows holds the open ones. It is empty after a failed lookup, which is lookupErr.
+	rows      []int
+	lookupErr error
+}
+
+func (q *queue) getCharge(index int, row Row, prices protocol.RuleSet) protocol.Amount {
+	if q.isCreating[index] && row.Amount < prices.AccountPrice {
+		return prices.Fee + prices.AccountPrice
+	}
+	return prices.Fee
+}
+
+// prepareSchedule also checks the cost, with that of next and of any marker that must follow it. next may be nil.
+func (r *run) prepareSchedule(ctx context.Context, next *marker) error {
+	if r.schedule == nil {
+		r.schedule = r.newSchedule(ctx)
+	}
+	if len(r.plan.openRows) > 0 && !slices.ContainsFunc(r.schedule.queues, func(q *queue) bool { return q.lookupErr == nil }) {
+		return r.schedule.queues[0].lookupErr
+	}
+	markerCount := 0
+	if next != nil {
+		if markerCount = 1; next.paidCount == 0 {
+			markerCount = 2
+		}
+	}
+	// A transfer that allows the prices of a scheduled upgrade stays valid across it. The limit need cover only the current ones.
+	if r.schedule.prices = r.Ledger.GetPriceLimits(); r.checkCharge(r.schedule.prices, markerCount) != nil {
+		r.schedule.prices = r.Ledger.GetRules()
+	}
+	if err := r.checkCharge(r.schedule.prices, markerCount); err != nil {
+		return err
+	}
+	return r.checkBalance(r.Ledger.GetRules(), markerCount)
+}
+
+func (r *run) newSchedule(ctx context.Context) *schedule {
+	rowsByShard := make(map[protocol.ShardID][]int)
 	for _, index := range r.plan.openRows {
-		if payee := r.plan.rows[index].Payee; r.Parameters.AccountPrice > 0 {
+		shard := r.Ledger.GetShard(r.plan.rows[index].Payee)
+		rowsByShard[shard] = append(rowsByShard[shard], index)
+	}
+	paidRows := make(map[protocol.Address]int)
+	for row, paid := range r.plan.payments {
+		if paid != nil && paid.recorded == nil {
+			paidRows[paid.Payee] = row
+		}
+	}
+	s := &schedule{queues: make([]*queue, len(rowsByShard))}
+	var lookups sync.WaitGroup
+	for index, shard := range slices.Sorted(maps.Keys(rowsByShard)) {
+		lookups.Go(func() { s.queues[index] = r.newQueue(ctx, rowsByShard[shard], paidRows) })
+	}
+	lookups.Wait()
+	return s
+}
+
+func (r *run) newQueue(ctx context.Context, rows []int, paidRows map[protocol.Address]int) *queue {
+	prices, rowsByPayee := r.Ledger.GetPriceLimits(), make(map[protocol.Address][]int)
+	var payees []protocol.Address
+	for _, index := range rows {
+		if payee := r.plan.rows[index].Payee; prices.AccountPrice > 0 {
 			if rowsByPayee[payee] == nil {
 				payees = append(payees, payee)
 			}
@@ -41,58 +105,65 @@ func (r *run) newSchedule(ctx context.Context) (*schedule, error) {
 	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxPayeeReads)
-	isNew, charges := make([]bool, len(payees)), make([]protocol.Amount, len(payees))
+	isNew := make([]bool, len(payees))
 	for index, payee := range payees {
-		reads.Go(func() (err error) {
+		reads.Go(func() error {
 			ctx, cancel := r.applyTimeout(ctx)
 			defer cancel()
-			charges[index], err = r.Ledger.GetRequiredCharge(ctx, r.plan.rows[slices.MinFunc(rowsByPayee[payee], compareAmounts)].Payment)
-			if isNew[index] = charges[index] > r.Parameters.Fee; isNew[index] && len(rowsByPayee[payee]) > 1 {
-				charges[index], err = r.Ledger.GetRequiredCharge(ctx, r.plan.rows[slices.MaxFunc(rowsByPayee[payee], compareAmounts)].Payment)
-			}
+			charge, err := r.Ledger.GetRequiredCharge(ctx, r.plan.rows[slices.MinFunc(rowsByPayee[payee], compareAmounts)].Payment)
+			isNew[index] = charge > prices.Fee
 			return err
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return nil, fmt.Errorf("look up the payees: %w", err)
+		return &queue{lookupErr: fmt.Errorf("look up the payees: %w", err)}
 	}
-	s := &schedule{charges: make(map[int]protocol.Amount)}
-	paidRows := make(map[protocol.Address]int)
-	for row, paid := range r.plan.payments {
-		if paid != nil && paid.recorded == nil {
-			paidRows[paid.Payee] = row
-		}
-	}
+	q := &queue{isCreating: make(map[int]bool), rows: rows}
 	for index, payee := range payees {
 		if row, isPaid := paidRows[payee]; isNew[index] && isPaid { // Its credit creates the account, and has yet to settle.
-			s.first = append(s.first, row)
+			q.first = append(q.first, row)
 		} else if isNew[index] {
 			row := slices.MaxFunc(rowsByPayee[payee], compareAmounts)
-			if s.charges[row] = charges[index]; len(rowsByPayee[payee]) > 1 {
-				s.first = append(s.first, row)
+			if q.isCreating[row] = true; len(rowsByPayee[payee]) > 1 {
+				q.first = append(q.first, row)
 			}
 		}
 	}
-	s.rest = slices.DeleteFunc(slices.Clone(r.plan.openRows), func(row int) bool {
-		_, isLargest := s.charges[row]
-		return isLargest && len(rowsByPayee[r.plan.rows[row].Payee]) > 1
-	})
-	return s, nil
+	q.rest = slices.DeleteFunc(slices.Clone(rows), func(row int) bool { return q.isCreating[row] && len(rowsByPayee[r.plan.rows[row].Payee]) > 1 })
+	return q
 }
 
-// checkCost fails unless the limit covers the charges, and balance also covers the amounts.
-func (r *run) checkCost(s *schedule, balance client.Balance) error {
-	convertAmount := func(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint64(amount)) }
-	cost, required, fees := new(big.Int), r.plan.earlierCharge, r.plan.earlierCharge
-	for _, index := range r.plan.openRows {
-		charge := max(s.charges[index], r.Parameters.Fee)
-		cost.Add(cost, convertAmount(r.plan.rows[index].Amount)).Add(cost, convertAmount(charge))
-		required, fees = addSaturating(required, charge), addSaturating(fees, r.Parameters.Fee)
+// sumCharges returns what the open rows and markerCount markers cost at prices, and the part of it that is fees.
+func (r *run) sumCharges(prices protocol.RuleSet, markerCount int) (charge, fees protocol.Amount) {
+	for range len(r.plan.openRows) + markerCount {
+		fees = addSaturating(fees, prices.Fee)
 	}
-	if limit := *cmp.Or(r.MaxCharge, &fees); required > limit {
+	charge = fees
+	for _, q := range r.schedule.queues {
+		for index := range q.isCreating {
+			charge = addSaturating(charge, q.getCharge(index, r.plan.rows[index], prices)-prices.Fee)
+		}
+	}
+	return charge, fees
+}
+
+func (r *run) checkCharge(prices protocol.RuleSet, markerCount int) error {
+	charge, fees := r.sumCharges(prices, markerCount)
+	if required, limit := addSaturating(r.history.charge, charge), *cmp.Or(r.MaxCharge, new(addSaturating(r.history.charge, fees))); required > limit {
 		return fmt.Errorf("this run sent nothing: %w", &client.ChargeError{Required: required, Limit: limit})
 	}
-	if spendable := r.Parameters.GetSpendableAmount(balance.Amount); cost.Cmp(convertAmount(spendable)) > 0 {
+	return nil
+}
+
+func (r *run) checkBalance(prices protocol.RuleSet, markerCount int) error {
+	convertAmount := func(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint64(amount)) }
+	charge, _ := r.sumCharges(prices, markerCount)
+	cost := convertAmount(charge)
+	for _, index := range r.plan.openRows {
+		cost.Add(cost, convertAmount(r.plan.rows[index].Amount))
+	}
+	parameters := protocol.Parameters{AccountPrice: prices.AccountPrice}
+	if spendable := parameters.GetSpendableAmount(r.balance.Amount); cost.Cmp(convertAmount(spendable)) > 0 {
 		return fmt.Errorf("insufficient funds: %d unpaid rows cost %d with fees, and the payer can spend %d", len(r.plan.openRows), cost, spendable)
 	}
 	return nil

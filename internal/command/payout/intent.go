@@ -1,6 +1,8 @@
 package payout
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -9,97 +11,176 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// checkFile refuses a file with paid rows that differs from the payout's earlier files. It may be a correction, a copy, or the
-// next period's payout to the same people.
-func (r *run) checkFile(versions []*version) error {
-	if err := r.plan.checkEdits(); err != nil || r.IsResume {
+// checkIntent refuses a file that the user may not have meant to pay under this name.
+func (r *run) checkIntent(ctx context.Context) error {
+	if err := cmp.Or(r.checkSinglePayment(), r.plan.checkEdits(), r.checkLatePayments()); err != nil {
 		return err
 	}
-	isAccepted := slices.ContainsFunc(versions, func(v *version) bool { return v.Name == r.Name && v.RowsHash == r.version.RowsHash })
-	if r.Name != "" && len(r.plan.unmatched) > 0 && !isAccepted {
-		return fmt.Errorf("%w: %s", ErrChangedFile, r.plan.unmatched[0].describeUnmatched())
-	}
-	row := r.plan.findRow((*payment).isPaid)
-	earlier := slices.DeleteFunc(slices.Clone(versions), func(v *version) bool { return v.Name != r.Name })
-	seen := make(map[version]bool)
-	for _, paid := range r.plan.payments {
-		if paid == nil || paid.recorded == nil {
-			continue
-		}
-		v := version{FileName: paid.recorded.FileName, RowsHash: paid.recorded.RowsHash}
-		if v.RowsHash == (protocol.Hash{}) {
-			v.RowsHash = r.version.RowsHash
-		}
-		if !seen[v] {
-			seen[v], earlier = true, append(earlier, &v)
+	if !r.isCorrection() {
+		if err := cmp.Or(r.checkFileName(), r.checkVersion()); err != nil {
+			return err
 		}
 	}
-	if row == nil || len(earlier) == 0 {
+	if r.IgnoresOtherPayouts || len(r.plan.openRows) == 0 {
 		return nil
 	}
-	otherName := earlier[0].FileName
-	// An idempotency key names the payout wherever its file is.
-	earlier = slices.DeleteFunc(earlier, func(v *version) bool { return !r.IsIdempotencyKey && !v.matchesFile(r.FileName) })
-	if len(earlier) == 0 {
-		return fmt.Errorf("line %d: %w, such as %q", row.LineNumber, ErrOtherFile, otherName)
+	if err := r.checkOtherPayouts(); err != nil {
+		return err
 	}
-	if !slices.ContainsFunc(earlier, func(v *version) bool { return v.RowsHash == r.version.RowsHash }) {
-		return fmt.Errorf("line %d: %w", row.LineNumber, ErrChangedFile)
+	return r.plan.checkOtherRecords(r.Records.ListOtherPayouts(ctx, r.RecordPath))
+}
+
+// isCorrection reports whether the file may replace the current version. IsResume covers none that is newer than the run.
+func (r *run) isCorrection() bool {
+	current := r.history.getCurrent()
+	return r.IsResume && (current == nil || current.rows == r.rowsTag || current.debit.Index <= r.start.lastIndex)
+}
+
+// checkLatePayments refuses a correction after which the replaced version has paid a row that this file lacks. The user has corrected
+// that row as an unpaid one.
+func (r *run) checkLatePayments() error {
+	if !r.history.isCurrent(r.rowsTag) || len(r.plan.openRows) == 0 {
+		return nil
+	}
+	acceptedIndex := r.history.getCurrent().debit.Index
+	if r.IsResume && (r.history.getCurrent().isReplacement || r.start.lastIndex > acceptedIndex) {
+		acceptedIndex = r.start.lastIndex
+	}
+	for _, paid := range r.plan.unmatched {
+		if paid.index > acceptedIndex {
+			return fmt.Errorf("%w, and the earlier file has paid a row after the correction: %s", ErrChangedFile, paid.describeUnmatched())
+		}
 	}
 	return nil
 }
 
-// checkOtherPayouts refuses open rows if the user may have meant to continue another payout. Without a name, that is any payout
-// with an equal row. A new name repeats a finished payout, and an idempotency key is never mistaken.
-func (r *run) checkOtherPayouts(versions []*version, debits []client.Debit) error {
-	if r.IgnoresOtherPayouts || r.IsIdempotencyKey || len(r.plan.openRows) == 0 {
+// checkVersion refuses rows that differ from the payout's current version. Files without a name and without a common row are
+// separate payouts.
+func (r *run) checkVersion() error {
+	h, hasOpenRows := r.history, len(r.plan.openRows) > 0
+	switch {
+	case h.isCurrent(r.rowsTag) || h.hasVersion(r.rowsTag) && !hasOpenRows:
+		return nil
+	case h.getCurrent() == nil:
+		return r.checkUnmarkedVersion()
+	case h.hasVersion(r.rowsTag):
+		return fmt.Errorf("%w: another file has replaced this one, %s", ErrChangedFile, h.getCurrent().describe())
+	case r.Name != "" || r.plan.findRow(func(paid *payment) bool { return paid.index > h.markers[0].debit.Index }) != nil:
+		return fmt.Errorf("%w: it has other rows, %s", ErrChangedFile, h.getCurrent().describe())
+	}
+	return r.checkUnmarkedVersion()
+}
+
+func (m *marker) describe() string {
+	return fmt.Sprintf("by transfer %s of %s", m.debit.Transfer.ID, m.debit.Timestamp.Time().Format(time.RFC3339))
+}
+
+// checkUnmarkedVersion is checkVersion for the payments of releases without markers, of which only local files know the versions.
+func (r *run) checkUnmarkedVersion() error {
+	hasRows := func(v *version) bool { return v.RowsHash == r.version.RowsHash }
+	earlier := r.listOwnVersions()
+	isAccepted := slices.ContainsFunc(earlier, hasRows)
+	if row := r.plan.findRow((*payment).isPaid); row != nil && len(earlier) > 0 && !isAccepted {
+		return fmt.Errorf("line %d: %w", row.LineNumber, ErrChangedFile)
+	}
+	if r.Name != "" && len(r.plan.unmatched) > 0 && !isAccepted {
+		return fmt.Errorf("%w: %s", ErrChangedFile, r.plan.unmatched[0].describeUnmatched())
+	}
+	// Such a release marks the versions that it has replaced as finished, and updates the time of the one that it runs.
+	unmarked := slices.DeleteFunc(earlier, func(v *version) bool { return v.UsesMarkers || v.path == "" })
+	if len(r.plan.openRows) == 0 || !slices.ContainsFunc(unmarked, hasRows) {
 		return nil
 	}
-	names := make(map[payoutTag]string)
-	for _, v := range versions {
-		names[computePayoutTag(v.Name)] = describeName(v.Name)
-		if v.Name == r.Name || v.IsFinished {
+	unfinished := slices.DeleteFunc(unmarked, func(v *version) bool { return v.IsFinished })
+	if !slices.ContainsFunc(unfinished, hasRows) || r.Name != "" && !hasRows(unfinished[len(unfinished)-1]) {
+		return fmt.Errorf("%w: another file has replaced this one", ErrChangedFile)
+	}
+	return nil
+}
+
+// listOwnVersions returns the payout's versions from the journal, and from its record of a release before format 4.
+func (r *run) listOwnVersions() []*version {
+	versions := slices.DeleteFunc(slices.Clone(r.versions), func(v *version) bool { return v.Name != r.Name })
+	for _, paid := range r.plan.payments {
+		if paid == nil || paid.recorded == nil {
 			continue
 		}
-		// Its unpaid rows count too, because it may be running, and can be repeated.
-		if row := r.store.findEqualRow(v, r.plan); row != nil {
+		fileName, rowsHash := paid.recorded.FileName, cmp.Or(paid.recorded.RowsHash, r.version.RowsHash)
+		if !slices.ContainsFunc(versions, func(v *version) bool { return v.FileName == fileName && v.RowsHash == rowsHash }) {
+			versions = append(versions, &version{FileName: fileName, RowsHash: rowsHash})
+		}
+	}
+	return versions
+}
+
+// checkFileName refuses a file with paid rows whose path differs from those of the payout's earlier files. It may be a copy, or the
+// next period's payout to the same people. An idempotency key names the payout wherever its file is.
+func (r *run) checkFileName() error {
+	row, earlier := r.plan.findRow((*payment).isPaid), r.listOwnVersions()
+	if r.IsIdempotencyKey || row == nil || len(earlier) == 0 || slices.ContainsFunc(earlier, func(v *version) bool { return v.matchesFile(r.FileName) }) {
+		return nil
+	}
+	return fmt.Errorf("line %d: %w, such as %q", row.LineNumber, ErrOtherFile, earlier[0].FileName)
+}
+
+// checkOtherPayouts refuses open rows if the user may have meant to continue another payout. Without a name, that is any payout
+// with an equal row. A new name repeats a finished payout, and an idempotency key is never mistaken.
+func (r *run) checkOtherPayouts() error {
+	if r.IsIdempotencyKey {
+		return nil
+	}
+	// Of two payouts that stop each other, the one with the earlier marker continues.
+	isUnfinished := func(h *history) bool {
+		return h != nil && h != r.history && h.isUnfinished() && (!r.history.isCurrent(r.rowsTag) || h.getCurrent().debit.Index < r.history.getCurrent().debit.Index)
+	}
+	for _, v := range r.versions { // The unpaid rows count too, because that payout may be running, and can be repeated.
+		h := r.histories[computePayoutTag(v.Name)]
+		if isOpen := h == nil && !v.UsesMarkers && !v.IsFinished || isUnfinished(h) && h.isCurrent(v.getRowsTag()); !isOpen {
+			continue
+		}
+		if row := v.findEqualRow(r.plan); row != nil {
 			return fmt.Errorf("line %d: %w, which is unfinished: %s", row.LineNumber, ErrOtherPayout, describeName(v.Name))
 		}
 	}
-	if r.Name != "" {
-		return nil
+	for _, h := range r.histories {
+		if isUnfinished(h) && h.isCurrent(r.rowsTag) {
+			return fmt.Errorf("line %d: %w, which is unfinished: %s", r.plan.rows[r.plan.openRows[0]].LineNumber, ErrOtherPayout, r.describePayout(h.tag, h.getCurrent().debit.Transfer.ID))
+		}
 	}
-	row, id := r.plan.findOtherPayment(debits)
+	row, id := r.plan.findOtherPayment(r.debits, func(tag payoutTag, hasRowID bool) bool {
+		return isUnfinished(r.histories[tag]) || r.Name == "" && tag != r.history.tag && (hasRowID || r.histories[tag] != nil)
+	})
 	if row == nil {
 		return nil
 	}
-	if name, isKnown := names[id.payout]; isKnown {
-		return fmt.Errorf("line %d: %w, %s", row.LineNumber, ErrOtherPayout, name)
+	return fmt.Errorf("line %d: %w, %s", row.LineNumber, ErrOtherPayout, r.describePayout(id.payout, id.encode()))
+}
+
+// describePayout takes one of the payout's transfers, for a name that the journal lacks.
+func (r *run) describePayout(tag payoutTag, id protocol.TransferID) string {
+	for _, v := range append(slices.Clip(r.versions), new(version)) {
+		if computePayoutTag(v.Name) == tag {
+			return describeName(v.Name)
+		}
 	}
-	return fmt.Errorf("line %d: %w, in transfer %s", row.LineNumber, ErrOtherPayout, id.encode())
+	return fmt.Sprintf("the one with transfer %s", id)
 }
 
 // checkSinglePayment refuses the name of a payment without a file.
-func (r *run) checkSinglePayment(debits []client.Debit) error {
+func (r *run) checkSinglePayment() error {
 	id := client.ComputeOrderID(r.Name)
-	if len(r.plan.openRows) > 0 && slices.ContainsFunc(debits, func(debit client.Debit) bool { return debit.Transfer.ID == id }) {
+	if len(r.plan.openRows) > 0 && slices.ContainsFunc(r.debits, func(debit client.Debit) bool { return debit.Transfer.ID == id }) {
 		return fmt.Errorf("%w: the name %q belongs to a single payment", client.ErrConflict, r.Name)
 	}
 	return nil
 }
 
-// inspectOtherRuns notes whether the payout has transfers that can execute after blockTime. It returns when those of runs with other
-// rows have expired, or the zero time if they have. Such a transfer has no debit yet, so checkEdits cannot see it.
-func (r *run) inspectOtherRuns(versions []*version, blockTime protocol.Timestamp) (expiryTime time.Time) {
-	for _, v := range versions {
-		if v.Name != r.Name || len(r.plan.openRows) == 0 || v.getExpiryTime().Before(blockTime.Time()) && !v.isRunning {
-			continue
-		}
-		if r.hasOtherTransfers = true; v.RowsHash != r.version.RowsHash && v.getExpiryTime().After(expiryTime) {
-			expiryTime = v.getExpiryTime()
-		}
-	}
-	return expiryTime
+// mayHaveUnmarkedTransfers reports whether a release without markers may have pending transfers, for a version that matches. If the
+// payout has debits that no journal entry explains, its version is unknown.
+func (r *run) mayHaveUnmarkedTransfers(matches func(*version) bool) bool {
+	unmarked := slices.DeleteFunc(slices.Clone(r.versions), func(v *version) bool { return v.Name != r.Name || v.UsesMarkers })
+	return r.history.getCurrent() == nil &&
+		(len(unmarked) == 0 && len(r.history.rowDebits) > 0 || slices.ContainsFunc(unmarked, func(v *version) bool { return v.IsSending && matches(v) }))
 }
 
 func describeName(name string) string {

@@ -1,9 +1,9 @@
 // Package payout pays the rows of a CSV file, each exactly once over any number of runs on any machines. A row is an order whose
-// idempotency key follows from the file, so the ledger's debits alone show what is paid. docs/payers.md is its reference.
+// idempotency key follows from the file, and a marker in the ledger states which file is current. So the payer's debits alone show
+// what is paid, and what may be. docs/payers.md is its reference.
 package payout
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +12,6 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/legacy/payerrecord"
-	"github.com/salvora/salvora/internal/platform/realtime"
-	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -21,6 +19,9 @@ import (
 type Ledger interface {
 	GetBalance(ctx context.Context, address protocol.Address, after ...protocol.Token) (client.Balance, error)
 	GetRequiredCharge(ctx context.Context, payments ...protocol.Payment) (protocol.Amount, error)
+	GetRules() protocol.RuleSet
+	GetPriceLimits() protocol.RuleSet
+	GetShard(address protocol.Address) protocol.ShardID
 }
 
 // Payer is the part of client.Payer that Run uses.
@@ -38,25 +39,24 @@ type Records interface {
 
 // Options configures Run.
 type Options struct {
-	Ledger     Ledger
-	Payer      Payer
-	Records    Records
-	Address    protocol.Address // The payer's.
-	Parameters protocol.Parameters
+	Ledger  Ledger
+	Payer   Payer
+	Records Records
+	Address protocol.Address // The payer's.
 	// Networks lists the predecessors of the network, and then the network itself.
 	Networks []protocol.NetworkID
 	// After holds the tokens of the credits that the payer spends.
 	After []protocol.Token
-	// JournalDirectory is wallet.Journal.Directory.
-	JournalDirectory string
+	// JournalDirectories is the result of wallet.Journal.ListDirectories.
+	JournalDirectories []string
 
 	// Name identifies the payout. All payouts without one share their keys. RecordPath is the name as the user has typed it.
 	Name, RecordPath string
 	// IsIdempotencyKey tells that Name stands for one set of rows, in whichever file.
 	IsIdempotencyKey bool
-	// CreatedAt is client.Order.CreatedAt for every row.
+	// CreatedAt is client.Order.CreatedAt for every row. It needs a Name.
 	CreatedAt time.Time
-	// MaxCharge limits the sum of the payout's fees and account prices over all runs. If it is nil, each row may cost its fee.
+	// MaxCharge limits the sum of the payout's fees and account prices over all runs. If it is nil, each transfer may cost its fee.
 	MaxCharge *protocol.Amount
 	FileName  string
 	// IsResume takes a renamed file, or one with added or removed rows, for a correction of the payout.
@@ -68,26 +68,38 @@ type Options struct {
 
 	// OnProgress gets the number of rows that were found paid since the last call. Calls may be concurrent.
 	OnProgress func(addedCount int)
-	// OnWait is called before a wait until the transfers of an earlier file have expired.
-	OnWait func(expiryTime time.Time)
+	// OnWait is called before a wait for the transfers of another run, which takes about duration.
+	OnWait func(duration time.Duration, reason string)
 	// OnWarning gets errors that change no outcome, and also nil.
 	OnWarning func(error)
-	// BeforeSigning is called before the first signature. Its error stops the run.
+	// BeforeSigning is called before the first row is signed. Its error stops the run.
 	BeforeSigning func() error
 }
 
 type run struct {
 	Options
-	store   versionStore
-	version *version
-	plan    *plan
-	// isPlanChecked tells that the open rows are unpaid, and meant to be paid.
+	store     versionStore
+	version   *version
+	rowsTag   rowsTag
+	startTime time.Time
+	recorded  []payerrecord.Transfer
+
+	// start is from the first read of the ledger, or nil. The fields below it are from the latest.
+	start     *startState
+	balance   client.Balance
+	debits    []client.Debit
+	histories map[payoutTag]*history
+	history   *history
+	versions  []*version
+	plan      *plan
+	schedule  *schedule // Of plan, or nil.
+
+	// isPlanChecked tells that the open rows are meant to be paid.
 	isPlanChecked bool
-	// hasOtherTransfers tells that another run's transfers for the open rows may yet execute.
-	hasOtherTransfers bool
-	stopRun           func()
-	hasSigned         bool
-	charge            protocol.Amount
+	hasSigned     bool // A row.
+	// ownDebitCount counts the debits that this run has signed, and charge sums the limits of those that history lacks.
+	ownDebitCount int
+	charge        protocol.Amount
 }
 
 // Run pays the rows that are not paid yet. It returns nil only if every row is paid, and wraps client.ErrOutcomeUnknown if a
@@ -98,22 +110,26 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 		orders[index] = row.Order
 	}
 	r := &run{
-		Options: options, store: versionStore{options.JournalDirectory, options.Networks}, plan: &plan{rows: rows, payments: make([]*payment, len(rows))},
-		version: &version{Network: options.Networks[len(options.Networks)-1], Name: options.Name, FileName: options.FileName, RowsHash: payerrecord.HashRows(orders)},
+		Options: options, store: versionStore{options.JournalDirectories, options.Networks}, plan: newEmptyPlan(rows), history: new(history), startTime: time.Now(),
+		version: &version{
+			Network: options.Networks[len(options.Networks)-1], Name: options.Name, FileName: options.FileName, RowsHash: payerrecord.HashRows(orders), UsesMarkers: true,
+		},
 	}
-	r.stopRun = func() {}
+	r.rowsTag = r.version.getRowsTag()
 	err := r.payRows(ctx)
-	r.stopRun()
 	isFileAmbiguous := errors.Is(err, ErrOtherFile) || errors.Is(err, ErrChangedFile)
-	report := newReport(r.plan, ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: !r.isPlanChecked || r.hasOtherTransfers}, r.hasSigned)
-	report.MaxCharge = addSaturating(r.plan.earlierCharge, r.charge)
-	if isFileAmbiguous {
-		return report, err
+	if !isFileAmbiguous {
+		err = errors.Join(err, r.plan.checkOutcomes())
 	}
-	if r.isPlanChecked && r.hasOtherTransfers && report.UnknownCount > 0 {
-		err = errors.Join(err, fmt.Errorf("%w: transfers of an earlier run can still execute", client.ErrOutcomeUnknown))
+	isUnpaidProved := false
+	if r.isPlanChecked && slices.ContainsFunc(r.plan.payments, isUnpaid) {
+		proofErr := r.proveUnpaid(ctx, err)
+		err, isUnpaidProved = errors.Join(err, proofErr), proofErr == nil
 	}
-	if err = errors.Join(err, r.plan.checkOutcomes()); err == nil {
+	report := newReport(r.plan, computePayoutTag(r.Name), ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: !isUnpaidProved}, r.start == nil || r.hasSigned)
+	report.MaxCharge = addSaturating(r.history.charge, r.charge)
+	if err == nil {
+		r.markFinished()
 		report.Tokens = r.readTokens(ctx)
 	}
 	return report, err
@@ -138,117 +154,107 @@ func (r *run) applyTimeout(ctx context.Context) (context.Context, context.Cancel
 	return context.WithTimeoutCause(ctx, r.Timeout, fmt.Errorf("the timeout of %v expired", r.Timeout))
 }
 
-func (r *run) runLocked(ctx context.Context, action func([]*version) error) error {
-	ctx, cancel := r.applyTimeout(ctx)
-	defer cancel()
-	err := r.store.runLocked(ctx, action)
-	if errors.Is(err, storage.ErrLocked) { // Its holder may be paying the open rows.
-		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+func (r *run) payRows(ctx context.Context) (err error) {
+	if r.Name == "" && !r.CreatedAt.IsZero() { // All payouts without a name share their keys and markers, which are older.
+		return errors.New("--created-at needs --idempotency-key")
+	}
+	if r.recorded, err = r.Records.ReadPayout(ctx, r.RecordPath); err != nil {
+		return markUnknown(err)
+	}
+	for minMarkerCount := 0; ; {
+		r.isPlanChecked = false
+		if err := r.updatePlan(ctx, minMarkerCount); err != nil {
+			return err
+		}
+		if err := r.checkIntent(ctx); err != nil {
+			return err
+		}
+		if r.isPlanChecked = true; r.plan.checkOutcomes() != nil {
+			return nil
+		}
+		if isReady, err := r.awaitOtherVersion(ctx); err != nil {
+			r.isPlanChecked = false
+			return err
+		} else if !isReady {
+			continue
+		}
+		next := r.selectMarker()
+		if next == nil && len(r.plan.openRows) == 0 {
+			return nil
+		}
+		if err := r.prepareSchedule(ctx, next); err != nil {
+			return err
+		}
+		r.OnWarning(r.store.addVersion(r.version, r.plan.rows))
+		if next == nil {
+			return r.sendRows(ctx)
+		}
+		if err := r.commitMarker(ctx, next); err != nil {
+			return err
+		}
+		minMarkerCount = len(r.history.markers) + 1
+	}
+}
+
+// updatePlan reads the ledger and the journal. It keeps the plan and its schedule if no row has a new debit.
+func (r *run) updatePlan(ctx context.Context, minMarkerCount int) (err error) {
+	isFirst := r.start == nil
+	if err := r.readAccount(ctx); err != nil {
+		return err
+	}
+	if r.versions = r.store.listVersions(); isFirst {
+		r.start = r.newStartState()
+	}
+	if isFirst || len(r.history.rowDebits) != r.plan.debitCount {
+		r.schedule = nil
+		r.plan, err = newPlan(r.plan.rows, r.history.tag, r.history.rowDebits, r.recorded)
+	}
+	if len(r.history.markers) < minMarkerCount || len(r.history.markers) > 0 && r.history.markers[0].debit.Transfer.ID != computeMarkerID(r.history.tag, 0) {
+		return fmt.Errorf("%w: the payout %q has debits from before --created-at %s; state the time of its first run", client.ErrOutcomeUnknown, r.Name, r.CreatedAt.Format(time.RFC3339))
 	}
 	return err
 }
 
-func (r *run) payRows(ctx context.Context) error {
-	recorded, err := r.Records.ReadPayout(ctx, r.RecordPath)
-	if err != nil {
-		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
-	}
-	for deadline := time.Now().Add(r.Timeout); ; {
-		s, expiryTime, err := r.prepareRun(ctx, recorded)
-		switch {
-		case err != nil:
-			return err
-		case s != nil:
-			return r.sendRows(ctx, s)
-		case expiryTime.IsZero():
-			return nil
-		}
-		r.isPlanChecked = false
-		delay := max(time.Until(expiryTime), heartbeatInterval) // Block time lags behind the clock.
-		isInTime := delay < time.Until(deadline)
-		if isInTime && delay > heartbeatInterval {
-			r.OnWait(expiryTime)
-		}
-		if !isInTime || !realtime.Sleep(ctx, delay) {
-			return fmt.Errorf("%w: transfers of this payout's run with other rows can still execute; repeat the command after %s, or once that run has ended",
-				client.ErrOutcomeUnknown, expiryTime.Format(time.RFC3339))
-		}
-	}
-}
-
-// prepareRun makes the plan. It returns the schedule of the rows to sign, or a time at which to call it again, or neither.
-func (r *run) prepareRun(ctx context.Context, recorded []payerrecord.Transfer) (s *schedule, expiryTime time.Time, err error) {
-	r.hasOtherTransfers = false
-	balance, debits, err := r.readAccount(ctx)
-	if err != nil {
-		return nil, expiryTime, err
-	}
-	if r.plan, err = newPlan(r.plan.rows, computePayoutTag(r.Name), debits, recorded); err != nil {
-		return nil, expiryTime, err
-	}
-	checkIntent := func(versions []*version) error {
-		expiryTime = r.inspectOtherRuns(versions, balance.BlockTime)
-		return cmp.Or(r.checkSinglePayment(debits), r.checkFile(versions), r.checkOtherPayouts(versions, debits))
-	}
-	err = r.runLocked(ctx, checkIntent)
-	if err == nil && !r.IgnoresOtherPayouts && len(r.plan.openRows) > 0 {
-		err = r.plan.checkOtherRecords(r.Records.ListOtherPayouts(ctx, r.RecordPath))
-	}
-	if r.isPlanChecked = err == nil; err != nil || !expiryTime.IsZero() || r.plan.checkOutcomes() != nil {
-		return nil, expiryTime, err
-	}
-	if len(r.plan.openRows) == 0 {
-		r.markFinished(ctx)
-		return nil, expiryTime, nil
-	}
-	if s, err = r.newSchedule(ctx); err == nil {
-		err = r.checkCost(s, balance)
-	}
-	if err != nil {
-		return nil, expiryTime, err
-	}
-	err = r.runLocked(ctx, func(versions []*version) (err error) { // Another payout may have started during the lookups.
-		if err := checkIntent(versions); err != nil || !expiryTime.IsZero() {
-			s = nil
-			return err
-		}
-		r.stopRun, err = r.store.startRun(r.version, r.plan.rows)
-		return err
-	})
-	r.isPlanChecked = err == nil
-	return s, expiryTime, err
-}
-
 // readAccount reads the balance first, so that a concurrent run's payments are not missing from it and also counted as unpaid.
-func (r *run) readAccount(ctx context.Context) (balance client.Balance, debits []client.Debit, err error) {
+func (r *run) readAccount(ctx context.Context) error {
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
-	if balance, err = r.Ledger.GetBalance(ctx, r.Address, r.After...); err == nil {
-		debits, err = r.Payer.ListDebits(ctx, r.CreatedAt)
+	balance, err := r.Ledger.GetBalance(ctx, r.Address, r.After...)
+	if err != nil {
+		return markUnknown(err)
 	}
-	if err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
-		err = fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+	debits, err := r.Payer.ListDebits(ctx, r.CreatedAt)
+	if err != nil {
+		return markUnknown(err)
 	}
-	return balance, debits, err
+	tag := computePayoutTag(r.Name)
+	r.balance, r.debits, r.histories, r.charge = balance, debits, readHistories(debits, tag), 0
+	r.history = r.histories[tag]
+	return nil
 }
 
-// markFinished records the end of this version, and of those that it continues. The rows are paid even if that fails.
-func (r *run) markFinished(ctx context.Context) {
+func markUnknown(err error) error {
+	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+}
+
+// markFinished records the end of this version in the local files, and of those that it continues. The rows are paid even if that fails.
+func (r *run) markFinished() {
 	var recorded []*payerrecord.Transfer
 	for _, paid := range r.plan.payments {
 		if paid.recorded != nil {
 			recorded = append(recorded, paid.recorded)
 		}
 	}
-	r.version.IsSending, r.version.IsFinished = false, true
-	r.OnWarning(errors.Join(payerrecord.MarkFinished(recorded), r.runLocked(ctx, func(versions []*version) error {
-		err := r.store.writeVersion(r.version)
-		for _, v := range slices.DeleteFunc(versions, func(v *version) bool { return v.IsFinished || r.store.getPath(v) == r.store.getPath(r.version) }) {
-			if v.Name == r.Name && (r.Name != "" || r.IsResume || v.matchesFile(r.FileName) || v.RowsHash == r.version.RowsHash) {
-				v.IsFinished = true
-				err = errors.Join(err, r.store.writeVersion(v))
-			}
+	err := errors.Join(payerrecord.MarkFinished(recorded), r.store.addVersion(r.version, nil))
+	isCurrent := r.history.getCurrent() == nil || r.history.isCurrent(r.rowsTag)
+	for _, v := range r.store.listVersions() {
+		isReplaced := isCurrent && (r.Name != "" || r.IsResume || v.matchesFile(r.FileName))
+		if v.Name == r.Name && !v.IsFinished && (isReplaced || v.RowsHash == r.version.RowsHash) {
+			err = errors.Join(err, v.markFinished())
 		}
-		return err
-	})))
+	}
+	r.OnWarning(err)
 }

@@ -5,18 +5,14 @@ import (
 	"encoding/csv"
 	"errors"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/protocol"
@@ -39,7 +35,7 @@ func TestS7FaultsAndStaleReadsPayEveryRowOnce(t *testing.T) {
 	longtest.SkipIfShort(t)
 	for seed := range uint64(100) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
-		f.options.Name, f.options.JournalDirectory = []string{"", "march"}[seed%2], ""
+		f.options.Name, f.options.JournalDirectories = []string{"", "march"}[seed%2], nil
 		rows := make([]Row, 40)
 		for index := range rows { // Many rows are equal, or differ only in their amounts.
 			rows[index] = newRow(index+2, byte(random.IntN(3)), protocol.Amount(1+random.IntN(3)), strconv.Itoa(random.IntN(2)))
@@ -67,7 +63,6 @@ func TestEditedRowIsAConflictWithoutAJournal(t *testing.T) {
 		for _, f.options.IsResume = range []bool{false, true} {
 			report := f.requireStopped(ErrChangedRow, edited, bob, carol)
 			require.Equal(t, []int{1, 0, 2}, []int{report.PaidCount, report.UnpaidCount, report.UnknownCount})
-			require.True(t, report.IsRefused())
 		}
 	}
 }
@@ -75,7 +70,7 @@ func TestEditedRowIsAConflictWithoutAJournal(t *testing.T) {
 func TestAmountEditedDuringAnotherRunIsAConflict(t *testing.T) {
 	f := newFixture(t)
 	f.requirePaid(alice)
-	f.hiddenCount = 1
+	f.hiddenCount, f.options.IsResume = 1, true
 	require.Equal(t, 1, f.requireStopped(client.ErrConflict, newRow(2, 1, 11, "0042")).UnknownCount)
 }
 
@@ -90,7 +85,7 @@ func TestRejectedRowIsPaidOnceLater(t *testing.T) {
 	}
 	f.setFault(faultNone)
 	corrected := newRow(3, 2, 15, "b")
-	for range 2 {
+	for _, f.options.IsResume = range []bool{true, false} {
 		f.requirePaid(corrected)
 		f.deleteJournal()
 	}
@@ -135,19 +130,16 @@ func TestIdempotencyKeyNamesOneSetOfRowsInAnyFile(t *testing.T) {
 
 func TestOnlyAFinishedPayoutIsRepeatedUnderAnotherName(t *testing.T) {
 	f := newFixture(t)
-	f.setFault(faultLoseAnswer)
-	_, err := f.runPayout(alice)
-	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-	f.setFault(faultNone)
+	f.interruptPayout([]Row{alice, carol}, carol.Reference)
 	f.options.Name = "march"
 	f.requireStopped(ErrOtherPayout, alice, bob)
 	f.hiddenCount = 1 // The other payout has only started.
 	f.requireStopped(ErrOtherPayout, alice)
 	f.options.Name, f.hiddenCount = "", 0
-	f.requirePaid(alice)
+	f.requirePaid(alice, carol)
 	f.options.Name = "march"
 	f.requirePaid(alice)
-	f.requireReceived(alice, alice)
+	f.requireReceived(alice, alice, carol)
 }
 
 func TestUnpaidRowOfAnUnfinishedPayoutStopsAnother(t *testing.T) {
@@ -176,67 +168,19 @@ func TestPayoutWithoutANameRepeatsNoOtherWithoutAJournal(t *testing.T) {
 	f.requireReceived(alice, alice, bob, carol)
 }
 
-func TestChangedFileWaitsForTheTransfersOfTheEarlierOne(t *testing.T) {
-	f := newFixture(t)
-	f.setFault(faultLoseRequest)
-	_, err := f.runPayout(alice)
-	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-	f.setFault(faultNone)
-	edited := newRow(2, 1, 10, "42")
-	require.Equal(t, 1, f.requireStopped(client.ErrOutcomeUnknown, edited).UnknownCount)
-
-	startTime := time.Now()
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(startTime)) // File times are real.
-		f.t, f.options.Timeout = t, 2*protocol.ExecutionWindow
-		f.options.OnWait = func(time.Time) { // The lost transfer arrives.
-			id := rowID{payout: computePayoutTag(""), row: computeRowTag(alice.Order, 0)}
-			_, err := f.PayOrder(t.Context(), client.Order{ID: id.encode(), Payments: []protocol.Payment{alice.Payment}, Reference: []byte(alice.Reference)}, client.StatusCommitted)
-			require.NoError(t, err)
-		}
-		_, err = f.runPayout(edited)
-		require.ErrorIs(t, err, ErrChangedRow)
-		require.GreaterOrEqual(t, time.Since(startTime), protocol.ExecutionWindow)
-		f.requireReceived(alice)
-	})
-}
-
-// ageVersions moves the journal's heartbeats into the past.
-func (f *fixture) ageVersions(age time.Duration) {
-	paths, err := filepath.Glob(filepath.Join(f.options.JournalDirectory, versionDirectory, "*"+versionSuffix))
-	require.NoError(f.t, err)
-	for _, path := range paths {
-		require.NoError(f.t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
-	}
-}
-
-func TestChangedFileWaitsForASuspendedRunAndForBlockTime(t *testing.T) {
-	f, edited := newFixture(t), newRow(2, 1, 10, "42")
-	f.options.Timeout = heartbeatInterval / 2
-	f.requirePaid(bob)
-	stopRun, err := versionStore{f.options.JournalDirectory, f.options.Networks}.startRun(&version{Network: f.options.Networks[0]}, nil)
-	require.NoError(t, err)
-	f.ageVersions(2 * protocol.ExecutionWindow)
-	f.requireStopped(client.ErrOutcomeUnknown, edited)
-	stopRun()
-	f.ageVersions(2 * protocol.ExecutionWindow)
-	f.blockLag = 2 * protocol.ExecutionWindow
-	f.requireStopped(client.ErrOutcomeUnknown, edited)
-	f.blockLag = 0
-	f.requirePaid(edited)
-}
-
 func TestRowInFlightIsNotReportedAsUnpaid(t *testing.T) {
 	f := newFixture(t)
 	f.setFault(faultLoseRequest)
 	_, err := f.runPayout(alice)
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	f.balance = 0
-	report := f.requireStopped(client.ErrOutcomeUnknown, alice)
-	require.Equal(t, 1, report.UnknownCount)
-	require.True(t, report.IsRefused())
-	f.ageVersions(2 * protocol.ExecutionWindow)
-	report, err = f.runPayout(alice)
+	f.deleteJournal()
+	f.options.Timeout = 10 * time.Second
+	require.Equal(t, 1, f.requireStopped(client.ErrOutcomeUnknown, alice).UnknownCount)
+	f.options.Timeout = 90 * time.Second
+	report, err := f.runPayout(alice)
+	f.deliverAllPending(f.now)
+	f.requireReceived()
 	require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
 	require.Equal(t, 1, report.UnpaidCount)
 }
@@ -256,17 +200,17 @@ func TestMissingDebitsMakeEveryRowUnknown(t *testing.T) {
 	f.listErr = &client.UncheckedOrderError{FirstMissing: 1, LastMissing: 2, Cause: client.ErrPruned}
 	report := f.requireStopped(f.listErr, alice, bob)
 	require.Equal(t, 2, report.UnknownCount)
-	require.True(t, report.IsRefused())
 }
 
 func TestNothingIsSignedWithoutFundsOrAfterCancellation(t *testing.T) {
 	f := newFixture(t)
-	f.parameters.Fee, f.balance = 1, 31
+	f.parameters.Fee, f.balance = 1, 32
 	report, err := f.runPayout(alice, bob)
-	require.ErrorContains(t, err, "insufficient funds: 2 unpaid rows cost 32")
+	require.ErrorContains(t, err, "insufficient funds: 2 unpaid rows cost 33")
 	require.Equal(t, 2, report.UnpaidCount)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
+	f.options.Timeout = time.Millisecond
 	_, err = Run(ctx, []Row{alice}, f.options)
 	require.ErrorIs(t, err, context.Canceled)
 	require.Zero(t, f.signedCount)
@@ -285,21 +229,21 @@ func TestMaxChargeBoundsTheSumOverAllRuns(t *testing.T) {
 		require.Equal(t, &expected, actual)
 		require.Equal(t, signedCount, f.signedCount)
 	}
-	requireRefusal(client.ChargeError{Required: 106, Limit: 6})
-	f.options.MaxCharge = new(protocol.Amount(106))
+	requireRefusal(client.ChargeError{Required: 107, Limit: 7})
+	f.options.MaxCharge = new(protocol.Amount(107))
 	f.setFault(faultReject, carol.Reference)
 	_, err := f.runPayout(rows...)
 	require.ErrorIs(t, err, client.ErrRejected)
 	f.setFault(faultNone)
-	requireRefusal(client.ChargeError{Required: 107, Limit: 106})
+	requireRefusal(client.ChargeError{Required: 108, Limit: 107})
 	f.options.MaxCharge = nil
-	require.Equal(t, protocol.Amount(107), f.requirePaid(rows...).MaxCharge)
+	require.Equal(t, protocol.Amount(108), f.requirePaid(rows...).MaxCharge)
 	f.requireReceived(rows...)
 }
 
 func TestAllRunsSignAPayeesPriceInTheSameRow(t *testing.T) {
 	f, other := newFixture(t), newRow(3, 1, alice.Amount, "other")
-	f.parameters, f.options.MaxCharge = protocol.Parameters{Fee: 1, AccountPrice: 100}, new(protocol.Amount(102))
+	f.parameters, f.options.MaxCharge = protocol.Parameters{Fee: 1, AccountPrice: 100}, new(protocol.Amount(103))
 	pricedIDs := make(map[protocol.TransferID]bool)
 	f.selectFault = func(order client.Order) fault {
 		pricedIDs[order.ID] = true
@@ -316,7 +260,7 @@ func TestAllRunsSignAPayeesPriceInTheSameRow(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	f.setFault(faultNone)
 	clear(f.received) // The first credit has not settled.
-	require.Equal(t, protocol.Amount(102), f.requirePaid(alice, other).MaxCharge)
+	require.Equal(t, protocol.Amount(103), f.requirePaid(alice, other).MaxCharge)
 	f.requireReceived(alice, other)
 }
 
@@ -359,7 +303,7 @@ func TestRowOfAnotherRecordStopsThePayout(t *testing.T) {
 func TestReferenceStaysTextInOutcomes(t *testing.T) {
 	for _, reference := range []string{"=1+1", "a;=1+1", "\t@SUM(1)", "\x1b[2J\n", "0042", `a,"b`} {
 		var output strings.Builder
-		require.NoError(t, newFixture(t).requirePaid(newRow(2, 1, 5, reference)).WriteOutcomes(&output))
+		require.NoError(t, newFixture(t).requirePaid(newRow(2, 1, 5, reference)).WriteOutcomes(&output, nil))
 		table, err := csv.NewReader(strings.NewReader(output.String())).ReadAll()
 		require.NoError(t, err)
 		require.Regexp(t, `^"[ -:<-~]*"$`, table[1][5])
@@ -367,28 +311,4 @@ func TestReferenceStaysTextInOutcomes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, reference, unquoted)
 	}
-}
-
-// The first run's transfer is still in flight, and only its journal knows of it. The edited reference gives the row another id.
-func TestReferenceEditedInFlightWithoutAJournalPaysOnce(t *testing.T) {
-	f := newFixture(t)
-	var inFlight client.Order
-	f.selectFault = func(order client.Order) fault {
-		inFlight = order
-		return faultLoseRequest
-	}
-	_, err := f.runPayout(alice)
-	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-	f.setFault(faultNone)
-	f.deleteJournal()
-	edited := newRow(2, 1, 10, "42")
-	_, _ = f.runPayout(edited)
-	_, _ = f.PayOrder(t.Context(), inFlight, client.StatusCommitted)
-	knownbug.Expect(t, "edited-payout", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.Len(t, f.debits, 1) },
-		Bound: func(t testing.TB) { // A repetition pays no third time.
-			_, _ = f.runPayout(edited)
-			require.LessOrEqual(t, len(f.debits), 2)
-		},
-	})
 }

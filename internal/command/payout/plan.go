@@ -14,9 +14,10 @@ import (
 // Errors of a file whose intent is ambiguous.
 var (
 	ErrChangedRow  = errors.New("conflict: the row may be an edit of an earlier payment")
-	ErrChangedFile = errors.New("the file's rows have changed since the payout paid some")
+	ErrChangedFile = errors.New("the file's rows have changed since the payout began")
 	ErrOtherFile   = errors.New("the row equals a payment of another file")
 	ErrOtherPayout = errors.New("the row equals a payment of another payout")
+	ErrUnfinished  = errors.New("another file without a name has unpaid rows")
 )
 
 var errMissingRecord = errors.New("a release before format 4 has paid other rows of this payout, and its record is missing")
@@ -30,6 +31,7 @@ type payment struct {
 	charge protocol.Amount // The signed limit, if this run has seen it execute.
 
 	isEarlier bool
+	index     protocol.DebitIndex   // Of an earlier debit.
 	recorded  *payerrecord.Transfer // Set if it is from before a migration.
 }
 
@@ -44,13 +46,18 @@ type plan struct {
 	unmatched []*payment
 	openRows  []int
 	ids       []rowID // By row.
-	// earlierCharge bounds what the payout's transfers have cost since format 4, the rejected ones too.
-	earlierCharge protocol.Amount
+	// debitCount is the number of debits from which the plan is made.
+	debitCount int
 }
 
-// newPlan takes the payer's debits, and the transfers of the payout's record from before a migration.
+func newEmptyPlan(rows []Row) *plan {
+	return &plan{rows: rows, payments: make([]*payment, len(rows)), ids: make([]rowID, len(rows))}
+}
+
+// newPlan takes the debits of the payout's rows, and the transfers of the payout's record from before a migration.
 func newPlan(rows []Row, tag payoutTag, debits []client.Debit, recorded []payerrecord.Transfer) (*plan, error) {
-	p := &plan{rows: rows, payments: make([]*payment, len(rows)), ids: make([]rowID, len(rows))}
+	p := newEmptyPlan(rows)
+	p.debitCount = len(debits)
 	var earlier []*payment
 	for index := range recorded {
 		t := &recorded[index]
@@ -59,16 +66,12 @@ func newPlan(rows []Row, tag payoutTag, debits []client.Debit, recorded []payerr
 	usedTags, nextAttempts := make(map[rowTag]bool), make(map[rowTag]int)
 	for _, debit := range debits {
 		id := decodeRowID(debit.Transfer.ID)
-		if id.payout != tag {
-			continue
-		}
-		p.earlierCharge = addSaturating(p.earlierCharge, debit.Transfer.MaxCharge)
 		if debit.Result != protocol.ResultCommitted {
 			nextAttempts[id.row] = max(nextAttempts[id.row], id.attempt+1)
 			continue
 		}
 		usedTags[id.row] = true
-		earlier = append(earlier, &payment{Order: getOrder(debit.Transfer), id: debit.Transfer.ID, status: client.StatusCommitted, isEarlier: true})
+		earlier = append(earlier, &payment{Order: getOrder(debit.Transfer), id: debit.Transfer.ID, status: client.StatusCommitted, isEarlier: true, index: debit.Index})
 	}
 	p.matchRows(earlier)
 	isContinued := p.findRow(func(paid *payment) bool { return paid.recorded != nil }) != nil
@@ -158,15 +161,16 @@ func (p *payment) describeUnmatched() string {
 	return fmt.Sprintf("transfer %s has the payee %s, the amount %d, the reference %q and the status %s, but no row matches it", p.id, p.Payee, p.Amount, p.Reference, p.status)
 }
 
-// findOtherPayment returns an open row that a payout with another tag has paid.
-func (p *plan) findOtherPayment(debits []client.Debit) (*Row, rowID) {
-	byTag := make(map[rowTag]int, len(p.openRows))
-	for _, index := range p.openRows {
-		byTag[p.ids[index].row] = index
+// findOtherPayment returns an open row that equals a committed debit of another payout, and that debit's id. isOther selects the
+// payouts. It is told whether the id proves a row, which a payout without markers needs.
+func (p *plan) findOtherPayment(debits []client.Debit, isOther func(tag payoutTag, hasRowID bool) bool) (*Row, rowID) {
+	openRows, openTags := make(map[Order]int, len(p.openRows)), make(map[rowTag]bool, len(p.openRows))
+	for _, index := range slices.Backward(p.openRows) {
+		openRows[p.rows[index].Order], openTags[p.ids[index].row] = index, true
 	}
 	for _, debit := range debits {
 		id := decodeRowID(debit.Transfer.ID)
-		if index, isOpen := byTag[id.row]; isOpen && debit.Result == protocol.ResultCommitted && getOrder(debit.Transfer) == p.rows[index].Order {
+		if index, isOpen := openRows[getOrder(debit.Transfer)]; isOpen && debit.Result == protocol.ResultCommitted && isOther(id.payout, openTags[id.row]) {
 			return &p.rows[index], id
 		}
 	}

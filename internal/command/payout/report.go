@@ -2,7 +2,6 @@ package payout
 
 import (
 	"cmp"
-	"encoding/csv"
 	"fmt"
 	"io"
 	"strconv"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/client/verifier"
-	"github.com/salvora/salvora/internal/platform/csvtable"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -40,14 +38,20 @@ type Report struct {
 
 	plan      *plan
 	ambiguity ambiguity
-	hasSigned bool
+	tag       payoutTag
+	// canLackPayments tells that an outcomes file can know more: the run has not read the ledger, or has emptied that file since.
+	canLackPayments bool
 }
 
 // ambiguity tells which statuses in the plan may be untrue of the file's rows, and so are reported as unknown.
 type ambiguity struct{ ofPaidRows, ofUnpaidRows bool }
 
-// IsRefused reports a run that signed nothing, and could not check the open rows. It knows less than earlier runs did.
-func (r *Report) IsRefused() bool { return r.ambiguity.ofUnpaidRows && !r.hasSigned }
+// NewUnknownReport returns the report of a run that has not read the ledger.
+func NewUnknownReport(rows []Row, name string) *Report {
+	return newReport(newEmptyPlan(rows), computePayoutTag(name), ambiguity{ofUnpaidRows: true}, true)
+}
+
+func isUnpaid(paid *payment) bool { return getRowStatus(paid) == statusUnpaid }
 
 func (r *Report) getStatus(paid *payment) string {
 	status := getRowStatus(paid)
@@ -70,8 +74,8 @@ func getRowStatus(paid *payment) string {
 	return statusUnpaid
 }
 
-func newReport(p *plan, ambiguous ambiguity, hasSigned bool) *Report {
-	report := &Report{RowCount: len(p.rows), plan: p, ambiguity: ambiguous, hasSigned: hasSigned}
+func newReport(p *plan, tag payoutTag, ambiguous ambiguity, canLackPayments bool) *Report {
+	report := &Report{RowCount: len(p.rows), plan: p, ambiguity: ambiguous, tag: tag, canLackPayments: canLackPayments}
 	for index, paid := range p.payments {
 		switch report.getStatus(paid) {
 		case statusUnpaid:
@@ -97,24 +101,6 @@ func (r *Report) WriteText(writer io.Writer) error {
 		_, err = fmt.Fprintf(writer, "Read tokens: %s\n", strings.Join(verifier.FormatTokens(r.Tokens), ","))
 	}
 	return err
-}
-
-// OutcomesHeader is the first line that WriteOutcomes writes.
-const OutcomesHeader = "line,status,transfer_id,to,amount,quoted_reference\n"
-
-// WriteOutcomes writes the status of each row as CSV.
-func (r *Report) WriteOutcomes(writer io.Writer) error {
-	table := [][]string{strings.Split(strings.TrimSpace(OutcomesHeader), ",")}
-	for index, row := range r.plan.rows {
-		paid, id := r.plan.payments[index], ""
-		if paid != nil {
-			id = paid.id.String()
-		}
-		table = append(table, []string{
-			strconv.Itoa(row.LineNumber), r.getStatus(paid), id, row.Payee.String(), row.Amount.String(), csvtable.QuoteText(row.Reference),
-		})
-	}
-	return csv.NewWriter(writer).WriteAll(table)
 }
 
 // checkOutcomes names the rows whose outcome is unknown, or else those whose transfer has failed.

@@ -1,15 +1,13 @@
 package payout
 
 import (
-	"os"
-	"path/filepath"
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -26,7 +24,8 @@ func TestEditedFilePaysNobodyTwice(t *testing.T) {
 				f.requirePaid(alice, bob)
 				if !hasJournal {
 					f.deleteJournal()
-				} else if name != "reordered" {
+				}
+				if name != "reordered" {
 					f.requireStopped(ErrChangedFile, test.rows...)
 				}
 				for _, f.options.IsResume = range []bool{true, false} {
@@ -42,9 +41,7 @@ func TestEditedFilePaysNobodyTwice(t *testing.T) {
 func TestRemovedDuplicateIsNotResent(t *testing.T) {
 	for paidOccurrence := range 2 {
 		f := newFixture(t)
-		id := rowID{payout: computePayoutTag(""), row: computeRowTag(alice.Order, paidOccurrence)}
-		_, err := f.PayOrder(t.Context(), client.Order{ID: id.encode(), Payments: []protocol.Payment{alice.Payment}, Reference: []byte(alice.Reference)}, client.StatusCommitted)
-		require.NoError(t, err)
+		f.payUnmarkedRow(alice, paidOccurrence)
 		f.options.IsResume = true
 		f.requirePaid(alice)
 		f.requireReceived(alice)
@@ -58,6 +55,8 @@ func TestChangedRowIsNotResent(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	f.setFault(faultNone)
 	f.deleteJournal()
+	f.requireStopped(ErrUnfinished, corrected)
+	f.options.IsResume = true
 	f.requirePaid(corrected)
 	f.requireReceived(corrected)
 }
@@ -66,19 +65,8 @@ func TestCostAboveTheLargestAmountDoesNotWrapAround(t *testing.T) {
 	f := newFixture(t)
 	f.parameters.Fee = 1
 	_, err := f.runPayout(newRow(2, 1, protocol.MaxAmount, ""))
-	require.ErrorContains(t, err, "cost 18446744073709551616")
+	require.ErrorContains(t, err, "cost 18446744073709551617")
 	require.Zero(t, f.signedCount)
-}
-
-func TestRunThatLosesTheWaitForTheLockReportsUnknownRows(t *testing.T) {
-	f := newFixture(t)
-	directory := filepath.Join(f.options.JournalDirectory, versionDirectory)
-	require.NoError(t, os.MkdirAll(directory, 0o700))
-	lock, err := storage.LockFile(t.Context(), filepath.Join(directory, lockFileName))
-	require.NoError(t, err)
-	defer lock.Close()
-	f.options.Timeout = 50 * time.Millisecond
-	require.Equal(t, 2, f.requireStopped(client.ErrOutcomeUnknown, alice, bob).UnknownCount, "the holder of the lock may be paying them")
 }
 
 // A payout without a name starts while a named one is about to send, and has one of its rows. Either run may stop.
@@ -88,7 +76,7 @@ func TestOverlappingRunsPayEachRowOnce(t *testing.T) {
 	unnamed.Timeout = time.Second
 	f.options.Name = "march"
 	f.options.BeforeSigning = func() error {
-		_, _ = Run(t.Context(), []Row{bob}, unnamed)
+		_, _ = Run(context.WithoutCancel(t.Context()), []Row{bob}, unnamed)
 		hasOverlapped = true
 		return nil
 	}

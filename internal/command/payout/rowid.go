@@ -37,7 +37,9 @@ func computePayoutTag(name string) (tag payoutTag) {
 // NewRowMatcher returns a function that recognizes the ids of the payout with name.
 func NewRowMatcher(name string) func(protocol.TransferID) bool {
 	tag := computePayoutTag(name)
-	return func(id protocol.TransferID) bool { return decodeRowID(id).payout == tag }
+	return func(id protocol.TransferID) bool {
+		return decodeRowID(id).payout == tag || id == computeMarkerID(tag, 0)
+	}
 }
 
 // computeRowTag takes the row's occurrence among those with its payee and reference, from 0.

@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -20,40 +19,33 @@ import (
 const (
 	versionDirectory = "payouts"
 	versionSuffix    = ".json"
-	lockFileName     = "LOCK"
 	// runSuffix follows the name of a version. Each process that signs its rows holds a shared lock on that file.
 	runSuffix = ".run"
 	// rowsSuffix follows the name of an unfinished version. That file has the rowDigest of each of its rows.
 	rowsSuffix = ".rows"
-	// heartbeatInterval is the time between updates of a running version's modification time.
-	heartbeatInterval = time.Second
 )
 
-// version is the journal's entry for one file with which a payout has run. The ledger does not show which file a payment was in,
-// nor whether a payout had more rows, so only these entries catch those mistakes. No repetition of a file depends on them.
+// version is the journal's entry for one file with which a payout has run. It adds what a marker cannot hold: the payout's name, the
+// file's path, and the unpaid rows. Those only catch a mistaken name.
 type version struct {
 	Network  protocol.NetworkID `json:"network"`
 	Name     string             `json:"name"`
 	FileName string             `json:"file"`
 	RowsHash protocol.Hash      `json:"rows_hash"`
-	// IsSending is set from before the first signature until each transfer has an outcome.
-	IsSending  bool `json:"sending"`
-	IsFinished bool `json:"finished"`
+	// UsesMarkers is false for the entry of a release without markers. Only then do IsSending and IsFinished state the payout's
+	// progress, and only until it has a marker.
+	UsesMarkers bool `json:"markers"`
+	IsSending   bool `json:"sending"`
+	IsFinished  bool `json:"finished"`
+	// RawName and RawFileName keep the bytes that are not UTF-8, which a JSON string cannot.
+	RawName     []byte `json:"raw_name,omitempty"`
+	RawFileName []byte `json:"raw_file,omitempty"`
 
+	path             string
 	modificationTime time.Time
-	isRunning        bool
 }
 
-// getExpiryTime returns a block time after which no transfer executes that the version has signed so far.
-func (v *version) getExpiryTime() time.Time {
-	switch {
-	case v.isRunning: // A suspended process has no heartbeat.
-		return time.Now().Add(protocol.ExecutionWindow)
-	case v.IsSending:
-		return v.modificationTime.Add(heartbeatInterval + protocol.ExecutionWindow)
-	}
-	return time.Time{}
-}
+func (v *version) getRowsTag() rowsTag { return rowsTag(v.RowsHash[:]) }
 
 func (v *version) matchesFile(fileName string) bool {
 	first, firstErr := os.Stat(v.FileName)
@@ -61,48 +53,88 @@ func (v *version) matchesFile(fileName string) bool {
 	return v.FileName == fileName || firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
-// versionStore holds the versions of a payer's payouts. It stores nothing if journalDirectory is empty.
-type versionStore struct {
-	journalDirectory string
-	networks         []protocol.NetworkID
+// markRunning makes isRunning true until unlock is called. The lock only turns the status unpaid of another run into unknown.
+func (v *version) markRunning() (unlock func()) {
+	if v.path == "" {
+		return func() {}
+	}
+	lock := flock.New(v.path + runSuffix)
+	_ = lock.RLock()
+	return func() { _ = lock.Close() }
 }
 
-func (s versionStore) getPath(v *version) string {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %s", v.Network, v.Name, v.FileName, v.RowsHash))
-	return filepath.Join(s.journalDirectory, versionDirectory, fmt.Sprintf("%x%s", hash[:16], versionSuffix))
-}
-
-// runLocked passes the readable versions to action, which must not wait for the network.
-func (s versionStore) runLocked(ctx context.Context, action func([]*version) error) error {
-	if s.journalDirectory == "" {
-		return action(nil)
-	}
-	directory := filepath.Join(s.journalDirectory, versionDirectory)
-	if err := storage.CreateDirectory(directory); err != nil {
-		return err
-	}
-	lock, err := storage.LockFile(ctx, filepath.Join(directory, lockFileName))
-	if err != nil {
-		return err
-	}
+// isRunning reports whether a process is signing the rows of v.
+func (v *version) isRunning() bool {
+	lock := flock.New(v.path+runSuffix, flock.SetFlag(os.O_RDONLY))
 	defer lock.Close()
-	names, err := storage.ListDirectory(directory)
+	isLocked, err := lock.TryLock()
+	return !isLocked && err == nil
+}
+
+// versionStore holds the versions of a payer's payouts. It reads all directories, and writes to the first that accepts the data.
+type versionStore struct {
+	directories []string
+	networks    []protocol.NetworkID
+}
+
+// listVersions returns the readable versions, oldest first. Any file of the journal may be lost.
+func (s versionStore) listVersions() (versions []*version) {
+	for _, directory := range s.directories {
+		names, _ := storage.ListDirectory(filepath.Join(directory, versionDirectory))
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != versionSuffix }) {
+			v := &version{path: filepath.Join(directory, versionDirectory, name)}
+			data, readErr := os.ReadFile(v.path)
+			info, statErr := os.Stat(v.path)
+			if errors.Join(readErr, statErr) != nil || json.Unmarshal(data, v) != nil || !slices.Contains(s.networks, v.Network) {
+				continue
+			}
+			if v.RawFileName != nil {
+				v.Name, v.FileName = string(v.RawName), string(v.RawFileName)
+			}
+			v.modificationTime, versions = info.ModTime(), append(versions, v)
+		}
+	}
+	slices.SortStableFunc(versions, func(a, b *version) int { return a.modificationTime.Compare(b.modificationTime) })
+	return versions
+}
+
+// addVersion stores v unless it exists. rows may be nil for a finished version.
+func (s versionStore) addVersion(v *version, rows []Row) (err error) {
+	v.RawName, v.RawFileName = []byte(v.Name), []byte(v.FileName)
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %s", v.Network, v.Name, v.FileName, v.RowsHash))
+	for _, directory := range s.directories {
+		if v.path = filepath.Join(directory, versionDirectory, fmt.Sprintf("%x%s", hash[:16], versionSuffix)); json.Valid(readFileOrNil(v.path)) {
+			return nil
+		}
+		writeErr := v.writeRows(rows)
+		if writeErr == nil {
+			writeErr = v.writeEntry()
+		}
+		if writeErr == nil {
+			return nil
+		}
+		err = errors.Join(err, writeErr)
+	}
+	return err
+}
+
+func readFileOrNil(path string) []byte {
+	data, _ := os.ReadFile(path)
+	return data
+}
+
+func (v *version) writeEntry() error {
+	data, err := json.Marshal(v)
 	if err != nil {
 		return err
 	}
-	var versions []*version
-	for _, name := range names {
-		path, v := filepath.Join(directory, name), new(version)
-		if filepath.Ext(name) != versionSuffix {
-			continue
-		}
-		data, readErr := os.ReadFile(path)
-		info, statErr := os.Stat(path)
-		if errors.Join(readErr, statErr) == nil && json.Unmarshal(data, v) == nil && slices.Contains(s.networks, v.Network) {
-			v.modificationTime, v.isRunning, versions = info.ModTime(), isRunning(path), append(versions, v)
-		}
-	}
-	return action(versions)
+	return storage.WritePlainFile(v.path, data)
+}
+
+func (v *version) markFinished() error {
+	v.IsSending, v.IsFinished = false, true
+	_ = os.Remove(v.path + rowsSuffix) // It is never read again, and may be absent.
+	return v.writeEntry()
 }
 
 type rowDigest [12]byte
@@ -112,11 +144,21 @@ func hashRow(order Order) (digest rowDigest) {
 	return rowDigest(hash[:len(digest)])
 }
 
+func (v *version) writeRows(rows []Row) error {
+	if rows == nil {
+		return nil
+	}
+	var digests []byte
+	for _, row := range rows {
+		digests = append(digests, new(hashRow(row.Order))[:]...)
+	}
+	return storage.WritePlainFile(v.path+rowsSuffix, digests)
+}
+
 // findEqualRow returns the first open row of p that the unfinished version v has too, or nil.
-func (s versionStore) findEqualRow(v *version, p *plan) *Row {
-	data, _ := os.ReadFile(s.getPath(v) + rowsSuffix) // Any file of the journal may be lost.
+func (v *version) findEqualRow(p *plan) *Row {
 	digests := make(map[rowDigest]bool)
-	for size := len(rowDigest{}); len(data) >= size; data = data[size:] {
+	for data, size := readFileOrNil(v.path+rowsSuffix), len(rowDigest{}); len(data) >= size; data = data[size:] {
 		digests[rowDigest(data)] = true
 	}
 	for _, index := range p.openRows {
@@ -125,52 +167,4 @@ func (s versionStore) findEqualRow(v *version, p *plan) *Row {
 		}
 	}
 	return nil
-}
-
-func isRunning(versionPath string) bool {
-	lock := flock.New(versionPath+runSuffix, flock.SetFlag(os.O_RDONLY))
-	defer lock.Close()
-	isLocked, err := lock.TryLock()
-	return !isLocked && err == nil
-}
-
-// startRun stores v as sending, and marks it as running until stopRun is called. The caller holds the store's lock.
-func (s versionStore) startRun(v *version, rows []Row) (stopRun func(), err error) {
-	if v.IsSending = true; s.journalDirectory == "" {
-		return func() {}, nil
-	}
-	var digests []byte
-	for _, row := range rows {
-		digests = append(digests, new(hashRow(row.Order))[:]...)
-	}
-	lock := flock.New(s.getPath(v) + runSuffix)
-	ctx, cancel := context.WithCancel(context.Background())
-	go s.runHeartbeat(ctx, s.getPath(v))
-	return func() { cancel(); _ = lock.Close() }, errors.Join(lock.RLock(), storage.WritePlainFile(s.getPath(v)+rowsSuffix, digests), s.writeVersion(v))
-}
-
-func (s versionStore) writeVersion(v *version) error {
-	if s.journalDirectory == "" {
-		return nil
-	}
-	data, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	if err = storage.WritePlainFile(s.getPath(v), data); err == nil && v.IsFinished {
-		_ = os.Remove(s.getPath(v) + rowsSuffix) // It is never read again, and may be absent.
-	}
-	return err
-}
-
-// runHeartbeat keeps the expiry time of the version at path ahead until ctx ends.
-func (s versionStore) runHeartbeat(ctx context.Context, path string) {
-	for ticks := time.Tick(heartbeatInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-ticks:
-			_ = os.Chtimes(path, now, now) // The journal may have been deleted.
-		}
-	}
 }

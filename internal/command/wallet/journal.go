@@ -29,6 +29,8 @@ type Journal struct {
 
 	payer protocol.Address
 	roots []string
+	// readOnlyDirectories are the locations that would be preferred to Directory if they were writable.
+	readOnlyDirectories []string
 }
 
 // listJournalRoots returns the directories that may hold a journal for each payer, in the order of preference. A container
@@ -62,8 +64,17 @@ func OpenJournal(keyPath string, payer protocol.Address) *Journal {
 			j.Directory = directory
 			break
 		}
+		j.readOnlyDirectories = append(j.readOnlyDirectories, directory)
 	}
 	return j
+}
+
+// ListDirectories returns each location of the journal, in the order of preference. One may be read-only or full.
+func (j *Journal) ListDirectories() (directories []string) {
+	for _, root := range j.listAllRoots() {
+		directories = append(directories, filepath.Join(root, j.payer.String()))
+	}
+	return directories
 }
 
 func (j *Journal) listAllRoots() []string {
@@ -84,10 +95,14 @@ func appendFile(path string, data []byte) error {
 
 // ReadRecords implements client.Journal.
 func (j *Journal) ReadRecords() (records [][]byte, err error) {
-	if j.Directory == "" {
-		return nil, nil
+	var text []byte
+	if j.Directory != "" {
+		text, err = os.ReadFile(filepath.Join(j.Directory, debitsFileName))
 	}
-	text, err := os.ReadFile(filepath.Join(j.Directory, debitsFileName))
+	for _, directory := range j.readOnlyDirectories {
+		earlier, _ := os.ReadFile(filepath.Join(directory, debitsFileName)) // It may be absent, or another user's.
+		text = append(earlier, text...)
+	}
 	for line := range bytes.SplitSeq(text, []byte("\n")) {
 		if record, err := base64.StdEncoding.AppendDecode(nil, line); err == nil && len(record) > 0 {
 			records = append(records, record)

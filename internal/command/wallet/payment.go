@@ -11,6 +11,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/legacy/payerrecord"
@@ -41,6 +43,8 @@ type Request struct {
 	Refusal error
 	// IsPayoutRow recognizes the transfers of a payout with the order's name.
 	IsPayoutRow func(protocol.TransferID) bool
+	// OnWait is called before a wait of about duration for the transfers of other commands. cause forbids a signature.
+	OnWait func(duration time.Duration, cause error)
 }
 
 // Payment is a Request that has a name. The caller must Close it.
@@ -50,12 +54,14 @@ type Payment struct {
 	record      *payerrecord.Payment // From before a migration, or nil.
 	refusal     error
 	isPayoutRow func(protocol.TransferID) bool
+	onWait      func(time.Duration, error)
+	startTime   time.Time
 	locks       []*os.File
 }
 
 // OpenPayment decides the name of request. The error wraps client.ErrOutcomeUnknown if an interrupted command may have made the payment.
 func (w *Wallet) OpenPayment(ctx context.Context, request Request) (*Payment, error) {
-	p := &Payment{Wallet: w, order: request.Order, refusal: request.Refusal, isPayoutRow: request.IsPayoutRow}
+	p := &Payment{Wallet: w, order: request.Order, refusal: request.Refusal, isPayoutRow: request.IsPayoutRow, onWait: request.OnWait, startTime: time.Now()}
 	if p.order.CreatedAt.IsZero() {
 		p.order.CreatedAt = parseCreationTime(p.order.Name)
 	}
@@ -73,6 +79,9 @@ func (w *Wallet) OpenPayment(ctx context.Context, request Request) (*Payment, er
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: this command sent nothing: %w", client.ErrOutcomeUnknown, err)
+	}
+	if p.record == nil && !utf8.ValidString(p.order.Name) {
+		return nil, fmt.Errorf("%w: the name is %q, expected UTF-8 text", ErrNotPaid, p.order.Name)
 	}
 	if p.order.Name != "" {
 		return p, nil
@@ -153,8 +162,9 @@ func (p *Payment) Complete(ctx context.Context) (*Result, error) {
 		locks, _ := p.Journal.createMarkers(ctx, hashName(p.order.Name), p.Ledger.GetNetworkID(), markerName) // The name is safe without them.
 		p.locks = append(p.locks, locks...)
 	}
+	earlierRules := p.Ledger.GetRules()
 	paid, err := p.Payer.PayOrder(ctx, p.order, client.StatusSettled, p.After...)
-	if paid.Status != client.StatusUnknown { // A marker that stays only turns a later exit code 1 into 3.
+	if paid.DebitIndex > 0 { // A marker that stays only turns a later exit code 1 into 3.
 		_ = p.Journal.removeMarkers(hashName(p.order.Name), "")
 	} else if paid.Transfer == nil {
 		_ = p.Journal.removeMarkers(hashName(p.order.Name), markerName)
@@ -164,11 +174,16 @@ func (p *Payment) Complete(ctx context.Context) (*Result, error) {
 	case errors.Is(err, client.ErrConflict):
 		return nil, fmt.Errorf("%w: the name %q belongs to a transfer with another payee, amount or reference: %w", ErrNotPaid, p.order.Name, err)
 	case isChargeError || errors.Is(err, client.ErrFeeNotCovered):
-		return nil, p.classifyRefusal(err)
+		if err := p.confirmRefusal(ctx, err); err != nil {
+			return nil, err
+		}
+		return p.Complete(ctx)
 	case paid.Transfer == nil:
 		return nil, fmt.Errorf("this command sent nothing: %w", err)
 	}
-	result := newResult(paid, err, p.Ledger.GetFees(1))
+	// Only a transfer of this command is known to have executed between both reads of the rules.
+	isChargeExact := paid.Transfer.MaxCharge == 0 || !paid.IsRepeat && p.Ledger.GetRules() == earlierRules && paid.Transfer.MaxCharge == earlierRules.Fee
+	result := newResult(paid, err, isChargeExact)
 	result.Name, result.prove = p.order.Name, func(ctx context.Context) (*client.PaymentProof, error) {
 		return p.Ledger.ProvePayment(ctx, paid.Transfer)
 	}
@@ -189,23 +204,13 @@ func (p *Payment) checkUnexecuted(ctx context.Context) error {
 		return fmt.Errorf("this command sent nothing: %w", err)
 	}
 	if p.refusal != nil {
-		return p.classifyRefusal(p.refusal)
+		return p.confirmRefusal(ctx, p.refusal)
 	}
 	debits, err := p.Payer.ListDebits(ctx, p.order.CreatedAt)
 	if slices.ContainsFunc(debits, func(debit client.Debit) bool { return p.isPayoutRow(debit.Transfer.ID) }) {
 		return fmt.Errorf("%w: %w: the name %q belongs to a payout", ErrNotPaid, client.ErrConflict, p.order.Name)
 	}
 	return err
-}
-
-// classifyRefusal takes the reason for which this command signs nothing. That is a failure unless another command's transfer may yet execute.
-func (p *Payment) classifyRefusal(cause error) error {
-	markers, err := listMarkers(p.Journal.listAllRoots(), hashName(p.order.Name))
-	isResumed := !p.order.IsNew && !parseCreationTime(p.order.Name).IsZero()
-	if isResumed || err != nil || slices.ContainsFunc(markers, p.isOwnMarker) {
-		return fmt.Errorf("%w: another command may have signed the payment, and this one cannot: %w", client.ErrOutcomeUnknown, cause)
-	}
-	return fmt.Errorf("%w: %w", ErrNotPaid, cause)
 }
 
 // resolveRecord returns the result of the transfer from before the migration. It returns nil if that was interrupted and has

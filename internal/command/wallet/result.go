@@ -47,14 +47,14 @@ type Result struct {
 }
 
 // newResult interprets the return values of client.Payer.PayOrder, which has a transfer.
-func newResult(paid client.OrderResult, payErr error, fees protocol.Amount) *Result {
+func newResult(paid client.OrderResult, payErr error, isChargeExact bool) *Result {
 	transfer := paid.Transfer
 	result := &Result{ID: transfer.ID, Payer: transfer.Payer, Amount: transfer.Total(), ValidUntil: transfer.GetValidUntil(), MaxCharge: new(transfer.MaxCharge)}
 	result.EncodedTransfer = codec.Encode(transfer)
 	switch paid.Status {
 	case client.StatusSettled, client.StatusCommitted, client.StatusRejected:
 		result.Status, result.IsFinal, result.Reason, result.IsRepeat = paid.Status.String(), true, paid.Reason, paid.IsRepeat
-		result.RootHeight, result.Tokens, result.isChargeExact = paid.RootHeight, paid.Tokens, transfer.MaxCharge == fees
+		result.RootHeight, result.Tokens, result.isChargeExact = paid.RootHeight, paid.Tokens, isChargeExact
 	default:
 		result.Status, result.Reason = client.StatusUnknown.String(), payErr.Error()
 	}

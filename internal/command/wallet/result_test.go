@@ -23,6 +23,6 @@ func TestUnknownIsNeverReportedAsFailed(t *testing.T) {
 		client.StatusPruned:    client.ErrOutcomeUnknown,
 	} {
 		paid := client.OrderResult{Receipt: client.Receipt{Transfer: new(protocol.Transfer), Status: status}}
-		require.ErrorIs(t, newResult(paid, context.DeadlineExceeded, 0).CheckPaid(), expected, "status %s", status)
+		require.ErrorIs(t, newResult(paid, context.DeadlineExceeded, false).CheckPaid(), expected, "status %s", status)
 	}
 }

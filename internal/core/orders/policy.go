@@ -19,7 +19,16 @@ const (
 	MaxCreationLead = 5 * time.Second
 	// MaxAnchorAge is how far an anchor may be behind the account proof. It leaves the transfer time to execute.
 	MaxAnchorAge = protocol.ExecutionWindow - 20*time.Second
+	// maxBlockTimeLead is simplex.MaxTimestampLead: how far a final block's time can be ahead of the validators' clocks.
+	maxBlockTimeLead = 2 * time.Second
 )
+
+// GetStartBound returns a time that no block exceeds which was final when a call began at the local time startTime. rootTime is
+// that of the call's first proof, and serves if the local clock is behind. Only a proof with a later root time shows that an order
+// had not executed by then, and only one whose block time is a further protocol.ExecutionWindow later shows that no transfer is pending.
+func GetStartBound(startTime time.Time, rootTime protocol.Timestamp) protocol.Timestamp {
+	return max(protocol.NewTimestamp(startTime).Add(maxBlockTimeLead), rootTime)
+}
 
 // ComputeID returns the transfer id of the order with name. It is the same in every network.
 func ComputeID(name string) protocol.TransferID {

@@ -233,3 +233,15 @@ func TestFinishedPayoutCountsOnlyForAPayoutWithoutAnotherName(t *testing.T) {
 func FuzzGroup(f *testing.F) {
 	codectest.Fuzz(f, &group{version: groupVersion, fileName: []byte("a.csv"), attempts: []*attempt{{transfer: new(legacy.Transfer), status: client.StatusCommitted}}})
 }
+
+func TestIdempotencyKeyIgnoresAFileThatIsNoRecord(t *testing.T) {
+	f := newFixture(t)
+	path := filepath.Join(t.TempDir(), "invoice")
+	for text, mayBeRecord := range map[string]bool{`{"invoice": 7}`: false, "%PDF-1.7": false, "{\n  \"paym": true, `{"payment_version": 1, "tr`: true, "\x00\x00": true} {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		for _, f.IsNameNoPath = range []bool{false, true} {
+			_, err := f.FindPayment(path, newContents(5))
+			require.Equal(t, mayBeRecord || !f.IsNameNoPath, err != nil, "%q", text)
+		}
+	}
+}

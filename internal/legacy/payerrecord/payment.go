@@ -1,6 +1,7 @@
 package payerrecord
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,6 +28,8 @@ const (
 
 // ErrOtherPayment reports a name whose record holds a different payment.
 var ErrOtherPayment = errors.New("the record holds a transfer with another payer, payee, amount or reference")
+
+var errOtherFile = errors.New("it has other contents")
 
 // paymentFile is the JSON content of a payment record.
 type paymentFile struct {
@@ -62,6 +65,12 @@ func readText(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, maxPaymentBytes))
 }
 
+// mayBeRecord reports whether data is a payment record, or what truncation or a power loss has left of one.
+func mayBeRecord(data []byte) bool {
+	const firstKey = "payment_version"
+	return bytes.Contains(data, []byte(firstKey)) || strings.HasPrefix(firstKey, string(bytes.Trim(data, "\x00{\" \t\n")))
+}
+
 // readPayment returns nil for a missing or empty file.
 func (r *Reader) readPayment(path string) (*Payment, error) {
 	data, err := readText(path)
@@ -77,6 +86,9 @@ func (r *Reader) readPayment(path string) (*Payment, error) {
 	}
 	if err == nil && len(p.Transfer.Payments) != 1 {
 		err = fmt.Errorf("its transfer has %d payments, expected 1", len(p.Transfer.Payments))
+	}
+	if err != nil && !mayBeRecord(data) {
+		err = fmt.Errorf("%w: %w", errOtherFile, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is no valid payment record: %w", path, err)
@@ -100,6 +112,9 @@ func (r *Reader) FindPayment(path string, contents Contents) (*Payment, error) {
 	var refusal error
 	for _, path := range paths {
 		stored, err := r.readPayment(path)
+		if r.IsNameNoPath && errors.Is(err, errOtherFile) {
+			err = nil
+		}
 		indexed, indexErr := r.findIndexedPayment(path, contents)
 		switch {
 		case indexed != nil && (stored == nil || stored.Transfer.ID != indexed.Transfer.ID):

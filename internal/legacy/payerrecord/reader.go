@@ -37,6 +37,9 @@ func getContents(transfer *legacy.Transfer) Contents {
 
 // Reader finds the records of one payer. It reads nothing for a network without a predecessor of formats 1 to 3.
 type Reader struct {
+	// IsNameNoPath tells that a name is an idempotency key, which may equal the path of any file.
+	IsNameNoPath bool
+
 	KeyPath string
 	Payer   protocol.Address
 	Genesis *protocol.Genesis

@@ -128,3 +128,15 @@ export function isCreationTimeValid(createdAtMs: bigint, nowMs: bigint, blockTim
 export function isProofRecent(blockTimeMs: bigint, nowMs: bigint): boolean {
   return nowMs <= blockTimeMs + MAX_PROOF_AGE_MS;
 }
+
+/** How far a final block's time can be ahead of the validators' clocks. */
+const MAX_BLOCK_TIME_LEAD_MS = 2000n;
+
+/**
+ * Returns a time that no block exceeds which was final when a call began at the local time startTimeMs. rootTimeMs is that of the
+ * call's first proof, and serves if the local clock is behind.
+ */
+export function getStartBound(startTimeMs: bigint, rootTimeMs: bigint): bigint {
+  const bound = startTimeMs + MAX_BLOCK_TIME_LEAD_MS;
+  return bound > rootTimeMs ? bound : rootTimeMs;
+}

@@ -3,10 +3,11 @@ import { equalBytes } from "@noble/curves/utils.js";
 
 import { ForkedError } from "./ancestry.js";
 import { checkBigint, checkKeys, checkString } from "./arguments.js";
+import type { Balance } from "./balance.js";
 import { ChargeError, computeCharge, listPossibleCharges } from "./charge.js";
 import type { CallOptions, Client } from "./client.js";
 import { waitBeforeRetry } from "./connection.js";
-import { computeOrderId, getEarliestTime, isCreationTimeValid, isProofRecent, type OrderDebit } from "./debitlog.js";
+import { computeOrderId, getEarliestTime, getStartBound, isCreationTimeValid, isProofRecent, type OrderDebit } from "./debitlog.js";
 import { DebitTracker, UncheckedOrderError, type DebitQuery } from "./debittracker.js";
 import type { HeaderProof } from "./headers.js";
 import type { Signer } from "./keys.js";
@@ -63,7 +64,7 @@ export class OrderOutcomeUnknownError extends Error {
   }
 }
 
-/** The payer has no account, or cannot pay the fees. */
+/** The payer has no account, or cannot pay the fees. The order had not executed when the call began, but another call's transfer can be pending. */
 export class FeeNotCoveredError extends Error {
   override name = "FeeNotCoveredError";
 }
@@ -72,7 +73,10 @@ export class FeeNotCoveredError extends Error {
 interface OrderCall {
   template: TransferBody;
   query: DebitQuery;
-  sent: Transfer[];
+  /** Each has the payer's debit count by the proof before its signature. */
+  sent: { signature: Uint8Array; debitCount: bigint }[];
+  /** The result of getStartBound. */
+  startBoundMs: bigint;
   signal: AbortSignal;
 }
 
@@ -129,10 +133,12 @@ export class Payer {
       const isDefinite = [ChargeError, FeeNotCoveredError, UncheckedOrderError, ForkedError].some((type) => error instanceof type);
       throw isDefinite ? error : new OrderOutcomeUnknownError(name, error);
     };
-    const { blockTimeMs } = await this.debits.readAccount(-Infinity, signal).catch(throwUnknown);
+    const startTimeMs = BigInt(Date.now());
+    const { blockTimeMs, timestampMs } = await this.debits.readAccount(-Infinity, signal).catch(throwUnknown);
     template.maxCharge = chargeLimit ?? this.client.computeFees(payments.length); // The account proof has shown the prices.
     const earliestMs = createdAtMs === undefined ? 0n : this.getEarliestTime(createdAtMs, blockTimeMs);
-    return run({ template, query: { id: template.id, earliestMs, needsAll: false, minReadTimeMs: -Infinity }, sent: [], signal }).catch(throwUnknown);
+    const query = { id: template.id, earliestMs, needsAll: false, minReadTimeMs: -Infinity };
+    return run({ template, query, sent: [], startBoundMs: getStartBound(startTimeMs, timestampMs), signal }).catch(throwUnknown);
   }
 
   private getEarliestTime(createdAtMs: bigint, blockTimeMs: bigint): bigint {
@@ -151,20 +157,21 @@ export class Payer {
     for (let attempt = 0; ; attempt++) {
       const { debit, account, anchorMs } = await this.debits.checkOrder(query, signal);
       if (debit) return this.reportEarlierDebit(call, debit);
-      const prices = this.client.getPrices().current;
-      const fees = computeCharge(prices, template.payments.length, 0);
-      const spendable = account.amount - prices.accountPrice;
       if (!isProofRecent(account.blockTimeMs, BigInt(Date.now()))) {
         await waitBeforeRetry(attempt);
         if (signal.aborted) throw new Error(`the newest block of the payer's shard is ${Date.now() - Number(account.blockTimeMs)} ms old; check the local clock`);
-      } else if (!account.exists || (fees > 0n && spendable < fees)) {
-        if (query.needsAll) throw new FeeNotCoveredError(`${template.payer} has a balance of ${account.amount}, expected the account price and ${fees} in fees`);
-        // A credit may be newer than the proof, or the order itself may have taken the balance.
-        Object.assign(query, { needsAll: true, minReadTimeMs: performance.now() });
       } else {
-        const maxCharge = await this.client.getLimitedCharge(template.payments, template.maxCharge, { signal });
+        const maxCharge = await this.selectCharge(call, account);
+        if (maxCharge instanceof Error) {
+          // The ledger checks a signature, but nothing checks a refusal, so that needs all debits of a proof from after the call's start.
+          if (query.needsAll && account.timestampMs > call.startBoundMs) throw maxCharge;
+          if (query.needsAll) await waitBeforeRetry(attempt);
+          if (signal.aborted) throw new Error(`no node has proved a block from after the call's start; by an older one, ${maxCharge.message}`);
+          Object.assign(query, { needsAll: true, minReadTimeMs: performance.now() });
+          continue;
+        }
         const transfer = await signBody(this.key, { ...template, maxCharge, validUntilMs: anchorMs + EXECUTION_WINDOW_MS });
-        sent.push(transfer);
+        sent.push({ signature: transfer.signature, debitCount: account.debitCount });
         const { status, outcome, proof } = await this.client.fetchOutcome(transfer, signal);
         if (outcome && status === "conflict") return this.reportEarlierDebit(call, await this.resolveConflict(call, outcome));
         if (outcome) return { ...reportDebit(call, this.recordOutcome(transfer, outcome)), ...(status === "committed" && { proof }) };
@@ -172,6 +179,19 @@ export class Payer {
         await waitBeforeRetry(attempt);
       }
     }
+  }
+
+  /** Returns the charge to sign, or the reason for which account permits no signature. */
+  private async selectCharge({ template, signal }: OrderCall, account: Balance): Promise<bigint | ChargeError | FeeNotCoveredError> {
+    const prices = this.client.getPrices().current;
+    const fees = computeCharge(prices, template.payments.length, 0);
+    if (!account.exists || (fees > 0n && account.amount - prices.accountPrice < fees)) {
+      return new FeeNotCoveredError(`${template.payer} has a balance of ${account.amount}, expected the account price and ${fees} in fees`);
+    }
+    return this.client.getLimitedCharge(template.payments, template.maxCharge, { signal }).catch((error: unknown) => {
+      if (error instanceof ChargeError) return error;
+      throw error;
+    });
   }
 
   /** Is reportDebit for a debit whose block is unknown. Later reads reflect a commit, so that needs the heads. */
@@ -231,6 +251,6 @@ function getRootHeight(heads: HeaderProof[]): bigint {
 function reportDebit({ template, sent }: OrderCall, { transfer, index, status, timestampMs }: OrderDebit): OrderResult {
   const { reference, payments } = transfer;
   const isSameOrder = equalBytes(computeBodyHash({ ...template, reference, payments }), computeBodyHash(template));
-  const isRepeat = !sent.some(({ signature }) => equalBytes(signature, transfer.signature));
+  const isRepeat = !sent.some(({ signature, debitCount }) => index > debitCount && equalBytes(signature, transfer.signature));
   return { status: isSameOrder ? status : "conflict", transfer: structuredClone(transfer), debitIndex: index, timestampMs, isRepeat };
 }

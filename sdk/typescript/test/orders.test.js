@@ -212,3 +212,10 @@ test("a rejection is final, a recent order needs no debit, and a wrong argument 
     await assert.rejects(payer.payOrder(/** @type {import("salvora").Order} */ ({ ...order, ...change })), TypeError);
   }
 });
+
+test("an order is refused only by a proof from after the call's start", async () => {
+  const [payer, startTimeMs] = [new Payer(client, new SigningKey(new Uint8Array(32).fill(8))), Date.now()];
+  await assert.rejects(payer.payOrder({ name: "unfunded", payments: [{ payee: takeAccount().key.address, amount: 50n }] }), FeeNotCoveredError);
+  const { timestampMs } = await client.getBalance(takeAccount().key.address);
+  assert(timestampMs > startTimeMs + 2000);
+});

@@ -7,10 +7,13 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/command/cli"
 	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
@@ -32,8 +35,28 @@ func RunTestsOrMain(m *testing.M, main func()) {
 	m.Run()
 }
 
-// NewCommand returns an unstarted command that runs the program.
+// NewCommand returns an unstarted command that runs the program. A later value of a flag that is not repeatable replaces an
+// earlier one, so that a test can vary one set of arguments. The program itself refuses such a pair.
 func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
+	return NewVerbatimCommand(t, removeOverriddenFlags(arguments)...)
+}
+
+func removeOverriddenFlags(arguments []string) (kept []string) {
+	command, _, _ := cli.NewRootCommand().Find(arguments)
+	for index := 0; index < len(arguments); index++ {
+		name, isFlag := strings.CutPrefix(arguments[index], "--")
+		flag := command.Flags().Lookup(name)
+		if isFlag && flag != nil && flag.NoOptDefVal == "" && !cli.IsRepeatable(flag) && slices.Contains(arguments[index+1:], arguments[index]) {
+			index++
+		} else {
+			kept = append(kept, arguments[index])
+		}
+	}
+	return kept
+}
+
+// NewVerbatimCommand is NewCommand with arguments as they are.
+func NewVerbatimCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	longtest.SkipIfShort(t)
 	executable, err := os.Executable()
 	require.NoError(t, err)

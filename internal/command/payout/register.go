@@ -1,0 +1,111 @@
+package payout
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/wallet"
+	"github.com/salvora/salvora/protocol"
+)
+
+func (r *run) hasOtherRows(v *version) bool { return v.RowsHash != r.version.RowsHash }
+
+// isReplacement reports whether transfers for other rows may be pending, or may yet be signed.
+func (r *run) isReplacement() bool {
+	return r.history.isUnfinished() && !r.history.isCurrent(r.rowsTag) || r.mayHaveUnmarkedTransfers(r.hasOtherRows)
+}
+
+// selectMarker returns the marker that the ledger needs before the run can go on, or nil.
+func (r *run) selectMarker() *marker {
+	h, openCount := r.history, len(r.plan.openRows)
+	next := &marker{rows: r.rowsTag, paidCount: h.paidCount + openCount, isReplacement: r.isReplacement()}
+	if openCount > 0 {
+		if h.isCurrent(r.rowsTag) && h.permitsRows() {
+			return nil
+		}
+		if next.isReplacement {
+			next.paidCount = 0
+		}
+		return next
+	}
+	// A correction that only removes rows must still cancel them. A file without a name that has finished corrects no later one.
+	isCorrection := r.isCorrection() && h.getCurrent() != nil && !h.isCurrent(r.rowsTag) && (r.Name != "" || !h.hasVersion(r.rowsTag))
+	if h.paidCount > 0 && (isCorrection || h.isCurrent(r.rowsTag) && h.isUnfinished()) {
+		return next
+	}
+	return nil
+}
+
+// commitMarker returns nil once the payout has its next marker, which a concurrent run may have signed.
+func (r *run) commitMarker(ctx context.Context, next *marker) error {
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	order := r.newOrder(r.history.getNextMarkerID(), Order{Payment: protocol.Payment{Payee: r.Address, Amount: markerAmount}, Reference: string(next.encodeReference())}, r.schedule.prices.Fee)
+	result, err := r.Payer.PayOrder(ctx, order, client.StatusCommitted, r.After...)
+	switch result.Status {
+	case client.StatusCommitted, client.StatusSettled, client.StatusRejected, client.StatusConflict:
+		if !result.IsRepeat {
+			r.ownDebitCount++
+		}
+		return nil
+	}
+	return fmt.Errorf("this run sent no row, because it could not register the file in the ledger: %w", err)
+}
+
+// awaitOtherVersion reports true if no transfer for other rows delays the run. Otherwise it waits, and the plan is outdated.
+func (r *run) awaitOtherVersion(ctx context.Context) (isReady bool, err error) {
+	h := r.history
+	switch {
+	case len(r.plan.openRows) == 0:
+		return true, nil
+	case slices.ContainsFunc(r.versions, func(v *version) bool { return v.Name == r.Name && !v.UsesMarkers && r.hasOtherRows(v) && v.isRunning() }):
+		return false, fmt.Errorf("%w: an earlier release is running this payout with other rows; repeat the command once it has ended", client.ErrOutcomeUnknown)
+	case h.isUnfinished() && !h.isCurrent(r.rowsTag) && !r.isCorrection():
+		return false, r.awaitUnnamedPayout(ctx)
+	case !r.isReplacement() && r.balance.BlockTime <= h.getExpiryTime():
+		return false, r.awaitBlockTime(ctx, h.getExpiryTime(), "transfers of this payout's run with other rows can still execute")
+	}
+	return true, nil
+}
+
+// awaitUnnamedPayout waits while another file without a name is being paid, because both share their keys and markers.
+func (r *run) awaitUnnamedPayout(ctx context.Context) error {
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	r.OnWait(protocol.ExecutionWindow, ErrUnfinished.Error())
+	for r.history.isUnfinished() && !r.history.isCurrent(r.rowsTag) {
+		if r.balance.BlockTime > max(r.history.lastTime, r.history.getExpiryTime()).Add(protocol.ExecutionWindow) {
+			return fmt.Errorf("%w, %s", ErrUnfinished, r.history.getCurrent().describe())
+		}
+		blockTime := r.balance.BlockTime.Add(time.Second)
+		err := wallet.AwaitBalance(ctx, r.Ledger, r.Address, func(balance client.Balance) bool { return balance.BlockTime > blockTime })
+		if err == nil {
+			err = r.readAccount(ctx)
+		}
+		if err != nil {
+			return markUnknown(fmt.Errorf("%w: %w", ErrUnfinished, err))
+		}
+	}
+	return nil
+}
+
+// awaitBlockTime waits until the payer's shard has passed expiryTime. It fails at once if that takes longer than the timeout.
+func (r *run) awaitBlockTime(ctx context.Context, expiryTime protocol.Timestamp, reason string) error {
+	delay := expiryTime.Time().Sub(r.balance.BlockTime.Time())
+	if delay < 0 {
+		return nil
+	}
+	if delay >= r.Timeout {
+		return fmt.Errorf("%w: %s; repeat the command with a --timeout above %v", client.ErrOutcomeUnknown, reason, delay.Round(time.Second))
+	}
+	r.OnWait(delay, reason)
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	if err := wallet.AwaitBalance(ctx, r.Ledger, r.Address, func(balance client.Balance) bool { return balance.BlockTime > expiryTime }); err != nil {
+		return markUnknown(fmt.Errorf("%s: %w", reason, err))
+	}
+	return nil
+}
