@@ -95,7 +95,7 @@ func TestLoadMachineChoosesTheTimesAndReportsForAllHosts(t *testing.T) {
 	arguments, directory := writeScenario(t, `
 workload = { rate = 50, duration = "3s" }
 limits.max_memory_mib = 1`)
-	arguments = append(arguments, "--json", "--hosts", "127.0.0.1,127.0.0.1", "--base-port", reservePorts(t), "--load-address", "127.0.0.1:"+reservePorts(t))
+	arguments = append(arguments[:2], "--json", "--hosts", "127.0.0.1,127.0.0.1", "--base-port", reservePorts(t), "--load-address", "127.0.0.1:"+reservePorts(t))
 	getArguments := func(hostIndex string) []string {
 		return slices.Concat(arguments, []string{"--dir", filepath.Join(directory, hostIndex), "--host-index", hostIndex})
 	}
@@ -121,7 +121,7 @@ func TestEachHostAppliesItsPartOfAFault(t *testing.T) {
 workload = { rate = 50, duration = "3s" }
 faults = [{ at = "1s", action = "kill", targets = { indices = [5] } }]`)
 	now := time.Now()
-	arguments = append(arguments, "--json", "--hosts", "127.0.0.1,127.0.0.1", "--base-port", reservePorts(t),
+	arguments = append(arguments[:2], "--json", "--hosts", "127.0.0.1,127.0.0.1", "--base-port", reservePorts(t),
 		"--genesis-time", now.Format(time.RFC3339), "--load-time", now.Add(15*time.Second).Format(time.RFC3339))
 	var machines errgroup.Group
 	for _, hostIndex := range []string{"0", "1", "-1"} {

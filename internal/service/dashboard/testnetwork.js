@@ -60,7 +60,8 @@ export async function startNetwork(...clusterFlags) {
     runCommand("cluster", "down", "--dir", "net");
     rmSync(directory, { recursive: true, force: true });
   });
-  runCommand("cluster", "up", "--dir", "net", "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "6s", ...clusterFlags);
+  const defaults = Object.entries({ "--validators": "8", "--committees": "2", "--accounts": "100", "--epoch": "6s" }).filter(([name]) => !clusterFlags.includes(name));
+  runCommand("cluster", "up", "--dir", "net", ...defaults.flat(), ...clusterFlags);
   return { directory, gatewayURL: await startGateway(), gatewayPIDs, runCommand, startGateway, listValidators };
 }
 
