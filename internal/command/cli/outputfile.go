@@ -21,9 +21,9 @@ type outputFiles struct {
 
 // outputFile replaces a regular file atomically when it is closed, if it has been written to without an error.
 type outputFile struct {
-	file                 *os.File
-	isRegular, isCreated bool
-	// replacement gets the writes, and is renamed to targetPath. That is empty once it has been.
+	file                *os.File
+	isAtomic, isCreated bool
+	// replacement gets the writes, and is renamed to targetPath.
 	replacement *os.File
 	targetPath  string
 	writeErr    error
@@ -62,7 +62,7 @@ func (o *outputFiles) checkFile(output *outputFile, prefix string) error {
 	case !info.Mode().IsRegular():
 		return errors.New("is neither a regular file, a pipe nor a character device")
 	}
-	output.isRegular = true
+	output.isAtomic = true
 	usedPaths := slices.Clone(o.inputPaths)
 	for _, other := range o.files {
 		usedPaths = append(usedPaths, other.file.Name())
@@ -86,7 +86,7 @@ func (o *outputFiles) checkFile(output *outputFile, prefix string) error {
 
 // Write implements io.Writer. Any call replaces the earlier contents, even if data is empty.
 func (f *outputFile) Write(data []byte) (count int, err error) {
-	if !f.isRegular {
+	if !f.isAtomic {
 		return f.file.Write(data)
 	}
 	if f.replacement == nil && f.writeErr == nil {
@@ -113,28 +113,23 @@ func (f *outputFile) createReplacement() error {
 }
 
 func (f *outputFile) publishReplacement() error {
-	if f.replacement == nil || f.targetPath == "" {
-		return nil
-	}
-	err := cmp.Or(f.writeErr, f.replacement.Sync())
+	err := cmp.Or(f.writeErr, f.replacement.Sync(), f.replacement.Close())
 	if err == nil {
 		err = os.Rename(f.replacement.Name(), f.targetPath)
 	}
-	if f.targetPath = ""; err != nil {
+	if err != nil {
 		return errors.Join(err, os.Remove(f.replacement.Name()))
 	}
 	return nil
 }
 
-// discardOutputs empties outputs from openFile, so that a killed run leaves no earlier result. Later writes are visible at once. It
-// skips nil ones.
+// discardOutputs empties outputs from openFile, so that a killed run leaves no earlier result. They are then logs, which are written
+// in place for a reader that follows them. It skips nil ones.
 func discardOutputs(outputs ...io.Writer) error {
 	for _, output := range outputs {
-		if file, isFile := output.(*outputFile); isFile {
-			if _, err := file.Write(nil); err != nil {
-				return err
-			}
-			if err := file.publishReplacement(); err != nil {
+		if file, isFile := output.(*outputFile); isFile && file.isAtomic {
+			file.isAtomic, file.isCreated = false, false
+			if err := file.file.Truncate(0); err != nil {
 				return err
 			}
 		}
@@ -144,7 +139,7 @@ func discardOutputs(outputs ...io.Writer) error {
 
 func (f *outputFile) close() error {
 	if f.replacement != nil {
-		return errors.Join(f.publishReplacement(), f.replacement.Close(), f.file.Close())
+		return errors.Join(f.publishReplacement(), f.file.Close())
 	}
 	if info, err := os.Stat(f.file.Name()); err == nil && f.isCreated && info.Size() == 0 {
 		return errors.Join(os.Remove(f.file.Name()), f.file.Close())

@@ -63,3 +63,24 @@ func TestOutputReplacesItsOwnKindAtTheFirstWrite(t *testing.T) {
 		requireFileText(t, path, testPrefix)
 	}
 }
+
+func TestOutputIsReplacedAtomicallyUnlessItIsALog(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const earlier, text = testPrefix + "0,settled\n", testPrefix + "1,rejected\n"
+	require.NoError(t, errors.Join(os.WriteFile("result", []byte(earlier), 0o640), os.WriteFile("log", []byte(earlier), 0o600)))
+	var outputs outputFiles
+	result, resultErr := outputs.openFile("outcomes", "result", testPrefix)
+	log, logErr := outputs.openFile("history", "log", testPrefix)
+	follower, err := os.Open("log")
+	require.NoError(t, errors.Join(resultErr, logErr, err, discardOutputs(log)))
+	_, err = io.WriteString(io.MultiWriter(result, log), text)
+	followed, readErr := io.ReadAll(follower)
+	require.NoError(t, errors.Join(err, readErr, follower.Close()))
+	require.Equal(t, text, string(followed))
+	requireFileText(t, "result", earlier)
+	require.NoError(t, outputs.closeFiles())
+	requireFileText(t, "result", text)
+	entries, err := os.ReadDir(".")
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
+}

@@ -66,3 +66,13 @@ func TestOnlyAnAbandonedMarkerShowsAnInterruptedPayment(t *testing.T) {
 	require.NoError(t, j.removeMarkers(orderHash, name))
 	require.False(t, MayHaveInterruptedPayment("payer.json", payment, nil))
 }
+
+func TestJournalThatHasBecomeReadOnlyIsStillRead(t *testing.T) {
+	earlier := &Journal{Directory: t.TempDir()}
+	current := &Journal{Directory: t.TempDir(), readOnlyDirectories: []string{earlier.Directory, "missing"}}
+	require.NoError(t, earlier.AppendRecord([]byte("first")))
+	require.NoError(t, current.AppendRecord([]byte("second")))
+	records, err := current.ReadRecords()
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{[]byte("first"), []byte("second")}, records)
+}
