@@ -201,6 +201,21 @@ func TestS25OrderJournalOfALostChainIsForked(t *testing.T) {
 	require.Equal(t, client.StatusUnknown, result.Status)
 }
 
+// The worker has read the journal before the lost chain's record was appended, and appends a newer one of the live chain.
+func TestS25RecordOfTheLiveChainHidesNoLostOneInASharedJournal(t *testing.T) {
+	f := newForkFixture(t, forkShape{})
+	var workerJournal memoryJournal
+	worker := f.newShortAgeClient(0, 1).NewPayer(f.payer, client.PayerOptions{Journal: &workerJournal})
+	_, err := worker.PayOrder(f.ctx, client.Order{ID: client.ComputeOrderID("live"), Payments: f.paid.Transfer.Payments}, client.StatusCommitted)
+	require.NoError(t, errors.Join(err, worker.Close()))
+	require.NotEmpty(t, workerJournal.records)
+	f.journal.records = append(f.journal.records, workerJournal.records...)
+
+	payer := f.newShortAgeClient(0, 1).NewPayer(f.payer, client.PayerOptions{Journal: &f.journal})
+	_, err = payer.PayOrder(f.ctx, client.Order{ID: f.paid.Transfer.ID, Payments: f.paid.Transfer.Payments}, client.StatusCommitted)
+	require.ErrorIs(t, err, client.ErrForked)
+}
+
 func TestS25SessionAndCheckpointOfALostChainAreForked(t *testing.T) {
 	runForkTest(t, func(t *testing.T, f *forkFixture) {
 		_, err := f.sessions[0].GetBalance(f.ctx, f.payee.Public())

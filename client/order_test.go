@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"slices"
 	"sync"
@@ -203,6 +204,29 @@ func TestOrderWithoutItsDebitsStopsUnlessItsCreationTimeExcludesThem(t *testing.
 	n.isArchivePruned.Store(false)
 	n.payOrder(n.newPayer(nil), recent, client.ErrConflict)
 	n.requireDebitCount(5)
+}
+
+// failingJournal fails its first read.
+type failingJournal struct {
+	memoryJournal
+	readCount atomic.Int64
+}
+
+func (j *failingJournal) ReadRecords() ([][]byte, error) {
+	if j.readCount.Add(1) == 1 {
+		return nil, fs.ErrClosed
+	}
+	return j.memoryJournal.ReadRecords()
+}
+
+func TestJournalIsReadAgainAfterAFailure(t *testing.T) {
+	n, journal := newPrunedOrderNetwork(t), new(failingJournal)
+	payer := n.newClient().NewPayer(n.payer, client.PayerOptions{Journal: journal})
+	for index := 0; journal.readCount.Load() < 2; index++ {
+		require.Less(t, index, 100)
+		n.payOrder(payer, n.newOrder(fmt.Sprint(index), 1), nil)
+	}
+	require.ErrorIs(t, payer.Close(), fs.ErrClosed)
 }
 
 func TestDamagedJournalCostsOnlyADownload(t *testing.T) {

@@ -59,8 +59,9 @@ type debitTracker struct {
 	readEarlierDebits func(context.Context) ([]Debit, error)
 
 	readLock, downloadLock *semaphore.Weighted
-	loadJournal            func() (protocol.RootReference, error)
-	isJournalChecked       bool // Under readLock.
+	loadJournal            func() ([]protocol.RootReference, error)
+	loadJournalOnce        func() ([]protocol.RootReference, error) // Under readLock, as is isJournalChecked.
+	isJournalChecked       bool
 	isCatchingUp           atomic.Bool
 	catchUps               sync.WaitGroup
 	failure                *UncheckedOrderError // Of the latest download; under downloadLock.
@@ -80,11 +81,12 @@ func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) 
 		readLock: semaphore.NewWeighted(1), downloadLock: semaphore.NewWeighted(1), watchers: make(map[protocol.TransferID][]*context.CancelCauseFunc),
 	}
 	t.ctx, t.cancel = context.WithCancel(c.reader.Nodes.Context)
-	t.loadJournal = sync.OnceValues(func() (protocol.RootReference, error) {
+	t.loadJournal = func() ([]protocol.RootReference, error) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		return t.journal.loadRecords(&t.log, options.CheckEarlierRootBlock)
-	})
+	}
+	t.loadJournalOnce = sync.OnceValues(t.loadJournal)
 	return t
 }
 
@@ -162,17 +164,26 @@ func (t *debitTracker) checkJournal(ctx context.Context) error {
 	if t.isJournalChecked {
 		return nil
 	}
-	root, err := t.loadJournal()
-	if err == nil {
-		err = t.client.CheckRootBlock(ctx, root)
+	tips, err := t.loadJournalOnce()
+	if t.journal.isUnread { // Orders go on without it until the next read.
+		t.loadJournalOnce = sync.OnceValues(t.loadJournal)
+		return nil
+	}
+	for index := 0; err == nil && index < len(tips); index++ {
+		if err = t.client.CheckRootBlock(ctx, tips[index]); errors.Is(err, ErrBeyondHorizon) {
+			err = nil
+		}
 	}
 	switch {
 	case errors.Is(err, ErrForked):
 		return fmt.Errorf("the order journal has payments of a lost chain; check which of them the live chain has, and delete the journal: %w", err)
-	case err != nil && !errors.Is(err, ErrBeyondHorizon):
+	case err != nil:
 		return err
 	}
-	t.client.session.RaiseRootHeight(root.Height)
+	for _, tip := range tips {
+		t.client.session.RaiseRootHeight(tip.Height)
+		t.journal.addAncestor(tip)
+	}
 	t.isJournalChecked = true
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/orders"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -31,21 +32,25 @@ type journalWriter struct {
 	journal Journal
 
 	uncheckedErr error // Why loadRecords has ignored records of a predecessor.
+	isUnread     bool  // The latest read has failed without any record.
 
 	ioMutex sync.Mutex
 	err     error // The first.
 
 	mutex   sync.Mutex
 	pending []*orders.Record
+	// ancestors holds the root blocks that the next record names: the checked ones of other writers, and the previous record's.
+	ancestors []string
 }
 
 func newJournalWriter(c *Client, key *protocol.SigningKey, journal Journal) *journalWriter {
 	return &journalWriter{client: c, key: orders.NewRecordKey(key), journal: journal}
 }
 
-// loadRecords adds the journal's entries to log, and returns the newest root block of this network that they name. Its writer
-// has checked the earlier ones. The error is ErrForked if a move to a new genesis has not continued the chain of some debits.
-func (w *journalWriter) loadRecords(log *orders.Log, checkEarlierRootBlock func(protocol.NetworkID, protocol.RootReference) error) (newest protocol.RootReference, lossErr error) {
+// loadRecords adds the journal's entries to log, and returns orders.ListTips of this network's records.
+// The error is ErrForked if a move to a new genesis has not continued the chain of some debits.
+func (w *journalWriter) loadRecords(log *orders.Log, checkEarlierRootBlock func(protocol.NetworkID, protocol.RootReference) error) (tips []protocol.RootReference, lossErr error) {
+	var records []*orders.Record
 	for _, data := range w.readRecords() {
 		record := w.key.OpenRecord(data)
 		if record == nil {
@@ -57,9 +62,7 @@ func (w *journalWriter) loadRecords(log *orders.Log, checkEarlierRootBlock func(
 		case err != nil:
 			continue
 		case record.Network == w.client.network:
-			if root.Timestamp > newest.Timestamp {
-				newest = root
-			}
+			records = append(records, record)
 		case predecessor == nil:
 			continue
 		default:
@@ -82,7 +85,14 @@ func (w *journalWriter) loadRecords(log *orders.Log, checkEarlierRootBlock func(
 			log.AddBoundary(boundary)
 		}
 	}
-	return newest, lossErr
+	return orders.ListTips(records), lossErr
+}
+
+// addAncestor takes a root block that is in the client's chain.
+func (w *journalWriter) addAncestor(root protocol.RootReference) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.ancestors = bounded.Append(w.ancestors, root.String(), orders.MaxRecordEntries)
 }
 
 // checkContinuedBlock is checkEarlierRootBlock, which may be nil, for the blocks that the genesis alone does not decide.
@@ -105,7 +115,7 @@ func (w *journalWriter) readRecords() [][]byte {
 	w.ioMutex.Lock()
 	defer w.ioMutex.Unlock()
 	records, err := w.journal.ReadRecords()
-	if err != nil {
+	if w.isUnread = err != nil && len(records) == 0; err != nil {
 		w.err = fmt.Errorf("read the order journal: %w", err)
 	}
 	return records
@@ -144,7 +154,10 @@ func (w *journalWriter) flushRecords() error {
 	w.pending = nil
 	w.mutex.Unlock()
 	for _, record := range records {
+		w.mutex.Lock()
 		record.RootBlock = w.client.GetRootBlock().String()
+		record.Ancestors, w.ancestors = w.ancestors, []string{record.RootBlock}
+		w.mutex.Unlock()
 		if err := w.journal.AppendRecord(w.key.SealRecord(record)); err != nil {
 			w.err = cmp.Or(w.err, fmt.Errorf("write the order journal: %w", err))
 		}

@@ -1,11 +1,11 @@
 // What is proved about one payer's debits. Concurrent orders share one read and one download.
-import { BeyondHorizonError, parseRootReference } from "./ancestry.js";
+import { BeyondHorizonError } from "./ancestry.js";
 import type { Balance } from "./balance.js";
 import type { Client } from "./client.js";
 import { DebitLog, isCovering, type OrderDebit } from "./debitlog.js";
 import { readDebits } from "./debits.js";
 import { DebitScan } from "./debitscan.js";
-import type { JournalWriter } from "./orderjournal.js";
+import { type JournalWriter, listTips } from "./orderjournal.js";
 import { SegmentPrefetcher } from "./prefetch.js";
 import { SharedCall } from "./sharedcall.js";
 
@@ -62,6 +62,8 @@ export class DebitTracker {
   private readonly download = new SharedCall<void>();
   private latest?: AccountRead;
   private isJournalLoaded = false;
+  /** The error of the latest read of the journal, if any. */
+  private journalFailures: unknown[] = [];
 
   constructor(
     private readonly client: Client,
@@ -98,7 +100,7 @@ export class DebitTracker {
 
   /** Returns an account proof that the log holds as a boundary. */
   async readAccount(minReadTimeMs: number, signal: AbortSignal): Promise<Balance> {
-    let latest = this.latest && performance.now() - this.latest.receiveTimeMs < ACCOUNT_REUSE_MS ? this.latest : undefined;
+    let latest = this.journalFailures.length === 0 && this.latest && performance.now() - this.latest.receiveTimeMs < ACCOUNT_REUSE_MS ? this.latest : undefined;
     while (!latest || latest.readTimeMs < minReadTimeMs) latest = await this.accountRead.joinCall((sharedSignal) => this.fetchAccount(sharedSignal), signal);
     return latest.account;
   }
@@ -116,17 +118,18 @@ export class DebitTracker {
     return (this.latest = { account, readTimeMs, receiveTimeMs: performance.now() });
   }
 
-  /** Throws ForkedError if the journal has debits of a lost chain. */
+  /** Throws ForkedError if the journal has debits of a lost chain. After a failed read, orders go on without it until the next call. */
   private async loadJournal(signal: AbortSignal): Promise<void> {
-    const records = (await this.journal?.readRecords()) ?? [];
-    // The writer of the newest record has checked the earlier ones.
-    const rootBlocks = records.map(({ rootBlock }) => rootBlock);
-    const newest = rootBlocks.sort((first, second) => Number(parseRootReference(first).timestampMs - parseRootReference(second).timestampMs)).at(-1);
-    try {
-      if (newest) await this.client.checkRootBlock(newest, { signal });
-    } catch (error) {
-      if (!(error instanceof BeyondHorizonError)) throw error;
+    this.journalFailures = [];
+    const records = await this.journal?.readRecords().catch((error: unknown) => void this.journalFailures.push(error));
+    if (!records) return;
+    const tips = listTips(records);
+    for (const tip of tips) {
+      await this.client.checkRootBlock(tip, { signal }).catch((error: unknown) => {
+        if (!(error instanceof BeyondHorizonError)) throw error;
+      });
     }
+    this.journal?.addAncestors(tips);
     for (const { debits, boundaries } of records) {
       for (const debit of debits) this.log.addDebit(debit);
       for (const boundary of boundaries) this.log.addBoundary(boundary);
@@ -149,7 +152,7 @@ export class DebitTracker {
     const getLastMissing = () => this.log.getGap(account.debitCount)[1];
     // Each source may have the debits before a gap of another.
     for (let lastMissing = getLastMissing(); ; lastMissing = getLastMissing()) {
-      const failures: unknown[] = [];
+      const failures = [...this.journalFailures];
       const recordFailure = (error: unknown) => void failures.push(error);
       for (const url of this.gatewayUrls) await this.readGateway(url, account, isComplete, signal).catch(recordFailure);
       if (!isComplete()) await this.scanArchive(account, isComplete, signal).catch(recordFailure);

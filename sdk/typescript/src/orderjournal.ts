@@ -1,22 +1,22 @@
 // The records of a payer's journal, in the format of the Go client.
-import { concatBytes, equalBytes } from "@noble/curves/utils.js";
-import { hmac } from "@noble/hashes/hmac.js";
-import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes } from "@noble/curves/utils.js";
 import { hex, utf8 } from "@scure/base";
 
+import { parseRootReference } from "./ancestry.js";
 import type { Boundary, OrderDebit } from "./debitlog.js";
 import { decodeValue, encodeBytes, encodeList, encodeUint, type Reader } from "./encoding.js";
-import { deriveSecret, ID_SIZE, type Signer } from "./keys.js";
+import { ID_SIZE, type Signer } from "./keys.js";
+import { createRecordAuthenticator, type RecordAuthenticator } from "./recordauthenticator.js";
 import { convertResult } from "./status.js";
 import { encodeTransfer, readTransfer } from "./transfer.js";
 
-const RECORD_VERSION = 1;
+const RECORD_VERSION = 2;
 const MAX_RECORD_ENTRIES = 512;
 /** The time for which debits wait to share a record. */
 const FLUSH_DELAY_MS = 1_000;
 
 /**
- * A disposable cache of one payer's debits, which saves a later Payer their download. Its records carry a MAC from the payer's key,
+ * A disposable cache of one payer's debits, which saves a later Payer their download. Its records are authenticated by the payer's key,
  * so one that is lost, damaged, repeated or foreign costs only time.
  */
 export interface Journal {
@@ -30,10 +30,35 @@ interface Entries {
   debits: OrderDebit[];
 }
 
+interface JournalRecord extends Entries {
+  rootBlock: string;
+  /** The root blocks of other records that the writer has verified to be in the chain of this one. Version 1 has none. */
+  ancestors?: string[];
+}
+
+/**
+ * Returns the root blocks of records that none of them names as an ancestor. A chain that has those has all records. The newest root block
+ * alone would not show that: its writer may have read the journal before another one appended a record of a lost chain. The records of
+ * version 1 count as one chain.
+ */
+export function listTips(records: JournalRecord[]): string[] {
+  const unlinked = records.filter(({ ancestors }) => !ancestors).map(({ rootBlock }) => parseRootReferenceWithText(rootBlock));
+  const newestUnlinked = unlinked.sort((first, second) => Number(first.timestampMs - second.timestampMs)).slice(-1);
+  const tips = new Set([...records.filter(({ ancestors }) => ancestors), ...newestUnlinked].map(({ rootBlock }) => rootBlock));
+  for (const { rootBlock, ancestors = [] } of records) for (const ancestor of ancestors) if (ancestor !== rootBlock) tips.delete(ancestor);
+  return [...tips];
+}
+
+function parseRootReferenceWithText(rootBlock: string) {
+  return { rootBlock, ...parseRootReference(rootBlock) };
+}
+
 /** Batches the entries of a journal. */
 export class JournalWriter {
-  private macKey?: Uint8Array;
+  private authenticator?: RecordAuthenticator;
   private readonly pending: Entries = { boundaries: [], debits: [] };
+  /** The root blocks that the next record names: the checked ones of other writers, and the previous record's. */
+  private ancestors: string[] = [];
   private timer?: ReturnType<typeof setTimeout>;
   private writing = Promise.resolve();
   private failure?: { error: unknown };
@@ -46,23 +71,28 @@ export class JournalWriter {
     private readonly getRootBlock: () => string,
   ) {}
 
-  private async getMacKey(): Promise<Uint8Array> {
-    return (this.macKey ??= await deriveSecret(this.key, "salvora order journal"));
+  private async getAuthenticator(): Promise<RecordAuthenticator> {
+    return (this.authenticator ??= await createRecordAuthenticator(this.key));
   }
 
-  /** Returns the authentic records of this network. */
-  async readRecords(): Promise<(Entries & { rootBlock: string })[]> {
+  /** Returns the authentic records of this network. flushRecords throws its error too. */
+  async readRecords(): Promise<JournalRecord[]> {
     try {
-      const macKey = await this.getMacKey();
+      const { openRecord } = await this.getAuthenticator();
       return (await this.journal.readRecords()).flatMap((data) => {
-        const [encoding, mac] = [data.subarray(0, -sha256.outputLen), data.subarray(-sha256.outputLen)];
-        const record = equalBytes(mac, hmac(sha256, macKey, encoding)) && encoding[0] === RECORD_VERSION && decodeValue(encoding, readRecord);
+        const encoding = openRecord(data);
+        const record = encoding && Number(encoding[0]) <= RECORD_VERSION && decodeValue(encoding, readRecord);
         return record && record.networkId === this.networkId ? [record] : [];
       });
     } catch (error) {
       this.failure ??= { error };
-      return [];
+      throw error;
     }
+  }
+
+  /** Takes root blocks that are in the client's chain. */
+  addAncestors(rootBlocks: string[]): void {
+    this.ancestors = [...this.ancestors, ...rootBlocks].slice(-MAX_RECORD_ENTRIES);
   }
 
   addEntries({ boundaries = [], debits = [] }: Partial<Entries>): void {
@@ -81,18 +111,25 @@ export class JournalWriter {
     clearTimeout(this.timer);
     this.timer = undefined;
     for (const { boundaries, debits } = this.pending; boundaries.length + debits.length > 0; ) {
+      const rootBlock = this.getRootBlock();
       const encoding = concatBytes(
         Uint8Array.of(RECORD_VERSION),
         hex.decode(this.networkId),
-        encodeBytes(utf8.decode(this.getRootBlock())),
+        encodeText(rootBlock),
         encodeList(boundaries.splice(0, MAX_RECORD_ENTRIES).map(({ count, timestampMs }) => concatBytes(encodeUint(count), encodeUint(timestampMs)))),
         encodeList(debits.splice(0, MAX_RECORD_ENTRIES).map(encodeDebit)),
+        encodeList(this.ancestors.map(encodeText)),
       );
-      const appendRecord = async () => this.journal.appendRecord(concatBytes(encoding, hmac(sha256, await this.getMacKey(), encoding)));
+      this.ancestors = [rootBlock];
+      const appendRecord = async () => this.journal.appendRecord(await (await this.getAuthenticator()).sealRecord(encoding));
       this.writing = this.writing.then(appendRecord).catch((error: unknown) => void (this.failure ??= { error }));
     }
     return this.writing;
   }
+}
+
+function encodeText(text: string): Uint8Array {
+  return encodeBytes(utf8.decode(text));
 }
 
 function encodeDebit({ transfer, index, status, timestampMs }: OrderDebit): Uint8Array {
@@ -100,11 +137,12 @@ function encodeDebit({ transfer, index, status, timestampMs }: OrderDebit): Uint
 }
 
 function readRecord(reader: Reader) {
-  reader.readVersion("order journal record", RECORD_VERSION);
+  const version = reader.readEnum(RECORD_VERSION);
   return {
     networkId: hex.encode(reader.readFixed(ID_SIZE)),
     rootBlock: utf8.encode(reader.readBytes()),
     boundaries: reader.readList(() => ({ count: reader.readUint(), timestampMs: reader.readUint() })),
     debits: reader.readList(() => ({ transfer: readTransfer(reader), index: reader.readUint(), status: convertResult(reader.readEnum(1)), timestampMs: reader.readUint() })),
+    ...(version === RECORD_VERSION && { ancestors: reader.readList(() => utf8.encode(reader.readBytes())) }),
   };
 }

@@ -2,6 +2,7 @@
 // its payer's slot moves, and it repeats them after the ledger has pruned their replay records. That takes about 6 minutes.
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
+import { createHash, randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -13,10 +14,13 @@ import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE, concatBytes } from "@noble/curves/utils.js";
 import { ChargeError, Client, FeeNotCoveredError, Payer, SigningKey, signTransfer } from "salvora";
 
 import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
 import { GetDebitsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
+import { JournalWriter, listTips } from "../dist/orderjournal.js";
 
 /** @import { Job } from "./orderworker.js" */
 /** @typedef {{ name: string, status: string, debitIndex: number }} Result */
@@ -218,4 +222,48 @@ test("an order is refused only by a proof from after the call's start", async ()
   await assert.rejects(payer.payOrder({ name: "unfunded", payments: [{ payee: takeAccount().key.address, amount: 50n }] }), FeeNotCoveredError);
   const { timestampMs } = await client.getBalance(takeAccount().key.address);
   assert(timestampMs > startTimeMs + 2000);
+});
+
+/** Returns a signer whose signatures are valid, but differ on each call. */
+function createRandomizedSigner(/** @type {Uint8Array} */ seed) {
+  const { scalar, pointBytes } = ed25519.utils.getExtendedPublicKey(seed);
+  const { Fn, BASE } = ed25519.Point;
+  const signMessage = (/** @type {Uint8Array} */ message) => {
+    const nonce = Fn.create(bytesToNumberLE(randomBytes(64)));
+    const commitment = BASE.multiply(nonce).toBytes();
+    const challenge = Fn.create(bytesToNumberLE(createHash("sha512").update(commitment).update(pointBytes).update(message).digest()));
+    return concatBytes(commitment, Fn.toBytes(Fn.create(nonce + challenge * scalar)));
+  };
+  return { address: new SigningKey(seed).address, signMessage };
+}
+
+test("a journal opens with a randomized signer, and after a failure of the signer", async () => {
+  const signer = createRandomizedSigner(randomBytes(32));
+  await client.settleTransfer(await client.createTransfer(takeAccount().key, { payments: [{ payee: signer.address, amount: 1000n }] }));
+  /** @type {Uint8Array[]} */
+  const records = [];
+  let readCount = 0;
+  const journal = { readRecords: () => (readCount++, records), appendRecord: (/** @type {Uint8Array} */ record) => void records.push(record) };
+  const order = { name: "randomized", payments: [{ payee: signer.address, amount: 20n }] };
+  const first = new Payer(client, signer, { journal });
+  await first.payOrder(order);
+  await first.flushJournal();
+  const readRecords = (/** @type {import("salvora").Signer} */ reader) => new JournalWriter(journal, reader, checkpoint.network_id, () => "").readRecords();
+  assert.equal((await readRecords(signer)).flatMap(({ debits }) => debits).length, 1);
+  assert.deepEqual(await readRecords(createRandomizedSigner(randomBytes(32))), []);
+
+  let callCount = 0;
+  const second = new Payer(client, { ...signer, signMessage: (message) => (callCount++ === 0 ? assert.fail("refused") : signer.signMessage(message)) }, { journal });
+  readCount = 0;
+  for (const name of ["second", "third"]) await second.payOrder({ ...order, name });
+  assert.equal(readCount, 1);
+});
+
+test("only a record that names another one as its ancestor spares that one's check", () => {
+  const createRecord = (/** @type {number} */ height, /** @type {number[] | undefined} */ ancestors) => {
+    const formatRoot = (/** @type {number} */ number) => `${number}-${number}-${"0".repeat(32)}`;
+    return { boundaries: [], debits: [], rootBlock: formatRoot(height), ...(ancestors && { ancestors: ancestors.map(formatRoot) }) };
+  };
+  const records = [createRecord(1, undefined), createRecord(2, undefined), createRecord(3, [2]), createRecord(4, [2]), createRecord(5, [4]), createRecord(5, [5])];
+  assert.deepEqual(listTips(records).map(Number.parseFloat), [3, 5]);
 });
