@@ -1,11 +1,9 @@
 package transport
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -20,10 +18,6 @@ const (
 	// maxUnsentKernelBytes keeps a backlog in the send queue, where priorities apply, and out of the
 	// kernel's socket buffer, where they do not.
 	maxUnsentKernelBytes = 2 * maxFragmentSize
-	// congestionControlVariable names the environment variable that replaces defaultCongestionControl.
-	congestionControlVariable = "SALVORA_TCP_CONGESTION"
-	// defaultCongestionControl keeps its window after random loss and idleness, unlike CUBIC.
-	defaultCongestionControl = "bbr"
 )
 
 // socket is the byte stream below TLS. It records read progress, and merges the TLS records of one
@@ -67,7 +61,7 @@ func setSocketOptions(conn *net.TCPConn) error {
 		optionErr = setRetransmissionTimeout(int(descriptor))
 		// Only an optimization, which some sandboxed kernels lack.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes)
-		requestCongestionControl(int(descriptor), cmp.Or(os.Getenv(congestionControlVariable), defaultCongestionControl))
+		_ = requestCongestionControl(int(descriptor), getCongestionControl()) // See CheckCongestionControl.
 	})
 	return errors.Join(err, optionErr, conn.SetKeepAlive(false))
 }

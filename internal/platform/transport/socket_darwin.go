@@ -7,4 +7,4 @@ func setRetransmissionTimeout(descriptor int) error {
 }
 
 // requestCongestionControl does nothing: macOS has no such socket option.
-func requestCongestionControl(int, string) {}
+func requestCongestionControl(int, string) error { return nil }

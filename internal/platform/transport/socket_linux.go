@@ -7,6 +7,6 @@ func setRetransmissionTimeout(descriptor int) error {
 }
 
 // requestCongestionControl keeps the system's default if the algorithm is missing or needs privileges.
-func requestCongestionControl(descriptor int, algorithm string) {
-	_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
+func requestCongestionControl(descriptor int, algorithm string) error {
+	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
 }

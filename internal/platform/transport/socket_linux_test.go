@@ -42,6 +42,16 @@ func TestConnectionsUseTheRequestedCongestionControl(t *testing.T) {
 	}))
 }
 
+func TestRefusedCongestionControlIsReportedAndKeepsConnections(t *testing.T) {
+	t.Setenv(congestionControlVariable, "reno")
+	require.NoError(t, CheckCongestionControl())
+	t.Setenv(congestionControlVariable, "missing")
+	require.ErrorContains(t, CheckCongestionControl(), `algorithm "missing" is refused`)
+	nodes := startNodes(t, 2, nil)
+	nodes[0].Send(&testMessage{}, 1)
+	nodes[1].receiveMessage(t)
+}
+
 func TestPartitionIsDetectedWithoutPings(t *testing.T) {
 	longtest.SkipIfShort(t)
 	t.Parallel()

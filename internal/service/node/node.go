@@ -264,6 +264,9 @@ func (n *node) openTransport(ctx context.Context) (err error) {
 		return err
 	}
 	n.cleanups = append(n.cleanups, n.transport.Close)
+	if err := transport.CheckCongestionControl(); err != nil {
+		config.Logger.Warn("peer connections use the system's congestion control, so packet loss may delay payments", "error", err)
+	}
 	n.applyEndpoints()
 	return nil
 }
