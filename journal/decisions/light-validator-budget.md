@@ -78,9 +78,9 @@ The first sample of a run is the only miss at 30 ms/s. The pause for heartbeats 
 
 | Cause | It tries again |
 |---|---|
-| Its capacity is below 128 kB/s and a third of its committee's median | Below 100 transfers/s, if the state takes under an epoch at that capacity |
+| Its capacity is below 128 kB/s and a third of its committee's median | When a leader's latest measurement is above either; or below 100 transfers/s, if the state takes under an epoch at that capacity |
 | Its capacity is below 128 kB/s or unmeasured, and a few root blocks take it half a round. It then also casts no root votes, and fetches root blocks every 750 ms, so its reads are about 2 s old. | When root blocks take half that time (a quarter with a measured capacity), or the root stalls for 2.5 s |
-| Its capacity is below 128 kB/s, and a download takes over an epoch | When its capacity has risen |
+| Its capacity is below 128 kB/s, and a download takes over an epoch | When its capacity, or a leader's latest measurement, has risen |
 | Under load, two downloads did not lead to the head, or one outlasts its seat | At three quarters of that rate, or after a short epoch, doubling up to 64 |
 
 It also tries whenever its shard is stalled, or its next committee lacks a quorum.

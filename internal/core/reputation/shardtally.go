@@ -71,10 +71,23 @@ func (t *ShardTally) SumTerms(committee *protocol.Committee, sums []Counts) {
 	}
 }
 
+// GetLatestRate returns the rate of validator id by the leader that has reported last, or 0.
+func (t *ShardTally) GetLatestRate(id protocol.ValidatorID) Capacity {
+	index, exists := t.findRecord(id)
+	if !exists || t.records[index].measurementCount == 0 {
+		return 0
+	}
+	return t.records[index].measurements[t.records[index].measurementCount-1].Rate
+}
+
+func (t *ShardTally) findRecord(id protocol.ValidatorID) (index int, exists bool) {
+	return slices.BinarySearchFunc(t.records, id, func(r memberRecord, id protocol.ValidatorID) int { return cmp.Compare(r.id, id) })
+}
+
 func (t *ShardTally) editRecords(members []protocol.ValidatorID, edit func(seat int, r *record)) {
 	t.records = slices.Clone(t.records)
 	for seat, id := range members {
-		index, exists := slices.BinarySearchFunc(t.records, id, func(r memberRecord, id protocol.ValidatorID) int { return cmp.Compare(r.id, id) })
+		index, exists := t.findRecord(id)
 		if !exists {
 			t.records = slices.Insert(t.records, index, memberRecord{id: id})
 		}

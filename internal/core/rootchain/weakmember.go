@@ -19,15 +19,31 @@ const (
 
 // HasWeakCapacity reports whether validator id is measured, and among the machines for which IsTooWeak can hold.
 func (s *State) HasWeakCapacity(id protocol.ValidatorID) bool {
-	return s.Validators[id].Capacity > 0 && s.Validators[id].Capacity < maxWeakCapacity
+	return s.Validators[id].Capacity > 0 && getRecoveredCapacity(s, id) < maxWeakCapacity
 }
 
-// IsTooWeak reports whether the capacity of validator id shows that it cannot catch up with shard: the shard is under load, or its
-// state takes over an epoch at that capacity. The validator keeps its seat, and no quorum or risk bound changes. Unanswered probes
-// show nothing, because a fast machine may have been offline.
-func (s *State) IsTooWeak(id protocol.ValidatorID, shard protocol.ShardID) bool {
+// getRecoveredCapacity returns the capacity of validator id, which holds for an epoch. If that is weak, a higher rate in the
+// latest report of a leader replaces it.
+func getRecoveredCapacity(s *State, id protocol.ValidatorID) reputation.Capacity {
 	capacity := s.Validators[id].Capacity
-	if capacity <= reputation.ComputeRate(reputation.MaxDelay) || !s.HasWeakCapacity(id) || s.IsStalled(shard) || s.Assignment.Shards[shard].Size() == 0 {
+	if capacity > 0 && capacity < maxWeakCapacity {
+		for _, record := range s.Shards {
+			capacity = max(capacity, record.evidence.GetLatestRate(id))
+		}
+	}
+	return capacity
+}
+
+// IsTooWeak reports whether the capacity of validator id and its latest measurement both show that it cannot catch up with shard.
+// The validator keeps its seat, and no quorum or risk bound changes.
+func (s *State) IsTooWeak(id protocol.ValidatorID, shard protocol.ShardID) bool {
+	return isCapacityTooLow(s, s.Validators[id].Capacity, shard) && isCapacityTooLow(s, getRecoveredCapacity(s, id), shard)
+}
+
+// isCapacityTooLow reports whether capacity is weak, and shard is under load or its state takes over an epoch at that capacity.
+// Unanswered probes show nothing, because a fast machine may have been offline.
+func isCapacityTooLow(s *State, capacity reputation.Capacity, shard protocol.ShardID) bool {
+	if capacity <= reputation.ComputeRate(reputation.MaxDelay) || capacity >= maxWeakCapacity || s.IsStalled(shard) || s.Assignment.Shards[shard].Size() == 0 {
 		return false
 	}
 	isLarge := s.GetHead(shard).Slots.SizeKiB/uint64(capacity) > uint64(getFullEpochDuration(s)/time.Second)
@@ -43,7 +59,7 @@ func listUnawaitedSeats(s *State, shard protocol.ShardID) protocol.Bitmap {
 	}
 	seats = slices.Clone(seats)
 	for seat, member := range next.Members {
-		if !seats.Has(seat) && s.IsTooWeak(member, shard) {
+		if !seats.Has(seat) && isCapacityTooLow(s, s.Validators[member].Capacity, shard) {
 			seats.Set(seat)
 		}
 	}

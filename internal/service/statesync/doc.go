@@ -118,7 +118,7 @@
 //
 //   - rootchain.State.IsTooWeak holds for the validator, and it is not near the head: It starts no sync.
 //   - Its capacity is weak, perhaps by unanswered probes, and a download takes over an epoch: The sync is suspended until
-//     that capacity rises.
+//     that capacity, or the latest measurement by a leader, rises.
 //   - It follows the root chain in batches (Update.IsSlow): The sync is suspended until it stops doing so.
 //
 // A validator that does not sync is light until it reaches the head: it frees its download, requests and executes
