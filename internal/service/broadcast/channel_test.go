@@ -136,6 +136,30 @@ func TestSmallMessageTakesOneHop(t *testing.T) {
 	require.Equal(t, len(c.recipients), c.countDeliveries(0, hopDelay))
 }
 
+func TestRetransmissionWithoutRelaysRepeatsNoPayload(t *testing.T) {
+	const size = 10 * fragmentSize
+	c := newCommittee(t, 1)
+	c.recipients, c.relays = c.recipients[:4], voting.RelayGroups{c.recipients[:4]}
+	c.sendBlocks(1, size)
+	require.Equal(t, len(c.recipients), c.countDeliveries(0, hopDelay))
+	c.RunFor(time.Second)
+	c.channels[origin].Send(c.blocks[0], c.recipients...)
+	c.RunFor(time.Second)
+	require.Len(t, c.deliveries[0][1], 2, "a recipient must be able to repeat its vote")
+	require.Less(t, c.GetTraffic(origin).SentBytes, (len(c.recipients)+1)*size)
+}
+
+func TestRetransmissionWithoutRelaysRepairsALoss(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.recipients, c.relays = c.recipients[:4], voting.RelayGroups{c.recipients[:4]}
+	c.isDropped = func(hosttest.Packet, *fragment) bool { return true }
+	c.sendBlocks(1, 10*fragmentSize)
+	c.isDropped = nil
+	c.channels[origin].Send(c.blocks[0], c.recipients...)
+	c.RunFor(2 * time.Second)
+	require.Len(t, c.deliveries[0], len(c.recipients))
+}
+
 func TestNoConnectionCarriesMoreThanOneInitialWindow(t *testing.T) {
 	const initialWindow, desktopUplinkPerBlock = 14_000, 50e6 / 8 / 8
 	for _, size := range []int{3000, 30_000, 120_000} {

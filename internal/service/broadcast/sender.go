@@ -62,7 +62,7 @@ func (s *sender[M]) sendMessage(message M, peers []protocol.ValidatorID) {
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission[M]) bool { return !s.isCurrent(t.Slot) })
 	payload := codec.Encode(message)
 	isSmall := len(payload) <= s.FragmentSize && len(payload)*len(peers) <= maxDirectFragments*s.FragmentSize
-	if isSmall || !s.sendFragments(slot, compressPayload(payload), s.selectAvailable(peers)) {
+	if isSmall || !s.sendFragments(slot, compressPayload(payload), peers) {
 		s.Loop.Send(message, peers...)
 	}
 }
@@ -90,8 +90,8 @@ func (s *sender[M]) selectAvailable(ids []protocol.ValidatorID) []protocol.Valid
 	})
 }
 
-// sendFragments reports false if a group has too few relays.
-func (s *sender[M]) sendFragments(slot Slot, payload []byte, recipients []protocol.ValidatorID) bool {
+// sendFragments reports false if slot has no participants.
+func (s *sender[M]) sendFragments(slot Slot, payload []byte, peers []protocol.ValidatorID) bool {
 	participants, _ := s.FindParticipants(slot)
 	if participants == nil {
 		return false
@@ -102,18 +102,18 @@ func (s *sender[M]) sendFragments(slot Slot, payload []byte, recipients []protoc
 		relays := s.ranking.orderRelays(s.selectAvailable(candidates))
 		groups, relayCount = append(groups, relays), min(relayCount, len(relays))
 	}
-	if relayCount < minPeerCount {
-		return false
+	if relayCount < minPeerCount { // Each peer gets the payload as one fragment, so that a retransmission is only a Reminder.
+		t := s.addTransmission(slot, payload, erasure.Shape{RequiredCount: 1, FragmentCount: 2})
+		s.Loop.Send(&Fragment[M]{Manifest: t.Manifest, Part: t.fragments[0]}, peers...)
+		return true
 	}
-	t, shape := &transmission[M]{Manifest: Manifest[M]{Slot: slot, SendTime: s.Loop.Elapsed()}}, selectShape(len(payload), s.FragmentSize, relayCount)
+	recipients, shape := s.selectAvailable(peers), selectShape(len(payload), s.FragmentSize, relayCount)
 	// A small committee needs all of its relays, so it cannot replace the silent ones. They can be 40% of the candidates (L2).
 	if failed := s.failedSlot; failed != nil && failed.Stream == slot.Stream && failed.Term == slot.Term {
 		shape.RequiredCount = min(shape.RequiredCount, relayCount/2)
 	}
+	t := s.addTransmission(slot, payload, shape)
 	t.toleratedRequestCount = len(recipients) / 2
-	t.Commitment, t.fragments = erasure.Encode(payload, shape)
-	t.Signature = s.Signer.SignManifest(t.encodeStatement())
-	s.transmissions = append(s.transmissions, t)
 
 	sections := planSections(slot, groups, recipients, shape.FragmentCount)
 	for index, part := range t.fragments { // The spare fragments of all sections leave last.
@@ -127,6 +127,14 @@ func (s *sender[M]) sendFragments(slot Slot, payload []byte, recipients []protoc
 		}
 	}
 	return true
+}
+
+func (s *sender[M]) addTransmission(slot Slot, payload []byte, shape erasure.Shape) *transmission[M] {
+	t := &transmission[M]{Manifest: Manifest[M]{Slot: slot, SendTime: s.Loop.Elapsed()}}
+	t.Commitment, t.fragments = erasure.Encode(payload, shape)
+	t.Signature = s.Signer.SignManifest(t.encodeStatement())
+	s.transmissions = append(s.transmissions, t)
+	return t
 }
 
 // planSections divides each group's recipients among the first of its relays, so that none has two fragments.

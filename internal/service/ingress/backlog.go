@@ -1,9 +1,11 @@
 package ingress
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -155,16 +157,22 @@ func (b *backlog) sumFlows(source *senderQueue) {
 
 // selection describes the transfers to take from a backlog.
 type selection struct {
-	maxWeight int // The last transfer may exceed it.
-	skipped   map[requester]bool
+	maxWeight  int // The last transfer may exceed it.
+	skipped    map[requester]bool
+	skipsHeavy bool
 }
+
+// skippedRank is the rank of a transfer that a selection must not take.
+const skippedRank = math.MaxInt32
 
 // takeTransfers removes the transfers of the lowest ranks, and appends them to taken. Senders take turns within the
 // last rank.
 func (b *backlog) takeTransfers(taken []queuedTransfer, s selection) []queuedTransfer {
 	b.senders = slices.DeleteFunc(b.senders, func(source *senderQueue) bool { return source.weight == 0 })
 	senders := slices.DeleteFunc(slices.Clone(b.senders), func(source *senderQueue) bool { return s.skipped[source.owner] })
-	if sumWeights(senders) <= s.maxWeight {
+	isSkipped := func(item queuedTransfer) bool { return s.skipsHeavy && proposer.IsHeavy(item.Transfer) }
+	hasSkipped := s.skipsHeavy && slices.ContainsFunc(senders, func(source *senderQueue) bool { return slices.ContainsFunc(source.items, isSkipped) })
+	if sumWeights(senders) <= s.maxWeight && !hasSkipped {
 		for _, source := range senders {
 			taken = append(taken, source.items...)
 			source.items, source.weight = slices.Delete(source.items, 0, len(source.items)), 0
@@ -172,6 +180,13 @@ func (b *backlog) takeTransfers(taken []queuedTransfer, s selection) []queuedTra
 		return taken
 	}
 	flowCount := b.rankTransfers(senders)
+	for _, source := range senders {
+		for index := 0; hasSkipped && index < len(source.items); index++ {
+			if isSkipped(source.items[index]) {
+				source.items[index].rank = skippedRank
+			}
+		}
+	}
 	level, freeWeight := findLevel(senders, s.maxWeight)
 	takeTies(senders, level+1, freeWeight)
 	b.senders = append(b.senders[1:], b.senders[0])
@@ -195,9 +210,10 @@ func findLevel(senders []*senderQueue, maxWeight int) (level int32, freeWeight i
 	weights := make([]int32, maxWeight+2) // By rank.
 	for _, source := range senders {
 		for index := range source.items {
-			item := &source.items[index]
-			item.rank = min(item.rank, int32(maxWeight+1))
-			weights[item.rank] += item.weight
+			if item := &source.items[index]; item.rank != skippedRank {
+				item.rank = min(item.rank, int32(maxWeight+1))
+				weights[item.rank] += item.weight
+			}
 		}
 	}
 	for freeWeight = maxWeight; int(level) < maxWeight && int(weights[level+1]) <= freeWeight; {

@@ -90,6 +90,7 @@ func (f *forwarder) observeBlock(block ProposedBlock) {
 	}
 	if block.Block != nil {
 		f.monitor.addBlock(block)
+		f.releaseProposedProofs(block.Block)
 	}
 	if block.Block == nil || header.Term.GetIndex() != f.term.GetIndex() || f.term.Leader == f.Self {
 		return
@@ -255,13 +256,13 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 	if reason == BusyNotExecutable && f.renewWitness(e) {
 		return
 	}
-	switch endTime := f.Loop.Elapsed() + f.getRetryDelay(reason); {
+	switch now, delay := f.Loop.Elapsed(), f.getRetryDelay(reason); {
 	case refusal.IsRelayed:
 		f.route.demotePeer(refusal.Relay)
 	case reason == BusyOverloaded:
-		f.overloadEndTime = endTime
-	case reason == BusyPayerOverShare:
-		f.payerEndTimes[e.transfer.GetSigner()] = endTime
+		f.overloadEndTime = now + delay
+	case reason == BusyPayerOverShare: // A payer's refused witnesses cost the links at most a small block in each delay.
+		f.payerEndTimes[e.transfer.GetSigner()] = now + delay*time.Duration(max(e.transfer.GetWeight()/proposer.FullBlockPayments, 1))
 	}
 	if f.refused == nil || f.Loop.Random().IntN(2) == 0 { // A fixed choice would let the leader show only exempt payers.
 		f.refused = e.transfer

@@ -24,6 +24,8 @@ const (
 	stallRounds = 2
 	// saturationFactor exceeds the wait of a payer's first transfer in a full queue.
 	saturationFactor = 6
+	// slowBlockFactor lets a forward, and then its block, each wait behind a block of proposer.SlowBlockPayments.
+	slowBlockFactor = 3
 )
 
 // ProposedBlock is a valid block that this node has executed.
@@ -60,6 +62,7 @@ type inclusionMonitor struct {
 type checkedBlock struct {
 	ProposedBlock
 	paymentCount, size int                       // See proposer.MeasureSize.
+	heavyWeight        int                       // Of the transfers for which proposer.IsHeavy is true.
 	payers             map[protocol.Address]bool // Nil until needed.
 }
 
@@ -90,7 +93,13 @@ func (m *inclusionMonitor) startTerm(committee *protocol.Committee, isTakeover b
 }
 
 func (m *inclusionMonitor) addBlock(block ProposedBlock) {
-	m.recent = bounded.Append(m.recent, &checkedBlock{ProposedBlock: block, paymentCount: proposer.CountPayments(block.Block.Body.Transfers), size: proposer.MeasureSize(block.Block)}, maxRecentBlocks)
+	checked := &checkedBlock{ProposedBlock: block, paymentCount: proposer.CountPayments(block.Block.Body.Transfers), size: proposer.MeasureSize(block.Block)}
+	for _, transfer := range block.Block.Body.Transfers {
+		if proposer.IsHeavy(transfer) {
+			checked.heavyWeight += transfer.GetWeight()
+		}
+	}
+	m.recent = bounded.Append(m.recent, checked, maxRecentBlocks)
 	// A pipeline that is nearly full is normal on slow hosts. Only a gap between blocks leaves a backlog, which takes up to three
 	// times as long to drain.
 	previousTime := m.recent[max(len(m.recent)-2, 0)].ArrivalTime
@@ -127,6 +136,9 @@ func (m *inclusionMonitor) isLate(delay time.Duration) bool {
 	} else if m.Loop.Elapsed()-m.termStart < m.Parameters.LeaderTimeout { // The leader drains the backlog of its predecessor.
 		factor = max(factor, 2)
 	}
+	if slices.ContainsFunc(m.recent, func(b *checkedBlock) bool { return b.paymentCount >= proposer.SlowBlockPayments }) {
+		factor = max(factor, slowBlockFactor)
+	}
 	if m.isSaturated() {
 		factor = max(factor, saturationFactor)
 	}
@@ -152,9 +164,19 @@ func (m *inclusionMonitor) isServed(payer protocol.Address) bool {
 	return slices.ContainsFunc(m.recent[max(len(m.recent)-servedBlockCount, 0):], func(b *checkedBlock) bool { return b.paymentCount >= minCount && b.hasPayer(payer) })
 }
 
+// isBehindHeavy reports whether transfer is heavy, and the recent blocks have half of its weight in other heavy ones. A leader
+// has those in only one uncertified block.
+func (m *inclusionMonitor) isBehindHeavy(transfer *protocol.Transfer) bool {
+	weight := 0
+	for _, b := range m.recent {
+		weight += b.heavyWeight
+	}
+	return proposer.IsHeavy(transfer) && 2*weight >= transfer.GetWeight()
+}
+
 // isPassedOver reports whether each recent block could have held transfer.
 func (m *inclusionMonitor) isPassedOver(transfer *protocol.Transfer) bool {
-	if transfer.IsDeposit() { // A block holds only MaxBlockDeposits.
+	if transfer.IsDeposit() || m.isBehindHeavy(transfer) { // A block holds only MaxBlockDeposits.
 		return false
 	}
 	excludesTransfer := func(b *checkedBlock) bool { return !m.isAdmissible(b.View, b.State, transfer) }

@@ -168,9 +168,9 @@ func (q *Queue) CountWaiting() int { return q.waiting.getWeight() }
 func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) []*protocol.Transfer {
 	q.sendReplies() // The block's work would delay them.
 	q.dropDuplicates(parent)
-	q.taken = q.held.takeTransfers(q.taken, selection{maxWeight: maxPayments})
+	q.replacements = &selection{maxWeight: maxPayments, skipsHeavy: !q.config.Controller.CanTakeHeavy()}
+	q.taken = q.held.takeTransfers(q.taken, *q.replacements)
 	q.heldCount = len(q.taken)
-	q.replacements = &selection{maxWeight: maxPayments}
 	transfers := q.takeVerified(*q.replacements)
 	q.load.observeBlock(parent.Header().Height+1, q.taken)
 	for _, item := range q.taken[:q.heldCount] {
@@ -232,7 +232,7 @@ func (q *Queue) TakeReplacements(included []*protocol.Transfer) []*protocol.Tran
 	}
 	isIncluded := make(map[*protocol.Transfer]bool, len(included))
 	for _, transfer := range included {
-		isIncluded[transfer] = true
+		isIncluded[transfer], s.skipsHeavy = true, s.skipsHeavy || proposer.IsHeavy(transfer)
 	}
 	s.maxWeight, s.skipped = 0, make(map[requester]bool)
 	surplusWeights := make(map[requester]int32) // Included less excluded.

@@ -19,6 +19,8 @@ const (
 	minWidth, initialWidth, maxWidth = 2, 6, 16
 	// hedgeRounds is the wait for an Acknowledgement, in RootIntervals, before another peer is tried (L7).
 	hedgeRounds = 2
+	// bytesPerRound, unacknowledged on a path, add a RootInterval to that wait. One transfer with its witness can exceed any window.
+	bytesPerRound = 256 << 10
 	// resendRounds is the wait for the result of an acknowledged message. It exceeds the usual time to finality, and
 	// grows with the request's age up to the length of a leader's backlog, so that a stall multiplies no work.
 	resendRounds = 6
@@ -117,7 +119,7 @@ func (r *route) sendNext(p *path) {
 		}
 		index := slices.IndexFunc(messages, func(t *transmission) bool { return !r.isPerRequest || t.entries[0].request == e.request })
 		if index < 0 {
-			index, messages = len(messages), append(messages, &transmission{path: p, sendTime: now, dueTime: now + r.getHedgeDelay()})
+			index, messages = len(messages), append(messages, &transmission{path: p, sendTime: now})
 		}
 		t, entrySize := messages[index], codec.MeasureSize(e.transfer)+e.transfer.Witness.GetSize()
 		t.entries, t.size, size, count = append(t.entries, e), t.size+entrySize, size+entrySize, count+1
@@ -125,7 +127,7 @@ func (r *route) sendNext(p *path) {
 	for _, t := range messages {
 		p.flightSize += t.size
 		t.id, t.flightSize, r.transmissions = r.Loop.Random().Uint64(), p.flightSize, append(r.transmissions, t)
-		r.byID[t.id] = t
+		r.byID[t.id], t.dueTime = t, now+r.getHedgeDelay()+time.Duration(t.flightSize/bytesPerRound)*r.Parameters.RootInterval
 		for _, e := range t.entries {
 			e.messageID = t.id
 		}

@@ -51,6 +51,10 @@ func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBat
 	if len(payees) == 0 {
 		return false
 	}
+	if !a.proofWindows.reserveProofs(e, len(payees)) {
+		a.getForwarder(e.request.Shard).refuseEntry(e, BusyPayerOverShare)
+		return true
+	}
 	if !a.proofBudget.isExceeded(e.request, false) {
 		a.reserveWitness(e, len(payees)*requestedProofBytes)
 	}
@@ -92,6 +96,7 @@ func (t *table) reserveWitness(e *entry, byteCount int) {
 
 // releaseWitness frees the proofs of e, and their share of maxWitnessBytes.
 func (t *table) releaseWitness(e *entry) {
+	t.proofWindows.releaseProofs(e)
 	e.proofReservation.Release()
 	e.proofReservation = nil
 	if e.transfer.Witness != nil {

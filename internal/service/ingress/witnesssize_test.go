@@ -16,7 +16,7 @@ import (
 
 // newFullBucketFixture stages creditCount credits in one inbox bucket of shard 1, and returns 16 further payees of that bucket.
 func newFullBucketFixture(t *testing.T, creditCount int) (*querytest.Fixture, []protocol.Payment) {
-	f := querytest.NewFixture(t, querytest.Options{Fee: 1, AccountPrice: 100})
+	f := querytest.NewFixture(t, querytest.Options{AccountCount: 1000, Fee: 1, AccountPrice: 100})
 	var payments []protocol.Payment
 	for number := 0; len(payments) < creditCount+16; number++ {
 		if payee := (protocol.Address{7, 7, byte(number), byte(number >> 8)}); f.Chain.State.Slots.GetOwner(payee) == 1 {
@@ -37,7 +37,8 @@ func TestWitnessesOfOneClientAreBoundedInBytes(t *testing.T) {
 	f.Shards[0].IsFrozen = true
 	transfers := make([]*protocol.Transfer, 200)
 	for index := range transfers {
-		transfers[index] = f.NewTransfer(f.Payer, f.Payee, 1, func(transfer *protocol.Transfer) {
+		payer := ledgertest.FindAccount(f.Chain.State.Slots.SlotTable, 0, index) // One payer would fill only its window of proofs.
+		transfers[index] = f.NewTransfer(payer, f.Payee, 1, func(transfer *protocol.Transfer) {
 			transfer.Payments, transfer.MaxCharge = payments, protocol.MaxAmount
 		})
 	}

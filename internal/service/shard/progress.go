@@ -27,7 +27,9 @@ type progressMonitor struct {
 	limit      int // In ticks, like every time below.
 	savedTicks int // pullTicks, or 0 after a takeover.
 
-	now         int
+	now int
+	// slowTicks is the number of further ticks of which only every second one counts, after a block of proposer.SlowBlockPayments.
+	slowTicks   int
 	rootHeights []protocol.RootHeight // The final height at each of the latest ticks.
 	newest      *protocol.ShardHeader // Proposed or final.
 	newestTime  int
@@ -148,6 +150,9 @@ func (m *progressMonitor) observeTick() (cause string) {
 	if !m.isRootAdvancing() {
 		return ""
 	}
+	if m.slowTicks = max(m.slowTicks-1, 0); m.slowTicks%2 == 1 {
+		return ""
+	}
 	m.now++
 	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, 2*m.getInputLimit()+progressTicks)
 	if m.isPipelineFull() {
@@ -181,6 +186,13 @@ func (m *progressMonitor) observeTick() (cause string) {
 		return "the leader proposes no block"
 	}
 	return ""
+}
+
+// observeWeight takes the weight of each block that arrives, of any term.
+func (m *progressMonitor) observeWeight(paymentCount int) {
+	if paymentCount >= proposer.SlowBlockPayments {
+		m.slowTicks, m.fullBlockTime = 2*progressTicks+m.slowTicks%2, m.now
+	}
 }
 
 // observeProposal ignores a block that arrives after a higher one or its own finality: this member is the late one.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -44,6 +45,17 @@ func TestL3CertificatesJustifyOnlyALimitedWaitForFinality(t *testing.T) {
 			actual = m.observeTick()
 		}
 		require.Equal(t, test.expectedCause, actual)
+	}
+}
+
+func TestSlowBlocksAtMostDoubleADeadline(t *testing.T) {
+	for weight, expectedTicks := range map[int]int{proposer.SlowBlockPayments - 1: progressTicks, proposer.SlowBlockPayments: 2 * progressTicks} {
+		m, _, _ := newTestMonitor()
+		tickCount := 1
+		for m.observeWeight(weight); m.observeTick() == ""; m.observeWeight(weight) {
+			tickCount++
+		}
+		require.InDelta(t, expectedTicks, tickCount, 1)
 	}
 }
 

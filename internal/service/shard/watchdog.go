@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -98,7 +99,11 @@ func (w *watchdog) followTerm() bool {
 	}
 	backoffFactor := min(max(countEmptyTerms(record, term), 1), maxBackoffFactor)
 	w.silence = silenceTimer{limit: backoffFactor * responseTicks}
+	previous := w.progress
 	w.progress = newProgressMonitor(w.environment, w.shard, term.GetIndex(), min(max(backoffFactor, w.shortTermCount-1), maxBackoffFactor)*progressTicks)
+	if previous != nil {
+		w.progress.slowTicks = previous.slowTicks
+	}
 	if w.term == nil || w.term.GetIndex() > w.takeovers[w.shard].Term {
 		w.progress.savedTicks = pullTicks
 	}
@@ -149,6 +154,7 @@ func (w *watchdog) observeHeartbeat(from protocol.ValidatorID, index protocol.Te
 
 // observeProposal takes each authenticated block when it arrives.
 func (w *watchdog) observeProposal(e *entry) {
+	w.progress.observeWeight(proposer.CountPayments(e.signed.Block.Body.Transfers))
 	if e.term.GetIndex() != w.term.GetIndex() {
 		return
 	}

@@ -270,11 +270,29 @@ func TestS23SlotMoveCausesNoAccountPrice(t *testing.T) {
 	}
 }
 
-// No transfer reaches the leader, so the member keeps each witness.
 func TestMemberBoundsTheProofsThatItHoldsForOneClient(t *testing.T) {
 	longtest.SkipIfShort(t)
 	n := startPricedNetwork(t)
-	member, proofCount := n.getFollower(), 0
+	var payers []*protocol.SigningKey
+	var funding []protocol.Payment
+	for index := range 80 {
+		payer := ledgertest.FindAccount(n.root.Slots.SlotTable, 0, accountCount+index)
+		payers, funding = append(payers, payer), append(funding, protocol.Payment{Payee: payer.Public(), Amount: 2 * accountPrice})
+	}
+	n.requireSettled(n.getFollower(), n.signPayments(n.findAccount(0), protocol.MaxAmount, funding...))
+	n.world.RunFor(time.Second)
+	require.InDelta(t, 2<<14, n.countProofsUntilBusy(payers), 8*protocol.MaxPayees) // An absence is proved twice.
+}
+
+func TestMemberFetchesOneFullWitnessOfAPayerAheadOfTheBlocks(t *testing.T) {
+	n := startPricedNetwork(t)
+	require.Equal(t, 2*protocol.MaxPayees, n.countProofsUntilBusy(slices.Repeat([]*protocol.SigningKey{n.findAccount(0)}, 20)))
+}
+
+// countProofsUntilBusy submits a transfer to MaxPayees new accounts for each of payers, and requires that the last one is refused.
+// No transfer reaches the leader, so the member keeps each witness.
+func (n *network) countProofsUntilBusy(payers []*protocol.SigningKey) (proofCount int) {
+	member := n.getFollower()
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var request query.Request
 		if packet.Kind == request.Kind() && codec.Decode(packet.Payload, &request) == nil {
@@ -290,12 +308,12 @@ func TestMemberBoundsTheProofsThatItHoldsForOneClient(t *testing.T) {
 	})
 	payments := n.listNewPayments(protocol.MaxPayees)
 	var result *receipt.Result
-	for range 80 {
-		result = n.submitTransfer(member, n.signPayments(n.findAccount(0), protocol.MaxAmount, payments...))
+	for _, payer := range payers {
+		result = n.submitTransfer(member, n.signPayments(payer, protocol.MaxAmount, payments...))
 		n.world.RunFor(25 * time.Millisecond)
 	}
-	require.InDelta(t, 2<<14, proofCount, 8*protocol.MaxPayees) // An absence is proved twice.
-	require.Equal(t, receipt.StatusBusy, result.Status)
+	require.Equal(n.t, receipt.StatusBusy, result.Status)
+	return proofCount
 }
 
 // The leader refuses the transfer, so its entry is closed before the member checks it against blocks.
