@@ -63,6 +63,7 @@ func TestHoldCommandsSplitAnOrderAcrossAMoveToANewGenesis(t *testing.T) {
 	clitest.RunCommand(t, newHoldCommand(merchant, "capture", single, "--amount", "400", "--max-captured", "400", "--reference", "order 7")...)
 	clitest.RequireFailure(t, "expected at most 0 after captures of 400", newHoldCommand(merchant, "capture", single, "--amount", "400", "--max-captured", "400")...)
 	clitest.RequireFailure(t, "expected at most 9600", newHoldCommand(merchant, "capture", single, "--amount", "9601")...)
+	clitest.RequireFailure(t, "the max charge is 0", newHoldCommand(merchant, "capture", single, "--amount", "1", "--max-charge", "0")...)
 	clitest.RequireFailure(t, "not one of its payees", newHoldCommand(merchant, "capture", single, "--to", addresses[2], "--amount", "1")...)
 	clitest.RequireFailure(t, "expected one --to for each --amount", newHoldCommand(merchant, "capture", order, "--amount", "1")...)
 	clitest.RequireFailure(t, "expected the hold's capture key", newHoldCommand(payer, "void", single)...)

@@ -203,6 +203,8 @@ func testRepeatedFlags(t *testing.T, c *cluster.Cluster) {
 		require.EqualError(t, err, "exit status 1", "%s", output)
 		require.Contains(t, string(output), "expected one")
 	}
+	clitest.RequireFailure(t, "--proof is empty", append(arguments, "--proof", "")...)
+	clitest.RequireFailure(t, "--url needs --online", "verify", "proof.json", "--dir", c.Directory, "--url", c.Validators[0].APIURL)
 	output, err := clitest.NewVerbatimCommand(t, "balance", "--dir", c.Directory, "--dir", c.Directory, "--url", c.Validators[0].APIURL, "--url", c.Validators[1].APIURL, payee).Output()
 	require.NoError(t, err)
 	require.Equal(t, "0\n", string(output))

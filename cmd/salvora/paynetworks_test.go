@@ -38,6 +38,7 @@ func TestRepetitionAfterAMoveReportsNoPaidRowAsUnpaidAndNoOldToken(t *testing.T)
 	payee, payment, payout := preparePayout(t, c)
 	require.NoError(t, os.WriteFile("outdated.json", []byte(readText(t, getGenesisPath(c.Directory))), 0o600))
 	clitest.RunCommand(t, payment...)
+	request := string(clitest.RunCommand(t, "request", "--dir", c.Directory, "--to", payee, "--amount", "250"))
 	require.NoError(t, c.Kill(c.ListLocal()...))
 	clitest.RunCommand(t, "migrate", "--dir", c.Directory, "--fee", "1", "--account-price", "0")
 	clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory)
@@ -47,6 +48,10 @@ func TestRepetitionAfterAMoveReportsNoPaidRowAsUnpaidAndNoOldToken(t *testing.T)
 		read = append(read, "--after", token)
 	}
 	require.Equal(t, "250\n", string(clitest.RunCommand(t, read...)))
+
+	requested := []string{"pay", "--dir", c.Directory, "--key", "payer.json", "--request", request}
+	clitest.RunCommand(t, append(requested, "--record", "order")...)
+	clitest.RequireFailure(t, "wrong network", requested...)
 
 	clitest.RunCommand(t, payout...)
 	outcomes := readText(t, "outcomes.csv")

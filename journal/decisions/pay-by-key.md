@@ -32,6 +32,8 @@ A single payment has no attempts: its caller has been told `rejected`, and may h
 
 ## What the ledger cannot know
 
+[Markers](payout-markers.md) have since moved the version of a payout into the ledger, and replaced the heartbeat.
+
 | Mistake | Why | What catches it |
 |---|---|---|
 | An interrupted payment without a name is repeated | It equals a second payment | A locked marker file. It is in both the key's and the configuration directory: with one, either a container or a copied key lost the protection that they had. |

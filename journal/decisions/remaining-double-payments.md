@@ -4,7 +4,7 @@ The guarantees listed 14 such cases without saying which could be fixed. I read 
 
 | Case | Kind | Reason |
 |---|---|---|
-| A payout is edited while its transfers are in flight, and repeated without its journal | **Bug** (edited-payout) | See below |
+| A payout is edited while its transfers are in flight, and repeated without its journal | **Bug** (edited-payout), since fixed by [markers](payout-markers.md) | See below |
 | A new transfer after `unknown`, or an unnamed payment repeated without its journal | Caller's intent | Nothing distinguishes it from a second payment that is meant |
 | A raw id is signed again with a later anchor | The API's contract | Refusing it takes [unbounded state](../bugs/bug-k5-reused-id.md#what-cannot-be-fixed). Orders close it. |
 | A creation time after the first attempt | Caller's false statement | Its purpose is to skip the older debits. A debit that the journal has is still found, whatever its time. |
@@ -15,7 +15,7 @@ The guarantees listed 14 such cases without saying which could be fixed. I read 
 ## edited-payout
 
 A row's id depends on its payee, its reference and its occurrence. An edited reference gives a new id, and a transfer in flight has no debit yet that would show the edit.
-`TestReferenceEditedInFlightWithoutAJournalPaysOnce` is expected to fail. None of these options was built:
+`TestReferenceEditedInFlightWithoutAJournalPaysOnce` was expected to fail. The last of these options has since been [built](payout-markers.md):
 
 | Option | Objection |
 |---|---|

@@ -491,3 +491,19 @@ By a second reviewer (a model), of the first reviewer's own changes.
 | `TestBlockWithAWitnessIsServedAndCopiedByAPeer` | It pruned the validators' blocks up to their head before the peer had stored them, with the archive lost. Nobody had them, and both gateways rightly said so. 37 of 48 processes hung under load. | It prunes up to the cursor that the peer has served. 144 of 144 runs pass under that load. Nobody else has checked this change. |
 | `TestJSONPaymentHasVerifiableProofs` | A commit could overtake the answer `pending`. | The shard is frozen until that answer. |
 | `TestMerchantCommands` | It compared two runs' read tokens, which name the heads that each has read. | The other fields must be equal, and each run's tokens must yield the exact balances. |
+
+## Payout markers
+
+| Test | Change | Result |
+|---|---|---|
+| The three deleted tests of a lost unfinished payout | Restored in `marker_test.go`, with the journal in place of records | They expect a stop with the cause instead of an unknown outcome |
+| `TestReferenceEditedInFlightWithoutAJournalPaysOnce` | No longer an expected failure | Stricter |
+| `TestChangedFileWaitsForTheTransfersOfTheEarlierOne`, `TestChangedFileWaitsForASuspendedRunAndForBlockTime` | Replaced by `TestChangedFileWaitsUntilBlockTimePassesTheEarlierTransfers` and `TestSuspendedRunSignsNothingAfterItsFileIsReplaced` | Stricter: no journal |
+| `TestRunThatLosesTheWaitForTheLockReportsUnknownRows` | Deleted with the lock | `TestRowOfARunningProcessIsNotUnpaid` has its assertion |
+| `TestEditedFilePaysNobodyTwice`, `TestChangedRowIsNotResent`, `TestRejectedRowIsPaidOnceLater`, `TestAmountEditedDuringAnotherRunIsAConflict` | A changed file needs `--resume` without a journal too | As strict |
+| `TestOnlyAFinishedPayoutIsRepeatedUnderAnotherName` | Its unfinished payout has an unpaid row. One whose last answer was lost is now known to be finished. | As strict |
+| The assertions of `Report.IsRefused` | Deleted with it | `TestOutcomesKeepOnlyThePaymentsOfTheirPayout` checks the file |
+| Charges and balances of payouts | One more fee | As strict |
+| `testAmbiguousPayouts` | A refused payout marks another payout's outcomes as `unknown` | The old assertion was payer4-6 |
+| `TestPayStopsAtItsMaxCharge` | Its three refusals run concurrently, under their own names, because each takes 62 s | Stricter: a second key directory |
+| Commands with a flag twice | `clitest.NewCommand` and the test network pass only the last value | The same commands |

@@ -25,13 +25,17 @@ func IsRepeatable(flag *pflag.Flag) bool {
 	return isList || strings.Contains(flag.Usage, "repeatable")
 }
 
-// checkRepeatedFlags refuses arguments that give different values to a flag of command which keeps only the last.
-func checkRepeatedFlags(command *cobra.Command, arguments []string) error {
+// checkDroppedFlags refuses arguments of which command would ignore some: different values of a flag that keeps only the last, and
+// an empty path, which is the same as none.
+func checkDroppedFlags(command *cobra.Command, arguments []string) error {
 	values, flags := make(map[string]string), pflag.NewFlagSet(command.Name(), pflag.ContinueOnError) // Parsing replaces a set's arguments.
 	flags.AddFlagSet(command.Flags())
 	err := flags.ParseAll(arguments, func(flag *pflag.Flag, value string) error {
 		if earlier, isSet := values[flag.Name]; isSet && earlier != value && !IsRepeatable(flag) {
 			return fmt.Errorf("--%s has the values %q and %q, expected one", flag.Name, earlier, value)
+		}
+		if placeholder, _ := pflag.UnquoteUsage(flag); value == "" && placeholder == "file" {
+			return fmt.Errorf("--%s is empty, expected a file", flag.Name)
 		}
 		values[flag.Name] = value
 		return nil

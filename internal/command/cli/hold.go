@@ -153,6 +153,7 @@ func newHoldCaptureCommand() *cobra.Command {
 	var capture client.Capture
 	var payees []protocol.Address
 	var amounts []protocol.Amount
+	var isFree bool
 	command := f.newSendCommand("capture ID --dir D --key FILE ([--to ADDRESS] --amount N)... [--final]", "Pay from a hold, to one payee or as an atomic split", "the capture key", 1,
 		func(ctx context.Context, key *protocol.SigningKey, hold *protocol.Hold) (client.Receipt, error) {
 			if len(payees) == 0 && len(hold.Payees) == 1 {
@@ -164,6 +165,11 @@ func newHoldCaptureCommand() *cobra.Command {
 			for index, payee := range payees {
 				capture.Payments = append(capture.Payments, protocol.Payment{Payee: payee, Amount: amounts[index]})
 			}
+			if isFree { // A MaxCharge of 0 means the fees.
+				if _, err := f.client.GetLimitedCharge(ctx, 0, capture.Payments...); err != nil {
+					return client.Receipt{}, err
+				}
+			}
 			capture.Reference = []byte(f.reference)
 			return f.client.CaptureHold(ctx, key, hold, capture, f.after...)
 		})
@@ -173,7 +179,7 @@ func newHoldCaptureCommand() *cobra.Command {
 	addAmountFlag(command, "max-captured", "most `units` that all captures may total after this one, so that a repetition cannot pay twice",
 		func(amount protocol.Amount) { capture.MaxCaptured = max(amount, 1) })
 	addAmountFlag(command, "max-charge", "most `units` that fees and account prices may cost the hold (default: the fees alone)",
-		func(amount protocol.Amount) { capture.MaxCharge = amount })
+		func(amount protocol.Amount) { capture.MaxCharge, isFree = amount, amount == 0 })
 	command.Flags().Func("voucher", "`text` of a voucher, if the hold has a voucher key", func(text string) error {
 		capture.Voucher = new(protocol.Voucher)
 		return capture.Voucher.UnmarshalText([]byte(text))

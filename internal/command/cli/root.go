@@ -41,7 +41,7 @@ func Execute(command *cobra.Command) int {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
-	command.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return checkRepeatedFlags(command, os.Args[1:]) }
+	command.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return checkDroppedFlags(command, os.Args[1:]) }
 	switch err := command.ExecuteContext(ctx); {
 	case errors.Is(err, errNoProof):
 		return exitCodeNoProof

@@ -54,6 +54,11 @@ func newVerifyCommand() *cobra.Command {
 }
 
 func (f *verifyFlags) runVerify(command *cobra.Command, arguments []string) error {
+	for _, name := range []string{"url", "timeout", maxAgeFlag} {
+		if command.Flags().Changed(name) && !f.isOnline {
+			return fmt.Errorf("--%s needs --online", name)
+		}
+	}
 	proof, err := parseFile(arguments[0], receipt.ReadPaymentProof)
 	if err != nil {
 		return err

@@ -181,9 +181,7 @@ func (p *Payment) Complete(ctx context.Context) (*Result, error) {
 	case paid.Transfer == nil:
 		return nil, fmt.Errorf("this command sent nothing: %w", err)
 	}
-	// Only a transfer of this command is known to have executed between both reads of the rules.
-	isChargeExact := paid.Transfer.MaxCharge == 0 || !paid.IsRepeat && p.Ledger.GetRules() == earlierRules && paid.Transfer.MaxCharge == earlierRules.Fee
-	result := newResult(paid, err, isChargeExact)
+	result := newResult(paid, err, isChargeExact(paid, earlierRules, p.Ledger.GetRules()))
 	result.Name, result.prove = p.order.Name, func(ctx context.Context) (*client.PaymentProof, error) {
 		return p.Ledger.ProvePayment(ctx, paid.Transfer)
 	}

@@ -46,6 +46,12 @@ type Result struct {
 	prove         func(context.Context) (*client.PaymentProof, error)
 }
 
+// isChargeExact reports whether paid has cost its MaxCharge. The rules are from before and after the call of PayOrder, so only a
+// transfer of that call is known to have executed between them.
+func isChargeExact(paid client.OrderResult, earlierRules, laterRules protocol.RuleSet) bool {
+	return paid.Transfer.MaxCharge == 0 || !paid.IsRepeat && earlierRules == laterRules && paid.Transfer.MaxCharge == earlierRules.Fee
+}
+
 // newResult interprets the return values of client.Payer.PayOrder, which has a transfer.
 func newResult(paid client.OrderResult, payErr error, isChargeExact bool) *Result {
 	transfer := paid.Transfer

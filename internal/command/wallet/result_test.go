@@ -26,3 +26,14 @@ func TestUnknownIsNeverReportedAsFailed(t *testing.T) {
 		require.ErrorIs(t, newResult(paid, context.DeadlineExceeded, false).CheckPaid(), expected, "status %s", status)
 	}
 }
+
+func TestChargeIsExactOnlyAtTheFeeOfTheExecutingBlock(t *testing.T) {
+	current, next := protocol.RuleSet{Version: 4, Fee: 10}, protocol.RuleSet{Version: 5, Fee: 20}
+	newPaid := func(maxCharge protocol.Amount, isRepeat bool) client.OrderResult {
+		return client.OrderResult{Receipt: client.Receipt{Transfer: &protocol.Transfer{MaxCharge: maxCharge}}, IsRepeat: isRepeat}
+	}
+	require.True(t, isChargeExact(newPaid(10, false), current, current))
+	require.False(t, isChargeExact(newPaid(20, false), current, current), "the upgrade is only scheduled")
+	require.False(t, isChargeExact(newPaid(20, false), current, next), "it may have executed before the activation")
+	require.False(t, isChargeExact(newPaid(20, true), next, next), "so may that of an earlier command")
+}

@@ -1,0 +1,55 @@
+# A payout's version is in the ledger
+
+## Problem
+
+The ledger showed which rows a payout had paid. Which file was current, whether it had finished and when its transfers expired were in the journal,
+timed by the local clock. Testers (models) paid an invoice twice with a replaced file, with a slow clock, and with a lost journal.
+
+## Design
+
+Before its first row, a payout commits a *marker*: 1 unit from the payer to itself. No rule or encoding changes.
+
+| Field | Contents | Purpose |
+|---|---|---|
+| Id | `payout`, the payout's tag, a number from 0 | The ledger admits one successor of each marker, so concurrent runs agree on the current file |
+| Reference | 14 bytes of the rows' hash | Any machine sees whether its file is current |
+| | The number of committed rows that finishes the payout | Any machine sees whether it is finished |
+| | Whether it replaces an unfinished version | Its block time starts the wait |
+
+Each row is an order with `CanceledBy` set to the next marker's id. A payer signs only with an anchor before which it knows every debit. So a run that
+has not seen the next marker has an anchor of at most that marker's block time, however long it was suspended, whatever its clock and its node.
+After 60 s of block time, no row of the old file can execute. The correction then plans again, and commits a second marker with the final count.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One marker for a correction too | Its count is wrong if a row of the old file executes during the wait |
+| A marker at the end instead of a count | A second fee for every payout, and a crash before it leaves a paid payout unfinished |
+| Markers under the payout's own tag | d197c9fd takes them for paid rows that the file lacks. Under their own prefix it ignores them, and can repeat a payout that has one. |
+| The first row as the marker, to save the fee | Its id must be equal for all files to conflict, and its reference is the user's. Nothing is left for the hash. |
+| Leave the marker's fee out of `--max-charge` | Exact limits would keep working, but the ledger would charge more than the limit |
+| Let a file without a name replace an unfinished one | It cancels an unrelated run, and hides that the first is unfinished. It waits while the other has new debits, and then needs `--resume`. |
+| Prove `unpaid` by a marker | A command that is refused for its cost would cancel another machine's run. It waits 62 s instead. |
+
+A rejected marker counts, because its debit has the same id and reference. Markers survive a move to a new genesis like any debit.
+
+I first let `--resume` accept every payment that the file lacks. But the wrong payee's pending row can execute during the wait, and the correction then pays the
+right one too. It now stops for any such payment from after the command's first read.
+
+The journal keeps what 32 bytes cannot: the file's path, which differs between machines, and the digests of unpaid rows. Both only catch a mistaken name.
+For a payout of d197c9fd, which has no marker, the journal's entries decide until the first marker. Without them, a payout with debits is treated as an
+unfinished version with other rows, and waits once.
+
+## What stays open
+
+- A file that is cut inside its last amount equals a file without a final line break, which is valid CSV. Refusing that would refuse ordinary files.
+  The complete file then gives a conflict for that row, so nothing is paid twice.
+- `1,2500` under `to,amount,reference` is the amount 1 with the reference 2500, and no grouping of digits reads it otherwise.
+- The repetition of a single payment without a name and without its journal equals a second payment. A marker could not say whether the user saw the first result.
+
+## Checks
+
+`TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce` runs 300 seeds against a model of the ledger: 10 runs of 3 files each, with kills, suspensions, lost requests
+and journals, nodes up to 10 s behind and clocks up to 90 s wrong. Its first version passed without `CanceledBy` and with half the wait, because few seeds had an edited row in flight.
+With the edits and losses on the same rows, it fails for each of the two.
