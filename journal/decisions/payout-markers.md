@@ -35,7 +35,7 @@ After 60 s of block time, no row of the old file can execute. The correction the
 A rejected marker counts, because its debit has the same id and reference. Markers survive a move to a new genesis like any debit.
 
 I first let `--resume` accept every payment that the file lacks. But the wrong payee's pending row can execute during the wait, and the correction then pays the
-right one too. It now stops for any such payment from after the command's first read.
+right one too. I then let a second `--resume` accept it, but that is also how an interrupted correction is repeated. Such a payment is now a conflict until the file has its row.
 
 The journal keeps what 32 bytes cannot: the file's path, which differs between machines, and the digests of unpaid rows. Both only catch a mistaken name.
 For a payout of d197c9fd, which has no marker, the journal's entries decide until the first marker. Without them, a payout with debits is treated as an

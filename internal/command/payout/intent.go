@@ -36,19 +36,26 @@ func (r *run) isCorrection() bool {
 	return r.IsResume && (current == nil || current.rows == r.rowsTag || current.debit.Index <= r.start.lastIndex)
 }
 
-// checkLatePayments refuses a correction after which the replaced version has paid a row that this file lacks. The user has corrected
-// that row as an unpaid one.
+// checkLatePayments refuses a correction that lacks a row which the replaced version has paid after it. The user has corrected that row
+// as an unpaid one, and a repetition of the command says nothing new, so only the row in the file lets the payout continue.
 func (r *run) checkLatePayments() error {
-	if !r.history.isCurrent(r.rowsTag) || len(r.plan.openRows) == 0 {
+	h := r.history
+	if len(r.plan.openRows) == 0 || !h.isCurrent(r.rowsTag) && !r.isCorrection() {
 		return nil
 	}
-	acceptedIndex := r.history.getCurrent().debit.Index
-	if r.IsResume && (r.history.getCurrent().isReplacement || r.start.lastIndex > acceptedIndex) {
-		acceptedIndex = r.start.lastIndex
+	acceptedIndex := r.start.lastIndex
+	if h.isCurrent(r.rowsTag) && !h.getCurrent().isReplacement { // The run that signed it has made this check.
+		acceptedIndex = max(acceptedIndex, h.getCurrent().debit.Index)
+	}
+	for _, m := range slices.Backward(h.markers) {
+		if !m.isReplacement {
+			break
+		}
+		acceptedIndex = min(acceptedIndex, m.debit.Index)
 	}
 	for _, paid := range r.plan.unmatched {
 		if paid.index > acceptedIndex {
-			return fmt.Errorf("%w, and the earlier file has paid a row after the correction: %s", ErrChangedFile, paid.describeUnmatched())
+			return fmt.Errorf("%w, which the earlier file has made since the correction: %s", ErrChangedRow, paid.describeUnmatched())
 		}
 	}
 	return nil

@@ -95,12 +95,13 @@ func TestCorrectedPayeeIsNotPaidIfTheWrongOneIsPaidDuringTheWait(t *testing.T) {
 	f.options.Name = "march"
 	f.interruptPayout([]Row{alice, bob}, bob.Reference)
 	f.options.OnWait = func(time.Duration, string) { f.deliverAllPending(time.Now().Add(time.Second)) }
-	for _, f.options.IsResume = range []bool{true, false} {
-		f.requireStopped(ErrChangedFile, alice, carol)
+	for _, f.options.IsResume = range []bool{true, false, true} {
+		f.requireStopped(ErrChangedRow, alice, carol)
 	}
 	f.requireReceived(alice, bob)
-	f.options.IsResume = true
-	f.requirePaid(alice, carol)
+	f.options.OnWait = func(time.Duration, string) { require.Fail(t, "no transfer can be pending") }
+	f.requirePaid(alice, bob, carol)
+	f.requireReceived(alice, bob, carol)
 }
 
 func TestResumeDoesNotReplaceANewerCorrection(t *testing.T) {
@@ -238,4 +239,14 @@ func TestJournalThatRefusesWritesStopsNoPayout(t *testing.T) {
 	f.options.JournalDirectories, f.options.OnWarning = []string{os.DevNull}, func(error) { warningCount++ }
 	f.requirePaid(bob)
 	require.Positive(t, warningCount)
+}
+
+func TestRowThatIsRemovedAndThenCorrectedIsPaidOnce(t *testing.T) {
+	f := newFixture(t)
+	f.options.Name, f.options.IsResume = "march", true
+	f.interruptPayout([]Row{alice, bob}, bob.Reference)
+	f.requirePaid(alice)
+	f.options.OnWait = func(time.Duration, string) { f.deliverAllPending(time.Now()) }
+	f.requireStopped(ErrChangedRow, alice, carol)
+	f.requireReceived(alice, bob)
 }

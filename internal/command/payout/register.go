@@ -15,7 +15,9 @@ func (r *run) hasOtherRows(v *version) bool { return v.RowsHash != r.version.Row
 
 // isReplacement reports whether transfers for other rows may be pending, or may yet be signed.
 func (r *run) isReplacement() bool {
-	return r.history.isUnfinished() && !r.history.isCurrent(r.rowsTag) || r.mayHaveUnmarkedTransfers(r.hasOtherRows)
+	h := r.history
+	isActive := h.permitsRows() || h.isUnfinished() && r.balance.BlockTime <= h.getExpiryTime()
+	return isActive && !h.isCurrent(r.rowsTag) || r.mayHaveUnmarkedTransfers(r.hasOtherRows)
 }
 
 // selectMarker returns the marker that the ledger needs before the run can go on, or nil.
