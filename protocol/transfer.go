@@ -61,6 +61,13 @@ func (p *Payment) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Amount)
 }
 
+// WithoutSignature returns a copy of t that names the same body, and that nobody can submit.
+func (t *Transfer) WithoutSignature() *Transfer {
+	unsigned := *t
+	clear(unsigned.Signature[:])
+	return &unsigned
+}
+
 // TransferKind selects the fields of a transfer that follow MaxCharge, and the rule that executes it.
 type TransferKind uint8
 

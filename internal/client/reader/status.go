@@ -43,8 +43,7 @@ func (r *Reader) FetchProvenStatus(ctx context.Context, transfer *protocol.Trans
 	if err := transfer.Validate(r.Network); err != nil {
 		return nil, err
 	}
-	unsigned := *transfer
-	clear(unsigned.Signature[:]) // With it, the node could submit the transfer.
+	unsigned := transfer.WithoutSignature() // With it, the node could submit the transfer.
 	// A body that has changed since it was signed is absent although the signed one may have paid.
 	if transfer.Signature != unsigned.Signature {
 		if err := transfer.VerifySignature(); err != nil {
@@ -52,7 +51,7 @@ func (r *Reader) FetchProvenStatus(ctx context.Context, transfer *protocol.Trans
 		}
 	}
 	request := &salvorav1.AwaitStatusRequest{
-		Form:    &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: codec.Encode(&unsigned)},
+		Form:    &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: codec.Encode(unsigned)},
 		WaitFor: salvorav1.Status_STATUS_COMMITTED, TimeoutMs: r.getNodeWaitMs(),
 	}
 	err = r.Nodes.RunRead(ctx, r.Nodes.NewShardRead(r.Session.GetOwner(transfer.Payer), func(ctx context.Context, node *nodepool.Endpoint) error {

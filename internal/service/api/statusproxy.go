@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/query"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
@@ -104,6 +105,10 @@ func (p *statusProxy) AwaitStatus(ctx context.Context, request *salvorav1.AwaitS
 	parsed, err := parseTransferRequest(request, nil, p.shardCount)
 	if err != nil {
 		return nil, err
+	}
+	request = &salvorav1.AwaitStatusRequest{ // A faulty node could submit a signed transfer.
+		Form:    &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: codec.Encode(parsed.transfer.WithoutSignature())},
+		WaitFor: request.GetWaitFor(), TimeoutMs: request.GetTimeoutMs(),
 	}
 	result, err := p.source.FetchStatus(ctx, parsed.transfer, parsed.timeout, false,
 		func(ctx context.Context, node salvorav1connect.LedgerServiceClient) (*salvorav1.TransferStatus, error) {

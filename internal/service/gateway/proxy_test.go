@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -335,4 +336,29 @@ func TestGatewayPassesOnNoBalanceFromBeforeAForwardedStatus(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestGatewayForwardsNoSignatureOfAwaitStatus(t *testing.T) {
+	bodies := make(chan []byte, 100)
+	f := newFixture(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == salvorav1connect.LedgerServiceAwaitStatusProcedure {
+				body, _ := io.ReadAll(request.Body)
+				bodies <- body
+				request.Body = io.NopCloser(bytes.NewReader(body))
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}})
+	f.startGateway()
+	paid, err := f.ledger.Pay(f.ctx, f.network.GetAccount(1, 0), f.merchant, 5)
+	require.NoError(t, err)
+	transfer := paid.Transfer
+	_, err = salvorav1connect.NewLedgerServiceClient(http.DefaultClient, f.url).AwaitStatus(f.ctx, &salvorav1.AwaitStatusRequest{
+		Form: &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: codec.Encode(transfer)},
+	})
+	require.NoError(t, err)
+	body := <-bodies
+	require.True(t, bytes.Contains(body, transfer.ID[:]))
+	require.False(t, bytes.Contains(body, transfer.Signature[:]))
 }

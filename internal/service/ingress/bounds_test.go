@@ -1,12 +1,14 @@
 package ingress_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -73,4 +75,19 @@ func TestCopiesInABatchCountAgainstTheClient(t *testing.T) {
 	f.World.RunFor(time.Microsecond)
 	require.NotEmpty(t, stream.Reports)
 	require.Equal(t, ingress.BusyNodeFull, stream.Reports[0].Events[0].BusyReason)
+}
+
+func TestWatchSendsNoSignatureToAMember(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	transfer, sentCount := f.NewTransfer(f.Payer, f.Payee, 1), 0
+	f.World.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if bytes.Contains(packet.Payload, transfer.ID[:]) {
+			sentCount++
+			require.False(t, bytes.Contains(packet.Payload, transfer.Signature[:]))
+		}
+		return hosttest.DefaultLink()
+	})
+	f.OpenStream(f.NonMember, ingress.StreamOptions{WatchOnly: true}).AddTransfers(nil, transfer)
+	f.RunRounds(2)
+	require.Positive(t, sentCount)
 }

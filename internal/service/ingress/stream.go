@@ -74,6 +74,11 @@ func (s *Stream) Add(transfers []*protocol.Transfer, after []protocol.Token) {
 		}
 		return err != nil
 	})
+	if s.options.WatchOnly { // A faulty member could submit a signed one.
+		for index, transfer := range transfers {
+			transfers[index] = transfer.WithoutSignature()
+		}
+	}
 	s.startRequests(transfers, after, s.service.Loop.Elapsed()+min(s.options.Timeout, query.MaxTimeout), nil)
 	s.sendReport(Report{Events: failures})
 }
