@@ -458,3 +458,14 @@ func TestUnboundedGrowthByTheMessagesOfOneOrigin(t *testing.T) {
 	require.Zero(t, c.countDeliveries(2, time.Second))
 	require.Equal(t, len(c.recipients), c.countDeliveries(protocol.MaxPipelineDepth, time.Second), "the first message is no longer current")
 }
+
+func TestAbandonedMessageIsNoLongerBeingReceived(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.isDropped = func(packet hosttest.Packet, _ *fragment) bool { return packet.From != origin }
+	c.sendBlocks(1, 50_000)
+	isReceiving := func(channel *broadcast.Channel[*block]) bool { return channel.IsReceiving(0) }
+	require.True(t, slices.ContainsFunc(c.channels, isReceiving))
+	c.blocks = append(c.blocks, make([]*block, 2*protocol.MaxPipelineDepth)...) // Small messages have decided its slot.
+	c.RunFor(5 * time.Second)
+	require.False(t, slices.ContainsFunc(c.channels, isReceiving))
+}

@@ -201,6 +201,8 @@ func (r *receiver[M]) scheduleRepair(e *reception[M], heldCount int) {
 			r.scheduleRepair(e, count)
 		} else if r.isCurrent(e.Slot) {
 			r.requestFragments(e)
+		} else {
+			e.repairRound++ // It no longer counts for isReceiving. Only a later reception deletes it.
 		}
 	})
 }

@@ -159,12 +159,15 @@ func (p *pool) listSenders() []protocol.ValidatorID {
 func getAllHeaders(held *inbox) []*protocol.CertifiedHeader { return held.items.Headers }
 
 // listOwnHeaders returns those results of selectHeaders that are unverified, and whose senders led their terms. Only those
-// share a batch, so that no other validator can make it fail.
+// share a batch, so that no other validator can make it fail. Each displaces its copies, so it must pass the checks by which
+// Build could omit it and not them.
 func (p *pool) listOwnHeaders(selectHeaders func(*inbox) []*protocol.CertifiedHeader) (headers []*protocol.CertifiedHeader) {
 	for _, sender := range slices.Sorted(maps.Keys(p.inboxes)) {
 		for _, certified := range selectHeaders(p.inboxes[sender]) {
 			block := p.headers.getReference(certified)
-			if _, leader, err := p.final.FindVoters(block); err == nil && leader == sender && p.headers.verified[block] == nil {
+			committee, leader, err := p.final.FindVoters(block)
+			if err == nil && leader == sender && p.headers.verified[block] == nil && certified.HasListedClaims() &&
+				committee.CheckSigners(certified.Certificate.Signers, protocol.ShardQuorum(committee.Size())) == nil {
 				headers = append(headers, certified)
 			}
 		}

@@ -149,7 +149,12 @@ func TestBacklogCostsOneCheckForEachShard(t *testing.T) {
 
 func TestForgeriesOfAShardLeaderAreNotProposed(t *testing.T) {
 	for name, forge := range map[string]func(*protocol.CertifiedHeader){
-		"certificate":         func(forged *protocol.CertifiedHeader) { forged.Certificate.Signature[0]++ },
+		"certificate": func(forged *protocol.CertifiedHeader) { forged.Certificate.Signature[0]++ },
+		"signer count": func(forged *protocol.CertifiedHeader) {
+			clear(forged.Certificate.Signers[1:])
+			forged.Certificate.Signers[0] = 1
+		},
+		"claims":              func(forged *protocol.CertifiedHeader) { forged.Claims.Listed = []protocol.CreditClaim{{Source: 1}} },
 		"state":               func(forged *protocol.CertifiedHeader) { forged.Header.StateRoot[0]++ },
 		"inapplicable header": func(forged *protocol.CertifiedHeader) { forged.Header.Cursors[1]++ },
 	} {
