@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/ancestry"
 	"github.com/salvora/salvora/internal/service/genesisfiles"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
@@ -139,8 +140,7 @@ func (r currentReader) readLedgerAt(ctx context.Context, stored *rootnode.Offlin
 	}
 	return source, parallel.Run(ctx, len(root.Shards), func(index int) error {
 		shard := protocol.ShardID(index)
-		state, err := statesync.ReadState(ledger.NewConfig(r.genesis), root.GetHead(shard), openReadOnly(dataDirectories),
-			func() (*ledger.State, error) { return genesisfiles.ReadState(stateDirectory, r.genesis, shard) })
+		state, err := statesync.ReadState(r.getShardSource(shard, stateDirectory, dataDirectories), root.GetHead(shard))
 		if err == nil {
 			source.Shards[shard], err = exportShard(root, state)
 		}
@@ -149,6 +149,14 @@ func (r currentReader) readLedgerAt(ctx context.Context, stored *rootnode.Offlin
 		}
 		return nil
 	})
+}
+
+func (r currentReader) getShardSource(shard protocol.ShardID, stateDirectory string, dataDirectories []string) statesync.OfflineSource {
+	return statesync.OfflineSource{
+		Config: ledger.NewConfig(r.genesis), Shard: shard, Directories: openReadOnly(dataDirectories),
+		LoadGenesis:       func() (*ledger.State, error) { return genesisfiles.ReadState(stateDirectory, r.genesis, shard) },
+		FindArchivedBlock: offlinearchive.NewBlockFinder(shard, dataDirectories).FindBlock,
+	}
 }
 
 func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
@@ -161,6 +169,7 @@ func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
 	return export.Manifest{
 		ProtocolVersion: version,
 		Timestamp:       root.Timestamp,
+		HaltDuration:    root.Timestamp.Sub(root.GetHistoryTime()),
 		StartTime:       g.Timestamp,
 		Epoch:           &root.Epoch,
 		View:            root.GetLastView(),
@@ -184,13 +193,15 @@ func getShape(p protocol.Parameters) genesis.Shape {
 	}
 }
 
-// listRegistry returns the registry of root with the keys that the owners have approved up to last, which is root or a
-// descendant. Replaced keys may be stolen, so neither a move nor a rollback seats them.
+// listRegistry returns the registry of root with the approved keys, the exit requests and the penalties of last, which is root
+// or a descendant. Replaced keys may be stolen, so neither a move nor a rollback seats them.
 func listRegistry(root, last *rootchain.State) (registry []export.Validator) {
 	for id, v := range root.Validators {
 		m := v.Membership
-		if later := &last.Validators[id]; later.Membership.JoinHeight == m.JoinHeight && !v.Penalty.IsActive() { // A joiner can reuse an ID.
-			v.ValidatorInfo = applyApprovedKeys(v.ValidatorInfo, later)
+		if later := &last.Validators[id]; later.Membership.JoinHeight == m.JoinHeight { // A joiner can reuse an ID.
+			if v.Penalty, m.IsExitRequested = later.Penalty, later.Membership.IsExitRequested; !v.Penalty.IsActive() {
+				v.ValidatorInfo = applyApprovedKeys(v.ValidatorInfo, later)
+			}
 		}
 		if v.Penalty.HasEquivocated { // No later proof can raise its forfeit, because each names the network.
 			m.Status = rootchain.Exited

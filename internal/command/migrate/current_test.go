@@ -2,9 +2,11 @@ package migrate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/protocol"
@@ -45,4 +47,20 @@ func TestMoveCarriesAWaitingValidatorOnlyIfItHasHadASeat(t *testing.T) {
 	for id, validator := range listRegistry(root, root) {
 		require.Equal(t, id < 2, validator.IsReleased, "validator %d", id)
 	}
+}
+
+func TestRollbackUndoesNoBanAndNoExitRequest(t *testing.T) {
+	last := newRegistryState(rootchain.Validator{Penalty: rootchain.Penalty{IsBanned: true}}, rootchain.Validator{Membership: rootchain.Membership{IsExitRequested: true}})
+	registry := listRegistry(newRegistryState(make([]rootchain.Validator, 2)...), last)
+	require.True(t, registry[0].IsBanned)
+	require.True(t, registry[1].IsExitRequested)
+}
+
+func TestBlocksBeforeALongHaltBelongToTheLastDay(t *testing.T) {
+	const haltTime = protocol.Timestamp(1_000_000)
+	exported := &export.Ledger{Manifest: export.Manifest{
+		Timestamp: haltTime.Add(30 * time.Hour), HaltDuration: 29 * time.Hour,
+		ShardEnds: []export.ShardEnd{{Height: 20}}, Predecessors: []protocol.Predecessor{{Version: protocol.GenesisVersion}},
+	}}
+	require.Len(t, listUnknownRanges(exported, []export.BlockRange{{FirstHeight: 10, LastHeight: 20, MinTime: haltTime, MaxTime: exported.Timestamp}}), 1)
 }

@@ -147,3 +147,12 @@ func TestClusterKeepsAddedValidatorsAndReplacedKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, network.NetworkID(), joinerGenesis.NetworkID())
 }
+
+func TestExportReplaysArchivedBlocksThatNoShardDirectoryHas(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, format4Fixture)
+	removePaths(t, directory, "validators/*/data/shards")
+	_, exported := publishMove(t, newExportRequest(t, directory, migrate.Overrides{AcceptsLostPayments: true}))
+	const maxUnarchivedBlocks = protocol.MaxSegmentBlocks
+	require.Greater(t, exported.ShardEnds[0].Height+maxUnarchivedBlocks, readExpectedLedger(t, directory).ShardEnds[0].Height)
+}

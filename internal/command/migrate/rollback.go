@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/export"
-	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/parallel"
-	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
@@ -29,8 +27,7 @@ func (r currentReader) rollBackLedger(ctx context.Context, cause error, stateDir
 	hasState := make([]func(*protocol.ShardHeader) bool, len(last.Shards))
 	err = parallel.Run(ctx, len(hasState), func(index int) error {
 		shard := protocol.ShardID(index)
-		hasState[shard] = statesync.IndexStates(ledger.NewConfig(r.genesis), shard, openReadOnly(dataDirectories),
-			func() (*ledger.State, error) { return genesisfiles.ReadState(stateDirectory, r.genesis, shard) })
+		hasState[shard] = statesync.IndexStates(r.getShardSource(shard, stateDirectory, dataDirectories))
 		return nil
 	})
 	if err != nil {

@@ -20,7 +20,7 @@ func listUnknownRanges(exported *export.Ledger, archived []export.BlockRange) (u
 		archived = append(archived, newEndMarker(shard, end.Height))
 	}
 	for _, missing := range listMissingRanges(archived) {
-		period := export.Period{First: max(exported.StartTime, exported.Timestamp.Add(-protocol.HistoryDuration)), Last: exported.ShardEnds[missing.Shard].Watermark}
+		period := export.Period{First: max(exported.StartTime, exported.Timestamp.Add(-protocol.HistoryDuration-exported.HaltDuration)), Last: exported.ShardEnds[missing.Shard].Watermark}
 		if exported.GetSource().Version > legacy.Format3 {
 			period.Last = exported.Timestamp
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/protocol"
@@ -35,6 +36,8 @@ type Manifest struct {
 	UnknownBlockCount uint64
 	// ProtocolVersion is protocol.Genesis.ProtocolVersion of the successor.
 	ProtocolVersion protocol.Version `json:",omitzero"`
+	// HaltDuration is the time of the recent halts, which does not count towards the age of history.
+	HaltDuration time.Duration `json:",omitzero"`
 	// UndoneRootHeight is the last root height that a rollback has undone, or 0. No file holds it.
 	UndoneRootHeight protocol.RootHeight `json:"-"`
 }

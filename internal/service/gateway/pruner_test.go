@@ -66,3 +66,19 @@ func TestBlocksBeforeALongHaltAreKeptForTheRetentionAfterIt(t *testing.T) {
 		require.Equal(t, header.Height <= haltedHeight+retentionHours, height > 0, "head height %d", header.Height)
 	}
 }
+
+func TestHaltWithinAGapDeletesNoHistory(t *testing.T) {
+	store, err := paymentstore.Open(paymentstore.Config{Directory: t.TempDir(), ShardCount: 1, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer store.Close()
+	now := protocol.NewTimestamp(time.Now())
+	for _, header := range []protocol.ShardHeader{{Height: 1, Timestamp: now.Add(-30 * time.Hour)}, {Height: 300, Timestamp: now}} {
+		require.NoError(t, store.AddSegment(&protocol.Segment{
+			Blocks: []*protocol.ShardBlock{{Header: header}}, Proof: protocol.BlockProof{Final: protocol.HeaderProof{Header: header}},
+		}))
+	}
+	require.NoError(t, (&pruner{store: store, retention: 24 * time.Hour, startTime: time.Now()}).observeHead(now))
+	height, err := store.FindStoredHeight(0, 2)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, height)
+}

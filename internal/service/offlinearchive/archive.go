@@ -92,17 +92,25 @@ func Open(predecessor *protocol.Predecessor, source Source) (*Archive, error) {
 	}
 	a.chain = OpenChain(predecessor, source)
 	for _, directory := range source.Directories {
-		if err := cmp.Or(a.addSegmentFiles(filepath.Join(directory, segmentDirectoryName)), a.addSegmentFiles(filepath.Join(directory, validatorDirectoryName, segmentDirectoryName)),
+		if err := cmp.Or(a.addSegmentFiles(filepath.Join(directory, segmentDirectoryName)), a.addValidatorFiles(directory),
 			a.addTransitions(filepath.Join(directory, transitionsFileName))); err != nil {
 			return nil, fmt.Errorf("read the archive %s: %w", directory, err)
 		}
 	}
+	a.sortFiles()
+	return a, nil
+}
+
+func (a *Archive) addValidatorFiles(dataDirectory string) error {
+	return a.addSegmentFiles(filepath.Join(GetValidatorDirectory(dataDirectory), segmentDirectoryName))
+}
+
+func (a *Archive) sortFiles() {
 	for _, files := range a.files {
 		slices.SortStableFunc(files, func(x, y segmentFile) int {
 			return cmp.Or(cmp.Compare(x.FirstHeight, y.FirstHeight), cmp.Compare(y.LastHeight, x.LastHeight))
 		})
 	}
-	return a, nil
 }
 
 // OpenChain returns the root chain that ends with the last block of predecessor. It returns nil before format 4, whose

@@ -16,9 +16,19 @@ import (
 // ErrMissingState reports that no copy yields the state after a block.
 var ErrMissingState = errors.New("no data directory holds an intact block or snapshot")
 
+// OfflineSource names the copies of one shard in a stopped network.
+type OfflineSource struct {
+	Config      *ledger.Config
+	Shard       protocol.ShardID
+	Directories []storage.FS // The data directories of validators.
+	LoadGenesis func() (*ledger.State, error)
+	// FindArchivedBlock returns the block with hash and an intact payload, or nil. Archives hold a day of blocks, so none is kept in memory.
+	FindArchivedBlock func(height protocol.Height, hash protocol.Hash) *protocol.ShardBlock
+}
+
 // offlineShard is the union of what some stopped validators hold of one shard, by block hash.
 type offlineShard struct {
-	config    *ledger.Config
+	OfflineSource
 	blocks    map[protocol.Hash]*protocol.ShardBlock
 	snapshots map[protocol.Height][]snapshotFile
 	readErr   error // It matters only if no other copy replaces the file.
@@ -29,60 +39,74 @@ type snapshotFile struct {
 	name string
 }
 
-// ReadState rebuilds the state after head from the data directories of stopped validators. It writes nothing.
-func ReadState(config *ledger.Config, head *protocol.ShardHeader, directories []storage.FS, loadGenesis func() (*ledger.State, error)) (*ledger.State, error) {
+// ReadState rebuilds the state after head. It writes nothing.
+func ReadState(source OfflineSource, head *protocol.ShardHeader) (*ledger.State, error) {
 	if head.IsInactive() {
-		return ledger.NewInactiveState(config, head), nil
+		return ledger.NewInactiveState(source.Config, head), nil
 	}
-	s := readOfflineShard(config, head.Shard, directories)
-	var descendants []*protocol.ShardBlock
-	for hash, height := head.Hash(), head.Height; ; hash, height = s.blocks[hash].Header.Parent, height-1 {
-		state, err := s.loadBase(height, hash, loadGenesis)
+	s := readOfflineShard(source)
+	var descendants []protocol.Hash
+	for hash, height := head.Hash(), head.Height; ; height-- {
+		state, err := s.loadBase(height, hash)
 		if state != nil {
-			return executeDescendants(state, descendants)
+			return s.executeDescendants(state, descendants)
 		}
-		if s.readErr = cmp.Or(s.readErr, err); s.blocks[hash] == nil {
+		block := s.findBlock(height, hash)
+		if s.readErr = cmp.Or(s.readErr, err); block == nil {
 			return nil, errors.Join(fmt.Errorf("%w at height %d", ErrMissingState, height), s.readErr)
 		}
-		descendants = append(descendants, s.blocks[hash])
+		descendants, hash = append(descendants, hash), block.Header.Parent
 	}
 }
 
-// IndexStates returns a function that reports whether ReadState has the files for a head of shard. It loads each
+// IndexStates returns a function that reports whether ReadState has the files for a head of the shard. It loads each
 // snapshot at most once, and is not safe for concurrent use.
-func IndexStates(config *ledger.Config, shard protocol.ShardID, directories []storage.FS, loadGenesis func() (*ledger.State, error)) (hasState func(head *protocol.ShardHeader) bool) {
-	s, results := readOfflineShard(config, shard, directories), map[protocol.Hash]bool{}
-	var isReadable func(height protocol.Height, hash protocol.Hash) bool
-	isReadable = func(height protocol.Height, hash protocol.Hash) bool {
-		result, isKnown := results[hash]
-		if !isKnown {
-			block := s.blocks[hash]
-			if result = height > 0 && block != nil && isReadable(height-1, block.Header.Parent); !result {
-				state, _ := s.loadBase(height, hash, loadGenesis) // ReadState reports the errors.
-				result = state != nil
-			}
-			results[hash] = result
+func IndexStates(source OfflineSource) (hasState func(head *protocol.ShardHeader) bool) {
+	s, results := readOfflineShard(source), map[protocol.Hash]bool{}
+	return func(head *protocol.ShardHeader) (isReadable bool) {
+		if head.IsInactive() {
+			return true
 		}
-		return result
-	}
-	return func(head *protocol.ShardHeader) bool {
-		return head.IsInactive() || isReadable(head.Height, head.Hash())
+		var visited []protocol.Hash
+		for hash, height, isKnown := head.Hash(), head.Height, false; ; height-- {
+			if isReadable, isKnown = results[hash]; isKnown {
+				break
+			}
+			visited = append(visited, hash)
+			state, _ := s.loadBase(height, hash) // ReadState reports the errors.
+			block := s.findBlock(height, hash)
+			if isReadable = state != nil; isReadable || block == nil {
+				break
+			}
+			hash = block.Header.Parent
+		}
+		for _, hash := range visited {
+			results[hash] = isReadable
+		}
+		return isReadable
 	}
 }
 
-func readOfflineShard(config *ledger.Config, shard protocol.ShardID, directories []storage.FS) *offlineShard {
-	s := &offlineShard{config: config, blocks: map[protocol.Hash]*protocol.ShardBlock{}, snapshots: map[protocol.Height][]snapshotFile{}}
-	for _, filesystem := range directories {
-		s.addDirectory(filesystem, getShardDirectory(shard))
+func readOfflineShard(source OfflineSource) *offlineShard {
+	s := &offlineShard{OfflineSource: source, blocks: map[protocol.Hash]*protocol.ShardBlock{}, snapshots: map[protocol.Height][]snapshotFile{}}
+	for _, filesystem := range source.Directories {
+		s.addDirectory(filesystem, getShardDirectory(source.Shard))
 	}
 	return s
 }
 
-// loadBase is loadSnapshot, which at height 0 falls back to loadGenesis.
-func (s *offlineShard) loadBase(height protocol.Height, hash protocol.Hash, loadGenesis func() (*ledger.State, error)) (*ledger.State, error) {
+func (s *offlineShard) findBlock(height protocol.Height, hash protocol.Hash) *protocol.ShardBlock {
+	if block := s.blocks[hash]; block != nil || height == 0 {
+		return block
+	}
+	return s.FindArchivedBlock(height, hash)
+}
+
+// loadBase is loadSnapshot, which at height 0 falls back to LoadGenesis.
+func (s *offlineShard) loadBase(height protocol.Height, hash protocol.Hash) (*ledger.State, error) {
 	state, err := s.loadSnapshot(height, hash)
 	if state == nil && height == 0 {
-		return loadGenesis()
+		return s.LoadGenesis()
 	}
 	return state, err
 }
@@ -112,7 +136,7 @@ func (s *offlineShard) loadSnapshot(height protocol.Height, hash protocol.Hash) 
 	if header == nil || len(s.snapshots[height]) == 0 {
 		return nil, nil
 	}
-	importer := ledger.NewImporter(s.config, header)
+	importer := ledger.NewImporter(s.Config, header)
 	var firstErr error
 	for _, file := range s.snapshots[height] {
 		if firstErr = cmp.Or(firstErr, salvageChunks(file.fs, file.name, header, importer, nil)); importer.IsComplete() {
@@ -122,9 +146,13 @@ func (s *offlineShard) loadSnapshot(height protocol.Height, hash protocol.Hash) 
 	return nil, firstErr
 }
 
-// executeDescendants takes the blocks newest first.
-func executeDescendants(state *ledger.State, descendants []*protocol.ShardBlock) (*ledger.State, error) {
-	for _, block := range slices.Backward(descendants) {
+// executeDescendants takes the hashes newest first.
+func (s *offlineShard) executeDescendants(state *ledger.State, descendants []protocol.Hash) (*ledger.State, error) {
+	for _, hash := range slices.Backward(descendants) {
+		block := s.findBlock(state.Header().Height+1, hash)
+		if block == nil {
+			return nil, fmt.Errorf("the archived block at height %d is no longer readable", state.Header().Height+1)
+		}
 		execution, err := state.Execute(block)
 		if err != nil {
 			return nil, err

@@ -56,7 +56,10 @@ func requireOfflineState(n *testNetwork, holders ...*testValidator) {
 	for _, holder := range holders {
 		disks = append(disks, holder.fs.Clone())
 	}
-	state, err := ReadState(n.ledger.Config, n.getRecord().Head, disks, func() (*ledger.State, error) { return nil, storage.ErrCorrupt })
+	state, err := ReadState(OfflineSource{
+		Config: n.ledger.Config, Directories: disks, LoadGenesis: func() (*ledger.State, error) { return nil, storage.ErrCorrupt },
+		FindArchivedBlock: func(protocol.Height, protocol.Hash) *protocol.ShardBlock { return nil },
+	}, n.getRecord().Head)
 	require.NoError(n.t, err)
 	require.Equal(n.t, n.getRecord().HeadHash, state.HeaderHash())
 }
