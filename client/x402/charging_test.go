@@ -185,3 +185,25 @@ func TestAgentWhoseClockWentBackContinuesItsHold(t *testing.T) {
 	require.NoError(t, f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})))
 	f.requireRevenue(2)
 }
+
+func TestWalletRepeatsAnOpenThatAnUpgradeHasOvertaken(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	agent := f.newAgent(x402.TransportOptions{Wallet: &x402.Wallet{Ledger: f.ledger, Key: f.payer, HoldAmount: 100}})
+	f.network.Do(func(simulation *querytest.Network) { simulation.Shards[0].IsFrozen = true })
+	result := make(chan error)
+	go func() { result <- f.buyEcho(agent) }()
+	require.Eventually(t, func() (isSent bool) {
+		f.network.Do(func(simulation *querytest.Network) {
+			if isSent = len(simulation.Shards[0].Queue) > 0; isSent {
+				rules := simulation.Chain.State.GetRuleSet()
+				rules.Fee = 2
+				simulation.Chain.State.SetRuleSet(rules)
+				simulation.RunRounds(2)
+				simulation.Shards[0].IsFrozen, simulation.Shards[0].Queue = false, nil
+			}
+		})
+		return isSent
+	}, time.Minute, 10*time.Millisecond)
+	require.NoError(t, <-result)
+	f.requireRevenue(1)
+}

@@ -103,9 +103,9 @@ func (s *schedule) admitRequest(session *session, now time.Time) error {
 	return nil
 }
 
-// isLastCaptureDue waits for the requests in flight, but not so long that a client could delay the capture beyond the expiry.
+// isLastCaptureDue waits for the requests that are not charged yet, but not so long that a client could delay the capture beyond the expiry.
 func (s *schedule) isLastCaptureDue(session *session, now time.Time) bool {
-	return session.IsClosing && (len(session.inFlight) == 0 || session.terms.Expiry.Time().Sub(now) < s.margin/2)
+	return session.IsClosing && (session.reserved+session.unwritten == 0 || session.terms.Expiry.Time().Sub(now) < s.margin/2)
 }
 
 // isPeriodicCaptureDue spreads the fees of the reserve, but for the last, over the hold's remaining time and amount. The
@@ -172,6 +172,11 @@ func (s *schedule) planCaptures(sessions []*session, fee protocol.Amount, now ti
 		}
 		return a.attemptTime.Compare(b.attemptTime)
 	})
+}
+
+// isSaturated reports whether an urgent capture waits for the other attempts.
+func (s *schedule) isSaturated() bool {
+	return s.attemptCount >= maxConcurrentCaptures && len(s.queue) > 0 && s.queue[0].priority < priorityPeriodic
 }
 
 // startAttempt returns the next session that has a free slot, or nil.

@@ -291,6 +291,7 @@ func (s *Server) findSession(ctx context.Context, payment commitment) (_ *sessio
 	if known != nil {
 		return known, "", nil
 	}
+	s.capturer.waitForCapacity(ctx)
 	ctx, cancel := context.WithTimeout(ctx, holdReadTimeout)
 	defer cancel()
 	if err := s.holdReads.Acquire(ctx, 1); err != nil {

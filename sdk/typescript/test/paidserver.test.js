@@ -239,7 +239,7 @@ test("the schedule collects all that it admits from a ledger that commits 5 capt
   for (let nowMs = HOUR_MS, second = 0; second < 600 || sessions.length > 0; second++, nowMs += 1000) {
     for (let index = 0; index < 20 && second < 600; index++) {
       const amounts = { terms: { amount: 1000n, chargeReserve: 8n }, chargeReserve: 8n, charged: PRICE, reserved: 0n, captured: 0n, requiredTotal: 0n };
-      const fields = { ...amounts, shard: 0, inFlight: new Set(), expiryMs: nowMs + 900_000, captureTimeMs: nowMs, requestTimeMs: nowMs, attemptTimeMs: 0 };
+      const fields = { ...amounts, shard: 0, expiryMs: nowMs + 900_000, captureTimeMs: nowMs, requestTimeMs: nowMs, attemptTimeMs: 0 };
       const session = /** @type {VoucherSession} */ (/** @type {unknown} */ (fields));
       try {
         schedule.admitRequest(session, nowMs);

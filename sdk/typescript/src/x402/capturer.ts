@@ -13,7 +13,8 @@ import type { SessionStore } from "./store.js";
 const CAPTURE_TICK_MS = 1_000;
 /** Ends an attempt, so that the first one after a stall has a current anchor. */
 const CAPTURE_TIMEOUT_MS = 10_000;
-/** The time between two checks of captureAll. */
+const MAX_NEW_HOLD_DELAY_MS = 5_000;
+/** The time between two checks of captureAll and of waitForCapacity. */
 const COMPLETION_TICK_MS = 50;
 /** Ends a captureAll without a signal, once no hold has completed for that long. */
 const PROGRESS_TIMEOUT_MS = 2 * Number(EXECUTION_WINDOW_MS);
@@ -50,6 +51,11 @@ export class Capturer {
     this.planCaptures();
   }
 
+  /** Delays the read of a new hold while urgent captures lack a slot, so that it takes no time from them. */
+  async waitForCapacity(): Promise<void> {
+    for (const endMs = Date.now() + MAX_NEW_HOLD_DELAY_MS; this.schedule.isSaturated() && Date.now() < endMs; ) await setTimeout(COMPLETION_TICK_MS);
+  }
+
   private planCaptures(): void {
     const [open, nowMs]: [VoucherSession[], number] = [[], Date.now()];
     for (const session of this.sessions.values()) {
@@ -82,7 +88,8 @@ export class Capturer {
       if (!shutdown.aborted) this.options.onError(error);
     } finally {
       schedule.finishAttempt(session, result, Date.now());
-      this.startAttempts();
+      // Reads that start together share the check of one root block, which costs more than the rest of an attempt.
+      if (schedule.isHalfIdle()) this.startAttempts();
     }
   }
 

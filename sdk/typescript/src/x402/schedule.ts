@@ -1,10 +1,10 @@
 import type { VoucherSession } from "./session.js";
 
 /** Bounds all attempts. A shard's own limit falls towards MIN_CONCURRENT_CAPTURES while its attempts fail. */
-const MAX_CONCURRENT_CAPTURES = 128;
+const MAX_CONCURRENT_CAPTURES = 64;
 const MIN_CONCURRENT_CAPTURES = 4;
-/** Keeps the attempts of an idle server from overstating its capacity. */
-const MIN_ATTEMPT_TIME_MS = 1_000;
+/** Keeps the attempts of an idle server from overstating its capacity, which one thread's checks of proofs bound. */
+const MIN_ATTEMPT_TIME_MS = 1_500;
 /** The time that the schedule allows for a capture, as a multiple of the measured one. */
 const CAPACITY_FACTOR = 2;
 /** The number of attempts over which captureCostMs is averaged. */
@@ -49,7 +49,7 @@ interface ShardWindow {
  * enough to end one margin before it, and admits a request only if the whole backlog ends half a margin before it.
  */
 export class CaptureSchedule {
-  private queue: VoucherSession[] = [];
+  private queue: { session: VoucherSession; priority: Priority }[] = [];
   private readonly windows = new Map<number, ShardWindow>();
   private attemptCount = 0;
   /** Counts the holds with uncaptured charges or requests in flight. */
@@ -86,9 +86,9 @@ export class CaptureSchedule {
     session.isInBacklog = true;
   }
 
-  /** Waits for the requests in flight, but not so long that a client could delay the capture beyond the expiry. */
-  isLastCaptureDue({ isClosing, inFlight, expiryMs }: VoucherSession, nowMs: number): boolean {
-    return isClosing && (inFlight.size === 0 || expiryMs - nowMs < this.marginMs / 2);
+  /** Waits for the requests that are not charged yet, but not so long that a client could delay the capture beyond the expiry. */
+  isLastCaptureDue({ isClosing, reserved, expiryMs }: VoucherSession, nowMs: number): boolean {
+    return isClosing && (reserved === 0n || expiryMs - nowMs < this.marginMs / 2);
   }
 
   /**
@@ -137,15 +137,24 @@ export class CaptureSchedule {
       const order = priority === Priority.Overdue ? -index : priority === Priority.Urgent ? index : session.attemptTimeMs;
       return priority === undefined ? [] : [{ session, priority, order }];
     });
-    this.queue = due.sort((first, second) => first.priority - second.priority || first.order - second.order).map(({ session }) => session);
+    this.queue = due.sort((first, second) => first.priority - second.priority || first.order - second.order);
+  }
+
+  isHalfIdle(): boolean {
+    return this.attemptCount <= MAX_CONCURRENT_CAPTURES / 2;
+  }
+
+  /** Reports whether an urgent capture waits for the other attempts. */
+  isSaturated(): boolean {
+    return !this.isHalfIdle() && (this.queue[0]?.priority ?? Priority.Periodic) < Priority.Periodic;
   }
 
   /** Returns the next session that has a free slot. */
   startAttempt(nowMs: number): VoucherSession | undefined {
     const hasSlot = ({ attemptCount, limit }: ShardWindow) => attemptCount < limit;
     if (this.attemptCount >= MAX_CONCURRENT_CAPTURES) return undefined;
-    const index = this.queue.findIndex((session) => hasSlot(this.getWindow(session)));
-    const [session] = index < 0 ? [] : this.queue.splice(index, 1);
+    const index = this.queue.findIndex(({ session }) => hasSlot(this.getWindow(session)));
+    const session = index < 0 ? undefined : this.queue.splice(index, 1)[0]?.session;
     if (!session) return undefined;
     this.attemptCount++;
     this.getWindow(session).attemptCount++;

@@ -167,6 +167,7 @@ export class PaymentServer {
     const known = this.sessions.get(session.id);
     if (known) return known;
     const { client } = this.options;
+    await this.capturer.waitForCapacity();
     const state = await this.readLedger(session.id, (options) => client.getHold(session.terms, options));
     if (!this.sessions.has(session.id)) {
       // A client never returns to a refused hold.
@@ -204,7 +205,7 @@ export class PaymentServer {
   private createSession(id: string): VoucherSession | undefined {
     try {
       const terms = parseHold(id);
-      return this.isOwnHold(terms) && !isExpiring(terms, this.options.captureMarginMs) ? new VoucherSession({ hold: formatHold(terms), charged: "0" }) : undefined;
+      return this.isOwnHold(terms) && !isExpiring(terms, this.options.captureMarginMs) ? new VoucherSession({ hold: formatHold(terms), charged: "0" }, terms) : undefined;
     } catch {
       return undefined;
     }

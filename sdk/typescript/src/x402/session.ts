@@ -91,9 +91,9 @@ export class VoucherSession {
   /** The value of captured for which captureAll waits. */
   requiredTotal = 0n;
 
-  constructor(record: SessionRecord) {
+  constructor(record: SessionRecord, terms = parseHold(record.hold)) {
     const { hold, voucher, charged, repeatable = {}, unfinished = {}, captured = "0", submitted = "0", chargeReserve = "0", uncollected = "0", unknown = "0" } = record;
-    [this.id, this.terms, this.charged, this.isClosing, this.isClosed] = [hold, parseHold(hold), BigInt(charged), record.closing ?? false, record.closed ?? false];
+    [this.id, this.terms, this.charged, this.isClosing, this.isClosed] = [hold, terms, BigInt(charged), record.closing ?? false, record.closed ?? false];
     [this.captured, this.submitted, this.chargeReserve, this.provedPayee] = [BigInt(captured), BigInt(submitted), BigInt(chargeReserve), record.provedPayee];
     [this.uncollected, this.unknown, this.lastCaptures, this.shard] = [BigInt(uncollected), BigInt(unknown), record.lastCaptures, record.shard ?? 0];
     [this.expiryMs, this.captureTimeMs] = [Number(this.terms.expiryMs), Math.min(record.captureTimeMs ?? Infinity, Date.now())];
