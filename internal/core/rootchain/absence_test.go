@@ -490,3 +490,15 @@ func TestS12AddressChangeAfterTheFreezeDoesNotChangeTheAssignment(t *testing.T) 
 		require.NoError(t, opening.VerifyNextAssignment(d.State.Assignment))
 	}
 }
+
+// Four founders and two joiners may shrink to three seats. Two exits are pending when they move to a new genesis.
+func TestMoveHoldsBackNoPendingExit(t *testing.T) {
+	d := newMembershipDriver(t, 6, 1)
+	d.Genesis.Membership.Exiting = []protocol.ValidatorID{2, 3}
+	d = membershipDriver{newDriver(t, d.Network)}
+	d.runEpochs(16)
+	knownbug.Expect(t, "operator4-8", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Equal(t, 4, d.State.CountValidators(rootchain.Seated)) },
+		Bound: func(t testing.TB) { require.Equal(t, 5, d.State.CountValidators(rootchain.Seated)) },
+	})
+}

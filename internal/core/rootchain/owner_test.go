@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -110,4 +111,26 @@ func TestS28NewKeysNeedAnActiveValidatorWithoutOthersAndAnUnusedIdentity(t *test
 		edit(d.State.Validators)
 		require.ErrorContains(t, d.State.CheckOwnerRequest(request), expected)
 	}
+}
+
+func TestS28UsedApprovalStaysInvalidAfterAReturnToTheOldKeys(t *testing.T) {
+	d := newOwnerDriver(t)
+	replaceKeys := func(keysIndex int) *protocol.OwnerRequest {
+		keys := newOperatorKeys(keysIndex)
+		approval := protocol.OwnerApproval{Identity: d.State.Validators[ownedID].Identity, NewIdentity: keys.identity.Public(), ValidUntil: d.State.Timestamp.Add(time.Hour)}
+		approval.Sign(d.State.Network, newOperatorKeys(ownerIndex).identity)
+		request := protocol.NewKeyReplacement(d.State.Network, approval, keys.identity, keys.voting)
+		d.commitAction(&rootchain.OwnerAction{OwnerRequest: *request})
+		d.closeEpoch()
+		d.IsDown[ownedID] = true // The driver has one key for each validator.
+		d.closeEpochsUntil(func() bool { return d.State.Validators[ownedID].RetiredKeys == nil })
+		return request
+	}
+	used := replaceKeys(nextKeysIndex)
+	withOtherKeys := d.State
+	replaceKeys(ownedID)
+	knownbug.Expect(t, "operator5-4", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Error(t, d.State.CheckOwnerRequest(used)) },
+		Bound: func(t testing.TB) { require.Error(t, withOtherKeys.CheckOwnerRequest(used)) },
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -145,4 +146,15 @@ func TestS26SignalOfAPenalizedValidatorDoesNotCount(t *testing.T) {
 	require.Equal(t, 2, rootchain.CountSignals(d.State).SignalCount)
 	d.State.Validators[0].Penalty.HasEquivocated = true
 	require.Equal(t, 1, rootchain.CountSignals(d.State).SignalCount)
+}
+
+func TestS26SignalIsWithdrawnInTheEpochThatRecordedIt(t *testing.T) {
+	d := newUpgradeDriver(t)
+	d.commitSignals(d.next, 0)
+	isDueAtOnce := rootchain.IsHeartbeatDue(d.State, 0, d.current)
+	d.closeEpoch()
+	knownbug.Expect(t, "operator5-1", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.True(t, isDueAtOnce) },
+		Bound: func(t testing.TB) { require.True(t, rootchain.IsHeartbeatDue(d.State, 0, d.current)) },
+	})
 }
