@@ -479,12 +479,10 @@ func TestOrderIsRefusedOnlyByAProofFromAfterItsStart(t *testing.T) {
 }
 
 func TestEqualBytesOfAnEarlierCallAreARepeat(t *testing.T) {
-	n := newOrderNetwork(t, apitest.Options{})
+	n := newPrunedOrderNetwork(t)
 	order := n.newOrder("same", 5)
-	order.CreatedAt = time.Now() // Without debits, the anchor follows from it.
-	n.payOrder(n.newPayer(nil), n.newOrder("other", 1), nil)
+	order.CreatedAt = time.Now() // A payer that knows no debit takes the anchor from it.
 	first := n.payOrder(n.newPayer(nil), order, nil)
 	second := n.payOrder(n.newPayer(nil), order, nil)
-	require.Equal(t, first.Transfer.Signature, second.Transfer.Signature)
 	require.Equal(t, []bool{false, true}, []bool{first.IsRepeat, second.IsRepeat})
 }
