@@ -48,6 +48,19 @@ unfinished version with other rows, and waits once.
 - `1,2500` under `to,amount,reference` is the amount 1 with the reference 2500, and no grouping of digits reads it otherwise.
 - The repetition of a single payment without a name and without its journal equals a second payment. A marker could not say whether the user saw the first result.
 
+## Costs
+
+Measured on 4 shared cores that also ran 8 validators in 2 committees, alternating three times.
+
+| Command | d197c9fd | With markers |
+|---|---|---|
+| A named payment, median of 10 | 0.25, 0.25, 0.27 s | 0.26, 0.24, 0.38 s |
+| A payout of 2 rows, median of 5 | 0.25, 0.26, 0.50 s | 0.50, 0.49, 0.73 s |
+| 100,000 rows to 200 payees, with `--outcomes` | 9.4, 12.4, 14.6 s | 10.9, 13.1, 13.5 s |
+| The same again, all paid | 1.5, 1.9, 2.5 s | 2.5, 2.6, 2.5 s |
+
+A payout takes one more commit and one more fee. A repetition also rewrites the earlier outcomes before it starts.
+
 ## Checks
 
 `TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce` runs 300 seeds against a model of the ledger: 10 runs of 3 files each, with kills, suspensions, lost requests
