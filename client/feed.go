@@ -21,7 +21,7 @@ var errRestartStream = errors.New("the stream restarts")
 // resume after a crash, store a page's Cursor atomically with the effects of its events. The call ends only with an
 // error, such as that of onPage, or ErrIncomplete.
 //
-// cursor comes from GetAccountCursor, protocol.NewGenesisCursor or a page. From one that holds only offsets, like that of
+// cursor comes from GetAccountCursor, protocol.NewGenesisCursor or a page. From one without an account, like that of
 // GetFeedCursor, the feed first downloads all blocks up to the present.
 func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, onPage func(*PaymentPage) error) error {
 	f := &feed{gateway: g, address: address, onPage: onPage}
@@ -61,7 +61,7 @@ func (f *feed) setStart(ctx context.Context, cursor protocol.FeedCursor) (err er
 	}
 	switch account := cursor.GetAccount(); {
 	case cursor.IsGenesis():
-		f.position = cursor
+		f.position = cursor.WithAccount(nil)
 		f.start = f.gateway.reader.NewGenesisCursor().WithAccount(&protocol.AccountCursor{Kind: protocol.CursorFeed, Tag: protocol.GetAccountTag(f.address)})
 		return nil
 	case account == nil:

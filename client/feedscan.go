@@ -11,7 +11,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// scanBlocks delivers the events from a cursor that holds only offsets up to the heads, and returns the account's cursor
+// scanBlocks delivers the events from a cursor without an account up to the heads, and returns the account's cursor
 // there. No node proves a past balance, so only whole blocks show that none of these events is missing.
 func (f *feed) scanBlocks(ctx context.Context, position protocol.FeedCursor) (protocol.FeedCursor, error) {
 	reads := f.gateway.reader
@@ -22,9 +22,11 @@ func (f *feed) scanBlocks(ctx context.Context, position protocol.FeedCursor) (pr
 		return nil, err
 	}
 	account := *proved.GetAccount()
-	if account.Bound, err = reads.ReadEndCursor(readCtx, account.RootBlock.Height, position); err != nil {
+	heads, err := reads.ReadEndCursor(readCtx, account.RootBlock.Height, position)
+	if err != nil {
 		return nil, fmt.Errorf("no validator has proved the cursor: %w", err)
 	}
+	account.Bound, account.RootBlock = heads.WithAccount(nil), heads.GetRootBlock()
 	end := proved.WithAccount(&account)
 	position = position.WithNetwork(reads.Network)
 	for !position.Covers(account.Bound) {
@@ -34,7 +36,7 @@ func (f *feed) scanBlocks(ctx context.Context, position protocol.FeedCursor) (pr
 		} else if err != nil {
 			return nil, err
 		}
-		if page.Cursor = slices.Clone(position); position.Covers(account.Bound) {
+		if page.Cursor = position.WithRootBlock(account.RootBlock); position.Covers(account.Bound) {
 			page.Cursor = end
 		}
 		if err := f.onPage(page); err != nil {

@@ -61,19 +61,23 @@ func (g *Gateway) checkCursor(ctx context.Context, address protocol.Address, cur
 		return fmt.Errorf("%w: %d offsets, expected %d", protocol.ErrInvalidCursor, len(cursor), g.reader.ShardCount)
 	}
 	err := cmp.Or(reader.CheckHasAccount(address), cursor.CheckNetwork(g.reader.Network))
-	account := cursor.GetAccount()
-	if err != nil || account == nil {
-		return err
+	if account := cursor.GetAccount(); err == nil && account != nil {
+		err = account.CheckAddress(address)
 	}
-	if err := account.CheckAddress(address); err != nil {
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, g.getReadTimeout())
 	defer cancel()
-	if err := g.reader.GetAccountReader().Verifier.CheckRootBlock(ctx, account.RootBlock); err != nil {
+	if err := g.reader.GetAccountReader().Verifier.CheckRootBlock(ctx, cursor.GetRootBlock()); err != nil {
 		return fmt.Errorf("check the cursor: %w", err)
 	}
 	return nil
+}
+
+// addRootBlock names the chain in a cursor that the gateway has chosen, and whose blocks the client has verified.
+func (g *Gateway) addRootBlock(cursor protocol.FeedCursor) protocol.FeedCursor {
+	return cursor.WithRootBlock(g.reader.Verifier.GetRootBlock())
 }
 
 // getReadTimeout bounds a read from the client's own nodes, which must have time to replace a silent one.

@@ -77,7 +77,8 @@ func (h *history) setStart(ctx context.Context, cursor protocol.FeedCursor) (err
 	}
 	h.account = *proved.GetAccount()
 	h.account.Kind, h.account.Bound = kind, offsets
-	h.position, err = reads.ReadEndCursor(ctx, h.account.RootBlock.Height, offsets)
+	end, err := reads.ReadEndCursor(ctx, h.account.RootBlock.Height, offsets)
+	h.position, h.account.RootBlock = end.WithAccount(nil), end.GetRootBlock()
 	return err
 }
 
@@ -163,6 +164,7 @@ func (h *history) checkOpening(proof []byte) error {
 func (g *Gateway) fetchHistoryPage(
 	ctx context.Context, address protocol.Address, reference []byte, position protocol.FeedCursor, limit uint32,
 ) (events []accountEvent, next protocol.FeedCursor, openingProof []byte, err error) {
+	position = position.WithAccount(nil) // Every release of the gateway takes this form.
 	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: address.String()}, Cursor: position.String(), Limit: limit}
 	request.Reference = reference
 	var page *pageVerifier

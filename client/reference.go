@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/salvora/salvora/protocol"
@@ -21,10 +22,13 @@ func (g *Gateway) FindPayments(ctx context.Context, address protocol.Address, re
 		return nil, err
 	}
 	events, next, _, err := g.fetchHistoryPage(ctx, address, reference, cursor, limit)
+	if gap, isGap := errors.AsType[*GapError](err); isGap {
+		gap.ResumeCursor = g.addRootBlock(gap.ResumeCursor)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("find the payments of %s: %w", address, err)
 	}
-	page := &PaymentPage{Cursor: next}
+	page := &PaymentPage{Cursor: g.addRootBlock(next)}
 	for _, event := range events {
 		if event.payment == nil || !bytes.Equal(event.payment.Transfer.Reference, reference) {
 			return nil, fmt.Errorf("%w: %s has returned an event with another reference", protocol.ErrInvalidProof, g.node.URL)

@@ -39,7 +39,8 @@ type AccountCursor struct {
 	Tag  string // GetAccountTag of the account.
 	AccountTotals
 	Coverage Coverage
-	// RootBlock is that of the cursor's latest account proof. Each proof from then on counts all events before the cursor.
+	// RootBlock is that of the cursor's latest account proof, or a later one at which the blocks before Bound are final.
+	// Each proof from then on counts all events before the cursor.
 	RootBlock RootReference
 	// Timestamp is at least the block time of each event before a CursorFeed.
 	Timestamp Timestamp
@@ -86,12 +87,12 @@ func (a *AccountCursor) CheckAddress(address Address) error {
 	return nil
 }
 
-// IsGenesis reports whether c holds only offsets, and follows no block.
+// IsGenesis reports whether c has no AccountCursor, and follows no block.
 func (c FeedCursor) IsGenesis() bool {
 	return c.GetAccount() == nil && NewGenesisCursor(len(c)).Covers(c)
 }
 
-// GetAccount returns nil for a cursor that holds only offsets.
+// GetAccount returns nil for a cursor that belongs to no account.
 func (c FeedCursor) GetAccount() *AccountCursor {
 	if len(c) == 0 {
 		return nil
@@ -99,11 +100,11 @@ func (c FeedCursor) GetAccount() *AccountCursor {
 	return c[0].Account
 }
 
-// WithAccount returns a copy of c with account, which may be nil.
+// WithAccount returns a copy of c with account. With nil, the copy holds only offsets.
 func (c FeedCursor) WithAccount(account *AccountCursor) FeedCursor {
 	cursor := slices.Clone(c)
 	for shard := range cursor {
-		cursor[shard].Account = account
+		cursor[shard].Account, cursor[shard].rootBlock = account, RootReference{}
 	}
 	return cursor
 }

@@ -38,6 +38,10 @@
 //
 // # Text forms
 //
+// A FeedCursor names its chain by a root block, as HEIGHT-TIME-ID. One of the form c2.NETWORK.OFFSETS detects no fork.
+//
+//	c4.NETWORK.OFFSETS~ROOT_BLOCK
+//
 // A verifying client's FeedCursor holds an AccountCursor too. A gateway accepts it as the start of a feed:
 //
 //	c3.NETWORK.OFFSETS~KIND~TAG~BALANCE~DEBIT_COUNT~COVERAGE~TIME~BOUND~GAP~ROOT_BLOCK

@@ -10,7 +10,8 @@ import (
 
 const (
 	// A cursor's text starts with feedCursorPrefix and its network, or with unnamedCursorPrefix if it has none. One with
-	// an AccountCursor starts with accountCursorPrefix, so that a truncated one does not parse.
+	// an AccountCursor or a root block has a prefix of its own, so that a truncated one does not parse.
+	chainCursorPrefix   = "c4."
 	accountCursorPrefix = "c3."
 	feedCursorPrefix    = "c2."
 	unnamedCursorPrefix = "c1."
@@ -41,11 +42,13 @@ func (o TransferOffset) GetIndex() int { return int(o % (1 << offsetIndexBits)) 
 // that no event repeats. A cursor from a verifying client also has an AccountCursor.
 type FeedCursor []ShardCursor
 
-// ShardCursor is an offset in the chain of one shard. A migration starts new chains under a new Network.
+// ShardCursor is an offset in the chain of one shard. A migration starts new chains under a new Network, and a
+// fork reuses the heights of the lost chain. All fields but TransferOffset are the same in each shard.
 type ShardCursor struct {
 	Network NetworkID
 	TransferOffset
-	Account *AccountCursor // Like Network, it is the same in each shard.
+	Account   *AccountCursor
+	rootBlock RootReference // Zero with Account, which has its own.
 }
 
 // NewGenesisCursor returns the cursor before the first transfer of any network.
@@ -56,23 +59,29 @@ func NewGenesisCursor(shardCount int) FeedCursor {
 // ParseFeedCursor is the inverse of FeedCursor.String. It ignores surrounding whitespace.
 func ParseFeedCursor(text string, shardCount int) (FeedCursor, error) {
 	var network NetworkID
-	position, accountText, hasAccount := strings.Cut(strings.TrimSpace(text), accountFieldSeparator)
+	position, suffix, hasSuffix := strings.Cut(strings.TrimSpace(text), accountFieldSeparator)
 	prefix := feedCursorPrefix
-	if hasAccount {
+	if hasSuffix && strings.HasPrefix(position, chainCursorPrefix) {
+		prefix = chainCursorPrefix
+	} else if hasSuffix {
 		prefix = accountCursorPrefix
 	}
 	offsets, hasPrefix := strings.CutPrefix(position, unnamedCursorPrefix)
-	if named, isNamed := strings.CutPrefix(position, prefix); isNamed || hasAccount {
+	if named, isNamed := strings.CutPrefix(position, prefix); isNamed || hasSuffix {
 		name, rest, _ := strings.Cut(named, ".")
 		offsets, hasPrefix = rest, isNamed && network.UnmarshalText([]byte(name)) == nil
 	}
 	if !hasPrefix {
-		return nil, fmt.Errorf("%w %.80q: expected c2.NETWORK and one .HEIGHT-INDEX for each of %d shards, or a whole c3 cursor", ErrInvalidCursor, text, shardCount)
+		return nil, fmt.Errorf("%w %.80q: expected c2.NETWORK and one .HEIGHT-INDEX for each of %d shards, or a whole c3 or c4 cursor", ErrInvalidCursor, text, shardCount)
 	}
 	cursor, err := parseOffsets(offsets, network, shardCount)
-	if err == nil && hasAccount {
+	if err == nil && prefix == chainCursorPrefix {
+		var root RootReference
+		root, err = ParseRootReference(suffix)
+		cursor = cursor.WithRootBlock(root)
+	} else if err == nil && hasSuffix {
 		var account *AccountCursor
-		account, err = parseAccountCursor(accountText, network, shardCount)
+		account, err = parseAccountCursor(suffix, network, shardCount)
 		cursor = cursor.WithAccount(account)
 	}
 	if err != nil {
@@ -104,6 +113,8 @@ func (c FeedCursor) String() string {
 		return ""
 	case c.GetAccount() != nil:
 		return accountCursorPrefix + c[0].Network.String() + "." + c.formatOffsets() + accountFieldSeparator + c.GetAccount().formatFields()
+	case !c[0].rootBlock.IsZero():
+		return chainCursorPrefix + c[0].Network.String() + "." + c.formatOffsets() + accountFieldSeparator + c[0].rootBlock.String()
 	case c[0].Network == NetworkID{}:
 		return unnamedCursorPrefix + c.formatOffsets()
 	}
@@ -123,6 +134,26 @@ func (c FeedCursor) WithNetwork(network NetworkID) FeedCursor {
 	cursor := slices.Clone(c)
 	for shard := range cursor {
 		cursor[shard].Network = network
+	}
+	return cursor
+}
+
+// GetRootBlock returns a root block at which every block before c is final, and so names the chain of c. It is zero for
+// a cursor that holds only offsets.
+func (c FeedCursor) GetRootBlock() RootReference {
+	if account := c.GetAccount(); account != nil {
+		return account.RootBlock
+	} else if len(c) == 0 {
+		return RootReference{}
+	}
+	return c[0].rootBlock
+}
+
+// WithRootBlock returns the offsets of c in the chain of root, without an AccountCursor.
+func (c FeedCursor) WithRootBlock(root RootReference) FeedCursor {
+	cursor := c.WithAccount(nil)
+	for shard := range cursor {
+		cursor[shard].rootBlock = root
 	}
 	return cursor
 }

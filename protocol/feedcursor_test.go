@@ -40,3 +40,18 @@ func FuzzParseFeedCursor(f *testing.F) {
 func FuzzBlockProof(f *testing.F) {
 	codectest.Fuzz(f, &protocol.BlockProof{Ancestors: []protocol.ShardHeader{{Height: 3}}})
 }
+
+func TestCursorWithARootBlockSurvivesItsTextButNotATruncation(t *testing.T) {
+	root := protocol.RootReference{Height: 9, Timestamp: 1234, ID: protocol.RootID{7}}
+	cursor := protocol.NewGenesisCursor(2).WithNetwork(protocol.NetworkID{1}).WithRootBlock(root)
+	text := cursor.String()
+	require.Equal(t, "c4."+protocol.NetworkID{1}.String()+".1-0.1-0~"+root.String(), text)
+	parsed, err := protocol.ParseFeedCursor(text, 2)
+	require.NoError(t, err)
+	require.Equal(t, cursor, parsed)
+	require.Equal(t, root, parsed.GetRootBlock())
+	for length := range len(text) {
+		_, err := protocol.ParseFeedCursor(text[:length], 2)
+		require.ErrorIs(t, err, protocol.ErrInvalidCursor, text[:length])
+	}
+}

@@ -34,7 +34,7 @@ func (r *Reader) NewGenesisCursor() protocol.FeedCursor {
 	return protocol.NewGenesisCursor(r.ShardCount).WithNetwork(r.Network)
 }
 
-// ReadEndCursor returns the offsets after heads that have reached minHeight and the offsets of cursor, which may be nil.
+// ReadEndCursor returns the cursor after heads that have reached minHeight and the offsets of cursor, which may be nil.
 func (r *Reader) ReadEndCursor(ctx context.Context, minHeight protocol.RootHeight, cursor protocol.FeedCursor) (protocol.FeedCursor, error) {
 	tokens := []protocol.Token{r.GetRootToken(minHeight)}
 	for shard, offset := range cursor {
@@ -68,5 +68,5 @@ func (r *Reader) getCursorAfter(heads *Heads) (cursor protocol.FeedCursor) {
 	for _, header := range heads.Headers {
 		cursor = append(cursor, protocol.ShardCursor{Network: r.Network, TransferOffset: protocol.NewTransferOffset(header.Height+1, 0)})
 	}
-	return cursor
+	return cursor.WithRootBlock(heads.Proofs[0].Root.Header.GetReference())
 }

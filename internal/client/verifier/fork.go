@@ -25,6 +25,11 @@ func (v *Verifier) ResumeSession(root protocol.RootReference) {
 	v.session.RaiseRootHeight(root.Height)
 }
 
+// HasRootBlock reports whether root is zero or is known to be in the session's chain. It makes no request.
+func (v *Verifier) HasRootBlock(root protocol.RootReference) bool {
+	return root == v.GetRootBlock() || len(v.chain.listUnknown(root)) == 0
+}
+
 // CheckRootBlock implements client.Client.CheckRootBlock.
 func (v *Verifier) CheckRootBlock(ctx context.Context, references ...protocol.RootReference) error {
 	var newestTime protocol.Timestamp

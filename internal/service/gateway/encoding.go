@@ -62,14 +62,14 @@ func convertStoreError(err error) error {
 }
 
 // newPrunedError names the first gap of page, which must have a ResumeCursor.
-func newPrunedError(page *paymentstore.Page, pageStart *salvorav1.PageStart) error {
+func newPrunedError(page *paymentstore.Page, pageStart *salvorav1.PageStart, formatCursor func(protocol.FeedCursor) string) error {
 	shard := 0
 	for page.Cursor[shard] == page.ResumeCursor[shard] {
 		shard++
 	}
 	start := min(page.Cursor[shard].TransferOffset, page.ResumeCursor[shard].TransferOffset)
 	end := max(page.Cursor[shard].TransferOffset, page.ResumeCursor[shard].TransferOffset)
-	detail, err := connect.NewErrorDetail(&salvorav1.Gap{ResumeCursor: page.ResumeCursor.String(), Start: pageStart})
+	detail, err := connect.NewErrorDetail(&salvorav1.Gap{ResumeCursor: formatCursor(page.ResumeCursor), Start: pageStart})
 	if err != nil {
 		return err
 	}

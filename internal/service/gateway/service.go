@@ -54,6 +54,7 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	formatCursor := s.selectCursorFormat(query)
 	if err := s.prepareHistory(ctx, query); err != nil {
 		return nil, err
 	}
@@ -66,11 +67,11 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	}
 	response := &salvorav1.GetHistoryResponse{Start: &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor(), Reference: query.Reference}}
 	if page.ResumeCursor != nil && len(page.Events) == 0 {
-		return nil, newPrunedError(page, response.GetStart())
+		return nil, newPrunedError(page, response.GetStart(), formatCursor)
 	}
 	response.Events, response.Payouts = encodeEvents(page.Events)
 	if !page.IsLast || page.ResumeCursor != nil {
-		response.NextCursor = page.Cursor.String()
+		response.NextCursor = formatCursor(page.Cursor)
 	} else if query.TransferID == nil {
 		response.OpeningBalance, response.OpeningProof = s.openings.proveBalance(query.Address)
 	}
@@ -80,8 +81,8 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 // prepareHistory completes query. A stalled committee may not serve its last blocks, so a history does not wait
 // for them: the heads bound their times, and every later event can be returned.
 func (s *service) prepareHistory(ctx context.Context, query *paymentstore.Query) error {
-	if err := query.Cursor.CheckNetwork(s.store.Network); err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err)
+	if err := s.checkChain(ctx, query.Cursor); err != nil {
+		return err
 	}
 	query.IsFilling = s.newFillingCheck()
 	end, maxTimes, err := s.getEnd()
@@ -141,6 +142,7 @@ func (s *service) WatchPayments(
 	if err := s.checkFeedCursor(ctx, query.Cursor); err != nil {
 		return err
 	}
+	formatCursor := s.selectCursorFormat(query)
 	var openingProof []byte
 	if query.Cursor.IsGenesis() {
 		_, openingProof = s.openings.proveBalance(query.Address)
@@ -160,7 +162,7 @@ func (s *service) WatchPayments(
 		}
 		query.Cursor = page.Cursor
 		if len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
-			response := &salvorav1.WatchPaymentsResponse{Start: start, Cursor: page.Cursor.String(), OpeningProof: openingProof}
+			response := &salvorav1.WatchPaymentsResponse{Start: start, Cursor: formatCursor(page.Cursor), ChainCursor: s.formatChainCursor(page.Cursor), OpeningProof: openingProof}
 			response.Events, response.Payouts = encodeEvents(page.Events)
 			if err := stream.Send(response); err != nil {
 				return err
@@ -168,7 +170,7 @@ func (s *service) WatchPayments(
 			sendTime, start.Cursor, openingProof = time.Now(), response.GetCursor(), nil
 		}
 		if page.ResumeCursor != nil && !slices.ContainsFunc(page.Gaps, isFilling) {
-			return newPrunedError(page, start)
+			return newPrunedError(page, start, formatCursor)
 		}
 		if page.IsLast {
 			realtime.Sleep(ctx, pollInterval)
@@ -242,8 +244,8 @@ func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery)
 
 // checkFeedCursor refuses a cursor from the future, whose feed would omit payments without an error.
 func (s *service) checkFeedCursor(ctx context.Context, cursor protocol.FeedCursor) error {
-	if err := cursor.CheckNetwork(s.store.Network); err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err)
+	if err := s.checkChain(ctx, cursor); err != nil {
+		return err
 	}
 	end, _, err := s.getEnd()
 	if err == nil && !end.Covers(cursor) {
@@ -281,7 +283,7 @@ func (s *service) GetGatewayStatus(context.Context, *salvorav1.GetGatewayStatusR
 		return nil, err
 	}
 	return &salvorav1.GetGatewayStatusResponse{
-		Cursor:    progress.Cursor.String(),
+		Cursor:    s.formatChainCursor(progress.Cursor),
 		LagMs:     uint64(s.computeLag(progress).Milliseconds()),
 		DiskBytes: s.store.GetDiskBytes(),
 		Samples:   s.timeline.listSamples(),

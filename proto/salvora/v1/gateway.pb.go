@@ -653,12 +653,14 @@ type WatchPaymentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An idle feed gets a message without events each second.
 	Events []*PaymentEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	// Resumes the feed after this message, at any gateway.
+	// Resumes the feed after this message, at any gateway. Store chain_cursor instead.
 	Cursor  string         `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Payouts []*PayoutEvent `protobuf:"bytes,3,rep,name=payouts,proto3" json:"payouts,omitempty"`
 	Start   *PageStart     `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
 	// In the first message of a feed from the genesis: as in GetHistoryResponse.
-	OpeningProof  []byte `protobuf:"bytes,5,opt,name=opening_proof,json=openingProof,proto3" json:"opening_proof,omitempty"`
+	OpeningProof []byte `protobuf:"bytes,5,opt,name=opening_proof,json=openingProof,proto3" json:"opening_proof,omitempty"`
+	// Is cursor, but names its chain for every request.
+	ChainCursor   string `protobuf:"bytes,6,opt,name=chain_cursor,json=chainCursor,proto3" json:"chain_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +728,13 @@ func (x *WatchPaymentsResponse) GetOpeningProof() []byte {
 		return x.OpeningProof
 	}
 	return nil
+}
+
+func (x *WatchPaymentsResponse) GetChainCursor() string {
+	if x != nil {
+		return x.ChainCursor
+	}
+	return ""
 }
 
 type GetDebitsRequest struct {
@@ -1095,7 +1104,7 @@ func (x *LoadSample) GetEpoch() uint64 {
 
 type GetGatewayStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// After the newest stored blocks.
+	// After the newest stored blocks. It names its chain.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The age of the newest stored block of the shard that is furthest behind.
 	LagMs     uint64 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
@@ -1235,13 +1244,14 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
 	"\vomit_proofs\x18\x03 \x01(\bR\n" +
-	"omitProofs\"\xe6\x01\n" +
+	"omitProofs\"\x89\x02\n" +
 	"\x15WatchPaymentsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.salvora.v1.PaymentEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x121\n" +
 	"\apayouts\x18\x03 \x03(\v2\x17.salvora.v1.PayoutEventR\apayouts\x12+\n" +
 	"\x05start\x18\x04 \x01(\v2\x15.salvora.v1.PageStartR\x05start\x12#\n" +
-	"\ropening_proof\x18\x05 \x01(\fR\fopeningProof\"h\n" +
+	"\ropening_proof\x18\x05 \x01(\fR\fopeningProof\x12!\n" +
+	"\fchain_cursor\x18\x06 \x01(\tR\vchainCursor\"h\n" +
 	"\x10GetDebitsRequest\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
