@@ -38,7 +38,8 @@ also is if three finalizations lacked its vote, and each left its loop a round b
 - spends a quarter of its time on archive copies, and none while it lags. So it holds only part of a shard that carries over about 700 transfers/s.
 
 It takes part again once imports are fast, or once a peer has nothing new after ten rounds. A quorum that needs slow members thus stalls for about 3 s, and 1 s more for each dead
-peer that they poll. It then runs at their pace, and their own votes are in every certificate, so they stay.
+peer that they poll. It then runs at their pace. A block whose certificate has a member's own vote is no sample, so that member stays. A member that stops voting forgets its
+root timeout, which has measured its own lag ([scale4-1](../bugs/bug-scale4-1-root-needs-weak-members.md)).
 
 The rule applies only while the committed capacity is weak or unmeasured. A saturated `home` machine can measure as slow too, and those are 30% of the root.
 A cheater gains nothing: the state is local, and it could already withhold its votes. Two false sources in a row can end an honest machine's batches, until its next three samples.

@@ -122,7 +122,7 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 		loop: loop, self: signer.ID(), parameters: parameters, application: application, trace: viewtrace.NewRecorder(loop),
 		startTime: loop.Elapsed(),
 		core:      simplex.Config{Signer: signer, Network: network, Application: application, Log: log, Logger: loop.Logger(), Fail: loop.Fail},
-		timeout:   timeoutEstimator{minimum: parameters.RootTimeout / 2, current: parameters.RootTimeout / 2},
+		timeout:   newTimeoutEstimator(&parameters),
 		overload:  overloadDetector{maxVoteDuration: parameters.RootInterval / 2, stallTimeout: parameters.RootTimeout},
 	}}
 	registerHandler(e, (*instance).handleProposal)

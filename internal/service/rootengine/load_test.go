@@ -104,3 +104,26 @@ func TestL4FaultyCollectorsCostNoView(t *testing.T) {
 		require.Zero(t, c.countSkippedViews(height), name)
 	}
 }
+
+// The network was slow when the member stopped voting, so its timeout was many times the others' present one. The root is
+// large enough that the member collects no votes, by which it would learn that a third has timed out.
+func TestMemberThatVotesAgainEndsASilentLeadersRunInTime(t *testing.T) {
+	const memberCount, silentCount = 61, 20
+	c := startCluster(t, clusterOptions{memberCount: memberCount})
+	c.setLink(hosttest.Link{Delay: 3 * time.Second})
+	member := c.validators[0]
+	require.True(t, c.RunUntil(func() bool { return member.engine.timeout.current > 8*time.Second }, 3*time.Minute))
+	member.engine.SetPassive(true)
+	c.setLink(hosttest.DefaultLink())
+	c.RunFor(30 * time.Second)
+	active := c.validators[1].engine.instance
+	leader := c.validators[active.getLeader()]
+	isSilent := func(id protocol.ValidatorID) bool { return id == leader.id || id > memberCount-silentCount }
+	c.isBlocked = func(packet hosttest.Packet) bool { return isSilent(packet.From) || isSilent(packet.To) }
+	c.RunFor(2 * time.Second)
+	member.height = c.getHeight()
+	member.reportHeight()
+	member.engine.SetPassive(false)
+	height := c.getHeight()
+	require.True(t, c.RunUntil(func() bool { return c.getHeight() > height+2 }, 4*time.Second))
+}

@@ -47,6 +47,10 @@ type timeoutEstimator struct {
 	skippedDuration time.Duration
 }
 
+func newTimeoutEstimator(parameters *protocol.Parameters) timeoutEstimator {
+	return timeoutEstimator{minimum: parameters.RootTimeout / 2, current: parameters.RootTimeout / 2}
+}
+
 // recordView accounts for a view of run. Skipped runs say nothing about the time that a block needs, so they count only
 // once they have used up a timeout together.
 func (e *timeoutEstimator) recordView(run simplex.Position, duration time.Duration, isSkipped bool) {
@@ -111,7 +115,13 @@ type overloadDetector struct {
 }
 
 // SetPassive makes a member only follow the final chain. The caller must clear it once that chain stalls.
-func (e *Engine) SetPassive(isPassive bool) { e.overload.isForced = isPassive }
+//
+// The member forgets its timeout, which has measured its own lag. A quorum that needs it again would wait that long for its first vote.
+func (e *Engine) SetPassive(isPassive bool) {
+	if e.overload.isForced = isPassive; isPassive {
+		e.timeout = newTimeoutEstimator(&e.parameters)
+	}
+}
 
 func (d *overloadDetector) recordVote(duration, now time.Duration) {
 	if d.voteDurations.addSample(duration); d.voteDurations.getTypical() > d.maxVoteDuration {

@@ -89,9 +89,8 @@ func (a *application) ObserveNotarized(block *protocol.RootBlock) { a.server.pus
 
 // Finalize implements rootengine.Application.
 func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootProof) {
-	seat, isMember := a.store.head.state.Assignment.Root.FindSeat(a.proofTracker.self)
 	if a.commitBlock(finalState{a.getState(block.Header.Hash()), &FinalBlock{Proof: proof, Body: block.Body}}) {
-		a.follower.observeConsensusBlock(isMember && proof.Certificate.Signers.Has(seat))
+		a.follower.observeConsensusBlock()
 	}
 }
 

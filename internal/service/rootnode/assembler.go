@@ -120,7 +120,7 @@ func (a *assembler) assembleBlock(from protocol.ValidatorID, height protocol.Roo
 	})
 	a.sender = from
 	importErr := a.importCandidates()
-	a.follower.meter.measureImport(a.store.head.state, startTime, startHeight)
+	a.follower.meter.measureImport(a.store.head, startTime, startHeight)
 	return cmp.Or(importErr, proofErr)
 }
 

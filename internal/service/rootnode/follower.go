@@ -91,8 +91,8 @@ func (f *follower) start() {
 }
 
 // observeConsensusBlock notes a block that this validator finalized itself.
-func (f *follower) observeConsensusBlock(hasSigned bool) {
-	f.meter.measureConsensus(f.store.head.state, hasSigned)
+func (f *follower) observeConsensusBlock() {
+	f.meter.measureConsensus(f.store.head)
 	f.subscriber.cancelSubscriptions()
 	f.observeProgress()
 }

@@ -67,7 +67,7 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 		i.follower.observeDelivery(from, delivery{hasMore: response.HasMore, isBatch: isBatch && err == nil, isOvertaken: isOvertaken})
 		i.onProgress()
 		if len(response.Blocks) > 0 && response.Checkpoint == nil {
-			i.follower.meter.measureImport(i.store.head.state, startTime, before.Height)
+			i.follower.meter.measureImport(i.store.head, startTime, before.Height)
 		}
 	case len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height > before.Height+1:
 		i.follower.observeLagHint(from) // An earlier push was lost.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
@@ -27,28 +26,34 @@ type importMeter struct {
 
 // measureImport follows the import of the blocks after startHeight, which began at startTime. A machine is slow if a
 // certificate and up to batchRounds blocks take half a round.
-func (m *importMeter) measureImport(head *rootchain.State, startTime time.Duration, startHeight protocol.RootHeight) {
-	if head.Height > startHeight {
-		m.measureWork(head, startTime, head.Parameters.RootInterval/2*time.Duration(max(head.Height-startHeight, batchRounds))/batchRounds)
+func (m *importMeter) measureImport(head finalState, startTime time.Duration, startHeight protocol.RootHeight) {
+	if state := head.state; state.Height > startHeight {
+		m.measureWork(head, startTime, state.Parameters.RootInterval/2*time.Duration(max(state.Height-startHeight, batchRounds))/batchRounds)
 	}
 }
 
-// measureConsensus follows a block that this member has finalized itself. A member is slow if the quorum did without it,
-// and its loop is a round behind.
-func (m *importMeter) measureConsensus(head *rootchain.State, hasSigned bool) {
-	if hasSigned {
-		m.contraryCount = 0
-	} else {
-		m.measureWork(head, m.loop.Elapsed(), head.Parameters.RootInterval)
-	}
+// measureConsensus follows a block that this member has finalized itself. A member is slow if its loop is a round behind.
+func (m *importMeter) measureConsensus(head finalState) {
+	m.measureWork(head, m.loop.Elapsed(), head.state.Parameters.RootInterval)
 }
 
-// measureWork takes its sample in the loop's next pass, which starts once the processor has finished this one.
-func (m *importMeter) measureWork(head *rootchain.State, startTime, maxDuration time.Duration) {
+// hasSigned is false for a block that closes an epoch, whose state has the next root committee.
+func (m *importMeter) hasSigned(head finalState) bool {
+	seat, isMember := head.state.Assignment.Root.FindSeat(m.self)
+	return isMember && head.block != nil && head.block.Proof.Header.Epoch == head.state.Epoch && head.block.Proof.Certificate.Signers.Has(seat)
+}
+
+// measureWork takes its sample in the loop's next pass, which starts once the processor has finished this one. A member
+// whose vote the quorum has used keeps voting, however the block has reached it.
+func (m *importMeter) measureWork(final finalState, startTime, maxDuration time.Duration) {
+	head := final.state
 	isWeak := int(m.self) < len(head.Validators) && head.HasWeakCapacity(m.self)
 	switch {
 	case !isWeak && (int(m.self) >= len(head.Validators) || head.Validators[m.self].Capacity > 0):
 		m.setSlow(false, "its capacity is not weak")
+		return
+	case m.hasSigned(final):
+		m.contraryCount = 0
 		return
 	case m.isSlow && isWeak: // The hysteresis covers the work that a slow machine has dropped.
 		maxDuration /= 4

@@ -12,26 +12,33 @@ import (
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
 )
 
-// runOnDesktops runs the load of options on machines of that class, whose cores getCores replaces unless it returns 0.
-func runOnDesktops(t *testing.T, options Options, getCores func(id int) float64) *Report {
+// startOnDesktops returns a network after its warm-up. editLimits may change each machine, which starts as one of that class.
+func startOnDesktops(t *testing.T, options Options, editLimits func(id int, limits *hardware.Limits)) (*network, *protocol.Genesis) {
 	initial, err := genesis.NewDevelopmentContext(t.Context(), genesis.Options{
 		Seed: options.Seed, ValidatorCount: options.ValidatorCount, Parameters: options.GetParameters(options.ValidatorCount),
 		Timestamp: hosttest.StartTime, AccountCount: 2000,
 	})
 	require.NoError(t, err)
-	schedule, err := options.generateSchedule(initial.Genesis.DevelopmentAccountCount)
-	require.NoError(t, err)
 	limits := make([]hardware.Limits, options.ValidatorCount)
 	for id := range limits {
 		require.NoError(t, limits[id].SetClass("desktop"))
-		limits[id].CPUCores = cmp.Or(getCores(id), limits[id].CPUCores)
+		editLimits(id, &limits[id])
 	}
 	n := newNetwork(options, limits)
 	require.NoError(t, n.startValidators(t.Context(), initial))
 	require.NoError(t, n.runFor(t.Context(), options.WarmUp))
-	report, err := runLoad(t.Context(), n, initial.Genesis, schedule, nil)
+	return n, initial.Genesis
+}
+
+// runOnDesktops runs the load of options on machines of that class, whose cores getCores replaces unless it returns 0.
+func runOnDesktops(t *testing.T, options Options, getCores func(id int) float64) *Report {
+	n, initial := startOnDesktops(t, options, func(id int, limits *hardware.Limits) { limits.CPUCores = cmp.Or(getCores(id), limits.CPUCores) })
+	schedule, err := options.generateSchedule(initial.DevelopmentAccountCount)
+	require.NoError(t, err)
+	report, err := runLoad(t.Context(), n, initial, schedule, nil)
 	require.NoError(t, err)
 	return report
 }
