@@ -2,30 +2,31 @@ package ingress
 
 import "github.com/salvora/salvora/protocol"
 
-// proofWindows counts, by payer, the proofs that a member has requested or holds for transfers that no block has yet. A leader
-// can refuse a transfer only after its witness has crossed several links, so the blocks must pace the requests for proofs.
+// proofWindowBytes holds the requested proofs of one transfer with the most payees.
+const proofWindowBytes = protocol.MaxPayees * requestedProofBytes
+
+// proofWindows counts, by payer, the bytes of the proofs that a member has requested or holds for transfers that no block has yet.
+// A leader can refuse a transfer only after its witness has crossed several links, so the blocks must pace the requests for proofs.
 type proofWindows map[protocol.Address]int
 
-// reserveProofs counts proofCount proofs for e, unless its payer would then have more than one transfer can need.
-func (w proofWindows) reserveProofs(e *entry, proofCount int) (isReserved bool) {
-	payer := e.transfer.GetSigner()
-	if w[payer]+proofCount > protocol.MaxPayees {
-		return false
+// reserveBytes counts byteCount for e, unless its payer would then exceed proofWindowBytes.
+func (w proofWindows) reserveBytes(e *entry, byteCount int) (isReserved bool) {
+	if isReserved = w[e.transfer.GetSigner()]+byteCount <= proofWindowBytes; isReserved {
+		w.setBytes(e, byteCount)
 	}
-	w[payer] += proofCount
-	e.windowProofCount = proofCount
-	return true
+	return isReserved
 }
 
-func (w proofWindows) releaseProofs(e *entry) {
-	if e.windowProofCount == 0 {
+// setBytes replaces the count of e.
+func (w proofWindows) setBytes(e *entry, byteCount int) {
+	if byteCount == e.windowByteCount {
 		return
 	}
 	payer := e.transfer.GetSigner()
-	if w[payer] -= e.windowProofCount; w[payer] == 0 {
+	if w[payer] += byteCount - e.windowByteCount; w[payer] == 0 {
 		delete(w, payer)
 	}
-	e.windowProofCount = 0
+	e.windowByteCount = byteCount
 }
 
 // releaseProposedProofs opens the windows of the payers of block, before it is final.
@@ -35,7 +36,7 @@ func (t *table) releaseProposedProofs(block *protocol.ShardBlock) {
 			continue
 		}
 		for _, e := range t.entries[transfer.Key()] {
-			t.proofWindows.releaseProofs(e)
+			t.proofWindows.setBytes(e, 0)
 		}
 	}
 }

@@ -71,7 +71,7 @@ type entry struct {
 	offerTime      time.Duration        // Since when it waits for the current leader.
 	// unpaidProofCount is the number of proofs that were fetched for its payees. It becomes 0 if the transfer executes.
 	unpaidProofCount  int
-	windowProofCount  int                  // In table.proofWindows.
+	windowByteCount   int                  // In table.proofWindows.
 	nextWitnessHeight protocol.RootHeight  // The first at which proofs may be requested again.
 	proofReservation  *bounded.Reservation // In table.witnessQuota.
 }

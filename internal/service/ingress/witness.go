@@ -51,7 +51,7 @@ func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBat
 	if len(payees) == 0 {
 		return false
 	}
-	if !a.proofWindows.reserveProofs(e, len(payees)) {
+	if !a.proofWindows.reserveBytes(e, len(payees)*requestedProofBytes) {
 		a.getForwarder(e.request.Shard).refuseEntry(e, BusyPayerOverShare)
 		return true
 	}
@@ -96,7 +96,7 @@ func (t *table) reserveWitness(e *entry, byteCount int) {
 
 // releaseWitness frees the proofs of e, and their share of maxWitnessBytes.
 func (t *table) releaseWitness(e *entry) {
-	t.proofWindows.releaseProofs(e)
+	t.proofWindows.setBytes(e, 0)
 	e.proofReservation.Release()
 	e.proofReservation = nil
 	if e.transfer.Witness != nil {
@@ -165,6 +165,7 @@ func (a *admitter) attachWitnesses(r *request, completed []*pendingWitness) {
 			r.waitingEntries = append(r.waitingEntries, e)
 		default:
 			e.transfer, entries = e.transfer.WithWitness(pending.proofs...), append(entries, e)
+			a.proofWindows.setBytes(e, pending.byteCount)
 		}
 	}
 	a.admitAgain(r, entries)
