@@ -27,7 +27,7 @@ Both are local state, so a cheater gains nothing.
 **What failed.** Members that never stop voting fall behind by their whole inbox, and the quorum waits until they have worked through it.
 
 **What remains.** The first stall still takes 3-5 s, and the root then runs at the pace of a machine with 0.03 cores: 1.5-2.5 blocks/s. In the first 20 s after genesis,
-weak members that have not yet stopped voting hold such a backlog, and a cut stalled a root of 21 for 5-25 s with or without the fix. It was not run on real processes, and the
+weak members that have not yet stopped voting hold such a backlog, and a cut stalled a root of 21 for 5-25 s even with the fix. It was not run on real processes, and the
 real run's logs do not show how many weak members its root had.
 
 **Cost.** None was seen: the root made 4 blocks/s before the cut in all rows. A member that resumes on a slow network may time out early, until three runs have raised its timeout.

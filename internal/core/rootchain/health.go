@@ -19,7 +19,7 @@ type Condition uint8
 // The conditions of a committee.
 const (
 	ConditionHealthy    Condition = iota
-	ConditionOverloaded           // Its leader refuses transfers.
+	ConditionOverloaded           // Its leader refuses transfers. Package query adds the waits that only a series of states shows.
 	ConditionLagging              // Its head or its oldest credit is older than 1.5 LeaderTimeouts.
 	ConditionSlow                 // It lags persistently, or its quorum capacity is far below the other committees'.
 	ConditionStalled

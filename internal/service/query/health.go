@@ -66,6 +66,11 @@ func (s *Service) GetHealth() (*Health, error) {
 	default:
 		health.IsCurrent = s.roots.isSynced()
 	}
+	for index := range health.Ranking {
+		if committee := &health.Ranking[index]; s.overloads.isOverloaded(root, committee.Shard) {
+			committee.Condition = max(committee.Condition, rootchain.ConditionOverloaded)
+		}
+	}
 	health.removeStaleFigures(maxAge)
 	if health.IsCurrent && update.IsAbstaining {
 		addProblem("validator %d abstains until the root chain has passed the votes that it may have cast before this start; wait before you stop another validator", health.Self)

@@ -42,11 +42,12 @@ type Service struct {
 	rootWait       string            // What root consensus waits for.
 	initialHeights []protocol.Height // Of each shard's head in the recovered root state.
 	lightShards    []protocol.ShardID
+	overloads      overloadTracker
 }
 
 // New returns a Service, and registers its message handlers on config.Loop.
 func New(config Config) *Service {
-	s := &Service{config: config, roots: new(rootHistory), rootSignal: make(chan struct{})}
+	s := &Service{config: config, roots: new(rootHistory), rootSignal: make(chan struct{}), overloads: overloadTracker{}}
 	s.server = newServer(config, s.roots, s.sendReply)
 	s.router = newRouter(config, s.roots, s.server)
 	s.server.hasLocalCall = func(id uint64) bool { return s.router.byID[id] != nil }
@@ -65,6 +66,7 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 	hasSlotChanges := s.roots.getLatest() != nil && s.roots.getState().Slots.Version != update.State.Slots.Version
 	s.roots.add(update)
 	s.epochs.observeRoot(update)
+	s.overloads.observeRoot(update.State)
 	s.rootTime = s.config.Loop.Elapsed()
 	s.server.observer.OnRoot(hasSlotChanges)
 	for _, c := range s.router.calls { // A callback may append to the calls.

@@ -63,6 +63,7 @@ type Shard struct {
 	Staged     []*protocol.StagedDelivery // For the shard's next block.
 	IsFrozen   bool                       // The shard produces no block.
 	IsWithheld bool                       // No other shard gets its credits.
+	Load       protocol.ShardLoad         // The leader's report in each block.
 	Refusal    ingress.BusyReason         // If set, leaders refuse every transfer with it.
 }
 
@@ -160,7 +161,7 @@ func (s *Shard) QueueTransfer(transfer *protocol.Transfer) error {
 func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 	root, shard := n.Chain.State, n.Shards[id]
 	record := root.Shards[id]
-	draft := ledger.Draft{Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.IsHandoverDue}
+	draft := ledger.Draft{Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.IsHandoverDue, Load: shard.Load}
 	draft.Transfers, draft.Staged, shard.Queue, shard.Staged = shard.Queue, shard.Staged, nil, nil
 	for source, cursor := range record.Head.Cursors {
 		head := root.Shards[source].Head
