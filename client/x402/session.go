@@ -53,19 +53,20 @@ type session struct {
 	reserved, unwritten protocol.Amount
 	// isTotalFinal is set once the last capture has fixed its total. No request is charged afterwards.
 	isTotalFinal bool
-	requestTime  time.Time
+	// requestTime is zero after a restart, which so postpones no capture.
+	requestTime time.Time
 	captureState
 }
 
 func newSession(record sessionRecord, terms *protocol.Hold) *session {
-	s := &session{sessionRecord: record, terms: terms, inFlight: map[uint64]bool{}, requestTime: time.Now()}
+	s := &session{sessionRecord: record, terms: terms, inFlight: map[uint64]bool{}}
 	s.Repeatable, s.Unfinished = map[uint64]protocol.Amount{}, nil
 	maps.Copy(s.Repeatable, record.Repeatable)
 	for sequence, price := range record.Unfinished {
 		s.Charged, s.Repeatable[sequence] = s.Charged-price, 0
 	}
-	if s.CaptureTime.IsZero() || s.CaptureTime.After(s.requestTime) {
-		s.CaptureTime = s.requestTime
+	if now := time.Now(); s.CaptureTime.IsZero() || s.CaptureTime.After(now) {
+		s.CaptureTime = now
 	}
 	return s
 }

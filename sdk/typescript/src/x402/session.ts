@@ -56,7 +56,8 @@ export class VoucherSession {
   private readonly repeatable: Map<bigint, bigint>;
   /** The sequences of the requests that this process serves. */
   readonly inFlight = new Set<bigint>();
-  requestTimeMs = Date.now();
+  /** Is 0 after a restart, which so postpones no capture. */
+  requestTimeMs = 0;
   /** Is set once the hold buys no more requests. It is synced before the last capture is sent. */
   isClosing: boolean;
   /** Is set once the last capture has fixed its total. No request is charged afterwards. */
