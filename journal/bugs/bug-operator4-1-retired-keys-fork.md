@@ -11,7 +11,7 @@
 - **Budgets.** The 8 slots, which anybody could occupy, are gone. An accepted connection stays in the table of handshakes, where a new one evicts the oldest of the client address that has most.
   All such peers together have one message in the inboxes, and their addresses take turns. Downloads share 1 MB/s by address, and a proof needs none of that.
 - **Rejected.** Admitting `RetiredKeys` as the validator: they lapse after 8 epochs, and may be stolen. A shared rate that drops proofs: strangers could use it up.
-  My first version accepted unknown keys only during a halt. But a network that has grown keeps running without the quorum of an old snapshot, which then forked beside it.
+  My first version accepted unknown keys only during a halt. But a network that has grown keeps running without the quorum of an old snapshot, which then forked beside it. Another independent tester (a model) showed that on the released program, with revoked founders (operator5-3).
 - **Cost.** A halted validator gives strangers public root data at 1 MB/s, and at most every other turn of its root loop. A running one gives them only proofs, at most 200 a second.
 - **What remains.** A later joiner must dial within 2 s, because a longer wait for a validator of which nothing is known would delay every restart. Strangers at the holder's own address, or at over 512 addresses,
   can evict its connection if they open that many new ones before its proof is handled. A connection that the restarting validator has dialed is never evicted at its end.

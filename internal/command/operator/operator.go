@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/salvora/salvora/client"
@@ -26,7 +28,8 @@ const (
 	maxClaimAttempts = 4
 	headPollInterval = 100 * time.Millisecond
 	// contactTimeout is the time after which a command that also works offline does without the network.
-	contactTimeout = 3 * time.Second
+	contactTimeout   = 3 * time.Second
+	maxContactedURLs = 16
 )
 
 // Operator acts for the validator of one configuration file. The caller must Close it.
@@ -95,14 +98,34 @@ func (o *Operator) GetStatus(ctx context.Context) (*Status, error) {
 	return o.awaitStatus(ctx, func(*rootchain.State) (bool, error) { return true, nil })
 }
 
-// fetchStateIfOnline fails after contactTimeout if no node answers.
+// fetchStateIfOnline fails after contactTimeout if no node answers. It asks them concurrently, because most founders may have left.
 func (o *Operator) fetchStateIfOnline(ctx context.Context) (*rootchain.State, error) {
 	contactCtx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
-	if _, err := o.client.GetNetworkStatus(contactCtx, false); err != nil {
-		return nil, err
+	urls := o.config.BootstrapURLs[max(len(o.config.BootstrapURLs)-maxContactedURLs, 0):] // The validator's own is the last.
+	failures := make([]error, len(urls))
+	var group sync.WaitGroup
+	for index, url := range urls {
+		group.Go(func() {
+			if failures[index] = o.contactNode(contactCtx, url); failures[index] == nil {
+				cancel()
+			}
+		})
+	}
+	if group.Wait(); len(urls) > 0 && !slices.Contains(failures, nil) {
+		return nil, failures[0]
 	}
 	return o.client.AwaitEpochState(ctx, func(*rootchain.State) (bool, error) { return true, nil })
+}
+
+func (o *Operator) contactNode(ctx context.Context, url string) error {
+	nodeClient, err := client.New(client.Options{Genesis: o.genesis, URLs: []string{url}, DisableDirect: true})
+	if err != nil {
+		return err
+	}
+	defer nodeClient.Close()
+	_, err = nodeClient.GetNetworkStatus(ctx, false)
+	return err
 }
 
 // GetJoinCost returns what the validator's account needs for Join. isCurrent is false if no node has proved the current
