@@ -18,6 +18,7 @@ const debitWaitTimeouts = 2
 
 // ReadDebits passes the proved transfers of payer to onPage, from the debit at lastIndex down to that at firstIndex
 // without a gap. Rejections are debits too. It fails with ErrIncomplete at the first debit that the gateway does not prove.
+// The debits may precede Options.Checkpoint.
 func (g *Gateway) ReadDebits(ctx context.Context, payer protocol.Address, firstIndex, lastIndex protocol.DebitIndex, onPage func([]PaymentEvent) error) error {
 	firstIndex = max(firstIndex, 1)
 	for attempt, progressTime := 0, time.Now(); lastIndex >= firstIndex; attempt++ {
@@ -46,7 +47,7 @@ func (g *Gateway) fetchDebits(ctx context.Context, payer protocol.Address, first
 			return err
 		}
 		page := newPageVerifier(g, payer, nil, true)
-		events = nil
+		page.acceptsAncestors, events = true, nil
 		_, err = verifyEach(ctx, page, response.GetGroups(), func(message *salvorav1.DebitGroup) (_ struct{}, err error) {
 			var group protocol.TransferGroup
 			if err := codec.Decode(message.GetTransferProof(), &group); err != nil {
@@ -63,7 +64,7 @@ func (g *Gateway) fetchDebits(ctx context.Context, payer protocol.Address, first
 			}
 			return struct{}{}, nil
 		})
-		if len(events) > 0 { // The next call reports the error, such as that of a block before the checkpoint.
+		if len(events) > 0 { // The next call reports the error.
 			return nil
 		}
 		return err

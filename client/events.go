@@ -90,6 +90,9 @@ func compareEvents(a, b accountEvent) int { return a.Compare(b.Effect) }
 
 // pageVerifier checks one page. It takes only an event's index from outside the proofs.
 type pageVerifier struct {
+	// acceptsAncestors lets the live chain prove a block from before the checkpoint.
+	acceptsAncestors bool
+
 	gateway      *Gateway
 	address      protocol.Address
 	reference    []byte // Of a read of FindPayments.
@@ -213,7 +216,11 @@ func (v *pageVerifier) verifyError(err error) error {
 }
 
 func (v *pageVerifier) verifyBlock(ctx context.Context, proof *protocol.BlockProof) (*protocol.ShardHeader, error) {
-	if err := v.gateway.reader.History.VerifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
+	err := v.gateway.reader.History.VerifyHeader(ctx, v.gateway.node, &proof.Final)
+	if v.acceptsAncestors && errors.Is(err, receipt.ErrRetiredEpoch) {
+		err = v.gateway.reader.History.VerifyAncestralHeader(ctx, &proof.Final)
+	}
+	if err != nil {
 		return nil, err
 	}
 	v.root, v.body = &proof.Final.Root.Header, nil

@@ -60,7 +60,7 @@ type debitTracker struct {
 
 	readLock, downloadLock *semaphore.Weighted
 	loadJournal            func() ([]protocol.RootReference, error)
-	loadJournalOnce        func() ([]protocol.RootReference, error) // Under readLock, as is isJournalChecked.
+	loadJournalOnce        func() ([]protocol.RootReference, error) // Nil before the journal's read. Under readLock, as is isJournalChecked.
 	isJournalChecked       bool
 	isCatchingUp           atomic.Bool
 	catchUps               sync.WaitGroup
@@ -86,14 +86,13 @@ func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) 
 		defer t.mutex.Unlock()
 		return t.journal.loadRecords(&t.log, options.CheckEarlierRootBlock)
 	}
-	t.loadJournalOnce = sync.OnceValues(t.loadJournal)
 	return t
 }
 
 func (t *debitTracker) close() error {
 	t.cancel()
 	t.catchUps.Wait()
-	return t.journal.flushRecords()
+	return t.journal.close()
 }
 
 // checkOrder downloads debits until it can answer query.
@@ -164,9 +163,15 @@ func (t *debitTracker) checkJournal(ctx context.Context) error {
 	if t.isJournalChecked {
 		return nil
 	}
+	if t.loadJournalOnce == nil {
+		if err := t.journal.awaitRecords(ctx); err != nil {
+			return err
+		}
+		t.loadJournalOnce = sync.OnceValues(t.loadJournal)
+	}
 	tips, err := t.loadJournalOnce()
 	if t.journal.isUnread { // Orders go on without it until the next read.
-		t.loadJournalOnce = sync.OnceValues(t.loadJournal)
+		t.loadJournalOnce = nil
 		return nil
 	}
 	for index := 0; err == nil && index < len(tips); index++ {

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/salvora/salvora/internal/client/nodepool"
 	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/core/orders"
-	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -23,27 +21,36 @@ type debitDownload struct {
 // errDebitsComplete ends the pages of a gateway.
 var errDebitsComplete = errors.New("no more debits are needed")
 
-// run repeats the sources while any makes progress, because each may have the debits before a gap of another.
+// run reads the gateways and then the archive, until any of them has completed the debits.
 func (d *debitDownload) run(ctx context.Context) error {
-	for attempt := 0; ; attempt++ {
-		var failures []error
-		_, lastMissing := d.tracker.getGap(d.account)
-		for _, gateway := range d.tracker.gateways {
-			failures = append(failures, d.readGateway(ctx, gateway))
-		}
-		segments := d.tracker.client.reader.NewSegmentReader(ctx)
-		err := d.scanArchive(ctx, segments)
-		if err != nil {
-			failures = append(failures, d.readPredecessors(ctx), d.tracker.journal.uncheckedErr)
-		}
-		if err == nil || d.isComplete() {
-			return nil
-		}
-		_, remaining := d.tracker.getGap(d.account)
-		if remaining == lastMissing && !segments.WasUnavailable || !realtime.Sleep(ctx, nodepool.ComputeRetryDelay(attempt)) {
-			return errors.Join(append(failures, err)...)
-		}
+	t := d.tracker
+	hedgeDelay := t.client.reader.Nodes.AnswerTimeout
+	var sources []*hedgedSource
+	for _, gateway := range t.gateways {
+		sources = append(sources, &hedgedSource{read: func(ctx context.Context) (bool, error) { return false, d.readGateway(ctx, gateway) }})
 	}
+	sources = append(sources, &hedgedSource{read: d.readArchive})
+	if d.account.Coverage.OwnedSince > 0 { // The first scan may wait for a shard that has never owned the payer.
+		sources = append(sources, &hedgedSource{isOptional: true, read: func(ctx context.Context) (bool, error) {
+			segments := t.client.reader.NewSegmentReader(ctx)
+			segments.Timeout = hedgeDelay
+			return true, d.scanArchive(ctx, segments)
+		}})
+	}
+	download := hedgedDownload{sources: sources, hedgeDelay: hedgeDelay, isComplete: d.isComplete, getProgress: func() orders.Boundary {
+		_, lastMissing := t.getGap(d.account)
+		return orders.Boundary{Count: lastMissing, Timestamp: t.getStart(d.account)}
+	}}
+	return download.run(ctx)
+}
+
+func (d *debitDownload) readArchive(ctx context.Context) (isTransient bool, _ error) {
+	segments := d.tracker.client.reader.NewSegmentReader(ctx)
+	err := d.scanArchive(ctx, segments)
+	if err == nil || ctx.Err() != nil {
+		return false, err
+	}
+	return segments.WasUnavailable, errors.Join(d.readPredecessors(ctx), d.tracker.journal.uncheckedErr, err)
 }
 
 func (d *debitDownload) readPredecessors(ctx context.Context) error {
@@ -89,7 +96,8 @@ func (d *debitDownload) scanArchive(ctx context.Context, segments *reader.Segmen
 	t, c := d.tracker, d.tracker.client
 	prefetching := reader.NewPrefetchingReader(segments)
 	defer prefetching.Close()
-	for scan := orders.NewScan(prefetching, t.payer, d.account, c.reader.ShardCount, c.genesis.Timestamp); !d.isComplete(); {
+	scan := orders.NewScan(prefetching, t.payer, d.account, c.reader.ShardCount, c.genesis.Timestamp)
+	for scan.ContinuesAfterFailure = segments.Timeout > 0; !d.isComplete(); {
 		debits, start, err := scan.ReadBefore(t.getStart(d.account))
 		if err := errors.Join(err, context.Cause(ctx)); err != nil {
 			return fmt.Errorf("scan the archive: %w", err)

@@ -2,10 +2,12 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/orders"
@@ -13,8 +15,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// journalFlushDelay is the time for which debits wait to share a record.
-const journalFlushDelay = time.Second
+const (
+	// journalFlushDelay is the time for which debits wait to share a record.
+	journalFlushDelay = time.Second
+	// journalTimeout bounds each wait for a Journal.
+	journalTimeout = 30 * time.Second
+)
 
 // Journal is a disposable cache of one payer's debits, which saves a later Payer their download. Its records carry a MAC from
 // the payer's key, so one that is lost, damaged, repeated or foreign costs only time. It needs no lock and no fsync, and stays
@@ -25,14 +31,23 @@ type Journal interface {
 	AppendRecord(record []byte) error
 }
 
+// journalRead is one call of Journal.ReadRecords.
+type journalRead struct {
+	ctx     context.Context // Ends with the call, or after journalTimeout.
+	isDone  atomic.Bool
+	records [][]byte
+	err     error
+}
+
 // journalWriter batches the entries of a Journal, which may be nil. It is safe for concurrent use.
 type journalWriter struct {
 	client  *Client
 	key     orders.RecordKey
 	journal Journal
 
-	uncheckedErr error // Why loadRecords has ignored records of a predecessor.
-	isUnread     bool  // The latest read has failed without any record.
+	uncheckedErr error        // Why loadRecords has ignored records of a predecessor.
+	isUnread     bool         // The latest read has failed without any record, or is pending.
+	read         *journalRead // Until readRecords has taken its result.
 
 	ioMutex sync.Mutex
 	err     error // The first.
@@ -108,17 +123,57 @@ func checkContinuedBlock(predecessor *protocol.Predecessor, root protocol.RootRe
 	return checkEarlierRootBlock(predecessor.Network, root)
 }
 
-func (w *journalWriter) readRecords() [][]byte {
+// awaitRecords starts a call of Journal.ReadRecords unless one is pending, and waits until journalTimeout after its start.
+func (w *journalWriter) awaitRecords(ctx context.Context) error {
 	if w.journal == nil {
 		return nil
 	}
-	w.ioMutex.Lock()
-	defer w.ioMutex.Unlock()
-	records, err := w.journal.ReadRecords()
-	if w.isUnread = err != nil && len(records) == 0; err != nil {
-		w.err = fmt.Errorf("read the order journal: %w", err)
+	if w.read == nil {
+		read := new(journalRead)
+		var cancel context.CancelFunc
+		read.ctx, cancel = context.WithTimeout(context.Background(), journalTimeout)
+		w.read = read
+		go func() {
+			defer cancel()
+			w.ioMutex.Lock()
+			defer w.ioMutex.Unlock()
+			if read.records, read.err = w.journal.ReadRecords(); read.err != nil {
+				w.err = fmt.Errorf("read the order journal: %w", read.err)
+			}
+			read.isDone.Store(true)
+		}()
 	}
-	return records
+	select {
+	case <-w.read.ctx.Done():
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("read the order journal: %w", context.Cause(ctx))
+	}
+}
+
+// readRecords takes the result of awaitRecords, if the journal has answered.
+func (w *journalWriter) readRecords() [][]byte {
+	if w.read == nil {
+		_ = w.awaitRecords(context.Background()) // Only its context can make it fail.
+	}
+	read := w.read
+	if w.isUnread = read != nil && !read.isDone.Load(); read == nil || w.isUnread {
+		return nil
+	}
+	w.read, w.isUnread = nil, read.err != nil && len(read.records) == 0
+	return read.records
+}
+
+// close is flushRecords, except that it waits at most journalTimeout.
+func (w *journalWriter) close() error {
+	result := make(chan error, 1)
+	go func() { result <- w.flushRecords() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(journalTimeout):
+		return fmt.Errorf("write the order journal: no answer for %v", journalTimeout)
+	}
 }
 
 func (w *journalWriter) addDebit(debit *Debit) {

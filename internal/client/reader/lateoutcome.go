@@ -3,6 +3,7 @@ package reader
 import (
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +36,9 @@ type SegmentReader struct {
 	ctx    context.Context
 	reader *Reader
 
+	// Timeout, unless it is 0, bounds the wait for each segment.
+	Timeout time.Duration
+
 	WasUnavailable bool   // A read has failed that may succeed later.
 	heads          *Heads // They are not older than the proofs that precede the call.
 }
@@ -63,7 +67,13 @@ func (r *SegmentReader) FindInactiveHead(shard protocol.ShardID) (*protocol.Shar
 }
 
 func (r *SegmentReader) getSegment(request segmentRequest) (*receipt.IndexedSegment, error) {
-	segment, err := r.reader.segments.getSegment(r.ctx, request)
+	ctx := r.ctx
+	if r.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.Timeout)
+		defer cancel()
+	}
+	segment, err := r.reader.segments.getSegment(ctx, request)
 	r.WasUnavailable = r.WasUnavailable || errors.Is(err, nodepool.ErrUnavailable)
 	return segment, err
 }

@@ -64,6 +64,25 @@ func (h *TransitionHistory) VerifyHeader(ctx context.Context, node *nodepool.End
 	return err
 }
 
+// VerifyAncestralHeader is VerifyHeader for a proof whose root committee is unknown. It ignores the certificate, because every
+// ancestor of the live chain is final.
+func (h *TransitionHistory) VerifyAncestralHeader(ctx context.Context, proof *protocol.HeaderProof) error {
+	if err := proof.VerifyInclusion(); err != nil {
+		return err
+	}
+	reference := proof.Root.Header.GetReference()
+	err := h.recent.GetPresent().CheckRootBlock(ctx, reference)
+	switch {
+	case h.recent.nodes.Context.Err() != nil:
+		return context.Cause(h.recent.nodes.Context)
+	case errors.Is(err, protocol.ErrForked): // Nothing shows that the block has ever been final.
+		return fmt.Errorf("%w: root block %s is not in the live chain", protocol.ErrInvalidProof, reference)
+	case errors.Is(err, receipt.ErrBeyondHorizon):
+		return fmt.Errorf("%w: %w", receipt.ErrRetiredEpoch, err)
+	}
+	return err
+}
+
 func (h *TransitionHistory) verifyRetiredHeader(ctx context.Context, node *nodepool.Endpoint, proof *protocol.HeaderProof) error {
 	if !h.recent.isTipRecent(h.recent.maxAge) { // The tip shows whether the verifier's transitions are of the live chain.
 		if err := h.recent.fetchTip(ctx, node); err != nil {

@@ -37,6 +37,9 @@ type SegmentReader interface {
 // Scan reads archived blocks backwards from an account proof, to find the debits before a Span. It follows one shard while
 // the blocks show that it owned the payer, and otherwise reads every shard.
 type Scan struct {
+	// ContinuesAfterFailure makes the scan read the other shards further back once one has failed. They may have the missing debits.
+	ContinuesAfterFailure bool
+
 	reader      SegmentReader
 	payer       protocol.Address
 	account     *receipt.Balance
@@ -84,7 +87,21 @@ func (s *Scan) ReadBefore(start protocol.Timestamp) (debits []*Debit, newStart p
 		}
 		newStart, err = max(newStart, cursor.timestamp), cmp.Or(err, cursor.err)
 	}
+	if cursor := s.findNewestCursor(); err != nil && s.ContinuesAfterFailure && cursor != nil {
+		debits, _ = s.readSegment(cursor, start)
+		return debits, start, nil // The shard that has failed may have a later debit.
+	}
 	return nil, newStart, err
+}
+
+// findNewestCursor returns the cursor with the latest unread block, or nil.
+func (s *Scan) findNewestCursor() (newest *scanCursor) {
+	for _, cursor := range s.cursors {
+		if cursor.err == nil && cursor.timestamp >= s.genesisTime && (newest == nil || cursor.timestamp > newest.timestamp) {
+			newest = cursor
+		}
+	}
+	return newest
 }
 
 // readSegment advances cursor, and reports whether its shard owned the payer from there until start.

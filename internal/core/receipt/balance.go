@@ -221,6 +221,19 @@ func GetSlotVersion(tokens []protocol.Token) (version protocol.SlotVersion) {
 	return version
 }
 
+// RemoveImpliedSlotVersions returns the tokens for a balance read. The head of the account's owner at a token's root height or
+// later reflects the write, because a move carries all earlier writes with it (S11). So only a token without a root height needs
+// its slot version, which a stalled shard cannot reach.
+func RemoveImpliedSlotVersions(tokens []protocol.Token) []protocol.Token {
+	tokens = slices.Clone(tokens)
+	for index := range tokens {
+		if tokens[index].RootHeight > 0 {
+			tokens[index].SlotVersion = 0
+		}
+	}
+	return tokens
+}
+
 // checkSlotVersion refuses a state from before a slot move, because a token may name the account's next
 // owner. A later state needs no check: a move carries all earlier writes with it (S11).
 func checkSlotVersion(header *protocol.ShardHeader, tokens []protocol.Token) error {

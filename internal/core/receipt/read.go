@@ -1,10 +1,6 @@
 package receipt
 
-import (
-	"slices"
-
-	"github.com/salvora/salvora/protocol"
-)
+import "github.com/salvora/salvora/protocol"
 
 // Read is one attempt of a Session to read a balance.
 type Read struct {
@@ -20,8 +16,19 @@ type Read struct {
 // NewRead starts a read of address that must reflect session and extra, which must pass ValidateTokens.
 func NewRead(session *Session, address protocol.Address, extra ...protocol.Token) *Read {
 	shard := session.GetOwner(address)
-	extra = append(slices.Clip(extra), NewHeightToken(session.GetRootHeight(), shard, 0))
-	return &Read{Tokens: session.GetTokens(shard, extra...), session: session, address: address, shard: shard, extra: extra}
+	extra = append(RemoveImpliedSlotVersions(extra), NewHeightToken(session.GetRootHeight(), shard, 0))
+	r := &Read{session: session, address: address, shard: shard, extra: extra}
+	r.Tokens = r.getTokens(shard)
+	return r
+}
+
+// getTokens returns what an answer of shard must reflect. The session's root height implies its slot version.
+func (r *Read) getTokens(shard protocol.ShardID) []protocol.Token {
+	tokens := r.session.GetTokens(shard, r.extra...)
+	for index := range tokens {
+		tokens[index].SlotVersion = 0
+	}
+	return raiseSlotVersion(tokens, shard, GetSlotVersion(r.extra))
 }
 
 // AcceptProof verifies an answer and records it in the session. The caller must have verified proof.Final.
@@ -34,7 +41,7 @@ func (r *Read) AcceptProof(proof *BalanceProof) (Balance, error) {
 	}
 	if header := &proof.Final.Header; header.Shard != r.shard {
 		r.session.RecordOwner(r.address, header)
-		if err := CheckReadable(&proof.Final, r.address, r.session.GetTokens(header.Shard, r.extra...)); err != nil {
+		if err := CheckReadable(&proof.Final, r.address, r.getTokens(header.Shard)); err != nil {
 			return Balance{}, err
 		}
 	}

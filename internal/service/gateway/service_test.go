@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -134,6 +135,39 @@ func TestForwardedCallNamesItsCallerAndMovesOnFromARateLimit(t *testing.T) {
 	code, _ := f.sendRequest(http.MethodPost, salvorav1connect.LedgerServiceGetBalanceProcedure, strings.NewReader(`{"address":"`+f.merchant.String()+`"}`))
 	require.Equal(t, http.StatusOK, code)
 	require.NotNil(t, limitedID.Load())
+}
+
+func TestDebitsFromBeforeACheckpointAreProvedByAncestry(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), f.payMerchant(0)) // Its stored proof is of epoch 0.
+	f.network.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = true })
+	for f.ledger.GetCheckpoint().Epoch == 0 {
+		f.getCursor()
+	}
+	page, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, f.getCursor(), 100)
+	require.NoError(t, err)
+	f.ledger = f.newClient(client.Options{Checkpoint: new(f.ledger.GetCheckpoint())})
+	var debits []client.PaymentEvent
+	require.NoError(t, f.newReader(f.url).ReadDebits(f.ctx, page.Events[0].Transfer.Payer, 1, 1, func(events []client.PaymentEvent) error {
+		debits = append(debits, events...)
+		return nil
+	}))
+	require.Len(t, debits, 1)
+	require.Equal(t, page.Events[0].Transfer, debits[0].Transfer)
+
+	r, err := reader.New(reader.Options{Genesis: f.network.Genesis})
+	require.NoError(t, err)
+	defer r.Close()
+	heads, err := r.ReadHeads(f.ctx, nil)
+	require.NoError(t, err)
+	require.NoError(t, r.History.VerifyAncestralHeader(f.ctx, heads.Proofs[0]))
+	otherRoot, otherHeader := *heads.Proofs[0], *heads.Proofs[0]
+	otherRoot.Root.Header.Parent[0]++
+	otherHeader.Header.Height++
+	for _, forged := range []*protocol.HeaderProof{&otherRoot, &otherHeader} {
+		require.ErrorIs(t, r.History.VerifyAncestralHeader(f.ctx, forged), protocol.ErrInvalidProof)
+	}
 }
 
 func TestHistoryReturnsTheEventsAfterACheckpointBeforeItFails(t *testing.T) {

@@ -26,6 +26,7 @@ func (s *Service) GetHold(
 	}
 	shard := s.roots.getState().Slots.GetOwner(address)
 	known := receipt.NewHeightToken(s.roots.getState().Height, shard, s.roots.getState().GetHead(shard).Height)
+	after = receipt.RemoveImpliedSlotVersions(after)
 	c := &call{caller: caller, Request: Request{Operation: OperationBalance, Shard: shard, Timeout: timeout, After: append([]protocol.Token{known}, after...), Address: address, Hold: holdHash}}
 	c.onFailure = func(err error) { done(nil, err) }
 	c.onSlotChange = func(slots *protocol.SlotMap) {

@@ -8,6 +8,7 @@ import { ArchiveSearch, MissingSegmentError, UnavailableSegmentError } from "./a
 import { checkBigint, checkKeys, copyBytes } from "./arguments.js";
 import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
+import { checkCallOptions, DEFAULT_TIMEOUT_MS, getSignal, type CallOptions } from "./cancellation.js";
 import { ChargeError, computeCharge, derivePrices, FIRST_PROTOCOL_VERSION, listSmallPayees, type Prices } from "./charge.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue } from "./encoding.js";
@@ -18,19 +19,18 @@ import { buildCaptureBody, buildOpenBody, buildVoidBody, type CaptureOptions, ty
 import { KeyCache } from "./keycache.js";
 import { normalizeAddress, SIGNATURE_SIZE, type Signer } from "./keys.js";
 import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.js";
+import { PayeeLocator } from "./payeelocator.js";
 import { buildPaymentProof, verifyInclusion, verifyPayment, type PaymentProof, type Receipt } from "./paymentproof.js";
 import type { PrefetchSource } from "./prefetch.js";
 import { parsePaymentRequest } from "./paymentrequest.js";
 import { SegmentQueue } from "./segmentqueue.js";
 import { Session } from "./session.js";
-import { estimateDestinationMask, isSettled } from "./settlement.js";
+import { isSettled } from "./settlement.js";
 import { verifyStatus, type Outcome, type ProvenStatus } from "./status.js";
 import { buildBody, countFees, createTransferId, DEFAULT_VALIDITY_MS, encodeTransfer, EXECUTION_WINDOW_MS, hasValidSignature, parsePayments, signBody } from "./transfer.js";
 import type { Payment, Transfer, TransferOptions } from "./transfer.js";
 import { Verifier } from "./verifier.js";
 
-/** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
-const DEFAULT_TIMEOUT_MS = 2 * DEFAULT_VALIDITY_MS;
 const NODE_WAIT_MS = 4_000;
 const SEGMENT_TIMEOUT_MS = 20_000;
 /** A segment is missing after this many answers say so, if they come from most of the nodes. */
@@ -46,11 +46,6 @@ interface StatusQuery {
   transfer: Transfer;
   waitFor: Status;
   onRefusal?: (reason: string) => void;
-}
-
-export interface CallOptions {
-  /** The default aborts after 60 s without progress. */
-  signal?: AbortSignal;
 }
 
 export interface SubmitOptions extends CallOptions {
@@ -91,9 +86,13 @@ export class Client {
   private readonly awaitedSegments = new SegmentQueue((query, signal) => this.fetchSegment(query, signal), DEFAULT_TIMEOUT_MS);
   /** @internal */
   readonly verifier: Verifier;
+  /** @internal */
+  readonly payees = new PayeeLocator(async (address, signal) => (await this.readAccount(address, undefined, signal, false)).payer.shard);
 
   /** keyCache is a result of exportKeyCache. It may be old, or of another network. */
-  constructor({ urls, checkpoint, keyCache, ...ageOptions }: { urls: string[]; checkpoint: Checkpoint; keyCache?: Uint8Array } & AgeOptions) {
+  constructor(options: { urls: string[]; checkpoint: Checkpoint; keyCache?: Uint8Array } & AgeOptions) {
+    checkKeys("options", options, ["urls", "checkpoint", "keyCache", "maxAgeMs", "acceptFrozen"]);
+    const { urls, checkpoint, keyCache, ...ageOptions } = options;
     if (urls.length === 0) throw new RangeError("urls is empty, expected at least one node");
     this.connections = [...new Set(urls)].map((url) => new Connection(url));
     this.initialCheckpoint = checkpoint;
@@ -120,7 +119,8 @@ export class Client {
   }
 
   /** Takes a result of getRootBlock, or a read token. Throws ForkedError if the live chain is proved not to contain that block. */
-  async checkRootBlock(text: string, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<void> {
+  async checkRootBlock(text: string, options: CallOptions = {}): Promise<void> {
+    const signal = getSignal(options);
     const reference = parseRootReference(text);
     await this.retryCall((connection) => this.verifier.checkRootBlocks(connection, [reference], signal), signal);
     this.session.raiseRootHeight(reference.height);
@@ -131,24 +131,24 @@ export class Client {
    * It tries other nodes while the root block is over maxAgeMs from the local clock, and then throws StaleError.
    */
   async getBalance(address: string, options: CallOptions = {}): Promise<Balance> {
-    return (await this.readAccount(address, undefined, options)).payer;
+    return (await this.readAccount(address, undefined, getSignal(options))).payer;
   }
 
   /** Reads a hold as getBalance reads an account. If another client may just have opened it, the read waits for a root block from after the call. */
   async getHold(hold: Hold, options: CallOptions = {}): Promise<HoldState> {
     const callTimeMs = Date.now();
     for (let readCount = 1; ; readCount++) {
-      const state = await this.readAccount(hold.payer, hold, options);
+      const state = await this.readAccount(hold.payer, hold, getSignal(options));
       const { timestampMs, blockTimeMs, rootHeight } = state.payer;
       if (state.isOpen || timestampMs > callTimeMs || blockTimeMs > hold.openTimeMs + EXECUTION_WINDOW_MS || readCount > MAX_HOLD_READS) return state;
       this.session.raiseRootHeight(rootHeight + 1n);
     }
   }
 
-  private async readAccount(address: string, hold: Hold | undefined, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions): Promise<HoldState> {
+  private async readAccount(address: string, hold: Hold | undefined, signal: AbortSignal, needsCredits = true): Promise<HoldState> {
     const request = { address: normalizeAddress(address), hold: hold && formatHold(hold), timeoutMs: NODE_WAIT_MS, maxAgeMs: UNLIMITED_AGE_MS };
     const fetchBalance = async (connection: Connection, answers: StaleAnswers) => {
-      const assertReflected = this.session.createCheck();
+      const assertReflected = this.session.createCheck(needsCredits);
       const after = [`t1.${this.session.getRootHeight()}.0.0.0`];
       const { proof } = await connection.ledger.getBalance({ ...request, after }, { signal, timeoutMs: 2 * NODE_WAIT_MS });
       const { balance, hold: record, final } = verifyBalance(proof, address, hold && computeHoldHash(hold));
@@ -184,36 +184,42 @@ export class Client {
   /** Is signTransfer, except that it follows block time. It throws StaleError if the local clock is over maxAgeMs from that. */
   async createTransfer(key: Signer, options: Pick<TransferOptions, "payments" | "reference" | "maxCharge">, callOptions: CallOptions = {}): Promise<Transfer> {
     checkKeys("options", options, ["payments", "reference", "maxCharge"]);
-    const { id, ...head } = await this.createHead(parsePayments(options.payments).length, options.maxCharge, callOptions);
-    return signBody(key, buildBody(key.address, id, { ...options, ...head }));
+    const signal = getSignal(callOptions);
+    const { id, ...head } = await this.createHead(parsePayments(options.payments).length, options.maxCharge, signal);
+    return signBody(key, buildBody(key.address, id, { ...options, ...head }), signal);
   }
 
   /** Is createTransfer for the payment that a `salvora:` URI asks for. Show parsePaymentRequest(uri) to the user first. */
-  async createRequestedTransfer(key: Signer, uri: string, { maxCharge, ...callOptions }: { maxCharge?: bigint } & CallOptions = {}): Promise<Transfer> {
+  async createRequestedTransfer(key: Signer, uri: string, options: { maxCharge?: bigint } & CallOptions = {}): Promise<Transfer> {
+    checkCallOptions(options, "maxCharge");
+    const { maxCharge, signal } = options;
     const { networkId, payee, amount, reference } = parsePaymentRequest(uri);
     const expected = this.initialCheckpoint.network_id.toLowerCase();
     if (networkId !== expected) throw new RangeError(`the request is for network ${networkId}, expected ${expected}`);
-    return this.createTransfer(key, { payments: [{ payee, amount }], reference, maxCharge }, callOptions);
+    return this.createTransfer(key, { payments: [{ payee, amount }], reference, maxCharge }, { signal });
   }
 
   /** Is createTransfer for the transfer that opens a hold. Once that commits, formatHold(transfer.hold.terms) is the id for the payee. */
   async createOpen(key: Signer, options: HoldOptions, callOptions: CallOptions = {}): Promise<Transfer & { hold: { terms: Hold } }> {
-    const head = await this.createHead(1, undefined, callOptions);
+    const signal = getSignal(callOptions);
+    const head = await this.createHead(1, undefined, signal);
     const body = buildOpenBody(head, key.address, head.validUntilMs - BigInt(DEFAULT_VALIDITY_MS), options);
-    return (await signBody(key, body)) as Transfer & { hold: { terms: Hold } };
+    return (await signBody(key, body, signal)) as Transfer & { hold: { terms: Hold } };
   }
 
   /** Is createTransfer for a capture. key must be the hold's capture key. A capture that the hold does not cover expires. */
   async createCapture(key: Signer, hold: Hold, options: CaptureOptions, callOptions: CallOptions = {}): Promise<Transfer> {
-    return signBody(key, buildCaptureBody(await this.createHead(parsePayments(options.payments).length, options.maxCharge, callOptions), hold, options));
+    const signal = getSignal(callOptions);
+    return signBody(key, buildCaptureBody(await this.createHead(parsePayments(options.payments).length, options.maxCharge, signal), hold, options), signal);
   }
 
   /** Is createTransfer for the transfer that releases the rest of a hold. key must be the hold's capture key. */
   async createVoid(key: Signer, hold: Hold, callOptions: CallOptions = {}): Promise<Transfer> {
-    return signBody(key, buildVoidBody(await this.createHead(0, undefined, callOptions), hold));
+    const signal = getSignal(callOptions);
+    return signBody(key, buildVoidBody(await this.createHead(0, undefined, signal), hold), signal);
   }
 
-  private async createHead(feeCount: number, chargeLimit: bigint | undefined, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions): Promise<TransferHead> {
+  private async createHead(feeCount: number, chargeLimit: bigint | undefined, signal: AbortSignal): Promise<TransferHead> {
     const { clock } = this.verifier;
     const checkLimit = () => {
       const required = computeCharge(this.getPrices().current, feeCount, 0);
@@ -255,6 +261,7 @@ export class Client {
 
   /** Returns the maxCharge that payments need: the fees, and the account price of each payee that gets less than that price and is proved to have no account. */
   async getRequiredCharge(payments: Payment[], options: CallOptions = {}): Promise<bigint> {
+    checkCallOptions(options);
     return this.getCharge(this.getPrices().limits, payments, options);
   }
 
@@ -284,7 +291,7 @@ export class Client {
    * Resends transfer until the state or a block proves a status.
    * @internal
    */
-  fetchOutcome(transfer: Transfer, signal: AbortSignal): Promise<{ status: ProvenStatus; outcome?: Outcome; proof: PaymentProof }> {
+  fetchOutcome(transfer: Transfer, signal: AbortSignal): Promise<{ status: ProvenStatus; outcome?: Outcome; proof: PaymentProof; final: HeaderProof; destinationMask?: bigint }> {
     return this.retryCall((connection) => this.fetchStatus(connection, { method: "submit", transfer, waitFor: Status.COMMITTED }, signal), signal);
   }
 
@@ -334,11 +341,12 @@ export class Client {
       if (!committed) throw new OutcomeUnknownError(transfer, error);
       return committed;
     });
-    return receipt ?? this.settleArchivedTransfer(transfer, committed ?? (await this.awaitOutcome(transfer, options)), options);
+    return receipt ?? this.settleArchivedTransfer(transfer, committed ?? (await this.resolveTransfer("awaitStatus", transfer, options)), { signal: options.signal });
   }
 
   /** Is submitTransfer, except that it never sends the transfer's signature. */
-  awaitOutcome(transfer: Transfer, options: CallOptions = {}): Promise<Receipt> {
+  async awaitOutcome(transfer: Transfer, options: CallOptions = {}): Promise<Receipt> {
+    checkCallOptions(options);
     return this.resolveTransfer("awaitStatus", transfer, options);
   }
 
@@ -346,7 +354,8 @@ export class Client {
    * Is the offline verifyPayment, except that it downloads the epoch transitions. It throws RetiredProofError after 24 hours,
    * and ForkedError for a proof of a lost chain. Any other error but InvalidProofError, such as BehindError, says nothing about the proof.
    */
-  async verifyPayment(proof: unknown, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<Transfer> {
+  async verifyPayment(proof: unknown, options: CallOptions = {}): Promise<Transfer> {
+    const signal = getSignal(options);
     const { transfer, final, header, destinationMask } = verifyInclusion(proof);
     const verifyOnline = async (connection: Connection) => {
       let isInLiveEpoch = true;
@@ -357,12 +366,13 @@ export class Client {
       await this.verifier.checkRootBlocks(connection, [getRootReference(final.root.header)], signal, isInLiveEpoch ? final.root.header : undefined);
     };
     await this.tryEachNode(verifyOnline, signal);
-    this.session.recordProof({ header, root: final.root }, destinationMask);
+    this.session.recordProof({ header, root: final.root }, destinationMask ?? (await this.payees.readDestinationMask(header, transfer, signal)));
     return transfer;
   }
 
   /** Returns proof with the epoch transitions that an offline check from this client's first checkpoint needs. */
-  async addTransitions(proof: PaymentProof, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<PaymentProof> {
+  async addTransitions(proof: PaymentProof, options: CallOptions = {}): Promise<PaymentProof> {
+    const signal = getSignal(options);
     const { final } = verifyInclusion(proof);
     // Each node starts again, because the previous one may have sent the transitions of a lost chain.
     return this.tryEachNode(async (connection) => {
@@ -432,7 +442,7 @@ export class Client {
       if (error instanceof UnavailableSegmentError) return findOutcome(this.awaitedSegments);
       throw error;
     });
-    if (header && receipt.status === "committed") this.session.recordProof({ header, root: pruned.root }, estimateDestinationMask(header, transfer));
+    if (header && receipt.status === "committed") this.session.recordProof({ header, root: pruned.root }, await this.payees.readDestinationMask(header, transfer, readSignal));
     return receipt;
   }
 
@@ -559,6 +569,7 @@ export class Client {
 
 /** Gives an `expired` result of submit the reason of the last refusal. */
 async function addRefusal<T extends SettlementReceipt>(options: SubmitOptions, submit: (options: SubmitOptions) => Promise<T>): Promise<T> {
+  checkCallOptions(options, "onRefusal");
   let reason: string | undefined;
   const onRefusal = (text: string) => {
     // The window's end follows every other cause, and explains nothing.

@@ -8,6 +8,16 @@ import { computeSlot, convertResult } from "./status.js";
 
 /** The length from which a scan skips a period whose debits are known. */
 const MAX_KNOWN_PERIOD_MS = 60_000n;
+/** The wait for a shard that may not have owned the payer, after which the scan also reads the others. */
+const HEDGE_DELAY_MS = 1_000;
+
+/** The outcome of one read. With isOwner, the shard owned the payer from the cursor until the scan's start. */
+interface ReadResult {
+  cursor: ScanCursor;
+  debits: OrderDebit[];
+  isOwner: boolean;
+  failure?: { error: unknown };
+}
 
 /** The position of a scan in one shard. */
 interface ScanCursor {
@@ -20,6 +30,8 @@ interface ScanCursor {
   /** Of the payer, at first. */
   isOwner: boolean;
   error?: MissingSegmentError;
+  /** Its result has not been returned. */
+  read?: Promise<ReadResult>;
 }
 
 interface ScanOptions {
@@ -35,6 +47,8 @@ interface ScanOptions {
 export class DebitScan {
   /** The latest known owner is first. */
   private readonly cursors: ScanCursor[];
+  /** Of the latest read, until that has returned or is late. */
+  private awaited?: ScanCursor;
 
   constructor(private readonly options: ScanOptions) {
     const cursors = options.heads.map((head): ScanCursor => {
@@ -47,24 +61,46 @@ export class DebitScan {
     this.cursors = [...cursors.splice(options.account.shard, 1), ...(options.account.position.coverage.ownedSince > 0n ? cursors : [])];
   }
 
-  /** Reads at most one segment. startMs is that of the account proof's span, which moves back to the result once it has the debits. */
+  /** Returns the debits of at most one segment. startMs is that of the account proof's span, which moves back to the result once it has the debits. */
   async readBefore(startMs: bigint): Promise<{ debits: OrderDebit[]; startMs: bigint }> {
     if (startMs < this.options.genesisTimeMs) throw new MissingSegmentError("the debits precede the genesis");
-    const cursor = this.cursors.find(({ error, first, timestampMs }) => !error && (!first || timestampMs >= startMs));
-    if (!cursor) {
+    this.awaited ??= this.startRead(startMs);
+    const reads = this.cursors.map(({ read }) => read).filter((read) => read !== undefined);
+    if (reads.length === 0) {
       const error = this.cursors.find(({ error }) => error)?.error;
       if (error) throw error;
       return { debits: [], startMs: this.cursors.map(({ timestampMs }) => timestampMs).reduce(selectMax) };
     }
-    try {
-      const { debits, isOwner } = await this.readSegment(cursor, startMs);
-      if (isOwner) this.cursors.unshift(...this.cursors.splice(this.cursors.indexOf(cursor), 1));
-      return { debits, startMs: isOwner ? selectMin(startMs, cursor.timestampMs) : startMs };
-    } catch (error) {
-      if (!(error instanceof MissingSegmentError)) throw error;
-      cursor.error = error;
-      return { debits: [], startMs };
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const hedgeDelay = new Promise<undefined>((resolve) => {
+      if (this.awaited && !this.awaited.isOwner) timer = setTimeout(() => resolve(undefined), HEDGE_DELAY_MS);
+    });
+    const result = await Promise.race([...reads, hedgeDelay]);
+    clearTimeout(timer);
+    if (!result || result.cursor === this.awaited) this.awaited = undefined;
+    if (!result) return { debits: [], startMs };
+    const { cursor, debits, isOwner, failure } = result;
+    cursor.read = undefined;
+    if (failure) {
+      if (!(failure.error instanceof MissingSegmentError)) throw failure.error;
+      cursor.error = failure.error;
     }
+    if (isOwner) this.cursors.unshift(...this.cursors.splice(this.cursors.indexOf(cursor), 1));
+    return { debits, startMs: isOwner ? selectMin(startMs, cursor.timestampMs) : startMs };
+  }
+
+  /** Starts a read that startMs needs. While only late ones remain, it reads the other shards further back, which may have the missing debits. */
+  private startRead(startMs: bigint): ScanCursor | undefined {
+    const idle = this.cursors.filter(({ error, read }) => !error && !read);
+    const needed = idle.find(({ first, timestampMs }) => !first || timestampMs >= startMs);
+    const unfinished = this.cursors.some(({ read }) => read !== undefined) ? idle.filter(({ timestampMs }) => timestampMs >= this.options.genesisTimeMs) : [];
+    const cursor = needed ?? unfinished.sort((first, second) => Number(second.timestampMs - first.timestampMs))[0];
+    if (!cursor) return undefined;
+    cursor.read = this.readSegment(cursor, startMs).then(
+      ({ debits, isOwner }) => ({ cursor, debits, isOwner: isOwner && cursor === needed }),
+      (error: unknown) => ({ cursor, debits: [], isOwner: false, failure: { error } }),
+    );
+    return cursor;
   }
 
   /** Advances cursor, and reports whether its shard owned the payer from there until startMs. */

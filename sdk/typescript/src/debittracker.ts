@@ -121,7 +121,7 @@ export class DebitTracker {
   /** Throws ForkedError if the journal has debits of a lost chain. After a failed read, orders go on without it until the next call. */
   private async loadJournal(signal: AbortSignal): Promise<void> {
     this.journalFailures = [];
-    const records = await this.journal?.readRecords().catch((error: unknown) => void this.journalFailures.push(error));
+    const records = await this.journal?.readRecords(signal).catch((error: unknown) => void this.journalFailures.push(error));
     if (!records) return;
     const tips = listTips(records);
     for (const tip of tips) {
@@ -173,7 +173,8 @@ export class DebitTracker {
 
   private async scanArchive(account: Balance, isComplete: () => boolean, signal: AbortSignal): Promise<void> {
     const heads = (await this.client.readHeads(signal)).map(({ header }) => header);
-    const prefetcher = new SegmentPrefetcher(this.client.createSegmentReader(signal));
+    const controller = new AbortController(); // The scan may leave the read of a stalled shard pending.
+    const prefetcher = new SegmentPrefetcher(this.client.createSegmentReader(AbortSignal.any([signal, controller.signal])));
     const scan = new DebitScan({ reader: prefetcher.reader, payer: this.payer, account, heads, genesisTimeMs: this.getGenesisTime() });
     const getStart = () => this.log.getSpan(account.debitCount).start;
     try {
@@ -188,6 +189,7 @@ export class DebitTracker {
       }
     } finally {
       prefetcher.close();
+      controller.abort();
     }
   }
 }

@@ -3,9 +3,10 @@ import { concatBytes } from "@noble/curves/utils.js";
 import { base64urlnopad, hex } from "@scure/base";
 
 import { checkBigint, checkString } from "./arguments.js";
+import { getSignal, type CallOptions } from "./cancellation.js";
 import { decodeValue, encodeList, encodeUint, MAX_UINT64, type Decoder, type Reader } from "./encoding.js";
 import { computeHash, Domain } from "./hashing.js";
-import { BOND_ADDRESS, hasSmallOrder, ID_SIZE, isSignedBy, parseAddress, readAddress, SIGNATURE_SIZE, type Signer } from "./keys.js";
+import { BOND_ADDRESS, hasSmallOrder, ID_SIZE, isSignedBy, parseAddress, readAddress, requestSignature, SIGNATURE_SIZE, type Signer } from "./keys.js";
 
 const HOLD_VERSION = 1;
 const HOLD_PREFIX = "hold_";
@@ -157,10 +158,11 @@ export function computeVoucherMessage(holdHash: Uint8Array, { sequence, amount }
 }
 
 /** key must be the hold's voucher key. amount is cumulative. */
-export async function signVoucher(key: Signer, hold: Hold, { sequence, amount }: Omit<Voucher, "signature">): Promise<Voucher> {
+export async function signVoucher(key: Signer, hold: Hold, { sequence, amount }: Omit<Voucher, "signature">, options: CallOptions = {}): Promise<Voucher> {
+  const signal = getSignal(options);
   if (key.address !== hold.voucherKey) throw new RangeError(`the key is that of ${key.address}, expected the hold's voucher key ${hold.voucherKey}`);
   const body = { sequence: checkBigint("sequence", sequence), amount: checkBigint("amount", amount) };
-  return { ...body, signature: await key.signMessage(computeVoucherMessage(computeHoldHash(hold), body)) };
+  return { ...body, signature: await requestSignature(key, computeVoucherMessage(computeHoldHash(hold), body), signal) };
 }
 
 /** Reports whether the hold's voucher key has signed voucher for that hold. */

@@ -4,6 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bech32m, hex } from "@scure/base";
 
 import { checkString, copyBytes } from "./arguments.js";
+import { awaitWithSignal } from "./cancellation.js";
 import type { Reader } from "./encoding.js";
 
 const ADDRESS_PREFIX = "sal";
@@ -91,6 +92,12 @@ export class SigningKey implements Signer {
   signMessage(message: Uint8Array): Uint8Array {
     return ed25519.sign(message, this.#seed);
   }
+}
+
+/** Returns the signature of key, or throws the reason of signal. */
+export async function requestSignature(key: Signer, message: Uint8Array, signal?: AbortSignal): Promise<Uint8Array> {
+  const signature = key.signMessage(message);
+  return signature instanceof Uint8Array ? signature : awaitWithSignal(Promise.resolve(signature), signal);
 }
 
 /** Returns a secret that only the holder of key can compute. The ledger accepts no signature of label, which is not a hash. */

@@ -3,6 +3,7 @@ import { concatBytes } from "@noble/curves/utils.js";
 import { hex, utf8 } from "@scure/base";
 
 import { parseRootReference } from "./ancestry.js";
+import { awaitWithSignal, runWithTimeout } from "./cancellation.js";
 import type { Boundary, OrderDebit } from "./debitlog.js";
 import { decodeValue, encodeBytes, encodeList, encodeUint, type Reader } from "./encoding.js";
 import { ID_SIZE, type Signer } from "./keys.js";
@@ -14,6 +15,8 @@ const RECORD_VERSION = 2;
 const MAX_RECORD_ENTRIES = 512;
 /** The time for which debits wait to share a record. */
 const FLUSH_DELAY_MS = 1_000;
+/** Bounds the wait for one call of the journal, with the signatures that it needs. */
+const CALL_TIMEOUT_MS = 30_000;
 
 /**
  * A disposable cache of one payer's debits, which saves a later Payer their download. Its records are authenticated by the payer's key,
@@ -60,6 +63,8 @@ export class JournalWriter {
   /** The root blocks that the next record names: the checked ones of other writers, and the previous record's. */
   private ancestors: string[] = [];
   private timer?: ReturnType<typeof setTimeout>;
+  /** The read whose result no caller has got. boundedRecords fails after CALL_TIMEOUT_MS. */
+  private read?: { records: Promise<JournalRecord[]>; boundedRecords: Promise<JournalRecord[]> };
   private writing = Promise.resolve();
   private failure?: { error: unknown };
 
@@ -75,19 +80,26 @@ export class JournalWriter {
     return (this.authenticator ??= await createRecordAuthenticator(this.key));
   }
 
-  /** Returns the authentic records of this network. flushRecords throws its error too. */
-  async readRecords(): Promise<JournalRecord[]> {
-    try {
-      const { openRecord } = await this.getAuthenticator();
-      return (await this.journal.readRecords()).flatMap((data) => {
-        const encoding = openRecord(data);
-        const record = encoding && Number(encoding[0]) <= RECORD_VERSION && decodeValue(encoding, readRecord);
-        return record && record.networkId === this.networkId ? [record] : [];
-      });
-    } catch (error) {
-      this.failure ??= { error };
-      throw error;
+  /** Returns the authentic records of this network. flushRecords throws the journal's error too. After a timeout, it fails at once until the journal has answered. */
+  async readRecords(signal: AbortSignal): Promise<JournalRecord[]> {
+    if (!this.read) {
+      const records = this.openRecords();
+      this.read = { records, boundedRecords: awaitWithTimeout(records) };
+      this.read.boundedRecords.catch((error: unknown) => void (this.failure ??= { error }));
+      records.catch(() => (this.read = undefined));
     }
+    const records = await awaitWithSignal(Promise.race([this.read.records, this.read.boundedRecords]), signal);
+    this.read = undefined;
+    return records;
+  }
+
+  private async openRecords(): Promise<JournalRecord[]> {
+    const { openRecord } = await this.getAuthenticator();
+    return (await this.journal.readRecords()).flatMap((data) => {
+      const encoding = openRecord(data);
+      const record = encoding && Number(encoding[0]) <= RECORD_VERSION && decodeValue(encoding, readRecord);
+      return record && record.networkId === this.networkId ? [record] : [];
+    });
   }
 
   /** Takes root blocks that are in the client's chain. */
@@ -122,10 +134,14 @@ export class JournalWriter {
       );
       this.ancestors = [rootBlock];
       const appendRecord = async () => this.journal.appendRecord(await (await this.getAuthenticator()).sealRecord(encoding));
-      this.writing = this.writing.then(appendRecord).catch((error: unknown) => void (this.failure ??= { error }));
+      this.writing = this.writing.then(() => awaitWithTimeout(appendRecord())).catch((error: unknown) => void (this.failure ??= { error }));
     }
     return this.writing;
   }
+}
+
+function awaitWithTimeout<T>(promise: Promise<T>): Promise<T> {
+  return runWithTimeout(CALL_TIMEOUT_MS, undefined, (signal) => awaitWithSignal(promise, signal));
 }
 
 function encodeText(text: string): Uint8Array {

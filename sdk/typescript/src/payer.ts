@@ -4,12 +4,14 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { ForkedError } from "./ancestry.js";
 import { checkBigint, checkKeys, checkString } from "./arguments.js";
 import type { Balance } from "./balance.js";
+import { awaitWithSignal, checkCallOptions, getSignal, type CallOptions } from "./cancellation.js";
 import { ChargeError, computeCharge, listPossibleCharges } from "./charge.js";
-import type { CallOptions, Client } from "./client.js";
+import type { Client } from "./client.js";
 import { waitBeforeRetry } from "./connection.js";
 import { computeOrderId, getEarliestTime, getStartBound, isCreationTimeValid, isProofRecent, type OrderDebit } from "./debitlog.js";
 import { DebitTracker, UncheckedOrderError, type DebitQuery } from "./debittracker.js";
-import type { HeaderProof } from "./headers.js";
+import { MAX_UINT64 } from "./encoding.js";
+import type { HeaderProof, ShardHeader } from "./headers.js";
 import type { Signer } from "./keys.js";
 import { JournalWriter, type Journal } from "./orderjournal.js";
 import type { PaymentProof } from "./paymentproof.js";
@@ -78,6 +80,8 @@ interface OrderCall {
   /** The result of getStartBound. */
   startBoundMs: bigint;
   signal: AbortSignal;
+  /** A committed order is settled once the shards in destinationMask hold all that sources have sent them. */
+  credits?: { sources: ShardHeader[]; destinationMask: bigint };
 }
 
 /** Pays the orders of one account exactly once. Concurrent calls share their reads, and other processes may use the same account. */
@@ -104,8 +108,8 @@ export class Payer {
   payOrder(order: Order, options: CallOptions = {}): Promise<OrderResult> {
     return this.runCall(order, options, async (call) => {
       const result = await this.executeOrder(call);
-      if (result.status !== "committed") return result;
-      return this.waitForSettlement(result.transfer, call.signal).then(() => ({ ...result, status: "settled" }), () => result);
+      if (result.status !== "committed" || !call.credits) return result;
+      return this.waitForSettlement(call.credits, call.signal).then(() => ({ ...result, status: "settled" }), () => result);
     });
   }
 
@@ -118,11 +122,13 @@ export class Payer {
   }
 
   /** Writes the remaining debits to the journal, and throws the journal's first error. No such error affects a payment. */
-  async flushJournal(): Promise<void> {
-    await this.journal?.flushRecords();
+  async flushJournal(options: CallOptions = {}): Promise<void> {
+    checkCallOptions(options);
+    if (this.journal) await awaitWithSignal(this.journal.flushRecords(), options.signal);
   }
 
-  private async runCall<T>(order: Order, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions, run: (call: OrderCall) => Promise<T>): Promise<T> {
+  private async runCall<T>(order: Order, options: CallOptions, run: (call: OrderCall) => Promise<T>): Promise<T> {
+    const signal = getSignal(options, DEFAULT_TIMEOUT_MS);
     checkKeys("order", order, ["name", "createdAt", "payments", "reference", "maxCharge"]);
     const { name, createdAt, payments, reference, maxCharge } = order;
     if (createdAt !== undefined && !(createdAt instanceof Date && createdAt.getTime() >= 0)) throw new TypeError("createdAt is not a valid Date");
@@ -170,10 +176,11 @@ export class Payer {
           Object.assign(query, { needsAll: true, minReadTimeMs: performance.now() });
           continue;
         }
-        const transfer = await signBody(this.key, { ...template, maxCharge, validUntilMs: anchorMs + EXECUTION_WINDOW_MS });
+        const transfer = await signBody(this.key, { ...template, maxCharge, validUntilMs: anchorMs + EXECUTION_WINDOW_MS }, signal);
         sent.push({ signature: transfer.signature, debitCount: account.debitCount });
-        const { status, outcome, proof } = await this.client.fetchOutcome(transfer, signal);
+        const { status, outcome, proof, final, destinationMask = MAX_UINT64 } = await this.client.fetchOutcome(transfer, signal);
         if (outcome && status === "conflict") return this.reportEarlierDebit(call, await this.resolveConflict(call, outcome));
+        call.credits = { sources: [final.header], destinationMask };
         if (outcome) return { ...reportDebit(call, this.recordOutcome(transfer, outcome)), ...(status === "committed" && { proof }) };
         query.minReadTimeMs = performance.now();
         await waitBeforeRetry(attempt);
@@ -198,15 +205,15 @@ export class Payer {
   private async reportEarlierDebit(call: OrderCall, debit: OrderDebit): Promise<OrderResult> {
     const result = reportDebit(call, debit);
     if (result.status !== "committed") return result;
-    for (const source of await this.readSources(debit.transfer, call.signal)) {
-      this.client.recordCredits(source, estimateDestinationMask(source.header, debit.transfer));
-    }
+    const { transfer } = debit;
+    const heads = await this.readHeads(this.client.getRootHeight(), call.signal);
+    const sources = listPossibleSources(heads, transfer.payer); // They have sent all credits of the transfer.
+    const newest = sources.map(({ header }) => header).reduce((first, second) => (second.slotVersion > first.slotVersion ? second : first));
+    let destinationMask = estimateDestinationMask(newest, transfer);
+    if (!sources.every(({ header }) => isSettled(header, destinationMask, heads))) destinationMask = await this.client.payees.readDestinationMask(newest, transfer, call.signal);
+    for (const source of sources) this.client.recordCredits(source, destinationMask);
+    call.credits = { sources: sources.map(({ header }) => header), destinationMask };
     return result;
-  }
-
-  /** Returns heads that have sent all credits of the committed transfer. */
-  private async readSources({ payer }: Transfer, signal: AbortSignal): Promise<HeaderProof[]> {
-    return listPossibleSources(await this.readHeads(this.client.getRootHeight(), signal), payer);
   }
 
   private recordOutcome(transfer: Transfer, { debitIndex: index, status, timestampMs }: Outcome): OrderDebit {
@@ -219,7 +226,7 @@ export class Payer {
   private async resolveConflict({ template, query, signal }: OrderCall, outcome: Outcome): Promise<OrderDebit> {
     for (const maxCharge of listPossibleCharges(this.client.getPrices().limits, template.payments)) {
       const other = { ...template, maxCharge, validUntilMs: outcome.anchorTimeMs + EXECUTION_WINDOW_MS };
-      if (equalBytes(computeBodyHash(other), outcome.bodyHash)) return this.recordOutcome(await signBody(this.key, other), outcome);
+      if (equalBytes(computeBodyHash(other), outcome.bodyHash)) return this.recordOutcome(await signBody(this.key, other, signal), outcome);
     }
     // A hash that differs proves no other payments, because the other signer may have chosen any charge.
     const { debit } = await this.debits.checkOrder({ id: query.id, earliestMs: outcome.timestampMs, needsAll: true, minReadTimeMs: performance.now() }, signal);
@@ -227,12 +234,8 @@ export class Payer {
     return debit;
   }
 
-  /** A debit is settled once its payees' shards hold all credits that its possible sources had sent them by a later root height. */
-  private async waitForSettlement(transfer: Transfer, signal: AbortSignal): Promise<void> {
-    for (const { header } of await this.readSources(transfer, signal)) {
-      const mask = estimateDestinationMask(header, transfer);
-      for (let heads = this.heads; !isSettled(header, mask, heads); ) heads = await this.readHeads(getRootHeight(heads) + 1n, signal);
-    }
+  private async waitForSettlement({ sources, destinationMask }: NonNullable<OrderCall["credits"]>, signal: AbortSignal): Promise<void> {
+    for (let heads = this.heads; !sources.every((source) => isSettled(source, destinationMask, heads)); ) heads = await this.readHeads(getRootHeight(heads) + 1n, signal);
   }
 
   private async readHeads(minRootHeight: bigint, signal: AbortSignal): Promise<HeaderProof[]> {

@@ -5,7 +5,6 @@ import { verifyAncestry, verifyGroup } from "./blocks.js";
 import { assertValid, decodeValue, InvalidProofError } from "./encoding.js";
 import { readHeaderProof } from "./headers.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
-import { estimateDestinationMask } from "./settlement.js";
 import { convertResult, verifyStatus } from "./status.js";
 import { computeBodyHash, decodeTransfer, encodeTransfer, getSigner, hasValidSignature, type Transfer } from "./transfer.js";
 
@@ -62,7 +61,7 @@ export function verifyPayment(proof: unknown, checkpoint: Checkpoint): Transfer 
   return transfer;
 }
 
-/** Checks that the transfer is committed in or before header, which is final.header or its ancestor. The caller must verify final. */
+/** Checks that the transfer is committed in or before header, which is final.header or its ancestor. The caller must verify final. An archived proof has no destinationMask. */
 export function verifyInclusion(proof: unknown) {
   const fields = Object(proof) as ProofFields;
   const { payment_proof_version: version, transitions = [] } = fields;
@@ -85,7 +84,7 @@ function verifyArchivedFields(fields: ProofFields, transfer: Transfer) {
   const { transfers, debits } = verifyGroup(decodeField(fields.transfer_group, "transfer_group"), header);
   const offset = transfers.findIndex((other) => equalBytes(computeBodyHash(other), computeBodyHash(transfer)));
   assertValid(offset >= 0, "transfer_group does not hold the transfer");
-  return { final, header, destinationMask: estimateDestinationMask(header, transfer), status: convertResult(debits[offset]?.result) };
+  return { final, header, destinationMask: undefined, status: convertResult(debits[offset]?.result) };
 }
 
 function decodeField(value: unknown, name: string): Uint8Array {

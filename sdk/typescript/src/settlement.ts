@@ -14,7 +14,11 @@ export function getSettledPosition(head: HeaderProof, source: number): bigint {
 /** A block does not name the shards that a transfer credits. They follow from the genesis until a slot moves; then the mask covers all. */
 export function estimateDestinationMask({ slotVersion, activeShardCount }: ShardHeader, { payments }: Transfer): bigint {
   if (slotVersion > 0n) return MAX_UINT64;
-  return payments.reduce((mask, { payee }) => mask | (1n << BigInt((computeSlot(payee) % activeShardCount) % DESTINATION_MASK_BITS)), 0n);
+  return buildDestinationMask(payments.map(({ payee }) => computeSlot(payee) % activeShardCount));
+}
+
+export function buildDestinationMask(shards: number[]): bigint {
+  return shards.reduce((mask, shard) => mask | (1n << BigInt(shard % DESTINATION_MASK_BITS)), 0n);
 }
 
 /** Returns the heads whose shards can have executed a transfer of payer. Before any slot move, that is only one. */

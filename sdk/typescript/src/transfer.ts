@@ -5,7 +5,7 @@ import { checkBigint, checkKeys, checkString, copyBytes } from "./arguments.js";
 import { decodeValue, encodeBytes, encodeUint, MAX_UINT64, type Reader } from "./encoding.js";
 import { computeHash, Domain } from "./hashing.js";
 import { encodeHoldAction, HOLD_KINDS, readHoldAction, type HoldAction } from "./hold.js";
-import { hasSmallOrder, ID_SIZE, isSignedBy, normalizeAddress, parseAddress, readAddress, SIGNATURE_SIZE, SigningKey, type Signer } from "./keys.js";
+import { hasSmallOrder, ID_SIZE, isSignedBy, normalizeAddress, parseAddress, readAddress, requestSignature, SIGNATURE_SIZE, SigningKey, type Signer } from "./keys.js";
 
 const TRANSFER_VERSION = 2;
 const MAX_PAYEES = 256;
@@ -94,9 +94,9 @@ export function hasValidSignature(transfer: Transfer): boolean {
 }
 
 /** Checks the signature of an external signer, which may have used another key or hashed the message again. */
-export async function signBody(key: Signer, body: TransferBody): Promise<Transfer> {
+export async function signBody(key: Signer, body: TransferBody, signal?: AbortSignal): Promise<Transfer> {
   if (key.address !== getSigner(body)) throw new RangeError(`the key is that of ${key.address}, expected that of ${getSigner(body)}`);
-  const transfer = { ...body, signature: copyBytes("the signature", await key.signMessage(computeBodyHash(body))) };
+  const transfer = { ...body, signature: copyBytes("the signature", await requestSignature(key, computeBodyHash(body), signal)) };
   if (!(key instanceof SigningKey) && (transfer.signature.length !== SIGNATURE_SIZE || !hasValidSignature(transfer))) {
     throw new RangeError(`the signer has not returned an Ed25519 signature by ${key.address}`);
   }

@@ -259,6 +259,37 @@ test("a journal opens with a randomized signer, and after a failure of the signe
   assert.equal(readCount, 1);
 });
 
+test("a call ends with its signal although the signer or the journal is silent", { timeout: 60_000 }, async () => {
+  const { key } = takeAccount();
+  const payments = [{ payee: key.address, amount: 10n }];
+  /** @type {((callback: () => Promise<never>, options: import("salvora").CallOptions) => Promise<unknown>)[]} */
+  const calls = [
+    (signMessage, options) => client.createTransfer({ address: key.address, signMessage }, { payments }, options),
+    (signMessage, options) => new Payer(client, { address: key.address, signMessage }).payOrder({ name: "silent", payments }, options),
+    (readRecords, options) => new Payer(client, key, { journal: { readRecords, appendRecord() {} } }).payOrder({ name: "silent", payments }, options),
+  ];
+  for (const call of calls) {
+    const controller = new AbortController();
+    await assert.rejects(call(() => new Promise(() => setImmediate(() => controller.abort(new Error("aborted")))), { signal: controller.signal }), /abort/);
+  }
+});
+
+test("every call refuses an unknown option", async () => {
+  const { key } = takeAccount();
+  const payments = [{ payee: key.address, amount: 10n }];
+  const [payer, transfer] = [new Payer(client, key), await client.createTransfer(key, { payments })];
+  const options = { signal: undefined, after: [] };
+  assert.throws(() => new Client({ urls: validatorURLs, checkpoint, ...options }), /has the key "signal"/);
+  const calls = [
+    ...[client.getBalance(key.address, options), client.checkRootBlock("", options), client.getRequiredCharge(payments, options)],
+    ...[client.createTransfer(key, { payments }, options), client.createRequestedTransfer(key, "", options), client.verifyPayment({}, options)],
+    ...[client.submitTransfer(transfer, options), client.settleTransfer(transfer, options), client.awaitOutcome(transfer, options)],
+    ...[payer.payOrder({ name: "a", payments }, options), payer.findOrder({ name: "a", payments }, options), payer.flushJournal(options)],
+  ];
+  await Promise.all(calls.map((call) => assert.rejects(call, /has the key "after"/)));
+  await assert.rejects(client.getBalance(key.address, /** @type {never} */ (AbortSignal.timeout(1))), /expected \{ signal \}/);
+});
+
 test("only a record that names another one as its ancestor spares that one's check", () => {
   const createRecord = (/** @type {number} */ height, /** @type {number[] | undefined} */ ancestors) => {
     const formatRoot = (/** @type {number} */ number) => `${number}-${number}-${"0".repeat(32)}`;

@@ -247,7 +247,7 @@ test("a node without the transition to a proof's epoch is behind, and the proof 
   await assert.rejects(connection.verifyPastHeader(light, decodeValue(getVector("header_proof"), readHeaderProof)), BehindError);
 });
 
-test("S11: a session refuses a lower root height or slot version in any shard", () => {
+test("S11: a session refuses a lower root height in any shard, but not the lower slot version of a stalled one", () => {
   const proof = decodeValue(getVector("header_proof"), readHeaderProof);
   const createHead = (/** @type {number} */ shard, /** @type {bigint} */ height, /** @type {bigint} */ slotVersion) => ({
     ...proof,
@@ -257,7 +257,8 @@ test("S11: a session refuses a lower root height or slot version in any shard", 
   const session = new Session();
   session.recordProof(createHead(0, 10n, 1n));
   session.createCheck()(createHead(1, 10n, 1n));
-  for (const head of [createHead(1, 9n, 1n), createHead(1, 10n, 0n)]) assert.throws(() => session.createCheck()(head), BehindError);
+  session.createCheck()(createHead(1, 10n, 0n));
+  for (const head of [createHead(1, 9n, 1n), createHead(1, 9n, 0n)]) assert.throws(() => session.createCheck()(head), BehindError);
 });
 
 test("a root certificate is verified once for all of its blocks", (context) => {

@@ -4,7 +4,7 @@ import type { Client, HoldState } from "../client.js";
 import { getCaptureLimit, type Hold } from "../hold.js";
 import type { Signer } from "../keys.js";
 import { decodeTransfer, encodeTransfer, EXECUTION_WINDOW_MS } from "../transfer.js";
-import { awaitWithSignal } from "./cancellation.js";
+import { awaitWithSignal } from "../cancellation.js";
 import type { AttemptResult, CaptureSchedule } from "./schedule.js";
 import type { VoucherSession } from "./session.js";
 import type { SessionStore } from "./store.js";

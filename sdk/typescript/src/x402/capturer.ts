@@ -4,7 +4,7 @@ import { setTimeout } from "node:timers/promises";
 
 import { EXECUTION_WINDOW_MS } from "../transfer.js";
 import { CaptureAttempt, CollectionUnknownError, UncollectedError, updateClosing, type CapturerOptions } from "./attempt.js";
-import { runWithTimeout } from "./cancellation.js";
+import { runWithTimeout } from "../cancellation.js";
 import { CaptureSchedule, type AttemptResult } from "./schedule.js";
 import type { VoucherSession } from "./session.js";
 import type { SessionStore } from "./store.js";

@@ -4,7 +4,7 @@ import type { Hold } from "../hold.js";
 import { SigningKey, type Signer } from "../keys.js";
 import { EXECUTION_WINDOW_MS, type Transfer } from "../transfer.js";
 import { WebCryptoKey } from "../webcryptokey.js";
-import { awaitWithSignal, runWithTimeout } from "./cancellation.js";
+import { awaitWithSignal, runWithTimeout } from "../cancellation.js";
 import { Channel, getClientMarginMs, type VoucherPayment } from "./channel.js";
 import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_METHOD, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
 import type { PaymentRequired, Requirements, SettlementResponse } from "./messages.js";

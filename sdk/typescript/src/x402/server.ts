@@ -3,7 +3,8 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
 
 import { checkBigint, checkKeys, checkString } from "../arguments.js";
-import type { CallOptions, Client } from "../client.js";
+import type { CallOptions } from "../cancellation.js";
+import type { Client } from "../client.js";
 import { formatHold, parseHold, parseVoucher, type Hold, type Voucher } from "../hold.js";
 import { normalizeAddress, type Signer } from "../keys.js";
 import { EXECUTION_WINDOW_MS } from "../transfer.js";

@@ -1,3 +1,24 @@
+import { checkKeys } from "./arguments.js";
+
+/** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
+export const DEFAULT_TIMEOUT_MS = 60_000;
+
+export interface CallOptions {
+  /** The default aborts after 60 s without progress. */
+  signal?: AbortSignal;
+}
+
+/** Returns the signal of a call, or one that aborts after timeoutMs. It refuses any other option. */
+export function getSignal(options: CallOptions, timeoutMs = DEFAULT_TIMEOUT_MS): AbortSignal {
+  checkCallOptions(options);
+  return options.signal ?? AbortSignal.timeout(timeoutMs);
+}
+
+export function checkCallOptions(options: CallOptions, ...otherKeys: string[]): void {
+  if (options instanceof AbortSignal) throw new TypeError("options is an AbortSignal, expected { signal }");
+  checkKeys("options", options, ["signal", ...otherKeys]);
+}
+
 /** Returns the result of promise, or throws the reason of signal as soon as that aborts. */
 export function awaitWithSignal<T>(promise: Promise<T>, signal?: AbortSignal): Promise<T> {
   if (!signal) return promise;
