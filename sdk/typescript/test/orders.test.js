@@ -248,7 +248,7 @@ test("a journal opens with a randomized signer, and after a failure of the signe
   const first = new Payer(client, signer, { journal });
   await first.payOrder(order);
   await first.flushJournal();
-  const readRecords = (/** @type {import("salvora").Signer} */ reader) => new JournalWriter(journal, reader, checkpoint.network_id, () => "").readRecords();
+  const readRecords = (/** @type {import("salvora").Signer} */ reader) => new JournalWriter(journal, reader, checkpoint.network_id, () => "").readRecords(new AbortController().signal);
   assert.equal((await readRecords(signer)).flatMap(({ debits }) => debits).length, 1);
   assert.deepEqual(await readRecords(createRandomizedSigner(randomBytes(32))), []);
 
