@@ -51,7 +51,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 		panic(fmt.Sprintf("ledger: Build with a stale view: %v", err))
 	}
 	body, slots := &block.Body, view.GetSlotMap()
-	e := newExecutor(s.withViewRules(view).buildSlotFields(slots, block, draft.SlotRecords), block.Header.Timestamp, len(draft.Transfers))
+	e := newExecutor(s.withViewRules(view).buildSlotFields(slots, block, draft.SlotRecords), &block.Header, len(draft.Transfers))
 	defer e.releaseBuffers()
 	body.Payouts, body.BlocksCaptures = getDuePayouts(s, view), s.blocksCaptures(view)
 	e.applyPayouts(body.Payouts)
@@ -96,7 +96,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
 		compareField("blocks captures", block.Body.BlocksCaptures, s.blocksCaptures(view)),
 		checkDepositCapacity(view, s.header.Shard, block.Body.Transfers...),
-		newInbox(s).applyCredits(view, &block.Body),
+		newBlockInbox(s, &block.Header).applyCredits(view, &block.Body),
 		s.validateSlotFields(view.GetSlotMap(), block),
 	); err != nil {
 		return wrapBlockError(block, err)
@@ -132,7 +132,7 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 	if err != nil {
 		return nil, wrapBlockError(block, err)
 	}
-	e := newExecutor(base, header.Timestamp, len(body.Transfers))
+	e := newExecutor(base, header, len(body.Transfers))
 	defer e.releaseBuffers()
 	e.applyPayouts(body.Payouts)
 	if err := e.inbox.applyCredits(nil, body); err != nil {

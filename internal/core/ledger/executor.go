@@ -37,13 +37,13 @@ const maxExecutorUses = 64
 // executors recycles buffers. It carries no state from one use to the next.
 var executors = sync.Pool{New: func() any { return new(executor) }}
 
-func newExecutor(parent *State, now protocol.Timestamp, transferCount int) *executor {
+func newExecutor(parent *State, header *protocol.ShardHeader, transferCount int) *executor {
 	const accountsPerTransfer = 3 // payer, payee and one inbound credit, on average
 	transferCount = min(transferCount, protocol.MaxBlockPayments)
 	e := executors.Get().(*executor)
-	e.parent, e.inbox = parent, newInbox(parent)
+	e.parent, e.inbox = parent, newBlockInbox(parent, header)
 	e.balances.resetChanges(parent, accountsPerTransfer*transferCount)
-	e.transfers.resetTransfers(&e.balances, now, make([]protocol.Outcome, 0, transferCount), make([]protocol.Debit, 0, transferCount))
+	e.transfers.resetTransfers(&e.balances, header.Timestamp, make([]protocol.Outcome, 0, transferCount), make([]protocol.Debit, 0, transferCount))
 	return e
 }
 

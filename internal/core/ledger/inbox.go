@@ -38,6 +38,17 @@ func newInbox(parent *State) *inbox {
 	return in
 }
 
+// newBlockInbox returns the inbox for the block with header, which follows parent.
+func newBlockInbox(parent *State, header *protocol.ShardHeader) *inbox {
+	in := newInbox(parent)
+	if header.Term.GetIndex() != parent.header.Term.GetIndex() {
+		for source := range in.streams {
+			in.streams[source].unappliedCount = 0
+		}
+	}
+	return in
+}
+
 // buildCredits sets the credit fields of body, with those deliveries of draft that verify, continue their stream and fit.
 func (in *inbox) buildCredits(view RootView, draft *Draft, body *protocol.ShardBody) {
 	parentCursors := slices.Clone(in.cursors)
@@ -132,6 +143,7 @@ func (in *inbox) acceptDelivery(view RootView, delivery *protocol.Delivery) erro
 	next := in.streams[delivery.Source]
 	for _, credits := range delivery.Batches {
 		next.digest = extendDigest(next.digest, hashBatch(credits))
+		next.countApplied(credits)
 		if len(next.entries) > 0 && next.entries[0].digest == next.digest {
 			next.entries = next.entries[1:]
 		} else {

@@ -19,6 +19,9 @@ type inboundStream struct {
 	digest protocol.Hash // after the last applied batch
 	// entries continue the stream from its cursor. States share the elements and the array, so neither is modified.
 	entries []*inboxEntry
+	// unappliedCount is how far the credits that the current term has staged exceed those that it has applied. No hash covers
+	// it, so it starts at 0 in a snapshot, and only limits proposals.
+	unappliedCount int
 }
 
 // inboxEntry is a staged batch. It can be neither read nor spent until the root chain records the header that its
@@ -60,6 +63,10 @@ func (s *inboundStream) countStaged() (count int) {
 	return count
 }
 
+func (s *inboundStream) countApplied(credits []protocol.Payment) {
+	s.unappliedCount = max(s.unappliedCount-len(credits), 0)
+}
+
 func (s *inboundStream) appendEntry(claim protocol.CreditClaim, credits []protocol.Payment) {
 	parentDigest := s.getStagedDigest()
 	s.entries = append(slices.Clip(s.entries), &inboxEntry{claim, credits, parentDigest, extendDigest(parentDigest, hashBatch(credits))})
@@ -82,7 +89,8 @@ func (in *inbox) getStagedEnd(source protocol.ShardID) protocol.Position {
 
 // stageDelivery appends the batches of staged to the entries of its source. Nothing shows that the claimed header
 // exists, but if it is ever recorded, the entries are exactly what it has sent (S18). Each source has an equal
-// quota, so a faulty one displaces no other, and one block can apply a full inbox.
+// quota, so a faulty one displaces no other, and one block can apply a full inbox. Dropped credits pay no fee, but
+// every member downloads and archives them, so a term may stage only two quotas more than it applies.
 func (in *inbox) stageDelivery(view RootView, staged *protocol.StagedDelivery) error {
 	if err := in.checkLimits(&staged.Delivery); err != nil {
 		return err
@@ -90,6 +98,8 @@ func (in *inbox) stageDelivery(view RootView, staged *protocol.StagedDelivery) e
 	source, claim := staged.Source, staged.GetClaim()
 	next := in.streams[source]
 	batchCount, creditCount := len(next.entries)+len(staged.Batches), int(staged.End()-in.cursors[source])
+	quota := protocol.MaxBlockCredits / (len(in.streams) - 1)
+	next.unappliedCount += int(staged.End() - staged.Start)
 	switch {
 	case staged.Start != in.getStagedEnd(source):
 		return fmt.Errorf("start is %d, but the staged credits of source %d end at %d", staged.Start, source, in.getStagedEnd(source))
@@ -97,8 +107,10 @@ func (in *inbox) stageDelivery(view RootView, staged *protocol.StagedDelivery) e
 		return errors.New("a batch is empty") // Its entry would end at a settled position without being confirmed.
 	case len(staged.LaterBatches) > 0:
 		return errors.New("a claim cannot cover later batches that the inbox lacks")
-	case batchCount > MaxStagedBatches || creditCount > protocol.MaxBlockCredits/(len(in.streams)-1):
+	case batchCount > MaxStagedBatches || creditCount > quota:
 		return fmt.Errorf("%d batches with %d credits exceed the inbox quota of source %d", batchCount, creditCount, source)
+	case view != nil && next.unappliedCount > 2*quota:
+		return fmt.Errorf("the term has staged %d credits of source %d more than it has applied, expected at most %d", next.unappliedCount, source, 2*quota)
 	case view != nil && (!view.CanRecord(claim) || claim.Height > view.GetHead(source).Height+MaxStagedBatches):
 		return fmt.Errorf("term %d and height %d are outside the pipeline of shard %d at root height %d", claim.Term, claim.Height, source, view.GetHeight())
 	}
@@ -157,6 +169,7 @@ func (in *inbox) applyResolutions(resolutions []protocol.InboxResolution) error 
 		for _, entry := range inbound.entries[:resolution.AppliedCount] {
 			in.cursors[source] += protocol.Position(len(entry.credits))
 			in.creditCount += len(entry.credits)
+			inbound.countApplied(entry.credits)
 			inbound.digest, in.applied = entry.digest, append(in.applied, entry.credits)
 		}
 		// A copy releases the removed entries.
