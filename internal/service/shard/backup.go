@@ -22,6 +22,8 @@ const (
 	maxOpenedTallies = maxAttempts * protocol.MaxPipelineDepth
 	// overdueRounds is the lag behind most other shards from which members send their votes to as many backups.
 	overdueRounds = 2
+	// expectedRounds is the number of root blocks after a header's view within which most shards get theirs recorded.
+	expectedRounds = 5
 )
 
 // listBackups returns the leaders of the terms after index that collect its votes.
@@ -33,9 +35,10 @@ func listBackups(record *rootchain.ShardRecord, index protocol.TermIndex) (ids [
 	return ids
 }
 
-// countRoundsBehind returns by how many rounds the final heads of most other shards are newer than blockTime. It is 0 while the root
-// has no room for the shard's headers, because copies would only slow it further.
-func (p *pipeline) countRoundsBehind(blockTime protocol.Timestamp) int {
+// countRoundsBehind returns by how many rounds the final heads of most other shards are newer than header, or would be if
+// their leaders withheld nothing. It is 0 while the root has no room for the shard's headers, because copies would only slow
+// it further. For the same reason it counts the root's blocks, of which a slow root makes few, and not its time.
+func (p *pipeline) countRoundsBehind(header *protocol.ShardHeader) int {
 	var times []protocol.Timestamp
 	for _, other := range p.root.ListOpenShards() {
 		if other.Head.Shard != p.shard {
@@ -46,17 +49,18 @@ func (p *pipeline) countRoundsBehind(blockTime protocol.Timestamp) int {
 		return 0
 	}
 	if len(times) == 0 {
-		return int(p.root.Timestamp.Sub(blockTime)/p.parameters.RootInterval) - overdueRounds
+		return int(p.root.Timestamp.Sub(header.Timestamp)/p.parameters.RootInterval) - overdueRounds
 	}
 	slices.Sort(times)
-	return int((times[len(times)/2].Sub(blockTime) + p.getTickInterval()) / p.parameters.RootInterval)
+	behindShards := int((times[len(times)/2].Sub(header.Timestamp) + p.getTickInterval()) / p.parameters.RootInterval)
+	return max(behindShards, int(p.root.Height)-int(header.RootHeight)-expectedRounds)
 }
 
 // shareOverdueVotes runs after each root block. One further backup gets the votes in each round, until one submits the header.
 func (p *pipeline) shareOverdueVotes() {
 	for _, e := range p.entries {
 		if header := &e.signed.Block.Header; header.Parent == p.getRecord().HeadHash {
-			if count := p.countRoundsBehind(header.Timestamp); count >= overdueRounds {
+			if count := p.countRoundsBehind(header); count >= overdueRounds {
 				p.shareVotes(e.term.GetIndex(), min(count, backupCount))
 			}
 		}
@@ -243,7 +247,7 @@ func (r *replica) handleOmittedHeader(from protocol.ValidatorID, message *Omitte
 	if e == nil || e.certified != nil || r.pipeline.isSuperseded(e) || !slices.Contains(listBackups(record, e.term.GetIndex()), r.self) {
 		return nil
 	}
-	if t := r.backup.tallies[e.reference]; t != nil && t.hasQuorum() || r.pipeline.countRoundsBehind(record.Head.Timestamp) < overdueRounds {
+	if t := r.backup.tallies[e.reference]; t != nil && t.hasQuorum() || r.pipeline.countRoundsBehind(record.Head) < overdueRounds {
 		return nil
 	}
 	if err := r.verifyHeader(certified); err != nil {

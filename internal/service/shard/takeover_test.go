@@ -115,6 +115,18 @@ func TestL3BackupsSubmitTheCertificatesThatALeaderWithholds(t *testing.T) {
 	require.Equal(t, term.Number, n.getTerm().Number)
 }
 
+func TestL3BackupsSubmitCertificatesWhileEveryLeaderWithholds(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, otherTerm := n.getTerm(), n.root.Shards[1].Term
+	filterMessages(n, func(packet hosttest.Packet, _ *rootnode.Submission) bool {
+		return packet.From == term.Leader || packet.From == otherTerm.Leader
+	})
+	for range 5 {
+		require.LessOrEqual(t, n.measureSettlement(), 3*time.Second)
+	}
+	require.Equal(t, term.Number, n.getTerm().Number)
+}
+
 func TestL4SuccessorGetsNoVoteWithoutATimeoutQuorum(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	term, successor := n.getTerm(), n.root.Shards[0].Successors[0]
