@@ -122,7 +122,6 @@ inactive head as the proof that no later block matters. The search of an exporte
 |---|---|
 | A slot above 6 MiB cannot move, so its shard cannot retire, and exits then wait at 75% of the size | See below |
 | Growth needs no load, and a retirement checks none | Delay a retirement while the mean rate exceeds what the other shards have sustained |
-| A search of an exported archive reports `pruned` instead of `expired` if a shard retired during the transfer's validity | Accept an inactive header as the proof of the gap |
 
 One payer can make such a slot (computed): with about 73,000 open holds, whose deposits return, or with the replay records of roughly 1,000 lasting transfers/s. These designs were considered, and none is built:
 

@@ -111,8 +111,10 @@ type finding struct {
 	event    *export.Event // Its execution, or nil.
 	segment  *indexedSegment
 	isIDUsed bool // By another body.
-	// activeCount is the highest number of active shards in the blocks that the search has read of shard 0.
-	activeCount int
+	// activeTimes holds, by shard, the time of the last block of shard 0 that the search has read and that shows it active.
+	activeTimes map[int]protocol.Timestamp
+	// retirementTimes holds the time of each shard whose blocks, read without a gap, end with an inactive one.
+	retirementTimes map[int]protocol.Timestamp
 }
 
 // searchPeriod returns an error unless it has found transfer, or has read every block of period that can hold it: those of
@@ -127,6 +129,7 @@ func (s *Searcher) searchPeriod(transfer *export.Transfer, period export.Period)
 	if err := s.readShardCount(); err != nil {
 		return found, err
 	}
+	found.activeTimes, found.retirementTimes = make(map[int]protocol.Timestamp), make(map[int]protocol.Timestamp)
 	likelyOwner, errs := int(transfer.Payer.Slot())%s.shardCount, make([]error, s.shardCount)
 	for step := range s.shardCount {
 		shard := (likelyOwner + step) % s.shardCount
@@ -135,8 +138,10 @@ func (s *Searcher) searchPeriod(transfer *export.Transfer, period export.Period)
 			return found, nil
 		}
 	}
-	if errs[0] == nil {
-		clear(errs[found.activeCount:])
+	for shard := 1; shard < s.shardCount && errs[0] == nil; shard++ {
+		if activeTime, wasActive := found.activeTimes[shard]; !wasActive || activeTime < found.retirementTimes[shard] {
+			errs[shard] = nil
+		}
 	}
 	return found, cmp.Or(errs[likelyOwner], cmp.Or(errs...))
 }
@@ -196,8 +201,11 @@ func (s *Searcher) searchShard(shard int, transfer *export.Transfer, period expo
 		for _, block := range segment.Blocks {
 			version, activeCount := block.SlotVersion, s.shardCount-block.InactiveCount
 			ownership[version] = ownership[version] || version == 0 && int(slot)%activeCount == shard || segment.ownedSlots[versionedSlot{slot, version}]
-			if shard == 0 {
-				found.activeCount = max(found.activeCount, activeCount)
+			for active := 0; shard == 0 && active < activeCount; active++ {
+				found.activeTimes[active] = block.Timestamp
+			}
+			if delete(found.retirementTimes, shard); shard >= activeCount && gapErr == nil {
+				found.retirementTimes[shard] = block.Timestamp
 			}
 		}
 		if nextHeight, readErr = file.LastHeight+1, nil; file.LastTime > period.Last {

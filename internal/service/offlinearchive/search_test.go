@@ -50,3 +50,37 @@ func TestS7SearchCountsOnlyActiveShards(t *testing.T) {
 	_, err = searcher.SearchTransfer(transfer, lastBlockTime)
 	require.ErrorContains(t, err, "of shard 3")
 }
+
+func TestS7SearchProvesExpiryAcrossARetirement(t *testing.T) {
+	const activeTime, retirementTime, retiredCount = lastBlockTime - 500, lastBlockTime - 400, shardCapacity - activeShardCount + 1
+	transfer := &export.Transfer{ValidUntil: lastBlockTime - 1, MaxValidity: time.Second}
+	transfer.IDWindow = export.Period{First: transfer.ValidUntil, Last: transfer.ValidUntil}
+	newSearcher := func() (s *Searcher, shardZeroBlock, lastBlock *export.Block) {
+		s = newActiveShardSearcher(1)
+		first, last := s.cache["0"], s.cache["2"].Blocks[0]
+		first.Blocks[0].Timestamp = activeTime
+		first.Blocks = append(first.Blocks, &export.Block{Height: 2, Timestamp: lastBlockTime, SlotVersion: 1, InactiveCount: retiredCount})
+		last.Timestamp, last.InactiveCount, s.archive.files[2][0].LastTime = retirementTime, retiredCount, retirementTime
+		return s, first.Blocks[1], last
+	}
+	searcher, _, _ := newSearcher()
+	status, err := searcher.SearchTransfer(transfer, lastBlockTime)
+	require.NoError(t, err)
+	require.Equal(t, receipt.StatusExpired, status)
+
+	searcher, _, lastBlock := newSearcher()
+	lastBlock.InactiveCount--
+	_, err = searcher.SearchTransfer(transfer, lastBlockTime)
+	require.ErrorContains(t, err, "height 2 of shard 2", "the archive ends before the shard's inactive block")
+
+	searcher, shardZeroBlock, _ := newSearcher()
+	shardZeroBlock.InactiveCount--
+	_, err = searcher.SearchTransfer(transfer, lastBlockTime)
+	require.ErrorContains(t, err, "height 2 of shard 2", "the shard became active again")
+
+	searcher, _, _ = newSearcher()
+	searcher.archive.files[2][0].FirstHeight, searcher.archive.files[2][0].LastHeight = 2, 2
+	searcher.archive.files[2][0].FirstTime = retirementTime
+	_, err = searcher.SearchTransfer(transfer, lastBlockTime)
+	require.ErrorContains(t, err, "height 1 of shard 2", "a block before the inactive one is missing")
+}
