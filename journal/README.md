@@ -64,8 +64,10 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Recovering from an overload](decisions/overload-recovery.md)
 - [Admission under overload](decisions/overload.md)
 - [Owner keys](decisions/owner-keys.md)
+- [The states of a paid request and of its hold](decisions/paid-request-states.md)
 - [Paid requests](decisions/paid-requests.md)
 - [`salvora pay` on idempotency keys](decisions/pay-by-key.md)
+- [A payout's version is in the ledger](decisions/payout-markers.md)
 - [Payouts that never pay twice](decisions/payouts.md)
 - [One peer requester](decisions/peer-requester.md)
 - [Peer transport](decisions/peer-transport.md)
@@ -164,6 +166,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 
 ## Bugs
 
+- [U26: a buyer failed after its clock went back or a fee rose, and ignored its signal](bugs/bug-U26-buyer-clock-fee-and-signal.md)
 - [Two peers made every validator refuse every payment](bugs/bug-cheaters-1-peers-exhaust-quotas.md)
 - [cheaters-10: fast blocks make honest validators suspend themselves](bugs/bug-cheaters-10-fast-blocks-suspend-validators.md)
 - [cheaters-11: one faulty leader still suspends validators if rounds are long](bugs/bug-cheaters-11-one-paced-leader.md)
@@ -177,6 +180,9 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [cheaters-8: one member made every honest shard leader lose trust](bugs/bug-cheaters-8-excluded-transfers-cost-trust.md)
 - [cheaters-9: relayed head queries turned a stall into a halt](bugs/bug-cheaters-9-relayed-query-flood.md)
 - [A holder that claims a lost block delayed the copy of earlier blocks](bugs/bug-claimed-block-hides-earlier-blocks.md)
+- [client5-1: after a fork, a shared journal pays an order twice](bugs/bug-client5-1-shared-journal-hides-fork.md)
+- [client5-2: a cursor of a lost chain skipped live payments](bugs/bug-client5-2-cursor-of-a-lost-chain.md)
+- [`IsRepeat` was false twice for one order](bugs/bug-client5-6-repeated-order-is-no-repeat.md)
 - [A replayed page skips payments](bugs/bug-clients-1-replayed-page.md)
 - [clients-11: a stalled shard made a gateway refuse the payments of healthy ones](bugs/bug-clients-11-batch-holds-quota.md)
 - [clients-12: a gateway stayed on a first `--url` that answered `busy` or nothing](bugs/bug-clients-12-gateway-stays-on-first-url.md)
@@ -188,7 +194,15 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Replayed root blocks of any age passed for the present](bugs/bug-clients-3-replayed-root-blocks.md)
 - [clients-4: a TypeScript feed with a null cursor never yielded](bugs/bug-clients-4-null-cursor.md)
 - [clients-5 to clients-9: a gateway relayed each stream message as a call](bugs/bug-clients-5-gateway-stream-as-batches.md)
+- [consensus4-1: a delay report of replaced keys halts a small root](bugs/bug-consensus4-1-stale-delay-report.md)
+- [consensus4-2: two ordinary accounts make a validator allocate gigabytes](bugs/bug-consensus4-2-inbox-proofs-exhaust-memory.md)
+- [consensus4-3: one invented staged credit makes a shard's snapshots unloadable](bugs/bug-consensus4-3-staged-credit-breaks-snapshots.md)
 - [copied-lost-chain: a validator copied a lost chain and was never ready](bugs/bug-copied-lost-chain.md)
+- [core5-1: a faulty member submits the transfer of an `AwaitStatus` call](bugs/bug-core5-1-await-status-is-submitted.md)
+- [core5-2: a shard leader's short certificate makes honest root leaders lose their runs](bugs/bug-core5-2-short-certificate-ends-root-runs.md)
+- [core5-3: one fragment keeps a committee's movers from syncing](bugs/bug-core5-3-abandoned-fragment-blocks-movers.md)
+- [core5-4: invented credits evicted the archives](bugs/bug-core5-4-invented-credits-evict-archives.md)
+- [core5-5: no backup helped while most leaders withheld their headers](bugs/bug-core5-5-every-leader-withholds.md)
 - [A download that started before discovery pinned its state at one node](bugs/bug-download-single-pin.md)
 - [The order of escalations decided whether a slow leader was replaced](bugs/bug-escalation-order.md)
 - [A gateway served invalid segments for blocks with a witness](bugs/bug-gateway-drops-witnesses.md)
@@ -205,6 +219,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A missing blob file crashes a gateway at every start](bugs/bug-history-8-missing-blob-file.md)
 - [history-9: Hot slots moved into a shard that was about to pause](bugs/bug-history-9-slots-move-into-throttled-shard.md)
 - [A joiner ran with another voting key, and joiners were told a false reason to wait](bugs/bug-joiner-voting-key.md)
+- [K1: a large network waited only 2 s for the holder of a later block](bugs/bug-k1-answer-timeout-by-size.md)
 - [K1: a rolled-back root quorum forks](bugs/bug-k1-rollback-forks.md)
 - [K10: One next committee blocked every reshuffle](bugs/bug-k10-slow-movers-block-reshuffles.md)
 - [K11: A weak validator is never ready under load](bugs/bug-k11-weak-validator-never-ready.md)
@@ -257,6 +272,8 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Large transfers of a few payers made other payers `busy`](bugs/bug-limits-3-other-payers-busy.md)
 - [limits-4: a second process with a wrong clock signed, because the original got no report](bugs/bug-limits-4-original-gets-no-report.md)
 - [A record reported a payment that the move had lost](bugs/bug-limits-5-lost-payment-still-reported.md)
+- [limits4-2: look-ups of many pruned transfers make almost no progress](bugs/bug-limits4-2-late-lookups.md)
+- [limits4-4, U28: a validator that was fast again stayed light for the rest of the epoch](bugs/bug-limits4-4-fast-validator-stays-light.md)
 - [load-1: Short epochs passed a shard to a committee without a quorum](bugs/bug-load-1-unready-stayers.md)
 - [load-2: `the archive is complete` was never logged after pruning](bugs/bug-load-2-archive-never-complete.md)
 - [load-3: Cheaters kept a new disk from copying its archive](bugs/bug-load-3-false-holder-sets.md)
@@ -300,6 +317,15 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [merchant-6: one cheater stalls a feed at deleted blocks (partly fixed)](bugs/bug-merchant-6-false-holder-hides-pruning.md)
 - [merchant-7: a seller of paid requests without an account was never paid](bugs/bug-merchant-7-seller-without-account-unpaid.md)
 - [merchant-8: a retired shard's lost blocks blocked every history of a new gateway](bugs/bug-merchant-8-retired-shard-blocks-histories.md)
+- [merchant4-1, public4-1: requests that a crash or a full disk interrupted were charged](bugs/bug-merchant4-1-interrupted-requests-charged.md)
+- [merchant4-10: `CaptureAll` succeeded although nothing was collected](bugs/bug-merchant4-10-capture-all-hides-loss.md)
+- [merchant4-2, merchant4-3: captures fell behind until the holds expired](bugs/bug-merchant4-2-captures-fall-behind.md)
+- [merchant4-4, public4-2: the TypeScript seller charged requests that its handler had failed](bugs/bug-merchant4-4-failed-handler-charged.md)
+- [merchant4-5, public4-11: the TypeScript seller exited if the application had answered first, and failed under HTTP/2](bugs/bug-merchant4-5-seller-exits.md)
+- [merchant4-6: a stall left a buyer's funds in a hold that it never used](bugs/bug-merchant4-6-late-open-strands-hold.md)
+- [merchant4-7, public4-9: over 256 concurrent requests got 402, and used up the hold](bugs/bug-merchant4-7-concurrent-requests-refused.md)
+- [merchant4-8, public4-10: redirects were charged and refused, or never paid](bugs/bug-merchant4-8-redirects.md)
+- [merchant4-9: the last capture charged a request that later failed](bugs/bug-merchant4-9-last-capture-charges-failure.md)
 - [The export refused copies that held only an archive](bugs/bug-move-1-archive-only-copies.md)
 - [The history on a host that stopped early omitted settled payments](bugs/bug-move-2-history-on-stale-host.md)
 - [An outdated genesis reported paid rows as unpaid](bugs/bug-move-3-outdated-genesis.md)
@@ -316,6 +342,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [N14: A leaving holder never archived its last blocks](bugs/bug-n14-leaver-drops-tail.md)
 - [N15: a short clock step halted the network](bugs/bug-n15-clock-step-halts-network.md)
 - [N15: a clock step deleted a gateway's history](bugs/bug-n15-gateway-retention.md)
+- [N15: a lasting wrong step of running validators' clocks halted the network](bugs/bug-n15-lasting-step-of-a-running-quorum.md)
 - [N16: one flipped bit lost a gateway's history](bugs/bug-n16-one-bit-loses-history.md)
 - [N17: the last payments before a move were in no history, and had no proof](bugs/bug-n17-last-payments-before-a-move.md)
 - [N18: `migrate` ignored the contents of epoch markers](bugs/bug-n18-migrate-epoch-markers.md)
@@ -402,6 +429,16 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [operator-8: the root halted after all its leaders had moved](bugs/bug-operator-8-no-dialable-collector.md)
 - [operator-9: a restarted root ran two head checks in sequence](bugs/bug-operator-9-sequential-head-checks.md)
 - [`exit_wait` called a healthy network offline](bugs/bug-operator-exit-wait-in-epoch-0.md)
+- [operator4-1: a reverted quorum with replaced keys forks beside a running holder](bugs/bug-operator4-1-retired-keys-fork.md)
+- [operator4-8b, -10, -12 and -13: four wrong answers to an operator](bugs/bug-operator4-10-operator-messages.md)
+- [operator4-11 and operator5-5: a move drops a returning validator, and seats replaced keys](bugs/bug-operator4-11-registry-in-a-move.md)
+- [operator4-2: a collector checked head votes against replaced keys](bugs/bug-operator4-2-head-poll-keeps-old-keys.md)
+- [operator4-3 and U9: a restored validator with new keys found its ID only through an API](bugs/bug-operator4-3-registration-needs-an-api.md)
+- [operator4-4, operator4-5 and public4-4: only the command finished a key replacement](bugs/bug-operator4-4-unfinished-key-replacement.md)
+- [operator4-6: `migrate` drops added validators and those with replaced keys](bugs/bug-operator4-6-migrate-drops-validators.md)
+- [operator4-7 and operator4-9: the rollback fails with an inactive shard, and with the documented command](bugs/bug-operator4-7-rollback-with-an-inactive-shard.md)
+- [operator5-2 and operator5-6: a long halt ages history that it should not](bugs/bug-operator5-2-gateway-prunes-after-a-halt.md)
+- [operator5-8: a rollback undoes payments whose blocks are in the archives](bugs/bug-operator5-8-rollback-ignores-archives.md)
 - [A repeated order read the archive through one node, one segment at a time](bugs/bug-order-scan-through-one-node.md)
 - [A payout's search stopped at a gateway's first gap](bugs/bug-payer-1-history-search-gap.md)
 - [payer-10: an interrupted payout paid twice after a move was repeated](bugs/bug-payer-10-expiry-from-a-discarded-move.md)
@@ -415,6 +452,34 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A payout paid twice after a move was repeated](bugs/bug-payer-7-repeated-move-pays-twice.md)
 - [payer-8: a `conflict` later became `expired`](bugs/bug-payer-8-conflict-becomes-expired.md)
 - [payer-9: a slow audit through a load balancer never ended](bugs/bug-payer-9-audit-through-load-balancer.md)
+- [A replaced payout file paid its corrected row](bugs/bug-payer4-1-replaced-file-pays.md)
+- [A full disk under the journal stopped every payout](bugs/bug-payer4-10-full-journal-disk.md)
+- [After a move, a repeated `pay --request` had no outcome](bugs/bug-payer4-11-request-after-a-move.md)
+- [payer4-12: calls hang past their signal if a signer or a journal does not answer](bugs/bug-payer4-12-signer-outlives-signal.md)
+- [payer4-13: TypeScript ignores unknown options of `Client` and of calls](bugs/bug-payer4-13-unknown-options.md)
+- [Through a lagging node, a paid name exited with 1 and a paid row was `unpaid`](bugs/bug-payer4-14-lagging-node-not-paid.md)
+- [One stalled committee stopped a payout's other rows](bugs/bug-payer4-15-stalled-committee-blocks-payout.md)
+- [An edit in flight paid twice with a slow clock, or without a journal (payer4-16, edited-payout)](bugs/bug-payer4-16-edit-in-flight-pays-twice.md)
+- [Commands dropped all but the last value of a flag](bugs/bug-payer4-17-repeated-flags.md)
+- [payer4-18: with a checkpoint, a gateway cannot supply older debits](bugs/bug-payer4-18-checkpoint-disables-gateway-debits.md)
+- [A payout across an upgrade exceeded `--max-charge`](bugs/bug-payer4-19-payout-exceeds-max-charge.md)
+- [`--created-at` without a name marked a new row as paid](bugs/bug-payer4-2-created-at-skips-rows.md)
+- [payer4-3: a move publishes no file with the last debits](bugs/bug-payer4-3-last-debits-lost-in-a-move.md)
+- [payer4-4: one stopped gateway blocks every payment that needs a download](bugs/bug-payer4-4-stopped-gateway-blocks-payments.md)
+- [`--outcomes` marked rows as unpaid that another run had paid](bugs/bug-payer4-5-unpaid-after-other-run.md)
+- [A failed payout left the previous payout's `paid` rows in `--outcomes`](bugs/bug-payer4-6-outcomes-of-previous-payout.md)
+- [Exit code 1 for a payment that was pending](bugs/bug-payer4-7-exit-code-1-while-pending.md)
+- [A wrong charge during an upgrade's notice](bugs/bug-payer4-8-charge-during-notice.md)
+- [An idempotency key that equaled a file could not pay after a move](bugs/bug-payer4-9-name-equals-a-file.md)
+- [`pay` exited with 3 for a name that is not UTF-8](bugs/bug-public4-12-invalid-name.md)
+- [public4-3: the TypeScript seller's lock was a process id](bugs/bug-public4-3-lock-is-a-process-id.md)
+- [public4-5 and public4-6: a `Payer` ignores its journal with a randomized signer, or after one error](bugs/bug-public4-5-journal-and-signers.md)
+- [public4-7: captures stopped after the seventh](bugs/bug-public4-7-captures-stop-after-seven.md)
+- [public4-8: a shared cache served a paid response to anyone](bugs/bug-public4-8-shared-cache.md)
+- [record4-1: a shard that stalls during a slot move cannot be read](bugs/bug-record4-1-stalled-shard-unreadable.md)
+- [record4-2: after a slot move, every TypeScript `payOrder` waits for any stalled committee](bugs/bug-record4-2-order-waits-for-stalled-shard.md)
+- [record4-3: a restart at a shard's last block removes its last blocks from the archive](bugs/bug-record4-3-retired-shard-loses-last-blocks.md)
+- [record4-4: the scan for the debits of a moved payer waits for a stalled shard that never owned it](bugs/bug-record4-4-scan-waits-for-unrelated-shard.md)
 - [repros-1: a feed reported `pruned` for blocks that its gateway had](bugs/bug-repros-1-feed-scan-ignores-gateway.md)
 - [repros-2: a repeated `validator join` deposited a second bond](bugs/bug-repros-2-second-bond-within-max-age.md)
 - [repros-3: `pay` was four times as slow on a slow link (partly open)](bugs/bug-repros-3-order-on-a-slow-link.md)
@@ -427,9 +492,18 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A reverted root forked past an outbound-only holder with a slow uplink](bugs/bug-root-6-slow-outbound-only-holder.md)
 - [root-7: blocks that become final at once take quadratic memory](bugs/bug-root-7-quadratic-proof-memory.md)
 - [A header without a certificate halted the root](bugs/bug-root-8-uncertified-header-halts-root.md)
+- [operator4-8 (the move), operator5-1 and operator5-4: open, because each fix changes a rule](bugs/bug-rules-that-need-version-5.md)
+- [scale4-1, the root: it nearly stops while its quorum needs weak members](bugs/bug-scale4-1-root-needs-weak-members.md)
+- [scale4-2: a committee is `healthy` while its payments wait 20-40 s](bugs/bug-scale4-2-healthy-while-payments-wait.md)
+- [scale4-3: the shipped service silently ran without BBR](bugs/bug-scale4-3-refused-congestion-control.md)
+- [scale4-4: a leader whose blocks a backup certified stopped proposing](bugs/bug-scale4-4-leaked-pipeline-slots.md)
+- [U1: an unfinished payout whose journal entry was lost paid again under another name](bugs/bug-u1-lost-unfinished-payout.md)
+- [U2 and U3: what remains of the detection of a revert](bugs/bug-u2-u3-limits-of-revert-detection.md)
+- [U7: no outcome after a move for a transfer that expired while a shard retired](bugs/bug-u7-expiry-across-a-retirement.md)
 - [Paid requests reported an unknown outcome as a loss](bugs/bug-x402-unknown-capture-reported-as-loss.md)
 - [Leads in the clients and the gateway](bugs/leads-clients.md)
 - [Untried leads in the fixes of format 3](bugs/leads-format-3.md)
+- [Leads in format 4](bugs/leads-format-4.md)
 - [Leads in the ledger, the ingress, the queries and the API](bugs/leads-ledger.md)
 - [Membership leads](bugs/leads-members.md)
 - [Leads about payments and moves](bugs/leads-payer.md)

@@ -1,0 +1,24 @@
+# Leads in format 4
+
+Independent testers (models) of d197c9fd left these. None has a script. "Read" means that it comes from the code alone.
+
+| Part | Lead | Evidence |
+|---|---|---|
+| Root | A faulty source that is first with a valid body under its own commitment makes the honest sources count as missing (`assembler.go`, `isDeliveredBy`) | Read |
+| Root | A stopped validator's signal counts, so new rules can halt a network in which 25% are outdated and 10% are down. `CheckUpgradeQuorums` covers neither the beacon's holders nor a shard that starts in the same block. | Read |
+| Shard | A faulty successor can keep timeout votes for longer than 1.5 s, because `handleTakeover` checks no age | Read |
+| Shard | `blocksCaptures` ignores an overload of the payer's own shard, so a hold may be released while its capture is `busy` | Read |
+| Shard | A faulty member can fill a leader's queue with transfers whose witnesses are of a future root height | Read |
+| Archive | `the archive is handed over` does not check that a later committee has the leaver's shard | Read |
+| Gateway | A retired shard's payments are never pruned, so a page can have a hole in time | Seen twice |
+| Gateway | After a halt of over a day, a new gateway may be ready before it has the blocks from before the halt (`checkComplete`) | Read |
+| Client | `pay --proof --gateway` for a payment over 24 hours old exits with 4, although the gateway has the block | Seen 3 times |
+| Process | SIGHUP in the first 10 ms ends a validator, and systemd does not restart it after that signal | 3 of 3 |
+
+## What held
+
+- Five histories of 10 to 15 founders, 2 of them faulty, passed the tester's own checker through kills, pauses, cuts, wipes, reverts, live upgrades, key replacements and retirements: about 197,000 transfers and 107,000 reads.
+- A production genesis of 64 validators went through a join, an exit, new keys, 32 restores, a kill of all and a move, once.
+- Halts of 29 and 50 hours, with shifted clocks, gave right answers afterwards.
+
+Nobody has tried real systemd, a whole epoch of 30 minutes, an upgrade of the account price, a seller across a move, or a rollback during a retirement.
