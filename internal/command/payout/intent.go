@@ -154,8 +154,11 @@ func (r *run) checkOtherPayouts() error {
 			return fmt.Errorf("line %d: %w, which is unfinished: %s", r.plan.rows[r.plan.openRows[0]].LineNumber, ErrOtherPayout, r.describePayout(h.tag, h.getCurrent().debit.Transfer.ID))
 		}
 	}
-	row, id := r.plan.findOtherPayment(r.debits, func(tag payoutTag, hasRowID bool) bool {
-		return isUnfinished(r.histories[tag]) || r.Name == "" && tag != r.history.tag && (hasRowID || r.histories[tag] != nil)
+	row, id := r.plan.findOtherPayment(r.debits, func(tag payoutTag, index protocol.DebitIndex, hasRowID bool) bool {
+		// A payout that has begun since this one may have been meant to pay its rest, and cannot have seen those rows.
+		other := r.histories[tag]
+		isLater := other != nil && r.history.isCurrent(r.rowsTag) && index > r.history.getCurrent().debit.Index
+		return tag != r.history.tag && (isUnfinished(other) || isLater || r.Name == "" && (hasRowID || other != nil))
 	})
 	if row == nil {
 		return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -249,4 +250,31 @@ func TestRowThatIsRemovedAndThenCorrectedIsPaidOnce(t *testing.T) {
 	f.options.OnWait = func(time.Duration, string) { f.deliverAllPending(time.Now()) }
 	f.requireStopped(ErrChangedRow, alice, carol)
 	f.requireReceived(alice, bob)
+}
+
+func TestPayoutStopsAtARowThatAnotherHasPaidSinceItsMarker(t *testing.T) {
+	f := newFixture(t)
+	f.options.Name = "march"
+	f.interruptPayout([]Row{alice, bob}, bob.Reference)
+	f.deleteJournal()
+	f.options.Name = "rest"
+	f.requirePaid(bob)
+	f.options.Name = "march"
+	f.requireStopped(ErrOtherPayout, alice, bob)
+	f.requireReceived(alice, bob)
+}
+
+// Neither the ledger nor a journal lists the unpaid row of march, whose transfer is in flight.
+func TestPendingRowOfAnotherNameIsPaidOnceWithoutAJournal(t *testing.T) {
+	f := newFixture(t)
+	f.options.Name = "march"
+	f.interruptPayout([]Row{alice, bob}, bob.Reference)
+	f.deleteJournal()
+	f.options.Name = "rest"
+	_, _ = f.runPayout(bob)
+	f.deliverAllPending(f.now)
+	knownbug.Expect(t, "other-payout-name", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Equal(t, bob.Amount, f.received[bob.Payee]) },
+		Bound: func(t testing.TB) { require.LessOrEqual(t, f.received[bob.Payee], 2*bob.Amount) },
+	})
 }

@@ -163,14 +163,14 @@ func (p *payment) describeUnmatched() string {
 
 // findOtherPayment returns an open row that equals a committed debit of another payout, and that debit's id. isOther selects the
 // payouts. It is told whether the id proves a row, which a payout without markers needs.
-func (p *plan) findOtherPayment(debits []client.Debit, isOther func(tag payoutTag, hasRowID bool) bool) (*Row, rowID) {
+func (p *plan) findOtherPayment(debits []client.Debit, isOther func(tag payoutTag, index protocol.DebitIndex, hasRowID bool) bool) (*Row, rowID) {
 	openRows, openTags := make(map[Order]int, len(p.openRows)), make(map[rowTag]bool, len(p.openRows))
 	for _, index := range slices.Backward(p.openRows) {
 		openRows[p.rows[index].Order], openTags[p.ids[index].row] = index, true
 	}
 	for _, debit := range debits {
 		id := decodeRowID(debit.Transfer.ID)
-		if index, isOpen := openRows[getOrder(debit.Transfer)]; isOpen && debit.Result == protocol.ResultCommitted && isOther(id.payout, openTags[id.row]) {
+		if index, isOpen := openRows[getOrder(debit.Transfer)]; isOpen && debit.Result == protocol.ResultCommitted && isOther(id.payout, debit.Index, openTags[id.row]) {
 			return &p.rows[index], id
 		}
 	}
