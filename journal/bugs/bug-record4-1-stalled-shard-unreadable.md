@@ -8,6 +8,6 @@ Found by an independent tester (a model). After a stall had aborted a move, ever
 
 **Fix.** A balance read drops the slot version of each token that names a root height, in the Go client (so also in gateways and feeds), at the entry validator, and in TypeScript. A token without a root height keeps it. So does a submission, whose shard must be running anyway. A new client sends no version, and so also reads through older validators.
 
-**Not fixed.** If the destination stalls between the change of owner and its next block, neither shard can prove the moved accounts. That needs a new field in `HeadStatus`.
+**Not fixed.** If the destination stalls between the change of owner and its next block, neither shard can prove the moved accounts. That needs a new field in `HeadStatus`. `TestS11MovedAccountIsReadableWhileItsNewOwnerIsStalled` is expected to fail.
 
 **Tests.** `TestS11ShardThatStallsDuringAMoveStaysReadable`. The TypeScript test of `Session` required the old rule, and now requires the new one.
