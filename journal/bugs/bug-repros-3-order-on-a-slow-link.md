@@ -11,7 +11,9 @@ Two of [the reproduction scripts of earlier testers](../experiments/old-reproduc
 
 **Fix.** Both clients count that second from the proof's arrival. No safety rule depends on it: the anchor and `IsProofRecent` use the proof's block time.
 
-**What remains.** A read of a later root block needs a second call for its ancestry. Each read starts again at the shortest timeout, and so fails once or twice on such a link. `pay` reads the account once for its generated name and once for the order.
-A repetition also downloads its debit and waits for settlement, where format 3 read its record. A timeout that follows each node's measured delay would remove most of that; it was not tried.
+**What remains.** A read of a later root block needs a second call for its ancestry. The first read starts at the shortest timeout, and so fails once or twice on such a link. `pay` reads the account once for its generated name and once for the order.
+A repetition also downloads its debit and waits for settlement, where format 3 read its record.
 
 **Test.** `TestOrderNeedsOneAccountProofOnASlowLink` fails without the fix. It covers Go only.
+
+**Second fix.** Once even the Go client's fastest read has exceeded a read's timeout, that starts at twice the fastest read, within the usual doublings. A slow node cannot raise that minimum. The first script then took 31 s instead of 42 s (measured, one run each). `TestReadTimeoutFollowsTheFastestRead` fails without it.

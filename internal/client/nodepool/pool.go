@@ -45,6 +45,8 @@ type ChainView interface {
 // Pool chooses the node for each request. What nodes say about committees is only a hint: every
 // node routes every request, and the client dials only the URLs of its options, its genesis and a verified registry.
 type Pool struct {
+	readDelay readDelay
+
 	Context                                     context.Context // Ends at Close or at a fork, with that cause.
 	chain                                       ChainView
 	httpClient                                  *http.Client

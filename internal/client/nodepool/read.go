@@ -31,7 +31,7 @@ type Selector func(attempt int, previous *Endpoint, previousErr error) *Endpoint
 // Read is a unary request that any of several nodes can answer.
 type Read struct {
 	SelectNode Selector
-	// Timeout is the wait for the first attempt. It doubles with each attempt that times out.
+	// Timeout is the wait for the first attempt on a fast link. It doubles with each attempt that times out.
 	Timeout time.Duration
 	// PrunedQuorum is the number of different nodes that must lack the data before the read ends with ErrPruned.
 	// It is 0 for data that is never pruned.
@@ -74,16 +74,18 @@ func (p *Pool) RunRead(ctx context.Context, r Read) error {
 	var node *Endpoint
 	var err error
 	var cause string
-	var timeoutCount, unavailableCount int
+	timeoutCount, unavailableCount := p.readDelay.countDoublings(r.Timeout), 0
 	missing := missingTally{quorum: r.PrunedQuorum}
 	for attempt := 0; ; attempt++ {
 		node = r.SelectNode(attempt, node, err)
 		attemptCtx, cancelAttempt := context.WithTimeout(ctx, r.Timeout<<timeoutCount)
 		var hasReceived atomic.Bool
+		startTime := time.Now()
 		err = r.run(WithProgressCallback(attemptCtx, func() { hasReceived.Store(true) }), node)
 		p.chain.ProbeFork(attemptCtx, node, err)
 		cancelAttempt()
 		if err == nil {
+			p.readDelay.recordRead(time.Since(startTime))
 			return nil
 		}
 		if p.Context.Err() != nil {

@@ -58,3 +58,23 @@ func TestReadAsksTheNextNodeAtOnceAfterNotFound(t *testing.T) {
 		require.Zero(t, time.Since(startTime))
 	})
 }
+
+func TestReadTimeoutFollowsTheFastestRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &Pool{chain: staleChain{}, Context: t.Context(), AnswerTimeout: time.Second, entries: ring{endpoints: []*Endpoint{new(Endpoint)}}}
+		countAttempts := func(delay time.Duration) (attemptCount int) {
+			require.NoError(t, p.RunRead(t.Context(), p.NewEntryRead(func(ctx context.Context, _ *Endpoint) error {
+				attemptCount++
+				select {
+				case <-time.After(delay):
+					return nil
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			})))
+			return attemptCount
+		}
+		const slow, fast = 3 * time.Second, time.Millisecond
+		require.Equal(t, []int{3, 1, 1, 3, 3}, []int{countAttempts(slow), countAttempts(slow), countAttempts(fast), countAttempts(slow), countAttempts(slow)})
+	})
+}
