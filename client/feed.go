@@ -13,8 +13,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// errRestartStream ends a stream that must continue from another position.
-var errRestartStream = errors.New("the stream restarts")
+var (
+	// errRestartStream ends a stream that must continue from another position.
+	errRestartStream = errors.New("the stream restarts")
+	// errBareGap gets the delay of a retry. An honest gateway starts each stream with a message.
+	errBareGap = errors.New("the gateway has reported a gap without a message")
+)
 
 // WatchPayments passes each event of address after cursor to onPage, once, and reconnects after a failure. It delivers
 // a page only when two proofs of the account show that no event is missing, so a credit appears once it is settled. To
@@ -51,6 +55,8 @@ type feed struct {
 	gap        *GapError           // The first blocks that the stream has skipped since the last proved page.
 	failure    error               // Ends the call without a retry.
 
+	isRereading  bool                // A gap has interrupted the second read of a backlog, and no page has followed.
+	targetTime   time.Time           // When the latest proof was read.
 	progressTime time.Time           // Of the current target, or of its latest event.
 	end          protocol.FeedCursor // After all blocks of the current target; nil until a shortfall has lasted.
 }
@@ -79,7 +85,7 @@ func (f *feed) setStart(ctx context.Context, cursor protocol.FeedCursor) (err er
 	return err
 }
 
-// followStream calls deliver after each message, outside the silence timer. It returns nil after it has set failure.
+// followStream calls deliver after each message and gap, outside the silence timer. It returns nil after it has set failure.
 func (f *feed) followStream(ctx context.Context, silence *silenceTimer, deliver func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // Ends the stream.
@@ -87,25 +93,39 @@ func (f *feed) followStream(ctx context.Context, silence *silenceTimer, deliver 
 	if err != nil {
 		return err
 	}
-	for stream.Receive() {
-		if err := f.addMessage(ctx, stream.Msg()); err != nil {
+	for hasMessage := false; ; hasMessage = true {
+		var endErr error
+		if stream.Receive() {
+			err = f.addMessage(ctx, stream.Msg())
+		} else if err, endErr = f.skipGap(cmp.Or(stream.Err(), io.ErrUnexpectedEOF)), errBareGap; hasMessage {
+			endErr = errRestartStream
+		}
+		if err != nil {
 			return err
 		}
 		silence.timer.Stop()
-		err := deliver()
+		err = deliver()
 		silence.recordAnswer()
-		if errors.Is(err, errRestartStream) {
-			return err
-		} else if f.failure = err; err != nil {
+		if err != nil && !errors.Is(err, errRestartStream) {
+			f.failure = err
 			return nil
+		} else if err = cmp.Or(err, endErr); err != nil {
+			return err
 		}
 	}
-	err = newPageVerifier(f.gateway, f.address, f.position, false).verifyError(cmp.Or(stream.Err(), io.ErrUnexpectedEOF))
-	if gap, isGap := errors.AsType[*GapError](err); isGap && f.buffer != nil { // It matters only if it holds an event.
-		f.gap, f.position = cmp.Or(f.gap, gap), gap.ResumeCursor
-		return errRestartStream
+}
+
+// skipGap takes the error that has ended a stream, and returns nil if it is a gap. That matters only if it holds an event.
+func (f *feed) skipGap(err error) error {
+	err = newPageVerifier(f.gateway, f.address, f.position, false).verifyError(err)
+	gap, isGap := errors.AsType[*GapError](err)
+	if !isGap {
+		return err
+	} else if f.buffer == nil {
+		return errBareGap
 	}
-	return err
+	f.gap, f.position = cmp.Or(f.gap, gap), gap.ResumeCursor
+	return nil
 }
 
 func (f *feed) addMessage(ctx context.Context, message *salvorav1.WatchPaymentsResponse) error {
@@ -145,6 +165,7 @@ func (f *feed) deliverPages(ctx context.Context) error {
 			if err := f.onPage(page); err != nil {
 				return err
 			}
+			f.isRereading = false
 		}
 		f.hasOpening, f.progressTime, f.end, f.gap = true, time.Now(), nil, nil
 		if pages == nil {
@@ -172,7 +193,7 @@ func (f *feed) readTarget(ctx context.Context) error {
 	account := *target.GetAccount()
 	account.Bound = start.Bound
 	f.buffer.setTargets(target.WithAccount(&account))
-	f.progressTime = time.Now()
+	f.targetTime, f.progressTime = time.Now(), time.Now()
 	return nil
 }
 
@@ -192,10 +213,15 @@ func (f *feed) checkShortfall(ctx context.Context) error {
 	switch url := f.gateway.node.URL; {
 	case shortfall.DebitCount < 0 || shortfall.DebitCount == 0 && shortfall.Balance.Sign() < 0:
 		return fmt.Errorf("%w: the events exceed the account's proof; it was edited, or skips a gap that this gateway does not have", protocol.ErrInvalidCursor)
+	case hasPassed && f.gap != nil && len(f.buffer.targets) > 1 && !f.isRereading: // Only a read up to the proof shows all that is missing.
+		f.buffer.discardWaypoints()
+		f.position, f.targetTime, f.progressTime, f.gap, f.isRereading = f.buffer.delivered, time.Now(), time.Now(), nil, true
+		return errRestartStream
 	case hasPassed && f.gap != nil: // Otherwise the events may only be late.
-		account := *f.buffer.delivered.GetAccount()
+		resume, skipped := f.buffer.ages.skipOldest(f.buffer.delivered, time.Since(f.targetTime))
+		account := *resume.GetAccount()
 		account.AccountTotals, account.RootBlock, account.HasGap = account.Add(shortfall), target.RootBlock, true
-		return &GapError{Reason: f.gap.Reason + "; " + reason, ResumeCursor: f.buffer.delivered.WithAccount(&account)}
+		return &GapError{Reason: f.gap.Reason + "; " + reason + skipped, ResumeCursor: resume.WithAccount(&account)}
 	case hasPassed && f.hasOpening:
 		return fmt.Errorf("%w: %s has omitted an event (%w): %s; continue at another gateway", ErrIncomplete, url, protocol.ErrInvalidProof, reason)
 	default:

@@ -23,6 +23,7 @@ type feedBuffer struct {
 	counted   protocol.FeedCursor   // After delivered and the events of the current target so far.
 	pages     []*PaymentPage        // Of those events since the last of waypoints.
 	waypoints []protocol.FeedCursor // Where pages were discarded.
+	ages      eventAges             // Of the counted events, if delivered skips a gap.
 	later     []accountEvent        // The events that the current target does not follow.
 }
 
@@ -46,6 +47,9 @@ func (b *feedBuffer) addEvents(events []accountEvent) (hasProgressed bool) {
 }
 
 func (b *feedBuffer) countEvent(event *accountEvent) {
+	if account := b.counted.GetAccount(); account.HasGap {
+		b.ages.addEvent(event.Effect, account.RootBlock.Timestamp, len(b.counted))
+	}
 	if bound := b.counted.GetAccount().Bound; bound != nil && event.Offset < bound[event.Shard].TransferOffset {
 		b.counted = b.counted.Advance(event.Effect)
 		return
@@ -65,13 +69,19 @@ func (b *feedBuffer) countEvent(event *accountEvent) {
 // setTargets requires that the buffer has delivered its earlier target.
 func (b *feedBuffer) setTargets(targets ...protocol.FeedCursor) {
 	events := b.later
-	b.targets, b.later, b.counted = targets, nil, b.delivered
+	b.targets, b.later, b.counted, b.ages = targets, nil, b.delivered, eventAges{}
 	if len(targets) > 0 {
 		account := *b.delivered.GetAccount()
 		account.RootBlock = targets[0].GetAccount().RootBlock
 		b.counted = b.delivered.WithAccount(&account)
 	}
 	b.addEvents(events)
+}
+
+// discardWaypoints makes the last target the current one. The caller must add the events after delivered again.
+func (b *feedBuffer) discardWaypoints() {
+	b.pages, b.waypoints, b.later = nil, nil, nil
+	b.setTargets(b.targets[len(b.targets)-1])
 }
 
 // getShortfall returns what the events so far lack for the current target.

@@ -30,9 +30,10 @@ func (f *feed) scanBlocks(ctx context.Context, position protocol.FeedCursor) (pr
 	end := proved.WithAccount(&account)
 	position = position.WithNetwork(reads.Network)
 	for !position.Covers(account.Bound) {
+		delivered := position.WithRootBlock(account.RootBlock)
 		page, err := f.scanPage(ctx, position, account.Bound)
 		if errors.Is(err, ErrPruned) {
-			return nil, &GapError{Reason: err.Error() + "; the gap extends to the present", ResumeCursor: end}
+			return nil, f.newScanGapError(ctx, err, delivered, account.Bound)
 		} else if err != nil {
 			return nil, err
 		}
@@ -44,6 +45,54 @@ func (f *feed) scanBlocks(ctx context.Context, position protocol.FeedCursor) (pr
 		}
 	}
 	return end, nil
+}
+
+// newScanGapError returns a GapError whose cursor continues at the next stored block of each shard. It modifies position.
+func (f *feed) newScanGapError(ctx context.Context, cause error, position, end protocol.FeedCursor) error {
+	reason := cause.Error()
+	for shard := range protocol.ShardID(len(position)) {
+		first := position[shard].GetHeight()
+		next, err := findStoredHeight(first, end[shard].GetHeight(), func(height protocol.Height) (bool, error) {
+			ctx, cancel := context.WithTimeout(ctx, f.gateway.getReadTimeout())
+			defer cancel()
+			_, err := f.scanShard(ctx, shard, new(protocol.NewTransferOffset(height, 0)), end[shard].GetHeight())
+			if errors.Is(err, ErrPruned) {
+				return false, nil
+			}
+			return err == nil, err
+		})
+		if err != nil {
+			return fmt.Errorf("%w: %s; find the end of the gap: %w", ErrIncomplete, reason, err)
+		} else if next > first {
+			position[shard].TransferOffset = protocol.NewTransferOffset(next, 0)
+			reason += fmt.Sprintf("; the cursor skips heights %d to %d of shard %d", first, next-1, shard)
+		}
+	}
+	return &GapError{Reason: reason, ResumeCursor: position}
+}
+
+// findStoredHeight returns first if it is stored, and otherwise the height after its gap, or end. If the gap has no stored
+// block before it, it is the growing one of retention, and so the result has a margin.
+func findStoredHeight(first, end protocol.Height, isStored func(protocol.Height) (bool, error)) (protocol.Height, error) {
+	low, high := first, end // The result is in [low, high].
+	for low < high {
+		probe := low + min(low-first, (high-low)/2) // The steps double, so a short gap is not joined with a later one.
+		if isFound, err := isStored(probe); err != nil {
+			return 0, err
+		} else if isFound {
+			high = probe
+		} else {
+			low = probe + 1
+		}
+	}
+	if low == first {
+		return first, nil
+	} else if first > 1 {
+		if isHole, err := isStored(first - 1); isHole || err != nil {
+			return low, err
+		}
+	}
+	return low + (end-low)/marginDivisor, nil
 }
 
 // scanPage advances position by some blocks of each shard, up to end.

@@ -148,6 +148,24 @@ func describeShortfall(shortfall protocol.AccountTotals, hasOpening bool) string
 	return text
 }
 
+// GetHeaderBefore returns the last header of shard with a block time before end, or nil if there is none. It fails while the
+// gateway has no later block.
+func (g *Gateway) GetHeaderBefore(ctx context.Context, shard protocol.ShardID, end protocol.Timestamp) (*protocol.ShardHeader, error) {
+	ctx, cancel := context.WithTimeout(ctx, g.getReadTimeout())
+	defer cancel()
+	segment, err := g.reader.GetSegmentFrom(ctx, g.node, protocol.SegmentQuery{Shard: shard, Timestamp: max(end, 1) - 1})
+	if err != nil {
+		return nil, err
+	}
+	header := segment.Parent
+	for _, block := range segment.Blocks {
+		if block.Header.Timestamp < end {
+			header = &block.Header
+		}
+	}
+	return header, nil
+}
+
 // GetFeedCursor is Client.GetFeedCursor, but is not before the blocks that the gateway has verified, if it answers.
 func (g *Gateway) GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error) {
 	g.observeHeads(ctx)

@@ -25,7 +25,7 @@ func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, curs
 	switch err = g.checkCursor(ctx, address, cursor); {
 	case err != nil:
 	case cursor.IsGenesis():
-		page, err = h.readEmptyPage(ctx, cursor)
+		page, err = h.readEmptyPage(ctx)
 	default:
 		if err = h.setStart(ctx, cursor); err == nil {
 			page, err = h.readPage(ctx)
@@ -48,16 +48,23 @@ type history struct {
 }
 
 // readEmptyPage returns the history before the genesis, which needs none of the later events.
-func (h *history) readEmptyPage(ctx context.Context, genesis protocol.FeedCursor) (*PaymentPage, error) {
-	_, _, proof, err := h.gateway.fetchHistoryPage(ctx, h.address, nil, genesis, 1)
+func (h *history) readEmptyPage(ctx context.Context) (*PaymentPage, error) {
+	opening, hasOpening, _, err := h.fetchOpening(ctx)
 	if err != nil {
 		return nil, err
 	}
-	opening, hasOpening, err := verifyOpeningTotals(h.gateway.reader.Genesis, h.address, proof)
 	if h.page.IsBalanceChecked = true; hasOpening {
 		h.page.OpeningBalance = new(protocol.Amount(opening.Balance.Uint64()))
 	}
-	return &h.page, err
+	return &h.page, nil
+}
+
+// fetchOpening is verifyOpeningTotals for the gateway's proof.
+func (h *history) fetchOpening(ctx context.Context) (opening protocol.AccountTotals, isProved bool, proof []byte, err error) {
+	if _, _, proof, err = h.gateway.fetchHistoryPage(ctx, h.address, nil, h.gateway.reader.NewGenesisCursor(), 1); err == nil {
+		opening, isProved, err = verifyOpeningTotals(h.gateway.reader.Genesis, h.address, proof)
+	}
+	return opening, isProved, proof, err
 }
 
 // setStart begins a new history at the heads, because a proof of the account can count events up to them.
@@ -87,7 +94,7 @@ func (h *history) readPage(ctx context.Context) (*PaymentPage, error) {
 	for limit := uint32(h.limit); ; limit = maxPageEvents {
 		events, next, openingProof, err := h.gateway.fetchHistoryPage(ctx, h.address, nil, h.position, limit)
 		if err != nil {
-			return h.handleError(err)
+			return h.handleError(ctx, err)
 		}
 		hasSkipped := false
 		for _, event := range events {
@@ -127,14 +134,19 @@ func (h *history) getPage() *PaymentPage {
 	return &h.page
 }
 
-func (h *history) handleError(err error) (*PaymentPage, error) {
+func (h *history) handleError(ctx context.Context, err error) (*PaymentPage, error) {
 	gap, isGap := errors.AsType[*GapError](err)
+	var opening protocol.AccountTotals
+	var proof []byte
+	if isGap {
+		opening, _, proof, err = h.fetchOpening(ctx)
+	}
 	switch {
-	case isGap && h.account.IsZero(): // The account is newer than the gap.
-		return &h.page, h.checkOpening(nil)
+	case err == nil && h.account.Subtract(opening).IsZero(): // The gap holds no event.
+		return &h.page, h.checkOpening(proof)
 	case h.page.countEvents() > 0:
 		return h.getPage(), nil // The next call fails.
-	case isGap:
+	case err == nil:
 		h.account.HasGap = true
 		return nil, &GapError{Reason: gap.Reason, ResumeCursor: gap.ResumeCursor.WithAccount(&h.account)}
 	}

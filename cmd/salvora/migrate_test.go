@@ -99,6 +99,7 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	require.Equal(t, expected, auditBalances(t, c.Directory))
 	g.startGateway()
 	require.Regexp(t, `(?s)Before the migration:.*received 3 from.*received 7 from[^\n]*"invoice-1"`, string(clitest.RunCommand(t, history...)))
+	require.Regexp(t, `^Before the migration:\n[^\n]*received 7 from[^\n]*"invoice-1"\n$`, string(clitest.RunCommand(t, append(history, "--reference", "invoice-1")...)))
 	require.NoError(t, os.Truncate(getGenesisPath(cluster.GetPredecessorDirectory(c.Directory, c.Genesis.NetworkID())), 0))
 	clitest.RequireFailure(t, "the transfers before the migration are not shown", history...)
 	require.NotEmpty(t, legacytest.HashFiles(t, f.getPath("cluster/archives/"+c.Genesis.NetworkID().String()+"/segments")))

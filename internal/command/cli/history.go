@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -91,13 +92,10 @@ func newHistoryCommand() *cobra.Command {
 			}
 			result := newPageResult(r.address, page)
 			result.IsBalanceChecked = page.IsBalanceChecked
-			if page.Cursor == nil && err == nil && len(r.genesis.Predecessors) > 0 {
-				result.BeforeMigration, err = r.readEarlierPage(command)
+			if err != nil {
+				return cmp.Or(PrintResult(command, result, r.asJSON), err)
 			}
-			if err := cmp.Or(PrintResult(command, result, r.asJSON), err); err != nil || result.BeforeMigration == nil {
-				return err
-			}
-			return result.BeforeMigration.checkComplete()
+			return r.printPage(command, result, "")
 		})
 	command.Flags().Uint32Var(&limit, "limit", 100, "most transfers in the page, up to 1,000")
 	command.Flags().StringVar(&reference, "reference", "", "print only the transfers with this `text` as their reference; an omitted one is then not noticed")
@@ -118,7 +116,23 @@ func (r *accountReader) printMatches(ctx context.Context, command *cobra.Command
 		}
 		matches.Events, matches.Cursor = append(matches.Events, page.Events...), page.Cursor
 	}
-	return PrintResult(command, newPageResult(r.address, matches), r.asJSON)
+	return r.printPage(command, newPageResult(r.address, matches), reference)
+}
+
+// printPage adds the events from before the migrations to the last page. Unless reference is empty, it selects among them.
+func (r *accountReader) printPage(command *cobra.Command, result *pageResult, reference string) (err error) {
+	if result.Cursor == nil && len(r.genesis.Predecessors) > 0 {
+		result.BeforeMigration, err = r.readEarlierPage(command)
+	}
+	earlier := result.BeforeMigration
+	if earlier != nil && reference != "" {
+		earlier.Events = slices.DeleteFunc(earlier.Events, func(event eventResult) bool { return string(event.ReferenceBytes) != reference })
+		earlier.Payouts, earlier.OpeningBalance = earlier.Payouts[:0], nil
+	}
+	if err := cmp.Or(PrintResult(command, result, r.asJSON), err); err != nil || earlier == nil {
+		return err
+	}
+	return earlier.checkComplete()
 }
 
 // readEarlierPage returns the events from before the migrations. Without their stores, it says so and returns nil.

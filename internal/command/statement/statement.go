@@ -60,7 +60,11 @@ func Read(ctx context.Context, request Request) (*Statement, error) {
 	if err := r.waitForEnd(ctx); err != nil {
 		return nil, err
 	}
-	err := r.Gateway.WatchPayments(ctx, r.Address, r.Start, r.addPage)
+	r.ends = slices.Clone(r.heads.Headers)
+	err := r.Gateway.WatchPayments(ctx, r.Address, r.Start, func(page *client.PaymentPage) error {
+		r.addPage(page)
+		return r.checkSettled(ctx)
+	})
 	if gap, isGap := errors.AsType[*client.GapError](err); isGap {
 		return nil, fmt.Errorf("%w: %s. A statement needs every event from its cursor, by default the genesis, to the present: "+
 			"use a gateway with a longer --retention, or the --cursor of an earlier statement or feed", client.ErrIncomplete, gap.Reason)
@@ -77,11 +81,14 @@ type reader struct {
 	startsAtCursor bool
 	heads          *client.Heads // Each active one is of time To or later, so the period ends before them.
 
-	entries  []Entry
-	cut      protocol.FeedCursor    // After the events before To. buildStatement sets its totals.
-	later    protocol.AccountTotals // Of the events from To on.
-	last     *protocol.AccountCursor
-	waitTime time.Time // When a proof as new as heads first lacked some of their credits.
+	entries []Entry
+	cut     protocol.FeedCursor    // After the events before To. buildStatement sets its totals.
+	later   protocol.AccountTotals // Of the events from To on.
+	last    *protocol.AccountCursor
+	// ends has, for each shard whose credits may be missing, a header that no block of the period follows.
+	ends        []*protocol.ShardHeader
+	waitTime    time.Time // When a proof as new as heads first lacked some of their credits.
+	isLastProof bool      // The next proof is read after Timeout.
 }
 
 func (r *reader) setStart() error {
@@ -139,7 +146,7 @@ func (r *reader) waitForEnd(ctx context.Context) error {
 	}
 }
 
-func (r *reader) addPage(page *client.PaymentPage) error {
+func (r *reader) addPage(page *client.PaymentPage) {
 	var entries []Entry
 	for _, event := range page.Events {
 		entries = append(entries, Entry{event.GetEffect(), &event})
@@ -158,17 +165,41 @@ func (r *reader) addPage(page *client.PaymentPage) error {
 		}
 	}
 	r.last = page.Cursor.GetAccount()
-	unsettled := slices.IndexFunc(r.heads.Headers, func(header *protocol.ShardHeader) bool { return !r.last.Coverage.Covers(header) })
-	switch {
-	case unsettled < 0:
+}
+
+// checkSettled returns errComplete once the latest page follows every block of the period.
+func (r *reader) checkSettled(ctx context.Context) error {
+	// Only the last page of a proof has that proof's coverage.
+	isProofEnd := r.last.Coverage.RootHeight >= max(r.heads.RootHeight, r.last.RootBlock.Height)
+	isCovered := func(header *protocol.ShardHeader) bool { return header == nil || r.last.Coverage.Covers(header) }
+	if r.ends = slices.DeleteFunc(r.ends, isCovered); isProofEnd && !r.waitTime.IsZero() { // A busy network settles the heads by the second proof.
+		r.lowerEnds(ctx)
+	}
+	switch r.ends = slices.DeleteFunc(r.ends, isCovered); {
+	case len(r.ends) == 0:
 		return errComplete
-	case r.last.Coverage.RootHeight < r.heads.RootHeight:
-	case r.waitTime.IsZero():
-		r.waitTime = time.Now()
-	case time.Since(r.waitTime) > r.Timeout:
-		return fmt.Errorf("%w: credits from shard %d, which may belong to the period, have not settled; repeat the command", client.ErrIncomplete, unsettled)
+	case !isProofEnd:
+	case r.isLastProof:
+		return fmt.Errorf("%w: credits from shard %d, which may belong to the period, have not settled; repeat the command", client.ErrIncomplete, r.ends[0].Shard)
+	default:
+		r.waitTime = cmp.Or(r.waitTime, time.Now())
+		r.isLastProof = time.Since(r.waitTime) > r.Timeout
 	}
 	return nil
+}
+
+// lowerEnds replaces each head by the last header of the period, because later credits do not settle during a stall.
+func (r *reader) lowerEnds(ctx context.Context) {
+	for index, head := range r.ends {
+		if head.Timestamp < r.To {
+			continue
+		}
+		header, err := r.Gateway.GetHeaderBefore(ctx, head.Shard, r.To)
+		if err != nil {
+			return // The head is still a valid bound, and the next proof tries again.
+		}
+		r.ends[index] = header
+	}
 }
 
 func (r *reader) buildStatement() *Statement {

@@ -88,8 +88,14 @@ func TestFeedFromOffsetsReadsBlocksThatOnlyTheGatewayHas(t *testing.T) {
 	f.stopGateway()
 	f.directory = t.TempDir()
 	f.startGateway()
+	later := f.payMerchant(0)
 	_, err := f.readFeed(f.url, cursor)
 	require.ErrorIs(t, err, client.ErrPruned)
+	var gap *client.GapError
+	require.ErrorAs(t, err, &gap)
+	ids, err := f.readFeed(f.url, gap.ResumeCursor)
+	require.NoError(t, err)
+	require.Contains(t, ids, later, "the cursor skips no block of the other shard")
 }
 
 func TestFeedGapCursorBeyondRetentionIsPruned(t *testing.T) {

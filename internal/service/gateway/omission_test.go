@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -305,9 +304,7 @@ func TestIdleCursorOutlastsTheRetention(t *testing.T) {
 	f.retention = 500 * time.Millisecond
 	f.startGateway()
 	cursor := f.getAccountCursor()
-	for err := error(nil); err == nil; {
-		_, err = f.readHistory(f.getCursor())
-	}
+	f.waitUntilPruned()
 	f.requireFeed(f.url, cursor)
 }
 
@@ -326,10 +323,7 @@ func TestFeedBlamesNoMissingEventOnAGapThatItHasProvedEmpty(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	f.retention = 3 * time.Second
 	f.startGateway()
-	for isPruned := false; !isPruned; {
-		_, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, f.getCursor(), 1)
-		isPruned = errors.Is(err, client.ErrPruned)
-	}
+	f.waitUntilPruned()
 	transfer := f.network.NewTransfer(f.network.GetAccount(0, 0), f.network.GetAccount(0, 1), 1)
 	pageCount := 0
 	err := f.newReader(f.startOmittingGateway(transfer.ID)).WatchPayments(f.ctx, f.merchant, protocol.NewGenesisCursor(shardCount), func(*client.PaymentPage) (err error) {

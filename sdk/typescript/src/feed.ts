@@ -62,9 +62,12 @@ export class GapError extends IncompleteError {
  */
 export async function* watchPayments(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
   const feed = new Feed(options);
+  let isAfterGap = false;
   for (let failureCount = 0; !options.signal?.aborted; await waitBeforeRetry(failureCount++)) {
     try {
       await feed.resolveStart();
+      if (isAfterGap) yield* feed.generatePages(); // A gateway that sends only gaps must not prevent the check.
+      isAfterGap = false;
       for await (const response of feed.stream.streamResponses()) {
         await feed.addResponse(response);
         failureCount = 0;
@@ -72,7 +75,7 @@ export async function* watchPayments(options: FeedOptions): AsyncGenerator<Payme
       }
     } catch (error) {
       if (options.signal?.aborted) return;
-      await feed.stream.handleError(error);
+      isAfterGap = await feed.stream.handleError(error);
       options.onRetry?.(error as Error);
     }
   }
@@ -91,6 +94,10 @@ class Feed {
   /** The time since the last progress, without the gateway's outages. */
   private waitMs = 0;
   private waitUpdateMs = performance.now();
+  /** A gap has interrupted the second read of a backlog, and no page has followed. */
+  private isRereading = false;
+  /** When the latest proof was read. */
+  private targetMs = 0;
   /** The offsets after all blocks of the current target; undefined until a shortfall has lasted. */
   private end?: bigint[];
 
@@ -136,13 +143,13 @@ class Feed {
       if (!target) break;
       const { balance, debitCount } = buffer.getShortfall(target);
       if (balance !== 0n || debitCount !== 0n) {
-        await this.checkShortfall(buffer, target);
-        break;
+        return this.checkShortfall(buffer, target);
       }
       const pages = buffer.takePages(target);
       for (const { events, cursor } of pages) {
         const [payments, payouts] = [events.flatMap(({ payment }) => payment ?? []), events.flatMap(({ payout }) => payout ?? [])];
         yield { events: payments, payouts, cursor: formatAccountCursor(cursor), checkpoint: this.client.getCheckpoint() };
+        this.isRereading = false;
       }
       [this.hasOpening, this.end, this.stream.gap] = [true, undefined, undefined];
       this.recordProgress();
@@ -214,19 +221,20 @@ class Feed {
     const proved = await this.readAccountCursor(buffer.later.length > 0 ? minRootHeight + 1n : previous);
     if (!proved) return undefined;
     buffer.setTargets([{ ...proved, bound: buffer.delivered.bound }]);
+    this.targetMs = performance.now();
     this.recordProgress();
     return buffer.targets[0];
   }
 
-  /** Returns while the missing events may still arrive. */
-  private async checkShortfall(buffer: FeedBuffer<AccountEvent>, target: AccountCursor): Promise<void> {
+  /** Returns true while the missing events may still arrive, and false if the stream must restart. */
+  private async checkShortfall(buffer: FeedBuffer<AccountEvent>, target: AccountCursor): Promise<boolean> {
     const hasTimedOut = this.hasTimedOut();
     if (!this.end && this.waitMs >= GATEWAY_DELAY_MS) {
       const heads = await this.runRead((signal) => this.client.readHeads(signal)).catch(() => undefined); // Without them, the failure only takes longer.
       this.end = heads?.map(({ header }) => computeOffset(header.height + 1n, 0));
     }
     const hasPassed = this.end !== undefined && new FeedCursor("").isSuccessor(this.stream.position, this.end);
-    if (!hasPassed && !hasTimedOut) return;
+    if (!hasPassed && !hasTimedOut) return true;
     const { balance, debitCount } = buffer.getShortfall(target);
     if (debitCount < 0n || (debitCount === 0n && balance < 0n)) {
       throw new RangeError("invalid cursor: the events exceed the account's proof; it was edited, or skips a gap that this gateway does not have");
@@ -236,8 +244,16 @@ class Feed {
       (this.hasOpening ? "" : ", which may be the opening balance, because the gateway has no genesis state");
     // Before the stream has passed the target, the events may only be late.
     if (!hasPassed || !this.stream.gap) throw new IncompleteError(`${reason}; continue at another gateway`);
-    const { delivered } = buffer;
-    const resumeCursor = { ...delivered, balance: delivered.balance + balance, debitCount: delivered.debitCount + debitCount, rootBlock: target.rootBlock, hasGap: true };
-    throw new GapError(formatAccountCursor(resumeCursor), `the gateway says ${this.stream.gap}; ${reason}`);
+    if (buffer.targets.length > 1 && !this.isRereading) {
+      // Only a read up to the proof shows all that is missing.
+      buffer.discardWaypoints();
+      this.isRereading = true;
+      [this.stream.position, this.stream.gap, this.targetMs] = [formatAccountCursor(buffer.delivered), undefined, performance.now()];
+      this.recordProgress();
+      return false;
+    }
+    const { cursor, description } = buffer.ages.skipOldest(buffer.delivered, performance.now() - this.targetMs);
+    const resumeCursor = { ...cursor, balance: cursor.balance + balance, debitCount: cursor.debitCount + debitCount, rootBlock: target.rootBlock, hasGap: true };
+    throw new GapError(formatAccountCursor(resumeCursor), `the gateway says ${this.stream.gap}; ${reason}${description}`);
   }
 }

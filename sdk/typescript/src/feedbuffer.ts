@@ -1,6 +1,6 @@
 import { advanceCursor, isBeforeCursor, type AccountCursor, type AccountTotals, type Effect } from "./accountcursor.js";
+import { EventAges, MAX_PAGE_EVENTS } from "./feedmargin.js";
 
-const MAX_PAGE_EVENTS = 1000;
 /** Bounds the pages that wait for their proof. A longer backlog is read twice. */
 const MAX_BUFFERED_PAGES = 100;
 
@@ -19,6 +19,8 @@ export class FeedBuffer<Event extends Effect> {
   targets: AccountCursor[] = [];
   /** The events that are after the current target. */
   later: Event[] = [];
+  /** Of the counted events, if delivered skips a gap. */
+  ages = new EventAges();
   /** After delivered and the events of the current target so far. */
   private counted: AccountCursor;
   private pages: BufferedPage<Event>[] = [];
@@ -45,9 +47,15 @@ export class FeedBuffer<Event extends Effect> {
   /** Requires that the buffer has delivered its earlier target. */
   setTargets(targets: AccountCursor[]): void {
     const events = this.later;
-    [this.targets, this.later] = [targets, []];
+    [this.targets, this.later, this.ages] = [targets, [], new EventAges()];
     this.counted = { ...this.delivered, rootBlock: (targets[0] ?? this.delivered).rootBlock };
     this.addEvents(events);
+  }
+
+  /** Makes the last target the current one. The caller must add the events after delivered again. */
+  discardWaypoints(): void {
+    [this.pages, this.waypoints, this.later] = [[], [], []];
+    this.setTargets(this.targets.slice(-1));
   }
 
   /** Returns what the events so far lack for target, which is the current one. */
@@ -72,6 +80,7 @@ export class FeedBuffer<Event extends Effect> {
   private countEvent(event: Event): void {
     const previous = this.counted;
     this.counted = advanceCursor(previous, event);
+    if (previous.hasGap) this.ages.addEvent(event, previous);
     if (event.offset < (previous.bound[event.header.shard] ?? 0n)) return;
     let page = this.pages.at(-1);
     if (!page || page.events.length === MAX_PAGE_EVENTS) {

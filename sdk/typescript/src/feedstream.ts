@@ -71,14 +71,18 @@ export class FeedStream {
     );
   }
 
-  /** Skips a gap, which matters only if it holds an event. A 404 is transient, because a reverse proxy sends it while its backend restarts. */
-  async handleError(error: unknown): Promise<void> {
+  /**
+   * Reports whether it has skipped a gap, which matters only if it holds an event. A 404 is transient, because a reverse
+   * proxy sends it while its backend restarts.
+   */
+  async handleError(error: unknown): Promise<boolean> {
     await this.verifier.probeFork(this.connection, error, this.signal);
-    if (error instanceof BehindError) return;
+    if (error instanceof BehindError) return false;
     if (!(error instanceof ConnectError) || error.code === Code.InvalidArgument) throw error;
     const [gap] = error.findDetails(GapSchema);
-    if (!gap || !this.isOwnStart(gap.start) || !new FeedCursor(this.position).isSuccessor(gap.resumeCursor)) return;
+    if (!gap || !this.isOwnStart(gap.start) || !new FeedCursor(this.position).isSuccessor(gap.resumeCursor)) return false;
     [this.gap, this.position] = [this.gap ?? JSON.stringify(error.rawMessage.slice(0, 200)), gap.resumeCursor];
+    return true;
   }
 
   /** The response to another read would skip events, although each of its proofs is valid. */

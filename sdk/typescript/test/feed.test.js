@@ -19,7 +19,7 @@ import { Connection } from "../dist/connection.js";
 import { readDebit, verifyAncestry } from "../dist/blocks.js";
 import { Reader } from "../dist/encoding.js";
 import { readTransfer } from "../dist/transfer.js";
-import { PageStartSchema, WatchPaymentsRequestSchema, WatchPaymentsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
+import { GapSchema, PageStartSchema, WatchPaymentsRequestSchema, WatchPaymentsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
 import { LightClient } from "../dist/lightclient.js";
 
 const FEE = 100n;
@@ -327,4 +327,40 @@ test("a long backlog is proved before its first page, and is then read again", (
   });
   assert.deepEqual(pages.map(({ cursor }) => cursor.balance), [1000n, 2000n, 2500n]);
   assert.deepEqual(pages.flatMap((page) => page.events), events);
+});
+
+test("a feed fails if a gateway repeats a gap", async (context) => {
+  const address = new SigningKey(randomBytes(32)).address;
+  const { cursor } = await readNextPage({ address, cursor: "now" });
+  await sendPayment(payer, address, ACCOUNT_PRICE);
+  const gap = toBinary(GapSchema, create(GapSchema, { resumeCursor: cursor, start: { address, cursor } }));
+  const end = Buffer.from(JSON.stringify({ error: { code: "not_found", message: "pruned", details: [{ type: GapSchema.typeName, value: Buffer.from(gap).toString("base64") }] } }));
+  const envelope = Buffer.concat([Buffer.from([2, 0, 0, 0, 0]), end]);
+  envelope.writeUInt32BE(end.length, 1);
+  const sendRequest = globalThis.fetch;
+  /** @type {typeof fetch} */
+  const answerWithGap = (input, options) =>
+    new Request(input).url.endsWith("WatchPayments") ? Promise.resolve(new Response(envelope, { headers: { "Content-Type": "application/connect+proto" } })) : sendRequest(input, options);
+  context.mock.method(globalThis, "fetch", answerWithGap);
+  await assert.rejects(readNextPage({ address, cursor, timeoutMs: 3_000, signal: AbortSignal.timeout(30_000) }), { name: "IncompleteError", message: /the events lack credits of 1000/ });
+});
+
+test("the cursor after a repeated gap outlasts the pruning during two reads, and skips no stored event of a quiet account", () => {
+  const start = { ...createGenesisCursor(checkpoint.network_id, payer.address, 1), hasGap: true };
+  for (const [eventCount, minSkippedCount, maxSkippedCount] of /** @type {const} */ ([[16_000, 2000, 2200], [800, 0, 0]])) {
+    const events = Array.from({ length: eventCount }, (_, index) => ({
+      header: /** @type {import("../dist/headers.js").ShardHeader} */ ({ shard: 0, timestampMs: BigInt((index * 160_000) / eventCount) }),
+      offset: BigInt(65536 + index), balance: 1n, debitCount: 0n,
+    }));
+    const end = { ...events.reduce(advanceCursor, start), rootBlock: `9-160000-${"0".repeat(32)}` };
+    const feedBuffer = new FeedBuffer(start);
+    feedBuffer.setTargets([end]);
+    feedBuffer.addEvents(events);
+    const { cursor } = feedBuffer.ages.skipOldest(start, 5000);
+    assert.ok(cursor.balance >= minSkippedCount && cursor.balance <= maxSkippedCount, `${cursor.balance} of ${eventCount} events are skipped`);
+    const resumed = new FeedBuffer(cursor);
+    resumed.setTargets([end]);
+    resumed.addEvents(events.slice(minSkippedCount));
+    assert.deepEqual(resumed.getShortfall(end), { balance: 0n, debitCount: 0n });
+  }
 });
