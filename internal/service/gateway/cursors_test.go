@@ -80,7 +80,7 @@ func TestLightClientGetsOnlyCursorsOfTheFormC2(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	f.startGateway()
 	offsets, account := f.getCursor().WithAccount(nil), f.getAccountCursor()
-	f.requireFeed(f.url, offsets, f.payMerchant(0), f.payMerchant(0))
+	f.requireFeed(f.url, account, f.payMerchant(0), f.payMerchant(0))
 	for _, cursor := range []string{"", offsets.String(), account.String()} {
 		feed, history := f.fetchCursors(cursor, false)
 		for _, text := range []string{feed.GetCursor(), history} {
