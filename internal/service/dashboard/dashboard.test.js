@@ -45,7 +45,7 @@ async function submitQuery(query) {
 async function overrideResponse(method, fields) {
   await page.route(`**/${method}`, async (route) => {
     const response = await route.fetch();
-    await route.fulfill({ body: JSON.stringify({ ...(await response.json()), ...fields }) });
+    await route.fulfill({ body: JSON.stringify({ ...(await response.json()), ...("samples" in fields && { partial_samples: [] }), ...fields }) });
   });
 }
 
@@ -118,7 +118,7 @@ test("shows amounts on a phone, fees, and the reason for a rejection", async (co
 test("explains a validator's score, and shows its rewards under its address", async () => {
   await submitQuery("3");
   await result.getByText("only a proof of misbehavior can lower it").waitFor();
-  await result.getByText(/\d+ votes on \d+ sample blocks, \d+ terms led, \d+ failed/).waitFor();
+  await result.getByText(/\d+ votes on \d+ sample blocks, \d+ terms completed, \d+ failed/).waitFor();
   await result.getByRole("link", { name: "sal1" }).click();
   await result.getByRole("row", { name: "reward" }).first().waitFor();
   assert.match(await result.innerText(), /Validator 3/);
@@ -204,6 +204,47 @@ test("shows an account's holds", async () => {
   await result.getByRole("row", { name: /-300.*capture of a hold/ }).waitFor();
   await result.getByRole("row", { name: /committed open of a hold/ }).waitFor();
   await result.getByRole("definition").getByText("5,260").waitFor();
+
+  network.runCommand("hold", "void", hold, "--dir", "net", "--key", "payer.json");
+  for (const kind of ["void", "open"]) {
+    await submitQuery(address);
+    const row = result.getByRole("row", { name: new RegExp(`hold of 5,000.*${kind} of a hold`) });
+    assert.equal(await row.locator('[data-heading="Payee"] a').getAttribute("title"), payer);
+    await row.getByRole("link").last().click();
+    await result.getByRole("heading", { name: "Transfer" }).waitFor();
+    assert.equal(await result.getByRole("row", { name: "hold of 5,000" }).getByRole("link").getAttribute("title"), payer);
+  }
+});
+
+test("says that a gateway with chosen accounts lacks the transfers of others", async () => {
+  const url = await network.startGateway("--data", "chosen", "--account", payee);
+  await page.goto(`${url}/#query=${"ab".repeat(16)}`);
+  await result.getByText("This gateway keeps only chosen accounts").waitFor();
+  assert.doesNotMatch(await result.innerText(), /No final transfer/);
+});
+
+test("shows the rate and the latency of a single payment", async () => {
+  const startMs = Date.now();
+  network.runCommand(...payArguments, "1");
+  const times = [0, 1, 2].map((index) => new Date(startMs - (startMs % 3000) + index * 3000).toLocaleTimeString("en-GB")).join("|");
+  await page.locator("#throughput .sample title", { hasText: new RegExp(`^(${times}): (0\\.[37]|1(\\.\\d)?) transfers/s`) }).first().waitFor({ state: "attached" });
+  await page.locator("#latency .sample title", { hasText: new RegExp(`^(${times}): [1-9]`) }).first().waitFor({ state: "attached" });
+});
+
+test("does not call a committee with transfers idle before its report", async () => {
+  const samples = [0, 3000].map((offset) => ({ start_ms: String(1e12 + offset), transfers_per_second: 0, transfer_count: 1, commit_p99_ms: 0, epoch: "0" }));
+  await overrideResponse("GetGatewayStatus", { samples, lag_ms: "100", time_ms: String(1e12 + 7000) });
+  await page.locator("#summary").getByText("no report yet").waitFor();
+  assert.match(await page.locator("#summary").innerText(), /^Transfers\/s\s+0\.3\s/);
+  assert.equal(await page.locator("#latency .sample").count(), 0);
+});
+
+test("marks each epoch while a committee is stalled", async () => {
+  const samples = [0, 1, 2, 3].map((index) => ({ start_ms: String(1e12 + 3000 * index), transfers_per_second: 70, commit_p99_ms: 300, epoch: String(index) }));
+  const partialSamples = samples.slice(1).map((sample) => ({ ...sample, missing_committee_count: 1 }));
+  await overrideResponse("GetGatewayStatus", { samples: samples.slice(0, 1), partial_samples: partialSamples, lag_ms: "15000", time_ms: String(1e12 + 17_000) });
+  await page.locator("#summary").getByText("70 without 1 committee").waitFor();
+  for (const chart of ["#throughput", "#latency"]) assert.equal(await page.locator(`${chart} .reshuffle`).count(), 3);
 });
 
 test("shows no old sample as the current load", async () => {

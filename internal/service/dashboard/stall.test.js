@@ -31,6 +31,7 @@ async function awaitStallNotice(context, stopped, signal, expectedText) {
 test("names a committee whose members are paused", async (context) => {
   await awaitStallNotice(context, validators.filter(({ committee }) => committee === 1).slice(1), "SIGSTOP", "committee 1 is stalled");
   await page.locator("#committees tbody tr:first-child", { hasText: /^1\s*stalled/ }).waitFor();
+  await page.locator("#summary div", { hasText: "Transfers/s" }).getByText("0 without 1 committee").waitFor();
 });
 
 for (const signal of /** @type {const} */ (["SIGSTOP", "SIGKILL"])) {

@@ -93,7 +93,7 @@ func encodeEvents(events []paymentstore.Event) (transfers []*salvorav1.PaymentEv
 		if event.Result == protocol.ResultCommitted {
 			status, reason = salvorav1.Status_STATUS_COMMITTED, ""
 		}
-		transfers = append(transfers, &salvorav1.PaymentEvent{
+		message := &salvorav1.PaymentEvent{
 			Transfer:      encodeTransfer(event.Transfer),
 			Status:        status,
 			Reason:        reason,
@@ -106,7 +106,11 @@ func encodeEvents(events []paymentstore.Event) (transfers []*salvorav1.PaymentEv
 			Fee:           event.Fee.String(),
 			AccountPrice:  event.AccountPrice.String(),
 			DebitIndex:    uint64(event.Index),
-		})
+		}
+		if hold := event.Transfer.Hold; hold != nil {
+			message.HoldAmount, message.HoldCaptureKey = hold.Terms.Amount.String(), hold.Terms.CaptureKey.String()
+		}
+		transfers = append(transfers, message)
 	}
 	return transfers, payouts
 }

@@ -288,6 +288,9 @@ func (s *service) GetGatewayStatus(context.Context, *salvorav1.GetGatewayStatusR
 		DiskBytes: s.store.GetDiskBytes(),
 		Samples:   s.timeline.listSamples(),
 		TimeMs:    uint64(protocol.NewTimestamp(time.Now())),
+
+		PartialSamples:      s.timeline.listPartialSamples(),
+		KeepsChosenAccounts: len(s.Accounts) > 0,
 	}, nil
 }
 

@@ -135,3 +135,43 @@ func TestTimelineOmitsTheSecondBeforeAStallAndIgnoresAnOverwrittenSample(t *test
 	require.Len(t, addSeconds(end-maxSamples*sampleSeconds, end, 1), maxSamples-1)
 	require.Zero(t, line.getSample(start/sampleMillis).number, "an old sample replaces no newer one")
 }
+
+func TestTimelineGivesALaterReportToTheSampleOfItsTransfers(t *testing.T) {
+	const start = 1000 * sampleMillis
+	line := newTimeline(1)
+	for second := range protocol.Timestamp(10) {
+		header := protocol.ShardHeader{Timestamp: start + 1000*second}
+		switch second {
+		case 5:
+			header.TransferCount = 1
+		case 6:
+			header.Load.CommitP99Millis = 400
+		}
+		addHeader(line, header)
+	}
+	samples := line.listSamples()
+	require.Equal(t, []uint32{1, 400, 0, 0}, []uint32{samples[0].GetTransferCount(), samples[0].GetCommitP99Ms(), samples[1].GetTransferCount(), samples[1].GetCommitP99Ms()})
+}
+
+func TestTimelineListsTheOtherShardsDuringAndAfterAStall(t *testing.T) {
+	const start = 1000 * sampleMillis
+	type row struct{ second, rate, epoch, missingCount uint64 }
+	line := newTimeline(2)
+	addSeconds := func(first, last uint64, shards ...protocol.ShardID) (rows []row) {
+		for second := first; second <= last; second++ {
+			for _, shard := range shards {
+				addHeader(line, protocol.ShardHeader{Shard: shard, TransferCount: 50, Epoch: protocol.Epoch(second / 6), Timestamp: protocol.Timestamp(start + second*1000)})
+			}
+		}
+		for _, s := range line.listPartialSamples() {
+			rows = append(rows, row{(s.GetStartMs() - start) / 1000, uint64(s.GetTransfersPerSecond()), s.GetEpoch(), uint64(s.GetMissingCommitteeCount())})
+		}
+		return rows
+	}
+	require.Empty(t, addSeconds(0, 10, 0, 1))
+	stalled := []row{{9, 50, 1, 1}, {12, 50, 2, 1}, {15, 50, 2, 1}}
+	require.Equal(t, stalled, addSeconds(11, 21, 0))
+	stalled = append(stalled, row{18, 50, 3, 1}, row{21, 50, 3, 1})
+	require.Equal(t, stalled, addSeconds(22, 31, 0, 1))
+	require.Equal(t, stalled, addSeconds(60, 70, 0, 1), "the root has paused")
+}

@@ -29,9 +29,16 @@ func (m *loadMeter) observeBlock(height protocol.Height, transfers []queuedTrans
 	if len(arrivalTimes) > 0 {
 		slices.Sort(arrivalTimes)
 		m.nonFinal = append(m.nonFinal, blockArrival{height, arrivalTimes[len(arrivalTimes)/100]})
-	} else if len(m.nonFinal) == 0 {
+	}
+}
+
+// takeCommitP99 returns the latency of the latest final transfers. An idle leader reports it once.
+func (m *loadMeter) takeCommitP99() time.Duration {
+	latency := m.commitP99
+	if len(m.nonFinal) == 0 {
 		m.commitP99 = 0
 	}
+	return latency
 }
 
 func (m *loadMeter) observeHead(height protocol.Height, now time.Duration) {
@@ -55,7 +62,7 @@ func (q *Queue) ReportLoad() protocol.ShardLoad {
 		QueueAgeMillis:  uint32(age.Milliseconds()),
 		RefusalRate:     uint32(min(q.load.refusals.getRate(now), math.MaxInt32)),
 		CertifyMillis:   uint32(q.config.Controller.GetLatency().Milliseconds()),
-		CommitP99Millis: uint32(q.load.commitP99.Milliseconds()),
+		CommitP99Millis: uint32(q.load.takeCommitP99().Milliseconds()),
 	}
 }
 

@@ -43,9 +43,12 @@ type PaymentEvent struct {
 	// Why the transfer was rejected.
 	Reason string `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Counts the payer's executed transfers from 1.
-	DebitIndex    uint64 `protobuf:"varint,13,opt,name=debit_index,json=debitIndex,proto3" json:"debit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DebitIndex uint64 `protobuf:"varint,13,opt,name=debit_index,json=debitIndex,proto3" json:"debit_index,omitempty"`
+	// If transfer has a hold: the amount in its terms as a decimal integer, and the address that may capture it.
+	HoldAmount     string `protobuf:"bytes,14,opt,name=hold_amount,json=holdAmount,proto3" json:"hold_amount,omitempty"`
+	HoldCaptureKey string `protobuf:"bytes,15,opt,name=hold_capture_key,json=holdCaptureKey,proto3" json:"hold_capture_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PaymentEvent) Reset() {
@@ -160,6 +163,20 @@ func (x *PaymentEvent) GetDebitIndex() uint64 {
 		return x.DebitIndex
 	}
 	return 0
+}
+
+func (x *PaymentEvent) GetHoldAmount() string {
+	if x != nil {
+		return x.HoldAmount
+	}
+	return ""
+}
+
+func (x *PaymentEvent) GetHoldCaptureKey() string {
+	if x != nil {
+		return x.HoldCaptureKey
+	}
+	return ""
 }
 
 // PayoutEvent is a credit from the treasury in a final block: a validator's reward, or a returned bond.
@@ -1034,14 +1051,18 @@ func (*GetGatewayStatusRequest) Descriptor() ([]byte, []int) {
 
 // LoadSample summarizes the blocks that became final in 3 seconds of root time.
 type LoadSample struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	StartMs            uint64                 `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
-	TransfersPerSecond uint32                 `protobuf:"varint,2,opt,name=transfers_per_second,json=transfersPerSecond,proto3" json:"transfers_per_second,omitempty"`
-	// The highest that a leader reported, from arrival at that leader to finality.
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartMs uint64                 `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	// Rounded down.
+	TransfersPerSecond uint32 `protobuf:"varint,2,opt,name=transfers_per_second,json=transfersPerSecond,proto3" json:"transfers_per_second,omitempty"`
+	// The highest that a leader reported, from arrival at that leader to finality. It is 0 until the first report.
 	CommitP99Ms   uint32 `protobuf:"varint,3,opt,name=commit_p99_ms,json=commitP99Ms,proto3" json:"commit_p99_ms,omitempty"`
 	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TransferCount uint32 `protobuf:"varint,5,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
+	// The committees that a partial sample does not count.
+	MissingCommitteeCount uint32 `protobuf:"varint,6,opt,name=missing_committee_count,json=missingCommitteeCount,proto3" json:"missing_committee_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LoadSample) Reset() {
@@ -1102,6 +1123,20 @@ func (x *LoadSample) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *LoadSample) GetTransferCount() uint32 {
+	if x != nil {
+		return x.TransferCount
+	}
+	return 0
+}
+
+func (x *LoadSample) GetMissingCommitteeCount() uint32 {
+	if x != nil {
+		return x.MissingCommitteeCount
+	}
+	return 0
+}
+
 type GetGatewayStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// After the newest stored blocks. It names its chain.
@@ -1113,9 +1148,13 @@ type GetGatewayStatusResponse struct {
 	// blocks did not arrive throughout it.
 	Samples []*LoadSample `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
 	// The gateway's clock, from which the age of a sample follows.
-	TimeMs        uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The intervals that samples leaves out, if some shard's blocks did arrive throughout them. They have no commit_p99_ms.
+	PartialSamples []*LoadSample `protobuf:"bytes,6,rep,name=partial_samples,json=partialSamples,proto3" json:"partial_samples,omitempty"`
+	// If set, a search by transfer_id finds only the transfers of the accounts that the gateway keeps.
+	KeepsChosenAccounts bool `protobuf:"varint,7,opt,name=keeps_chosen_accounts,json=keepsChosenAccounts,proto3" json:"keeps_chosen_accounts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetGatewayStatusResponse) Reset() {
@@ -1183,12 +1222,26 @@ func (x *GetGatewayStatusResponse) GetTimeMs() uint64 {
 	return 0
 }
 
+func (x *GetGatewayStatusResponse) GetPartialSamples() []*LoadSample {
+	if x != nil {
+		return x.PartialSamples
+	}
+	return nil
+}
+
+func (x *GetGatewayStatusResponse) GetKeepsChosenAccounts() bool {
+	if x != nil {
+		return x.KeepsChosenAccounts
+	}
+	return false
+}
+
 var File_salvora_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18salvora/v1/gateway.proto\x12\n" +
-	"salvora.v1\x1a\x17salvora/v1/ledger.proto\"\x8b\x03\n" +
+	"salvora.v1\x1a\x17salvora/v1/ledger.proto\"\xd6\x03\n" +
 	"\fPaymentEvent\x120\n" +
 	"\btransfer\x18\x01 \x01(\v2\x14.salvora.v1.TransferR\btransfer\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.salvora.v1.StatusR\x06status\x12\x14\n" +
@@ -1204,7 +1257,10 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	" \x01(\tR\faccountPrice\x12\x16\n" +
 	"\x06reason\x18\f \x01(\tR\x06reason\x12\x1f\n" +
 	"\vdebit_index\x18\r \x01(\x04R\n" +
-	"debitIndex\"\xcc\x01\n" +
+	"debitIndex\x12\x1f\n" +
+	"\vhold_amount\x18\x0e \x01(\tR\n" +
+	"holdAmount\x12(\n" +
+	"\x10hold_capture_key\x18\x0f \x01(\tR\x0eholdCaptureKey\"\xcc\x01\n" +
 	"\vPayoutEvent\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\tR\x06amount\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1271,20 +1327,24 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"max_height\x18\x02 \x01(\x04R\tmaxHeight\"1\n" +
 	"\x17FindStoredBlockResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"\x19\n" +
-	"\x17GetGatewayStatusRequest\"\x93\x01\n" +
+	"\x17GetGatewayStatusRequest\"\xf2\x01\n" +
 	"\n" +
 	"LoadSample\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x120\n" +
 	"\x14transfers_per_second\x18\x02 \x01(\rR\x12transfersPerSecond\x12\"\n" +
 	"\rcommit_p99_ms\x18\x03 \x01(\rR\vcommitP99Ms\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xb3\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\x126\n" +
+	"\x17missing_committee_count\x18\x06 \x01(\rR\x15missingCommitteeCount\"\xa8\x02\n" +
 	"\x18GetGatewayStatusResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x120\n" +
 	"\asamples\x18\x04 \x03(\v2\x16.salvora.v1.LoadSampleR\asamples\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs2\xce\x03\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12?\n" +
+	"\x0fpartial_samples\x18\x06 \x03(\v2\x16.salvora.v1.LoadSampleR\x0epartialSamples\x122\n" +
+	"\x15keeps_chosen_accounts\x18\a \x01(\bR\x13keepsChosenAccounts2\xce\x03\n" +
 	"\x0eGatewayService\x12P\n" +
 	"\n" +
 	"GetHistory\x12\x1d.salvora.v1.GetHistoryRequest\x1a\x1e.salvora.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -1338,21 +1398,22 @@ var file_salvora_v1_gateway_proto_depIdxs = []int32{
 	2,  // 8: salvora.v1.WatchPaymentsResponse.start:type_name -> salvora.v1.PageStart
 	9,  // 9: salvora.v1.GetDebitsResponse.groups:type_name -> salvora.v1.DebitGroup
 	14, // 10: salvora.v1.GetGatewayStatusResponse.samples:type_name -> salvora.v1.LoadSample
-	4,  // 11: salvora.v1.GatewayService.GetHistory:input_type -> salvora.v1.GetHistoryRequest
-	6,  // 12: salvora.v1.GatewayService.WatchPayments:input_type -> salvora.v1.WatchPaymentsRequest
-	8,  // 13: salvora.v1.GatewayService.GetDebits:input_type -> salvora.v1.GetDebitsRequest
-	13, // 14: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
-	11, // 15: salvora.v1.GatewayService.FindStoredBlock:input_type -> salvora.v1.FindStoredBlockRequest
-	5,  // 16: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
-	7,  // 17: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
-	10, // 18: salvora.v1.GatewayService.GetDebits:output_type -> salvora.v1.GetDebitsResponse
-	15, // 19: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
-	12, // 20: salvora.v1.GatewayService.FindStoredBlock:output_type -> salvora.v1.FindStoredBlockResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 11: salvora.v1.GetGatewayStatusResponse.partial_samples:type_name -> salvora.v1.LoadSample
+	4,  // 12: salvora.v1.GatewayService.GetHistory:input_type -> salvora.v1.GetHistoryRequest
+	6,  // 13: salvora.v1.GatewayService.WatchPayments:input_type -> salvora.v1.WatchPaymentsRequest
+	8,  // 14: salvora.v1.GatewayService.GetDebits:input_type -> salvora.v1.GetDebitsRequest
+	13, // 15: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
+	11, // 16: salvora.v1.GatewayService.FindStoredBlock:input_type -> salvora.v1.FindStoredBlockRequest
+	5,  // 17: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
+	7,  // 18: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
+	10, // 19: salvora.v1.GatewayService.GetDebits:output_type -> salvora.v1.GetDebitsResponse
+	15, // 20: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
+	12, // 21: salvora.v1.GatewayService.FindStoredBlock:output_type -> salvora.v1.FindStoredBlockResponse
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_salvora_v1_gateway_proto_init() }

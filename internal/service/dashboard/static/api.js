@@ -14,12 +14,14 @@
  *   upgrade?: UpgradeStatus, seats?: { committee_change: string } }} NetworkStatus
  * @typedef {{ rules?: { version: number }, signaled_rules?: { version: number }, scheduled_rules?: { version: number },
  *   signal_count: number, required_signal_count: number, activation_time_ms: string }} UpgradeStatus
- * @typedef {{ start_ms: string, transfers_per_second: number, commit_p99_ms: number, epoch: string }} LoadSample
- * @typedef {{ cursor: string, lag_ms: string, disk_bytes: string, time_ms: string, samples: LoadSample[] }} GatewayStatus
+ * @typedef {{ start_ms: string, transfers_per_second: number, transfer_count: number, commit_p99_ms: number, epoch: string,
+ *   missing_committee_count: number }} LoadSample
+ * @typedef {{ cursor: string, lag_ms: string, disk_bytes: string, time_ms: string, samples: LoadSample[], partial_samples: LoadSample[],
+ *   keeps_chosen_accounts: boolean }} GatewayStatus
  * @typedef {{ payee: string, amount: string }} Payment
  * @typedef {{ payer: string, id: string, reference: string, payments: Payment[], hold?: { kind: string } }} Transfer
  * @typedef {{ transfer: Transfer, status: string, shard: number, height: string, timestamp_ms: string, fee: string,
- *   account_price: string, reason: string }} PaymentEvent
+ *   account_price: string, reason: string, hold_amount: string, hold_capture_key: string }} PaymentEvent
  * @typedef {{ amount: string, timestamp_ms: string }} PayoutEvent
  * @typedef {{ events: PaymentEvent[], payouts: PayoutEvent[], next_cursor: string, opening_balance: string }} HistoryPage
  * @typedef {{ message: string, details?: { debug?: { resumeCursor?: string } }[] }} ErrorBody

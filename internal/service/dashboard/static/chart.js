@@ -1,6 +1,6 @@
 /** @import { LoadSample } from "./api.js" */
 import { createElement } from "./elements.js";
-import { formatInteger, formatTime } from "./format.js";
+import { formatDecimal, formatInteger, formatTime } from "./format.js";
 
 export const SAMPLE_MS = 3000;
 const HEIGHT = 200;
@@ -74,14 +74,22 @@ function createTimeAxis(samples, width, getX) {
 }
 
 /**
+ * @param {LoadSample} sample
+ * @returns {string} Empty unless the sample is partial.
+ */
+export function describeMissingCommittees({ missing_committee_count: count }) {
+  return count > 0 ? `without ${count} ${count === 1 ? "committee" : "committees"}` : "";
+}
+
+/**
  * @param {HTMLElement} container
  * @param {LoadSample[]} samples Oldest first. The intervals between them are unknown, and stay blank.
  * @param {number} lagMs The unknown time after the last sample.
- * @param {"transfers_per_second" | "commit_p99_ms"} field
+ * @param {(sample: LoadSample) => number | undefined} getValue Undefined if it is unknown.
  * @param {string} unit
  * @returns {void}
  */
-export function renderChart(container, samples, lagMs, field, unit) {
+export function renderChart(container, samples, lagMs, getValue, unit) {
   if (samples.length < 2) {
     container.replaceChildren(createElement("p", { className: "muted" }, "Waiting for final blocks."));
     return;
@@ -90,26 +98,37 @@ export function renderChart(container, samples, lagMs, field, unit) {
   /** @type {(index: number) => number} */
   const getOffset = (index) => (Number(samples.at(index)?.start_ms) - Number(samples[0]?.start_ms)) / SAMPLE_MS;
   const sampleWidth = (width - PLOT.left) / (getOffset(-1) + Math.floor(lagMs / SAMPLE_MS));
-  const gridStep = computeGridStep(Math.max(...samples.map((sample) => sample[field])));
+  const points = samples.flatMap((sample, index) => {
+    const value = getValue(sample);
+    return value === undefined ? [] : { index, value, startMs: sample.start_ms, note: describeMissingCommittees(sample) };
+  });
+  const gridStep = computeGridStep(Math.max(0, ...points.map(({ value }) => value)));
   /** @type {(index: number) => number} */
   const getX = (index) => PLOT.left + getOffset(index) * sampleWidth;
   /** @type {(value: number) => number} */
   const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / (gridStep * GRID_INTERVAL_COUNT);
 
-  const runStarts = [...samples.keys()].filter((index) => index === 0 || getOffset(index) > getOffset(index - 1) + 1);
-  const series = runStarts.flatMap((start, runIndex) => {
-    const end = runStarts[runIndex + 1] ?? samples.length;
-    const points = samples.slice(start, end).map((sample, index) => `${getX(start + index)},${getY(sample[field])}`);
+  /** @type {(typeof points)[]} Of adjacent points with the same committees. */
+  const runs = [];
+  for (const point of points) {
+    const previous = runs.at(-1)?.at(-1);
+    if (previous?.note === point.note && getOffset(point.index) === getOffset(previous.index) + 1) runs.at(-1)?.push(point);
+    else runs.push([point]);
+  }
+  const series = runs.flatMap((run) => {
+    const line = run.map(({ index, value }) => `${getX(index)},${getY(value)}`).join(" ");
+    const [startX, endX] = [run[0], run.at(-1)].map((point) => getX(point?.index ?? 0));
+    if (run[0]?.note) return createShape("polyline", { class: "series partial", points: line });
     return [
-      createShape("polygon", { class: "area", points: `${getX(start)},${PLOT.bottom} ${points.join(" ")} ${getX(end - 1)},${PLOT.bottom}` }),
-      createShape("polyline", { class: "series", points: points.join(" ") }),
+      createShape("polygon", { class: "area", points: `${startX},${PLOT.bottom} ${line} ${endX},${PLOT.bottom}` }),
+      createShape("polyline", { class: "series", points: line }),
     ];
   });
-  const tooltips = samples.map((sample, index) =>
+  const tooltips = points.map(({ index, value, startMs, note }) =>
     createShape(
       "rect",
-      { class: "sample", x: getX(index - 0.5), y: PLOT.top, width: sampleWidth, height: PLOT.bottom - PLOT.top },
-      createShape("title", {}, `${formatTime(sample.start_ms)}: ${formatInteger(sample[field])} ${unit}`),
+      { class: note ? "partial-sample" : "sample", x: getX(index - 0.5), y: PLOT.top, width: sampleWidth, height: PLOT.bottom - PLOT.top },
+      createShape("title", {}, `${formatTime(startMs)}: ${formatDecimal(value)} ${unit} ${note}`.trim()),
     ),
   );
   container.replaceChildren(

@@ -8,6 +8,14 @@ export function formatInteger(value) {
 }
 
 /**
+ * @param {number} value
+ * @returns {string} With at most one decimal place.
+ */
+export function formatDecimal(value) {
+  return value.toLocaleString("en-US", { maximumFractionDigits: 1 });
+}
+
+/**
  * @param {number} milliseconds
  * @returns {string}
  */

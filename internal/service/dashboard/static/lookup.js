@@ -45,6 +45,15 @@ function describeEvent({ transfer, status, timestamp_ms, reason, fee, account_pr
 }
 
 /**
+ * @param {PaymentEvent} event
+ * @returns {Record<string, Content> | undefined} The terms of an open or a void, which has no payments.
+ */
+function describeHold({ transfer, hold_amount, hold_capture_key }) {
+  if (!transfer.hold || transfer.payments.length > 0) return undefined;
+  return { Payee: createLookupLink(hold_capture_key), Amount: `hold of ${formatInteger(hold_amount)}` };
+}
+
+/**
  * @param {Payment[]} payments
  * @returns {bigint}
  */
@@ -59,6 +68,7 @@ function sumPayments(payments) {
  */
 function describeAccountEvent(event, address) {
   const { payer, payments, id } = event.transfer;
+  const hold = describeHold(event);
   const received = sumPayments(payments.filter((payment) => payment.payee === address));
   const changes = event.status === "STATUS_COMMITTED" ? [payer === address ? -sumPayments(payments) : 0n, received].filter((change) => change !== 0n) : [];
   return {
@@ -66,6 +76,7 @@ function describeAccountEvent(event, address) {
     ...describeEvent(event),
     ...(payer === address ? {} : { Fee: "" }),
     Payee: payments.length === 1 && payments[0] ? createLookupLink(payments[0].payee) : payments.length > 0 ? `${payments.length} payees` : "",
+    ...hold,
     Transfer: createLookupLink(id),
   };
 }
@@ -107,7 +118,11 @@ async function createHistory(subject, rowCount, createContent) {
       cursor = error instanceof GapError ? error.resumeCursor : "";
     }
   } while (cursor && remainingCount > 0);
-  if (remainingCount === rowCount) notes.unshift("No final transfer was found.");
+  if ("transfer_id" in subject && gateway.keeps_chosen_accounts) {
+    notes.unshift("This gateway keeps only chosen accounts. To find the transfers of others, ask a gateway that keeps all.");
+  } else if (remainingCount === rowCount) {
+    notes.unshift("No final transfer was found.");
+  }
   return [
     ...createContent(pages.flatMap((page) => page.events), pages.flatMap((page) => page.payouts)),
     ...notes.map((note) => createElement("p", { className: "muted" }, note)),
@@ -126,7 +141,7 @@ async function lookUpValidator(query) {
   const role = shards[validator.committee]?.leader === validator.id ? "leader" : "member";
   const evidence =
     `${details.vote_count} votes on ${details.sample_count} sample blocks, ` +
-    `${details.led_term_count} terms led, ${details.failed_term_count} failed, ` +
+    `${details.led_term_count} terms completed, ${details.failed_term_count} failed, ` +
     `seated for ${details.seated_epoch_count} of ${details.window_epoch_count} epochs`;
   return createDetails(`Validator ${validator.id}`, validator.api_url || "No public API", {
     Committee: validator.unseated ? "no seat" : `${validator.committee} (${role})`,
@@ -187,9 +202,10 @@ async function lookUpAccount(address, rowCount) {
  */
 function createTransferDetails(event) {
   const { id, payments } = event.transfer;
+  const hold = describeHold(event);
   return [
     ...createDetails("Transfer", id, { ...describeEvent(event), Block: `${formatInteger(event.height)} of committee ${event.shard}` }),
-    createScrollableTable(payments.map(({ payee, amount }) => ({ Payee: createLookupLink(payee), Amount: formatInteger(amount) }))),
+    createScrollableTable(hold ? [hold] : payments.map(({ payee, amount }) => ({ Payee: createLookupLink(payee), Amount: formatInteger(amount) }))),
   ];
 }
 

@@ -1,9 +1,11 @@
-/** @import { GatewayStatus, NetworkStatus, ShardStatus } from "./api.js" */
+/** @import { GatewayStatus, LoadSample, NetworkStatus, ShardStatus } from "./api.js" */
 /** @import { Content } from "./elements.js" */
 import { MAX_GATEWAY_LAG_MS } from "./api.js";
-import { SAMPLE_MS, renderChart } from "./chart.js";
-import { createBadge, createElement, createErrorNotice, createFields, createLookupLink, createTable, getElement, updateChildren } from "./elements.js";
-import { MAX_TRUST, formatBytes, formatCapacity, formatDuration, formatInteger, formatTrust } from "./format.js";
+import { SAMPLE_MS, describeMissingCommittees, renderChart } from "./chart.js";
+import { createBadge, createElement, createErrorNotice, createExplained, createFields, createLookupLink, createTable, getElement, updateChildren } from "./elements.js";
+import { MAX_TRUST, formatBytes, formatCapacity, formatDecimal, formatDuration, formatInteger, formatTrust } from "./format.js";
+
+const MIN_ROUNDED_RATE = 10;
 
 /**
  * @param {number} value
@@ -94,17 +96,49 @@ function describeChanges({ upgrade, seats }) {
 }
 
 /**
+ * @param {LoadSample} sample
+ * @returns {number} Transfers per second. A low rate is not rounded down.
+ */
+function getRate({ transfers_per_second: rate, transfer_count: count }) {
+  return rate < MIN_ROUNDED_RATE && count > 0 ? (1000 * count) / SAMPLE_MS : rate;
+}
+
+/**
+ * @param {LoadSample} sample
+ * @returns {number | undefined} Undefined if a committee is missing, or no leader has reported on the transfers yet.
+ */
+function getLatency(sample) {
+  return sample.missing_committee_count > 0 || (sample.commit_p99_ms === 0 && getRate(sample) > 0) ? undefined : sample.commit_p99_ms;
+}
+
+/**
+ * @param {LoadSample[]} samples Oldest first.
+ * @param {boolean} isCurrent Whether the last one describes the present.
+ * @returns {Record<string, Content>}
+ */
+function describeLoad(samples, isCurrent) {
+  const latest = samples.at(-1);
+  if (!latest || !isCurrent) return { "Transfers/s": "unknown", "Commit p99": "unknown" };
+  const [rate, note] = [formatDecimal(getRate(latest)), describeMissingCommittees(latest)];
+  if (note) return { "Transfers/s": createExplained(rate, note), "Commit p99": "unknown" };
+  if (getLatency(latest) === 0) return { "Transfers/s": rate, "Commit p99": "idle" };
+  const latency = samples.slice(-2).map(getLatency).filter(Boolean).at(-1); // A report follows its transfers.
+  return { "Transfers/s": rate, "Commit p99": latency ? formatDuration(latency) : "no report yet" };
+}
+
+/**
  * @param {NetworkStatus} network
  * @param {GatewayStatus} gateway
  * @returns {void}
  */
 export function renderOverview(network, gateway) {
-  const latest = gateway.samples.at(-1);
+  const samples = [...gateway.partial_samples, ...gateway.samples].sort((first, second) => Number(first.start_ms) - Number(second.start_ms));
+  const latest = samples.at(-1);
   const healthyCount = network.health.filter((health) => health.condition === "healthy").length;
   const lagMs = Number(gateway.lag_ms);
   const isLagging = lagMs >= MAX_GATEWAY_LAG_MS;
-  // The gateway omits the samples around a stall, so the latest one can be old although its blocks are recent.
-  const unknownMs = Math.max(lagMs, Number(gateway.time_ms) - Number(latest?.start_ms ?? 0) - 2 * SAMPLE_MS);
+  // The gateway omits the samples around a halt, so the latest one can be old although its blocks are recent.
+  const unknownMs = Math.max(latest?.missing_committee_count ? 0 : lagMs, Number(gateway.time_ms) - Number(latest?.start_ms ?? 0) - 2 * SAMPLE_MS);
   const problems = isLagging && network.problems.length === 0 ? ["The gateway is behind: charts and histories lack the newest transfers."] : network.problems;
   updateChildren(getElement("notices"), [
     ...problems.map(createErrorNotice),
@@ -114,10 +148,7 @@ export function renderOverview(network, gateway) {
   updateChildren(
     getElement("summary"),
     createFields({
-      ...hideIfStale(network.stale || unknownMs >= MAX_GATEWAY_LAG_MS || !latest, {
-        "Transfers/s": formatInteger(latest?.transfers_per_second ?? 0),
-        "Commit p99": latest?.commit_p99_ms ? formatDuration(latest.commit_p99_ms) : "idle",
-      }),
+      ...describeLoad(samples, !network.stale && unknownMs < MAX_GATEWAY_LAG_MS),
       ...hideIfStale(network.stale, { "Healthy committees": `${healthyCount} of ${network.health.length}` }),
       Validators: formatInteger(network.shards.reduce((count, shard) => count + shard.members.length, 0)),
       Epoch: formatInteger(network.epoch),
@@ -127,7 +158,7 @@ export function renderOverview(network, gateway) {
       "History on disk": formatBytes(Number(gateway.disk_bytes)),
     }),
   );
-  renderChart(getElement("throughput"), gateway.samples, unknownMs, "transfers_per_second", "transfers/s");
-  renderChart(getElement("latency"), gateway.samples, unknownMs, "commit_p99_ms", "ms");
+  renderChart(getElement("throughput"), samples, unknownMs, getRate, "transfers/s");
+  renderChart(getElement("latency"), samples, unknownMs, getLatency, "ms");
   updateChildren(getElement("committees"), [createCommitteeTable(network)]);
 }
