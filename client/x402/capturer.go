@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -18,9 +17,8 @@ const (
 	captureTick = time.Second
 	// captureTimeout ends an attempt, so that the first one after a stall has a current anchor.
 	captureTimeout = 10 * time.Second
-	// completionTick is the time between two checks of captureAll and of waitForCapacity.
-	completionTick  = 20 * time.Millisecond
-	maxNewHoldDelay = 5 * time.Second
+	// completionTick is the time between two checks of captureAll.
+	completionTick = 20 * time.Millisecond
 )
 
 // capturer runs the attempts that its schedule selects. Server.mutex guards schedule and failure.
@@ -61,17 +59,6 @@ func (c *capturer) stop() {
 	c.cancel()
 	c.server.mutex.Unlock()
 	c.routines.Wait()
-}
-
-// waitForCapacity delays the read of a new hold while urgent captures lack a slot, so that it takes no time from them.
-func (c *capturer) waitForCapacity(ctx context.Context) {
-	for end := time.Now().Add(maxNewHoldDelay); time.Now().Before(end); {
-		c.server.mutex.Lock()
-		isSaturated := c.schedule.isSaturated()
-		if c.server.mutex.Unlock(); !isSaturated || !realtime.Sleep(ctx, completionTick) {
-			return
-		}
-	}
 }
 
 func (c *capturer) planCaptures() {

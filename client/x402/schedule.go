@@ -89,6 +89,11 @@ func (s *schedule) getPlannedTime(captureCount int) time.Duration {
 	return capacityFactor * time.Duration(captureCount) * s.captureCost
 }
 
+// hasCapacity reports whether admitRequest would accept a new hold, after pendingCount others and with a quarter of the margin to spare.
+func (s *schedule) hasCapacity(terms *protocol.Hold, pendingCount int, now time.Time) bool {
+	return s.getPlannedTime(s.backlog+pendingCount) <= terms.Expiry.Time().Sub(now)-s.margin/4*3
+}
+
 // admitRequest fails if the server may be unable to collect a further request of session.
 func (s *schedule) admitRequest(session *session, now time.Time) error {
 	if failureTime := s.getWindow(session.shard).failureTime; !failureTime.IsZero() && now.Sub(failureTime) > s.margin {
@@ -172,11 +177,6 @@ func (s *schedule) planCaptures(sessions []*session, fee protocol.Amount, now ti
 		}
 		return a.attemptTime.Compare(b.attemptTime)
 	})
-}
-
-// isSaturated reports whether an urgent capture waits for the other attempts.
-func (s *schedule) isSaturated() bool {
-	return s.attemptCount >= maxConcurrentCaptures && len(s.queue) > 0 && s.queue[0].priority < priorityPeriodic
 }
 
 // startAttempt returns the next session that has a free slot, or nil.

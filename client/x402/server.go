@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -32,6 +33,9 @@ const (
 	holdReadTimeout = 10 * time.Second
 	// maxHoldReads bounds the concurrent reads of unknown holds and of PayTo, which anyone can cause.
 	maxHoldReads = 128
+	// capacityTimeout bounds the wait of a new hold for the captures, and is followed by the check of any request.
+	capacityTimeout = 10 * time.Second
+	capacityTick    = 50 * time.Millisecond
 )
 
 // ErrUncollected reports that PayTo has not got the price of some served requests.
@@ -70,6 +74,9 @@ type Server struct {
 	store     *store
 	holdReads *semaphore.Weighted
 	capturer  *capturer
+	// capacityWait orders the calls of waitForCapacity, and pendingHoldCount counts the reads that have followed them.
+	capacityWait     *semaphore.Weighted
+	pendingHoldCount atomic.Int64
 	// hasAccount is set once PayTo is proved to have an account, which is never deleted.
 	hasAccount atomic.Bool
 
@@ -92,7 +99,7 @@ func newServer(options ServerOptions, wrapFS func(storage.FS) storage.FS) (*Serv
 	options.CaptureInterval, options.CaptureMargin = cmp.Or(options.CaptureInterval, DefaultCaptureInterval), cmp.Or(options.CaptureMargin, DefaultCaptureMargin)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	captureKey := protocol.Address(options.CaptureKey.Public())
-	s := &Server{options: options, holdReads: semaphore.NewWeighted(maxHoldReads), sessions: map[string]*session{}, offer: requirements{
+	s := &Server{options: options, holdReads: semaphore.NewWeighted(maxHoldReads), capacityWait: semaphore.NewWeighted(1), sessions: map[string]*session{}, offer: requirements{
 		Scheme: scheme, Network: formatNetwork(options.Ledger.GetNetworkID()), Asset: asset, PayTo: *cmp.Or(options.PayTo, &captureKey),
 		MaxTimeoutSeconds: int(protocol.ExecutionWindow.Seconds()),
 		Extra:             extra{CaptureKey: captureKey, CaptureMarginSeconds: uint32(math.Ceil(options.CaptureMargin.Seconds()))},
@@ -291,7 +298,9 @@ func (s *Server) findSession(ctx context.Context, payment commitment) (_ *sessio
 	if known != nil {
 		return known, "", nil
 	}
-	s.capturer.waitForCapacity(ctx)
+	s.waitForCapacity(ctx, terms)
+	s.pendingHoldCount.Add(1)
+	defer s.pendingHoldCount.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, holdReadTimeout)
 	defer cancel()
 	if err := s.holdReads.Acquire(ctx, 1); err != nil {
@@ -299,6 +308,23 @@ func (s *Server) findSession(ctx context.Context, payment commitment) (_ *sessio
 	}
 	defer s.holdReads.Release(1)
 	return s.openSession(ctx, terms)
+}
+
+// waitForCapacity slows new holds to the rate of captures, in the order of their arrival. A refusal would waste the read of the hold.
+func (s *Server) waitForCapacity(ctx context.Context, terms *protocol.Hold) {
+	ctx, cancel := context.WithTimeout(ctx, capacityTimeout)
+	defer cancel()
+	if s.capacityWait.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer s.capacityWait.Release(1)
+	for {
+		s.mutex.Lock()
+		hasCapacity := s.capturer.schedule.hasCapacity(terms, int(s.pendingHoldCount.Load()), time.Now())
+		if s.mutex.Unlock(); hasCapacity || !realtime.Sleep(ctx, capacityTick) {
+			return
+		}
+	}
 }
 
 // openSession uses the canonical id, so that another spelling of a hold gets the same session.

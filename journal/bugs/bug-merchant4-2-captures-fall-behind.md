@@ -8,6 +8,6 @@
 
 **Fix.** One schedule in both languages: bounded attempts that start when another ends, the order of expiry, a window for each shard, and 503 for a request that the measured rate could not collect. `CaptureAll` uses the same queue. [The states of a paid request](../decisions/paid-request-states.md) has the options that were rejected.
 
-**Cost.** An overloaded seller refuses requests, and so does one whose captures on a shard have failed for a whole margin.
+**Cost.** An overloaded seller delays new holds and refuses requests, and so does one whose captures on a shard have failed for a whole margin.
 
 **Tests.** `schedule_test.go`, and the schedule's test in `paidserver.test.js`. Both simulate the ledger.

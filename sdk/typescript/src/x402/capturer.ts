@@ -13,8 +13,7 @@ import type { SessionStore } from "./store.js";
 const CAPTURE_TICK_MS = 1_000;
 /** Ends an attempt, so that the first one after a stall has a current anchor. */
 const CAPTURE_TIMEOUT_MS = 10_000;
-const MAX_NEW_HOLD_DELAY_MS = 5_000;
-/** The time between two checks of captureAll and of waitForCapacity. */
+/** The time between two checks of captureAll. */
 const COMPLETION_TICK_MS = 50;
 /** Ends a captureAll without a signal, once no hold has completed for that long. */
 const PROGRESS_TIMEOUT_MS = 2 * Number(EXECUTION_WINDOW_MS);
@@ -49,11 +48,6 @@ export class Capturer {
     if (this.sessions.size > 0) this.priceRead ??= this.options.client.refreshPrices(this.shutdown.signal).catch(() => undefined).finally(() => (this.priceRead = undefined));
     this.store.flushRecords().catch(() => undefined); // Each request reports the failure.
     this.planCaptures();
-  }
-
-  /** Delays the read of a new hold while urgent captures lack a slot, so that it takes no time from them. */
-  async waitForCapacity(): Promise<void> {
-    for (const endMs = Date.now() + MAX_NEW_HOLD_DELAY_MS; this.schedule.isSaturated() && Date.now() < endMs; ) await setTimeout(COMPLETION_TICK_MS);
   }
 
   private planCaptures(): void {

@@ -49,7 +49,7 @@ interface ShardWindow {
  * enough to end one margin before it, and admits a request only if the whole backlog ends half a margin before it.
  */
 export class CaptureSchedule {
-  private queue: { session: VoucherSession; priority: Priority }[] = [];
+  private queue: VoucherSession[] = [];
   private readonly windows = new Map<number, ShardWindow>();
   private attemptCount = 0;
   /** Counts the holds with uncaptured charges or requests in flight. */
@@ -70,8 +70,13 @@ export class CaptureSchedule {
     return window;
   }
 
-  private getPlannedTimeMs(): number {
-    return CAPACITY_FACTOR * this.backlog * this.captureCostMs;
+  private getPlannedTimeMs(captureCount = this.backlog): number {
+    return CAPACITY_FACTOR * captureCount * this.captureCostMs;
+  }
+
+  /** Reports whether admitRequest would accept a new hold, after pendingCount others and with a quarter of the margin to spare. */
+  hasCapacity({ expiryMs }: VoucherSession, pendingCount: number, nowMs: number): boolean {
+    return this.getPlannedTimeMs(this.backlog + pendingCount) <= expiryMs - nowMs - (3 * this.marginMs) / 4;
   }
 
   /** Throws if the server may be unable to collect a further request of session. */
@@ -137,24 +142,19 @@ export class CaptureSchedule {
       const order = priority === Priority.Overdue ? -index : priority === Priority.Urgent ? index : session.attemptTimeMs;
       return priority === undefined ? [] : [{ session, priority, order }];
     });
-    this.queue = due.sort((first, second) => first.priority - second.priority || first.order - second.order);
+    this.queue = due.sort((first, second) => first.priority - second.priority || first.order - second.order).map(({ session }) => session);
   }
 
   isHalfIdle(): boolean {
     return this.attemptCount <= MAX_CONCURRENT_CAPTURES / 2;
   }
 
-  /** Reports whether an urgent capture waits for the other attempts. */
-  isSaturated(): boolean {
-    return !this.isHalfIdle() && (this.queue[0]?.priority ?? Priority.Periodic) < Priority.Periodic;
-  }
-
   /** Returns the next session that has a free slot. */
   startAttempt(nowMs: number): VoucherSession | undefined {
     const hasSlot = ({ attemptCount, limit }: ShardWindow) => attemptCount < limit;
     if (this.attemptCount >= MAX_CONCURRENT_CAPTURES) return undefined;
-    const index = this.queue.findIndex(({ session }) => hasSlot(this.getWindow(session)));
-    const session = index < 0 ? undefined : this.queue.splice(index, 1)[0]?.session;
+    const index = this.queue.findIndex((session) => hasSlot(this.getWindow(session)));
+    const session = index < 0 ? undefined : this.queue.splice(index, 1)[0];
     if (!session) return undefined;
     this.attemptCount++;
     this.getWindow(session).attemptCount++;

@@ -1,6 +1,7 @@
 /// <reference types="node" />
 // The entry point "salvora/x402-server". Unlike the main one, it needs Node.js.
 import type { IncomingMessage, ServerResponse } from "node:http";
+import { setTimeout } from "node:timers/promises";
 
 import { checkBigint, checkKeys, checkString } from "../arguments.js";
 import type { CallOptions } from "../cancellation.js";
@@ -23,6 +24,9 @@ const DEFAULT_CAPTURE_MARGIN_MS = 600_000;
 const HOLD_READ_TIMEOUT_MS = 10_000;
 /** Bounds the concurrent reads of unknown holds and of payTo, which anyone can cause. */
 const MAX_HOLD_READS = 128;
+/** Bounds the wait of a new hold for the captures, and is followed by the check of any request. */
+const CAPACITY_TIMEOUT_MS = 10_000;
+const CAPACITY_TICK_MS = 50;
 
 export { CollectionUnknownError, UncollectedError } from "./attempt.js";
 
@@ -51,6 +55,7 @@ export class PaymentServer {
   private readonly capturer: Capturer;
   /** The pending ones, by hold id or address. */
   private readonly reads = new Map<string, Promise<unknown>>();
+  private lastCapacityWait = Promise.resolve();
   /** Is set once payTo is proved to have an account, which is never deleted. */
   private hasAccount: boolean;
 
@@ -168,7 +173,7 @@ export class PaymentServer {
     const known = this.sessions.get(session.id);
     if (known) return known;
     const { client } = this.options;
-    await this.capturer.waitForCapacity();
+    await this.waitForCapacity(session);
     const state = await this.readLedger(session.id, (options) => client.getHold(session.terms, options));
     if (!this.sessions.has(session.id)) {
       // A client never returns to a refused hold.
@@ -179,6 +184,14 @@ export class PaymentServer {
       this.sessions.set(session.id, session);
     }
     return this.sessions.get(session.id) ?? session;
+  }
+
+  /** Slows new holds to the rate of captures, in the order of their arrival. A refusal would waste the read of the hold. */
+  private waitForCapacity(session: VoucherSession): Promise<void> {
+    const endMs = Date.now() + CAPACITY_TIMEOUT_MS;
+    return (this.lastCapacityWait = this.lastCapacityWait.then(async () => {
+      while (Date.now() < endMs && !this.capturer.schedule.hasCapacity(session, this.reads.size, Date.now())) await setTimeout(CAPACITY_TICK_MS);
+    }));
   }
 
   /** Throws unless a capture of price costs only its fee. */
