@@ -15,3 +15,5 @@ A suspension after a slow download ended on the same figure.
 **What remains.** The validator's committed capacity, and so its turn as a leader or relay, still recovers over epochs. A slow disk still delays its answers to probes.
 
 **Test.** `TestMemberThatIsFastAgainVotesWithinTheEpoch`. Without the fix, the member casts no vote in 30 s.
+
+**Measured.** The tester's script is right in three runs: the validator was light in 9-15 of 45 samples, which begin 15 s after its limits end.

@@ -1,0 +1,55 @@
+# limits4-1: one payer's transfers with 256 small payments stalled its committee
+
+**Found by** an independent tester (a model), on real processes. At 4-10 such transfers a second, other payers waited 14-32 s, and 14-24 honest terms ended by votes.
+
+**Cause.** A payment below the account price to another shard needs a proof of its payee, so one such transfer has about 1 MB. The limits on its way counted transfers, blocks or seconds.
+The tester named the leader's limits. Fixing only those left a p99 of 10-32 s (simulated): most of the bytes were proofs that members fetched and forwarded, and the leader then refused.
+
+## Fix, and what each part gains
+
+Simulated with two committees of desktops at 2.4 times the simulator's CPU costs, 200,000 accounts, 100 ordinary payments/s, and 8 wide transfers/s for 20 s.
+These runs gave the simulator's links the transport's priorities. Without them, heartbeats wait behind blocks, which does not happen between processes.
+Each row leaves one part out. The figures are the other payers' longest wait, and the terms that votes ended.
+
+| Part left out | 2 x 6, seeds 1; 3 | 2 x 25, seed 1 |
+|---|---|---|
+| All (d197c9fd) | 16.4 s, 10; 12.0 s, 5 | 15.0 s, 10 |
+| None | 2.2 s, 0; 1.9 s, 0 | 3.2 s, 0 |
+| A member fetches one full witness ahead of the blocks for each payer (`proofWindows`) | 9.0 s, 4; 5.7 s, 3 | 10.9 s, 6 |
+| Only one uncertified block has transfers above the weight of 256, and no term starts with one. Members do not blame a leader for that wait. (Only the leader's half was left out.) | 2.6 s, 0; 2.3 s, 0 | 5.1 s, 1 |
+| A forward's timeout follows the bytes in flight. It was 500 ms, after which relays got copies. | 3.0 s, 0; 3.4 s, 0 | 5.1 s, 2 |
+| After a block of 512 kB, the members' progress clock runs at half speed, and the limit for inclusion is tripled | 4.3 s, 1; 1.9 s, 0 | 3.1 s, 0 |
+| A member's pause after a refusal follows the transfer's weight | 2.2 s, 0; 1.9 s, 0 | 3.1 s, 0 |
+| A committee with under five relays gets a block as one compressed fragment, so a retransmission is a reminder. It was a whole copy for each member every 500 ms. | No change | No change |
+
+The last two look useless here, and the pause was removed for a moment. With seeds 2-5 at 2 x 25, the longest waits were 2.8-3.4 s with it, and 3.4-7.2 s and two ended terms without.
+The last part matters at 2 x 4: 1.6 s and no ended term, against 5.3 s and two.
+
+**Measured** with the tester's script on 12 processes: the other payers waited at most 1.5-2.1 s in four runs, and no term ended by votes. d197c9fd had 20.9 s. Of 240 wide transfers, 151-170 settled during the run.
+The control, with single payees, had 2.7 s. The first of those runs had a window that counted proofs.
+
+## Tried and rejected
+
+- **A window of 512 proofs** gave 4.0-5.6 s, and ended terms (simulated, before the changes to timeouts and pauses).
+- **A window of 256 proofs of any size** left 572 of 100,000 small payments to existing accounts unsettled, at 5,000/s from one payer. It now counts 5 kB for a requested proof, and then the true size.
+- **Charging a block's excess to the next blocks** was not built. It needs a correct rate limit, which one such block cannot prove, and members would take the wait for censorship.
+
+## Cost
+
+Simulated. The fix adds rules, and deletes none.
+
+- Ordinary load, `mixed`, 2 x 25, 3,000/s, three seeds: the worst p99 is 1.06, 1.11 and 0.97 s, and was 1.06, 1.12 and 0.99 s. With a burst of 12,000/s it is 1.41, 1.52 and 1.28 s, and was 1.39, 1.38 and 1.26 s.
+  The new build also has a change for roots with weak members.
+- One payer's 5,000 small payments/s to existing accounts all settle, with a p99 of 13.8 s instead of 12.1 s. Its transfers with 32 new payees settle less often: 478 of 1,280 instead of 740, with no ended term instead of five.
+- 3,000 small payments/s from many payers have a p99 of 1.3 s instead of 3.6 s.
+- A faulty leader that fills blocks with 512 kB can be two to three times as slow before it loses its term. One that includes heavy transfers of its own can pass over those of others for its term.
+
+## What remains
+
+- **Many payers** with wide transfers each have a window. With 20, the others waited up to 6.3 s, and three terms ended (simulated; 20.8 s and seven before).
+- **A slow successor** can fall behind on such blocks, and lose its term: once in a run on `mixed`, with a wait of 4.8 s (simulated).
+- **Inflated proofs.** The window learns a proof's size when it arrives. A payer that fills an inbox bucket can make its first 256 proofs far larger than 5 kB (by reading).
+- **A transfer that no block can hold**, above the weight of 8,192, is `busy` until it expires (by reading). Sharing paths within a witness would end that, and needs a new encoding.
+
+**Tests.** `TestWideTransfersOfOnePayerEndNoTerm` fails on d197c9fd. For the parts: `TestMemberFetchesOneFullWitnessOfAPayerAheadOfTheBlocks`, `TestHeavyTransferWaitsForTheCertificateOfThePreviousOne`,
+`TestOnlyHeavyTransfersMayWaitBehindAHeavyOne`, `TestSlowBlocksAtMostDoubleADeadline` and `TestRetransmissionWithoutRelaysRepeatsNoPayload`.
