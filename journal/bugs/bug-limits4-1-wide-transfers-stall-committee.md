@@ -46,7 +46,7 @@ Simulated. The fix adds rules, and deletes none.
 
 ## What remains
 
-- **Many payers** with wide transfers each have a window. With 20, the others waited up to 6.3 s, and three terms ended (simulated; 20.8 s and seven before).
+- **Many payers** with wide transfers each have a window. With 20, the others waited up to 6.3 s, and three terms ended (simulated; 20.8 s and seven before). With 100 such payers in the same client as the others, 33 of 900 ordinary payments were still open 4 s after the load (`TestWideTransfersOfManyPayersDelayNoOtherPayer`, expected to fail).
 - **A slow successor** can fall behind on such blocks, and lose its term: once in a run on `mixed`, with a wait of 4.8 s (simulated).
 - **Inflated proofs.** The window learns a proof's size when it arrives. A payer that fills an inbox bucket can make its first 256 proofs far larger than 5 kB (by reading).
 - **A transfer that no block can hold**, above the weight of 8,192, is `busy` until it expires (by reading). Sharing paths within a witness would end that, and needs a new encoding.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -21,19 +22,39 @@ func (c *takeoverCounter) Write(lines []byte) (int, error) {
 	return len(lines), nil
 }
 
-// Each transfer of the burst needs 256 proofs of absence, and 20 a second are many times what the links carry.
-func TestWideTransfersOfOnePayerEndNoTerm(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
+// runWideBurst returns the report and the takeovers of a run in which payerCount payers send rate transfers a second. Each needs
+// 256 proofs of absence, and 20 a second are many times what the links carry.
+func runWideBurst(t *testing.T, payerCount, rate int) (*Report, int64) {
 	options := newOptions()
 	options.Shape = genesis.Shape{CommitteeCount: 2, RootSize: 7, Fee: 1, AccountPrice: new(protocol.Amount(2))}
-	options.ValidatorCount, options.Rate, options.BurstRate, options.BurstPayeeCount = 20, 50, 20, protocol.MaxPayees
+	options.ValidatorCount, options.Rate = 20, 50
+	options.BurstRate, options.BurstPayerCount, options.BurstPayeeCount = rate, payerCount, protocol.MaxPayees
 	options.WarmUp, options.Duration, options.DrainTimeout = 5*time.Second, 18*time.Second, 4*time.Second
 	var takeovers takeoverCounter
 	options.Log = &takeovers
 	report := runOnDesktops(t, options, func(int) float64 { return 0 })
+	return report, takeovers.Load()
+}
+
+func TestWideTransfersOfOnePayerEndNoTerm(t *testing.T) {
+	longtest.SkipIfShort(t)
+	t.Parallel()
+	report, takeoverCount := runWideBurst(t, 1, 20)
 	require.Equal(t, report.Submitted, report.Settled)
 	require.Less(t, report.SettleMaxMillis, 4000.0)
 	require.GreaterOrEqual(t, report.Burst.Settled, 20)
-	require.Zero(t, takeovers.Load())
+	require.Zero(t, takeoverCount)
+}
+
+func TestWideTransfersOfManyPayersDelayNoOtherPayer(t *testing.T) {
+	longtest.SkipIfShort(t)
+	t.Parallel()
+	report, takeoverCount := runWideBurst(t, 100, 40)
+	knownbug.Expect(t, "limits4-1", knownbug.Checks{
+		Fixed: func(t testing.TB) {
+			require.Less(t, report.SettleMaxMillis, 4000.0)
+			require.Zero(t, takeoverCount)
+		},
+		Bound: func(t testing.TB) { require.Greater(t, report.Settled, report.Submitted/2) },
+	})
 }
