@@ -4,6 +4,6 @@ Found by an independent tester (a model). `after`, a `maxCharge` in the options 
 
 **Cause.** Only the objects that get signed had their keys checked.
 
-**Fix.** The constructor and every call check their options, and refuse a bare `AbortSignal`. docs/api.md says that TypeScript has no `after`.
+**Fix.** The constructor, `watchPayments` and every call check their options, and refuse a bare `AbortSignal`. docs/api.md says that TypeScript has no `after`.
 
 **Test.** "every call refuses an unknown option" in `orders.test.js`.

@@ -1,7 +1,7 @@
 import { createGenesisCursor, formatAccountCursor, getRootHeight, parseAccountCursor, type AccountCursor } from "./accountcursor.js";
 import type { AgeOptions } from "./age.js";
 import { isAncestryError } from "./ancestry.js";
-import { checkString } from "./arguments.js";
+import { checkKeys, checkString } from "./arguments.js";
 import { verifyOpeningTotals } from "./balance.js";
 import { Client } from "./client.js";
 import { waitBeforeRetry } from "./connection.js";
@@ -61,6 +61,7 @@ export class GapError extends IncompleteError {
  * proofs of the account show that no event is missing, so a credit appears once it is settled. Otherwise it throws IncompleteError.
  */
 export async function* watchPayments(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
+  checkKeys("options", options, ["url", "address", "checkpoint", "cursor", "balanceUrls", "timeoutMs", "signal", "onRetry", "maxAgeMs", "acceptFrozen"]);
   const feed = new Feed(options);
   let isAfterGap = false;
   for (let failureCount = 0; !options.signal?.aborted; await waitBeforeRetry(failureCount++)) {

@@ -16,7 +16,7 @@ import { fileURLToPath } from "node:url";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, concatBytes } from "@noble/curves/utils.js";
-import { ChargeError, Client, FeeNotCoveredError, Payer, SigningKey, signTransfer } from "salvora";
+import { ChargeError, Client, FeeNotCoveredError, Payer, SigningKey, signTransfer, watchPayments } from "salvora";
 
 import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
 import { GetDebitsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
@@ -285,6 +285,7 @@ test("every call refuses an unknown option", async () => {
     ...[client.createTransfer(key, { payments }, options), client.createRequestedTransfer(key, "", options), client.verifyPayment({}, options)],
     ...[client.submitTransfer(transfer, options), client.settleTransfer(transfer, options), client.awaitOutcome(transfer, options)],
     ...[payer.payOrder({ name: "a", payments }, options), payer.findOrder({ name: "a", payments }, options), payer.flushJournal(options)],
+    watchPayments({ url: gatewayURL, address: key.address, checkpoint, ...options }).next(),
   ];
   await Promise.all(calls.map((call) => assert.rejects(call, /has the key "after"/)));
   await assert.rejects(client.getBalance(key.address, /** @type {never} */ (AbortSignal.timeout(1))), /expected \{ signal \}/);
