@@ -17,7 +17,7 @@ func NewGatewayMux(gateway salvorav1connect.GatewayServiceHandler, ledger http.H
 	path, handler := salvorav1connect.NewGatewayServiceHandler(gateway, newHandlerOptions())
 	mux := newLedgerMux(ledger)
 	mux.Handle(path, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "gateway reads", maxBulkReads))
-	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitUnaryCall(disableProxyBuffering(handler), maxStreamMessageBytes), "feeds", maxStreams))
+	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitUnaryCall(disableProxyBuffering(handler), maxStreamMessageBytes), "feeds", maxCalls))
 	return mux
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -217,4 +218,27 @@ func TestPageHoldsATransferBetweenTwoPayouts(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Events, 1)
 	require.Len(t, page.Payouts, 2)
+}
+
+func TestOneClientGetsAPaymentOnEachOf600Feeds(t *testing.T) {
+	const feedCount = 600
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	service := salvorav1connect.NewGatewayServiceClient(&http.Client{Transport: transport}, f.url)
+	var streams []*connect.ServerStreamForClient[salvorav1.WatchPaymentsResponse]
+	for range feedCount {
+		stream, err := service.WatchPayments(f.ctx, &salvorav1.WatchPaymentsRequest{Address: f.merchant.String(), OmitProofs: true})
+		require.NoError(t, err)
+		require.True(t, stream.Receive(), "feed %d: %v", len(streams), stream.Err())
+		streams = append(streams, stream)
+	}
+	id := f.payMerchant(0)
+	for _, stream := range streams {
+		for len(stream.Msg().GetEvents()) == 0 {
+			require.True(t, stream.Receive(), stream.Err())
+		}
+		require.Equal(t, id.String(), stream.Msg().GetEvents()[0].GetTransfer().GetId())
+	}
 }

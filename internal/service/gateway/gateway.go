@@ -141,6 +141,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 	}
 	s := &service{
 		Config: &g.Config, ledger: g.ledger, store: store, timeline: newTimeline(len(progress.Cursor)), openings: newOpeningBalances(&g.Config),
+		feedReads: semaphore.NewWeighted(maxFeedReads),
 	}
 	for shard := range protocol.ShardID(len(progress.Cursor)) {
 		p := &pruner{store: store, shard: shard, retention: g.Retention, startTime: time.Now()}
@@ -159,7 +160,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 			config: &g.Config, ledger: s.ledger, queuedBytes: queuedBytes, shard: protocol.ShardID(shard), nextHeight: offset.GetHeight(),
 			onRetired: s.backfillers[shard].setRetiredHead,
 		}
-		w := &writer{store: store, timeline: s.timeline, pruner: s.backfillers[shard].pruner}
+		w := &writer{store: store, timeline: s.timeline, pruner: s.backfillers[shard].pruner, subscriptions: &s.subscriptions}
 		workers.Go(func() error { return f.followBlocks(ctx, w.writeDownload) })
 		workers.Go(func() error { return s.backfillers[shard].fillGaps(ctx) })
 	}

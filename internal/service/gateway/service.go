@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/salvora/internal/client/nodepool"
 	"github.com/salvora/salvora/internal/client/reader"
@@ -25,11 +26,12 @@ import (
 )
 
 const (
-	// pollInterval is the time between two reads of a waiting call. A feed reads the store at its own
-	// cursor, so a slow subscriber needs no queue, and delays nobody.
+	// pollInterval is the time between two reads of a waiting call.
 	pollInterval = 50 * time.Millisecond
 	// heartbeatInterval is the longest silence of a feed. Heartbeats keep an idle cursor within retention.
 	heartbeatInterval = time.Second
+	// maxFeedReads bounds the concurrent reads of the store by feeds, like that of histories.
+	maxFeedReads = 64
 	// catchUpTimeout bounds a call's wait for the heads.
 	catchUpTimeout = 5 * time.Second
 	// followerDelay is the time in which a follower normally stores a final block.
@@ -46,7 +48,10 @@ type service struct {
 	ledger      *reader.Reader
 	store       *paymentstore.Store
 	timeline    *timeline
-	isSalvaged  atomic.Bool // No damaged database waits to be copied.
+	// A feed reads the store at its own cursor, so a slow subscriber needs no queue, and delays nobody.
+	subscriptions subscriptions
+	feedReads     *semaphore.Weighted // Keeps thousands of backlogs from starving the followers.
+	isSalvaged    atomic.Bool         // No damaged database waits to be copied.
 }
 
 func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryRequest) (*salvorav1.GetHistoryResponse, error) {
@@ -151,14 +156,13 @@ func (s *service) WatchPayments(
 		return err
 	}
 	start := &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor()}
+	changed, unsubscribe := s.subscriptions.subscribeAccount(query.Address)
+	defer unsubscribe()
 	for sendTime := (time.Time{}); ctx.Err() == nil; {
 		isFilling := s.newFillingCheck()
-		if query.End, _, err = s.getEnd(); err != nil {
-			return err
-		}
-		page, err := s.store.ReadPage(query)
+		page, err := s.readFeedPage(ctx, query)
 		if err != nil {
-			return convertStoreError(err)
+			return err
 		}
 		query.Cursor = page.Cursor
 		if len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
@@ -173,10 +177,26 @@ func (s *service) WatchPayments(
 			return newPrunedError(page, start, formatCursor)
 		}
 		if page.IsLast {
-			realtime.Sleep(ctx, pollInterval)
+			select {
+			case <-changed:
+			case <-time.After(heartbeatInterval - time.Since(sendTime)): // It also finds what a backfiller has added.
+			case <-ctx.Done():
+			}
 		}
 	}
 	return ctx.Err()
+}
+
+func (s *service) readFeedPage(ctx context.Context, query *paymentstore.Query) (_ *paymentstore.Page, err error) {
+	if err := s.feedReads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.feedReads.Release(1)
+	if query.End, _, err = s.getEnd(); err != nil {
+		return nil, err
+	}
+	page, err := s.store.ReadPage(query)
+	return page, convertStoreError(err)
 }
 
 func (s *service) GetDebits(_ context.Context, request *salvorav1.GetDebitsRequest) (*salvorav1.GetDebitsResponse, error) {

@@ -7,15 +7,17 @@ import (
 
 // writer stores one shard's downloads.
 type writer struct {
-	store    *paymentstore.Store
-	timeline *timeline
-	pruner   *pruner
+	store         *paymentstore.Store
+	timeline      *timeline
+	pruner        *pruner
+	subscriptions *subscriptions
 }
 
 func (w *writer) writeDownload(d download) error {
 	if err := w.store.AddSegment(&protocol.Segment{Blocks: d.blocks, Proof: protocol.BlockProof{Final: *d.head}}); err != nil {
 		return err
 	}
+	w.subscriptions.notifyAccounts(d.blocks)
 	w.timeline.addDownload(d)
 	return w.pruner.observeHead(d.head.Header.Timestamp)
 }
