@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/client/nodepool"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -59,4 +60,23 @@ func TestBlockScanResumesAtTheNextStoredBlock(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.expected, height, "%+v", test)
 	}
+}
+
+func TestGapInTheSecondReadOfABacklogIsMeasuredUpToTheProof(t *testing.T) {
+	const prunedCount = 1500 // More than the first waypoint follows.
+	events, start, end := newBacklog(3500)
+	f := &feed{gateway: &Gateway{node: new(nodepool.Endpoint)}, buffer: newFeedBuffer(start), end: end, position: end}
+	f.buffer.maxPages = 1
+	f.buffer.setTargets(end)
+	f.buffer.addEvents(events)
+	require.ErrorIs(t, f.deliverPages(t.Context()), errRestartStream)
+	readRest := func() error {
+		f.buffer.addEvents(events[prunedCount:])
+		f.position, f.end, f.gap = end, end, &GapError{Reason: "pruned"}
+		return f.deliverPages(t.Context())
+	}
+	require.ErrorIs(t, readRest(), errRestartStream)
+	var gap *GapError
+	require.ErrorAs(t, readRest(), &gap)
+	require.EqualValues(t, prunedCount, gap.ResumeCursor.GetAccount().Balance.Int64())
 }

@@ -223,12 +223,11 @@ test("says that a gateway with chosen accounts lacks the transfers of others", a
   assert.doesNotMatch(await result.innerText(), /No final transfer/);
 });
 
-test("shows the rate and the latency of a single payment", async () => {
-  const startMs = Date.now();
-  network.runCommand(...payArguments, "1");
-  const times = [0, 1, 2].map((index) => new Date(startMs - (startMs % 3000) + index * 3000).toLocaleTimeString("en-GB")).join("|");
-  await page.locator("#throughput .sample title", { hasText: new RegExp(`^(${times}): (0\\.[37]|1(\\.\\d)?) transfers/s`) }).first().waitFor({ state: "attached" });
-  await page.locator("#latency .sample title", { hasText: new RegExp(`^(${times}): [1-9]`) }).first().waitFor({ state: "attached" });
+test("shows the rate and the latency of one payment in 2 s", async (context) => {
+  const timer = setInterval(() => network.runCommand("pay", "--dir", "net", "--key", "payer.json", "--to", payer, "--amount", "1"), 2000);
+  context.after(() => clearInterval(timer));
+  await page.waitForFunction(() => /^Transfers\/s\s+0\.[37]\s+Commit p99\s+[1-9]/.test(String(document.getElementById("summary")?.innerText)));
+  await page.locator("#latency .sample title", { hasText: /: [1-9]/ }).first().waitFor({ state: "attached" });
 });
 
 test("does not call a committee with transfers idle before its report", async () => {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -74,6 +75,12 @@ func TestEveryReaderRefusesEveryCursorOfALostChain(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrForked, name)
 	}
 	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), later)
+
+	_, err = f.fetchFirstMessage(&salvorav1.WatchPaymentsRequest{Address: f.merchant.String(), Cursor: provedFeed.GetCursor()})
+	knownbug.Expect(t, "c2-cursor", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Equal(t, connect.CodeDataLoss, connect.CodeOf(err)) },
+		Bound: func(t testing.TB) { require.Regexp(t, `^c2\.`, provedFeed.GetCursor()) },
+	})
 }
 
 func TestLightClientGetsOnlyCursorsOfTheFormC2(t *testing.T) {
