@@ -120,6 +120,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Faulty validators, and what they found](experiments/faulty-validators.md)
 - [The last checks of format 3](experiments/final-checks-of-format-3.md)
 - [Commit 63b044f on one machine](experiments/final-single-machine.md)
+- [Why other payers wait 38-41 s in `flooding-payer`](experiments/flooding-payer-bottleneck.md)
 - [Results of format 1](experiments/format-1-results.md)
 - [Simulating 4,000 validators, and the limit at 400 committees](experiments/full-size-simulation.md)
 - [The cost of a handover](experiments/handover-cost.md)
@@ -182,7 +183,12 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A holder that claims a lost block delayed the copy of earlier blocks](bugs/bug-claimed-block-hides-earlier-blocks.md)
 - [client5-1: after a fork, a shared journal pays an order twice](bugs/bug-client5-1-shared-journal-hides-fork.md)
 - [client5-2: a cursor of a lost chain skipped live payments](bugs/bug-client5-2-cursor-of-a-lost-chain.md)
+- [client5-3: a repeated gap kept a feed spinning](bugs/bug-client5-3-repeated-gap.md)
+- [client5-4: a statement waited for credits from after its period](bugs/bug-client5-4-statement-waits-for-later-credits.md)
+- [client5-5: `history --reference` omitted the earlier networks](bugs/bug-client5-5-reference-search-after-a-move.md)
 - [`IsRepeat` was false twice for one order](bugs/bug-client5-6-repeated-order-is-no-repeat.md)
+- [client5-7: the cursor that skips `pruned` never resumed a busy feed](bugs/bug-client5-7-skip-cursor-of-a-busy-feed.md)
+- [client5-8: a statement blamed credits that had settled](bugs/bug-client5-8-statement-blames-settled-credits.md)
 - [A replayed page skips payments](bugs/bug-clients-1-replayed-page.md)
 - [clients-11: a stalled shard made a gateway refuse the payments of healthy ones](bugs/bug-clients-11-batch-holds-quota.md)
 - [clients-12: a gateway stayed on a first `--url` that answered `busy` or nothing](bugs/bug-clients-12-gateway-stays-on-first-url.md)
@@ -203,6 +209,11 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [core5-3: one fragment keeps a committee's movers from syncing](bugs/bug-core5-3-abandoned-fragment-blocks-movers.md)
 - [core5-4: invented credits evicted the archives](bugs/bug-core5-4-invented-credits-evict-archives.md)
 - [core5-5: no backup helped while most leaders withheld their headers](bugs/bug-core5-5-every-leader-withholds.md)
+- [dashboard4-1: the dashboard called a network with payments idle](bugs/bug-dashboard4-1-sparse-load-shown-as-idle.md)
+- [dashboard4-2: a gateway with chosen accounts denied a committed transfer](bugs/bug-dashboard4-2-transfer-of-another-account.md)
+- [dashboard4-3: a hold's open and void had no amount and no payee](bugs/bug-dashboard4-3-hold-without-amount.md)
+- [dashboard4-4: "0 terms led, 1 failed"](bugs/bug-dashboard4-4-terms-led.md)
+- [dashboard4-5: one stalled committee hid the others' rate and the epochs](bugs/bug-dashboard4-5-one-stall-hides-all-load.md)
 - [A download that started before discovery pinned its state at one node](bugs/bug-download-single-pin.md)
 - [The order of escalations decided whether a slow leader was replaced](bugs/bug-escalation-order.md)
 - [A gateway served invalid segments for blocks with a witness](bugs/bug-gateway-drops-witnesses.md)
@@ -272,6 +283,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Large transfers of a few payers made other payers `busy`](bugs/bug-limits-3-other-payers-busy.md)
 - [limits-4: a second process with a wrong clock signed, because the original got no report](bugs/bug-limits-4-original-gets-no-report.md)
 - [A record reported a payment that the move had lost](bugs/bug-limits-5-lost-payment-still-reported.md)
+- [limits4-1: one payer's transfers with 256 small payments stalled its committee](bugs/bug-limits4-1-wide-transfers-stall-committee.md)
 - [limits4-2: look-ups of many pruned transfers make almost no progress](bugs/bug-limits4-2-late-lookups.md)
 - [limits4-4, U28: a validator that was fast again stayed light for the rest of the epoch](bugs/bug-limits4-4-fast-validator-stays-light.md)
 - [load-1: Short epochs passed a shard to a committee without a quorum](bugs/bug-load-1-unready-stayers.md)
@@ -319,6 +331,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [merchant-8: a retired shard's lost blocks blocked every history of a new gateway](bugs/bug-merchant-8-retired-shard-blocks-histories.md)
 - [merchant4-1, public4-1: requests that a crash or a full disk interrupted were charged](bugs/bug-merchant4-1-interrupted-requests-charged.md)
 - [merchant4-10: `CaptureAll` succeeded although nothing was collected](bugs/bug-merchant4-10-capture-all-hides-loss.md)
+- [merchant4-11: a history ended with `pruned` although no event was missing](bugs/bug-merchant4-11-pruned-without-a-missing-event.md)
 - [merchant4-2, merchant4-3: captures fell behind until the holds expired](bugs/bug-merchant4-2-captures-fall-behind.md)
 - [merchant4-4, public4-2: the TypeScript seller charged requests that its handler had failed](bugs/bug-merchant4-4-failed-handler-charged.md)
 - [merchant4-5, public4-11: the TypeScript seller exited if the application had answered first, and failed under HTTP/2](bugs/bug-merchant4-5-seller-exits.md)
@@ -480,6 +493,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [record4-2: after a slot move, every TypeScript `payOrder` waits for any stalled committee](bugs/bug-record4-2-order-waits-for-stalled-shard.md)
 - [record4-3: a restart at a shard's last block removes its last blocks from the archive](bugs/bug-record4-3-retired-shard-loses-last-blocks.md)
 - [record4-4: the scan for the debits of a moved payer waits for a stalled shard that never owned it](bugs/bug-record4-4-scan-waits-for-unrelated-shard.md)
+- [repros-1: at a lost segment, a block scan's cursor skipped to the present](bugs/bug-repros-1-block-scan-skips-to-the-present.md)
 - [repros-1: a feed reported `pruned` for blocks that its gateway had](bugs/bug-repros-1-feed-scan-ignores-gateway.md)
 - [repros-2: a repeated `validator join` deposited a second bond](bugs/bug-repros-2-second-bond-within-max-age.md)
 - [repros-3: `pay` was four times as slow on a slow link (partly open)](bugs/bug-repros-3-order-on-a-slow-link.md)
@@ -498,6 +512,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [scale4-3: the shipped service silently ran without BBR](bugs/bug-scale4-3-refused-congestion-control.md)
 - [scale4-4: a leader whose blocks a backup certified stopped proposing](bugs/bug-scale4-4-leaked-pipeline-slots.md)
 - [U1: an unfinished payout whose journal entry was lost paid again under another name](bugs/bug-u1-lost-unfinished-payout.md)
+- [U16: a gateway served only a few hundred feeds](bugs/bug-u16-few-feeds.md)
 - [U2 and U3: what remains of the detection of a revert](bugs/bug-u2-u3-limits-of-revert-detection.md)
 - [U7: no outcome after a move for a transfer that expired while a shard retired](bugs/bug-u7-expiry-across-a-retirement.md)
 - [Paid requests reported an unknown outcome as a loss](bugs/bug-x402-unknown-capture-reported-as-loss.md)
