@@ -471,3 +471,33 @@ func TestLargePayerDoesNotWaitForItsBacklogAfterAnOverloadByMany(t *testing.T) {
 	f.AddTransfer(transfer, f.Elapsed())
 	require.True(t, f.RunUntil(func() bool { return transfer.IsDone }, 3*time.Second))
 }
+
+// The committee carries 2,200 transfers/s with slow certificates, and serves the 1,400/s of the neighbors first. Before that,
+// it carries 800/s for 10 s, and refuses half of the neighbors' attempts.
+func TestNeighborsDoNotYieldToAFloodingPayerOfTheSameClient(t *testing.T) {
+	const neighborCount, neighborRate = 140, 10
+	f := newFixture(t)
+	f.blockLimit, f.finalityDelay, f.certifyMillis = 550, time.Second, 300
+	f.After(3*time.Second, func() { f.blockLimit, f.finalityDelay, f.certifyMillis = 200, 2500*time.Millisecond, 1200 })
+	f.After(13*time.Second, func() { f.blockLimit = 550 })
+	isOfPayer := func(transfer *Transfer) bool { return transfer.Owner == "payer" }
+	f.repeatCallback(round/2, func() {
+		neighbors := slices.DeleteFunc(slices.Clone(f.queue), isOfPayer)
+		f.queue = slices.Concat(neighbors, slices.DeleteFunc(f.queue, func(transfer *Transfer) bool { return !isOfPayer(transfer) }))
+	})
+	f.getBusyReason = func(transfer *Transfer) salvorav1.BusyReason {
+		if f.blockLimit == 200 && !isOfPayer(transfer) && f.Random().IntN(2) == 0 {
+			return salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED
+		}
+		return 0
+	}
+	f.addLoad("payer", 3500, 0, 40*time.Second)
+	for neighbor := range neighborCount {
+		f.addLoad("early "+strconv.Itoa(neighbor), neighborRate, time.Duration(neighbor)*time.Millisecond, 30*time.Second)
+		f.addLoad("late "+strconv.Itoa(neighbor), neighborRate, 30*time.Second+time.Duration(neighbor)*time.Millisecond, 10*time.Second)
+	}
+	f.runUntilDone()
+	for neighbor := range neighborCount {
+		require.Less(t, f.maxLatencies["late "+strconv.Itoa(neighbor)], 5*time.Second)
+	}
+}
