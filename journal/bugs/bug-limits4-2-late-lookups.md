@@ -22,7 +22,7 @@ scanned the cache. The TypeScript client had no sharing at all: every transfer d
 It fetched the other's segments one at a time from peers, which send it 0.5 MB/s each. A first version judged ownership by whole segments, and a
 query could then stay `pruned` in company although it was decided alone; the seeded test found that.
 
-**Result.** All 72,000 had their outcome after 56 s (measured, on 4 cores that also ran the 8 validators and simulations).
+**Result.** All 72,000 had their outcome after 56, 31 and 46 s (measured, three runs, on 4 cores that also ran the 8 validators and simulations).
 
 **Cost.** A look-up that arrives during a pass waits for its end, so a single one can take up to twice as long beside others.
 Prefetching downloads up to 7 ranges of 32 blocks below the oldest period.

@@ -21,7 +21,9 @@ But the payer's flow caused that latency, and took whatever was freed. The share
 **What failed.** Decaying refusals would also cover a payer in another client. But an overload by many payers then ends and restarts in a cycle: 10-20 s after it, the p99 was
 32, 29, 17 and over 30 s, against 8, 30, 4 and 28 s (simulated, by seed).
 
-**Cost.** The payer gets less. An overload by many payers alone gave the same figures in four seeds, and with a payer of 300/s beside it the same goodput. The scenarios on real processes were not rerun.
+**Cost.** The payer gets less. An overload by many payers alone gave the same figures in four seeds, and with a payer of 300/s beside it the same goodput.
+In a committee too slow even for the others, the goodput was 792, 443, 959 and 636/s against 753, 666, 1,373 and 686, and 68,000 of their transfers stayed unsettled in all, against 110,000.
+The ordinary load had the same latencies. The scenarios on real processes were not rerun.
 
 **What remains.** A client with many payers still yields to a hot payer of another client, once it has had 1,024 refusals.
 

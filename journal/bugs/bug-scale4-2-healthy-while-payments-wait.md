@@ -25,6 +25,7 @@ The rules were compared offline, on the headers of 27 simulated runs of [the hot
 | **Held for 15 s, and extended by a queue** | 34 s | 230 s |
 
 In five other runs, which did not choose the rule, the first column fell from 193 to 2.5 s. All the remaining time is within 10 s of the cut, before a final header shows it.
+Two runs without a fault, at 4,400/s in that committee, were `healthy` throughout.
 
 **Limits.** The reports are the leader's and unproven, so a cheater can hide or fake the condition, as before. No header shows a client's backlog, so one that outlasts 15 s
 of an empty queue stays invisible. A validator that has just started knows no earlier overload. The waits exclude the way to the leader and the payee's shard, whose delay shows as `lagging`.

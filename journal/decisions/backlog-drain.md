@@ -20,6 +20,8 @@ We meant to remove the client's window, and kept it. In a lasting overload it is
 Two alternatives were rejected on paper. A retry budget is the same controller under another name. A queue that is deep only while few payers
 wait would refuse the busy payer right after each stall.
 
+The shared window does not yield to the latency while one payer's flow has more in flight ([scale4-1](../bugs/bug-scale4-1-neighbors-yield-to-a-payer.md)).
+
 The costs: a flooding payer's transfers wait longer before their refusal, and members forward a longer backlog to each new leader.
 A load report then counted only verified transfers. [The work on floods](flood-fairness.md) made it count all.
 
