@@ -60,6 +60,7 @@ type debitTracker struct {
 
 	readLock, downloadLock *semaphore.Weighted
 	loadJournal            func() ([]protocol.RootReference, error)
+	checkJournalLoss       func(ctx context.Context, lossErr error) error
 	loadJournalOnce        func() ([]protocol.RootReference, error) // Nil before the journal's read. Under readLock, as is isJournalChecked.
 	isJournalChecked       bool
 	isCatchingUp           atomic.Bool
@@ -85,6 +86,9 @@ func newDebitTracker(c *Client, key *protocol.SigningKey, options PayerOptions) 
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		return t.journal.loadRecords(&t.log, options.CheckEarlierRootBlock)
+	}
+	t.checkJournalLoss = func(ctx context.Context, lossErr error) error {
+		return t.journal.checkSuspectDebits(ctx, options.ReadEarlierDebits, lossErr)
 	}
 	return t
 }
@@ -174,6 +178,7 @@ func (t *debitTracker) checkJournal(ctx context.Context) error {
 		t.loadJournalOnce = nil
 		return nil
 	}
+	err = t.checkJournalLoss(ctx, err)
 	for index := 0; err == nil && index < len(tips); index++ {
 		if err = t.client.CheckRootBlock(ctx, tips[index]); errors.Is(err, ErrBeyondHorizon) {
 			err = nil

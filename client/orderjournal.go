@@ -45,6 +45,9 @@ type journalWriter struct {
 	key     orders.RecordKey
 	journal Journal
 
+	// suspectDebits are those of the records that were written on a predecessor's lost chain. They may be older than the fork.
+	suspectDebits []*Debit
+
 	uncheckedErr error        // Why loadRecords has ignored records of a predecessor.
 	isUnread     bool         // The latest read has failed without any record, or is pending.
 	read         *journalRead // Until readRecords has taken its result.
@@ -63,7 +66,7 @@ func newJournalWriter(c *Client, key *protocol.SigningKey, journal Journal) *jou
 }
 
 // loadRecords adds the journal's entries to log, and returns orders.ListTips of this network's records.
-// The error is ErrForked if a move to a new genesis has not continued the chain of some debits.
+// The error is ErrForked if a move to a new genesis has not continued the chain of a record with debits.
 func (w *journalWriter) loadRecords(log *orders.Log, checkEarlierRootBlock func(protocol.NetworkID, protocol.RootReference) error) (tips []protocol.RootReference, lossErr error) {
 	var records []*orders.Record
 	for _, data := range w.readRecords() {
@@ -85,7 +88,7 @@ func (w *journalWriter) loadRecords(log *orders.Log, checkEarlierRootBlock func(
 				if !errors.Is(err, ErrForked) {
 					w.uncheckedErr = fmt.Errorf("the journal's records of network %s are ignored: %w", record.Network, err)
 				} else if len(record.Debits) > 0 {
-					lossErr = err
+					lossErr, w.suspectDebits = err, append(w.suspectDebits, record.Debits...)
 				}
 				continue
 			}
@@ -101,6 +104,24 @@ func (w *journalWriter) loadRecords(log *orders.Log, checkEarlierRootBlock func(
 		}
 	}
 	return orders.ListTips(records), lossErr
+}
+
+// checkSuspectDebits returns lossErr, from loadRecords, unless the predecessors' continued chains have all suspectDebits.
+func (w *journalWriter) checkSuspectDebits(ctx context.Context, readEarlierDebits func(context.Context) ([]Debit, error), lossErr error) error {
+	if lossErr == nil || readEarlierDebits == nil {
+		return lossErr
+	}
+	continued, err := readEarlierDebits(ctx)
+	hashes := make(map[protocol.DebitIndex]protocol.Hash, len(continued))
+	for _, debit := range continued {
+		hashes[debit.Index] = debit.Transfer.BodyHash()
+	}
+	for _, debit := range w.suspectDebits {
+		if hashes[debit.Index] != debit.Transfer.BodyHash() {
+			return errors.Join(lossErr, err)
+		}
+	}
+	return nil
 }
 
 // addAncestor takes a root block that is in the client's chain.

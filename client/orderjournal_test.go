@@ -1,12 +1,15 @@
 package client
 
 import (
+	"context"
 	"io/fs"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/client/nodepool"
+	"github.com/salvora/salvora/internal/client/reader"
 	"github.com/salvora/salvora/internal/core/orders"
 	"github.com/salvora/salvora/protocol"
 )
@@ -44,6 +47,23 @@ func TestJournalOfAPredecessorCountsUpToItsLastBlock(t *testing.T) {
 	require.NotNil(t, findDebit(predecessor.Network, 9, nil))
 	require.Nil(t, findDebit(predecessor.Network, 8, ErrForked))
 	require.Nil(t, findDebit(predecessor.Network, 7, nil))
+}
+
+func TestRecordOfALostChainBlocksNoPayerIfItsDebitsWereKept(t *testing.T) {
+	key, predecessor := protocol.DeriveDevelopmentKey(0), protocol.Predecessor{Version: 4, Network: protocol.NetworkID{1}, RootHeight: 10}
+	genesis := &protocol.Genesis{Timestamp: 1000, Predecessors: []protocol.Predecessor{predecessor}}
+	debit := Debit{Transfer: &protocol.Transfer{ID: ComputeOrderID("paid")}, Index: 1}
+	record := orders.Record{Network: predecessor.Network, RootBlock: protocol.RootReference{Height: 11, Timestamp: 900, ID: protocol.RootID{11}}.String(), Debits: []*Debit{&debit}}
+	checkJournal := func(continued ...Debit) error {
+		c := &Client{network: protocol.NetworkID{2}, genesis: genesis, reader: &reader.Reader{Nodes: &nodepool.Pool{Context: t.Context()}}}
+		return newDebitTracker(c, key, PayerOptions{
+			Journal:           fixedJournal(orders.NewRecordKey(key).SealRecord(&record)),
+			ReadEarlierDebits: func(context.Context) ([]Debit, error) { return continued, nil },
+		}).checkJournal(t.Context())
+	}
+	require.NoError(t, checkJournal(debit))
+	require.ErrorIs(t, checkJournal(), ErrForked)
+	require.ErrorIs(t, checkJournal(Debit{Transfer: &protocol.Transfer{ID: ComputeOrderID("other")}, Index: 1}), ErrForked)
 }
 
 func TestCreationTimeBeforeTheUpgradeToKeysIsRefused(t *testing.T) {
