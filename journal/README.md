@@ -138,6 +138,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Payments and payouts under faults](experiments/payer-faults.md)
 - [Size of the payment path](experiments/payment-path-size.md)
 - [Power loss on every machine](experiments/power-loss.md)
+- [A quarter of the machines cut off: which feedback loops are real](experiments/quarter-cut-off.md)
 - [Commit 7822c169 against earlier versions and CometBFT](experiments/release-comparison.md)
 - [Reshuffles with 1,000 validators](experiments/reshuffle-at-scale.md)
 - [A power loss of 1,000 validators](experiments/restart-at-scale.md)
@@ -451,6 +452,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [operator4-6: `migrate` drops added validators and those with replaced keys](bugs/bug-operator4-6-migrate-drops-validators.md)
 - [operator4-7 and operator4-9: the rollback fails with an inactive shard, and with the documented command](bugs/bug-operator4-7-rollback-with-an-inactive-shard.md)
 - [operator5-2 and operator5-6: a long halt ages history that it should not](bugs/bug-operator5-2-gateway-prunes-after-a-halt.md)
+- [operator5-7: after a rollback, `pay` reported lost payments for a journal that had none](bugs/bug-operator5-7-rollback-blocks-unaffected-payer.md)
 - [operator5-8: a rollback undoes payments whose blocks are in the archives](bugs/bug-operator5-8-rollback-ignores-archives.md)
 - [A repeated order read the archive through one node, one segment at a time](bugs/bug-order-scan-through-one-node.md)
 - [A payout's search stopped at a gateway's first gap](bugs/bug-payer-1-history-search-gap.md)
@@ -507,6 +509,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [root-7: blocks that become final at once take quadratic memory](bugs/bug-root-7-quadratic-proof-memory.md)
 - [A header without a certificate halted the root](bugs/bug-root-8-uncertified-header-halts-root.md)
 - [operator4-8 (the move), operator5-1 and operator5-4: open, because each fix changes a rule](bugs/bug-rules-that-need-version-5.md)
+- [scale4-1, the client: a hot payer's neighbors expire although the committee could serve them](bugs/bug-scale4-1-neighbors-yield-to-a-payer.md)
 - [scale4-1, the root: it nearly stops while its quorum needs weak members](bugs/bug-scale4-1-root-needs-weak-members.md)
 - [scale4-2: a committee is `healthy` while its payments wait 20-40 s](bugs/bug-scale4-2-healthy-while-payments-wait.md)
 - [scale4-3: the shipped service silently ran without BBR](bugs/bug-scale4-3-refused-congestion-control.md)
