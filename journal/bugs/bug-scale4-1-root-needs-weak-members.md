@@ -27,8 +27,10 @@ Both are local state, so a cheater gains nothing.
 **What failed.** Members that never stop voting fall behind by their whole inbox, and the quorum waits until they have worked through it.
 
 **What remains.** The first stall still takes 3-5 s, and the root then runs at the pace of a machine with 0.03 cores: 1.5-2.5 blocks/s. In the first 20 s after genesis,
-weak members that have not yet stopped voting hold such a backlog, and a cut stalled a root of 21 for 5-25 s even with the fix. It was not run on real processes, and the
-real run's logs do not show how many weak members its root had.
+weak members that have not yet stopped voting hold such a backlog, and a cut stalled a root of 21 for 5-25 s even with the fix. The real run's logs do not show how many weak members its root had.
+
+**Real processes have not confirmed the gain.** In an idle network of 21 with one committee, 6 were paused. Its two weak members kept up with 4 blocks/s once they had resumed, so the loop did not form.
+The 30 s had 102, 97 and 75 blocks before the fix, and 90, 87 and 96 with it (measured, by seed, on 2 shared cores). Most of each difference is in the first 10 s.
 
 **Cost.** None was seen: the root made 4 blocks/s before the cut in all rows. A member that resumes on a slow network may time out early, until three runs have raised its timeout.
 
