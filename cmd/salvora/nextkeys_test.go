@@ -111,6 +111,18 @@ func TestS28ValidatorCompletesItsKeyReplacementWithoutTheCommand(t *testing.T) {
 	require.Equal(t, first.NextIdentity, second.Identity)
 	require.NotEqual(t, first.NextIdentity, second.NextIdentity)
 
+	t.Run("restored next keys that are in use, or were made for an earlier identity, are not offered", func(t *testing.T) {
+		active, err := os.ReadFile(o.KeyFile)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(o.GetNextKeyFile(), active, 0o600))
+		third := o.prepareNextKeys()
+		require.NotEqual(t, third.Identity, third.NextIdentity)
+
+		require.NoError(t, os.WriteFile(o.GetNextKeyFile()+".replaces", []byte(first.Identity), 0o600))
+		require.NotEqual(t, third.NextIdentity, o.prepareNextKeys().NextIdentity)
+		require.FileExists(t, o.KeyFile+"."+third.NextIdentity)
+	})
+
 	restoreBothFiles()
 	require.NoError(t, os.RemoveAll(o.DataDirectory))
 	startProcess(t, "validator", "--config", configPath)

@@ -21,6 +21,13 @@ func findSeat(state *rootchain.State, identity protocol.Address) *rootchain.Vali
 	return nil
 }
 
+// isApproved reports whether the keys of identity are about to take a seat.
+func isApproved(state *rootchain.State, identity protocol.Address) bool {
+	return slices.ContainsFunc(state.Validators, func(entry rootchain.Validator) bool {
+		return entry.NextKeys != nil && entry.NextKeys.Identity == identity
+	})
+}
+
 // followIdentity returns the identity that has replaced identity, or else identity.
 func followIdentity(state *rootchain.State, identity protocol.Address) protocol.Address {
 	if entry := findSeat(state, identity); entry != nil {
@@ -52,7 +59,9 @@ func (o *Operator) PrepareNextKeys(ctx context.Context) (current, next protocol.
 	if err != nil {
 		return current, next, err
 	}
-	secrets, err := o.config.CreateNextKeys()
+	secrets, err := o.config.CreateNextKeys(current, func(identity protocol.Address, isForCurrent bool) bool {
+		return stateErr != nil || isApproved(state, identity) || isForCurrent && findSeat(state, identity) == nil
+	})
 	if err != nil {
 		return current, next, err
 	}
@@ -61,10 +70,7 @@ func (o *Operator) PrepareNextKeys(ctx context.Context) (current, next protocol.
 
 // findCurrentIdentity takes the identity of key_file, which may be from a backup that precedes a replacement, or newer than state.
 func (o *Operator) findCurrentIdentity(state *rootchain.State, identity protocol.Address) (protocol.Address, error) {
-	isNext := func(entry rootchain.Validator) bool {
-		return entry.NextKeys != nil && entry.NextKeys.Identity == identity
-	}
-	if findSeat(state, identity) != nil || slices.ContainsFunc(state.Validators, isNext) {
+	if findSeat(state, identity) != nil || isApproved(state, identity) {
 		return followIdentity(state, identity), nil
 	}
 	for id, info := range o.genesis.ListRegistry() { // A joiner that has taken the ID has a JoinHeight.

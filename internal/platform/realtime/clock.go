@@ -59,12 +59,14 @@ type stepFilter struct {
 
 	needsBlockTime, isStepIgnored bool
 	blockTime                     time.Time // Of the latest final block.
+	// backwardOffset is how far followed steps have put origin below its highest value.
+	backwardOffset time.Duration
 }
 
 // isPlausible reports whether a lasting step from accepted to wall may be followed. If wall is wrong, that either halts the network for
-// at most StepConfirmationTime, or replaces a time that a final block has proved wrong.
+// at most StepConfirmationTime, returns to a time that was accepted before, or replaces one that a final block has proved wrong.
 func (f *stepFilter) isPlausible(accepted, wall time.Time) bool {
-	return !f.needsBlockTime || wall.Sub(accepted) <= StepConfirmationTime || wall.Sub(f.blockTime) <= StepConfirmationTime ||
+	return !f.needsBlockTime || wall.Sub(accepted) <= StepConfirmationTime+f.backwardOffset || wall.Sub(f.blockTime) <= StepConfirmationTime ||
 		f.blockTime.Sub(accepted) > StepConfirmationTime
 }
 
@@ -80,6 +82,7 @@ func (f *stepFilter) filterTime(wall time.Time, elapsed time.Duration, readSuspe
 	isLasting := elapsed-f.stepStart >= StepConfirmationTime
 	f.isStepIgnored = isLasting && !f.isPlausible(f.origin.Add(elapsed), wall)
 	if f.hasStep = isStep() && !isLasting || f.isStepIgnored; !f.hasStep {
+		f.backwardOffset = max(f.backwardOffset+f.origin.Add(elapsed).Sub(wall), 0)
 		f.origin = wall.Add(-elapsed)
 	}
 	return f.origin.Add(elapsed)

@@ -52,6 +52,22 @@ func TestClockFollowsALargeForwardStepOnlyToAProvedTime(t *testing.T) {
 	}
 }
 
+// The blocks of a network that has followed the wrong step never show the right time.
+func TestClockReturnsFromAWrongBackwardStep(t *testing.T) {
+	const day = 24 * time.Hour
+	origin := time.Unix(1_800_000_000, 0)
+	filter := stepFilter{origin: origin, needsBlockTime: true, blockTime: origin}
+	for index, offsets := range []struct{ wall, expected time.Duration }{{-90 * time.Second, -90 * time.Second}, {day, -90 * time.Second}, {0, 0}, {2 * time.Minute, 0}} {
+		var now time.Time
+		start := time.Duration(index) * time.Hour
+		for _, elapsed := range []time.Duration{start, start + 2*time.Minute} {
+			filter.blockTime = filter.origin.Add(elapsed)
+			now = filter.filterTime(origin.Add(elapsed+offsets.wall), elapsed, func() time.Duration { return 0 })
+		}
+		require.Equal(t, offsets.expected, now.Sub(origin)-start-2*time.Minute, "step %d", index)
+	}
+}
+
 // A development network follows such a step, and so does any validator that starts after it.
 func TestClockIgnoresAWrongStepOfTwoMinutes(t *testing.T) {
 	measureOffset := func(stepDuration time.Duration) time.Duration {

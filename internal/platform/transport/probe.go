@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -15,8 +16,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// clientQueueCount is the number of queues over which the addresses of unregistered peers are hashed.
-const clientQueueCount = 256
+const (
+	// clientQueueCount is the number of queues over which the addresses of unregistered peers are hashed.
+	clientQueueCount = 256
+	// maxDiscardedBytes ends a connection whose frames reach no handler. Reading them costs about as much as its next handshake.
+	maxDiscardedBytes = 256 << 10
+)
 
 // probeBudget bounds the cost of all unregistered peers together. Anybody can create keys, so it divides everything by client
 // address, and has no slot that a connection can keep:
@@ -60,6 +65,8 @@ type probedPeer struct {
 	client   string
 	// receivedKinds holds the ProofKinds that have arrived in this tick. The peer's mutex guards it.
 	receivedKinds []host.Kind
+	// discardedBytes belongs to the connection's reader.
+	discardedBytes int
 }
 
 // SetProbes keeps probes. With nil, the handshake of each unregistered peer fails.
@@ -125,27 +132,38 @@ func (p *peer) admitProof(kind host.Kind) bool {
 	return true
 }
 
+// discardFrame counts a frame with payloadSize bytes that reaches no handler. It fails only for an unregistered peer.
+func (p *peer) discardFrame(payloadSize int) error {
+	if p.probed == nil {
+		return nil
+	}
+	if p.probed.discardedBytes += payloadSize + messageOverhead; p.probed.discardedBytes > maxDiscardedBytes {
+		return fmt.Errorf("an unregistered peer has sent %d bytes without a use, expected at most %d", p.probed.discardedBytes, maxDiscardedBytes)
+	}
+	return nil
+}
+
 // deliverProbed passes the message of an unregistered peer to inbox, if the probes and the budget admit it, and waits for its handler.
-func (c *connection) deliverProbed(inbox *Inbox, message inboundMessage) {
+func (c *connection) deliverProbed(inbox *Inbox, message inboundMessage) (isAdmitted bool) {
 	t, client := c.peer.transport, c.peer.probed.client
 	probes, budget := t.probes.Load(), t.probeBudget
 	if probes == nil {
-		return
+		return false
 	}
 	isProof := slices.Contains(probes.ProofKinds, message.kind)
 	if isProof && !c.peer.admitProof(message.kind) || !isProof && !slices.Contains(probes.DownloadKinds, message.kind) {
-		return
+		return false
 	}
 	for _, lock := range []chan struct{}{budget.clientLocks[maphash.String(budget.seed, client)%clientQueueCount], budget.dispatchLock} {
 		select {
 		case lock <- struct{}{}:
 			defer func() { <-lock }()
 		case <-c.ctx.Done():
-			return
+			return false
 		}
 	}
 	if (!isProof || len(message.payload) > maxUnbudgetedPayload) && budget.isExceeded(client, t.getElapsed()) {
-		return
+		return false
 	}
 	budget.chargeBytes(client, len(message.payload), t.getElapsed())
 	if message.handled = make(chan struct{}); inbox.push(c.ctx, message, DropOnOverflow) {
@@ -155,4 +173,5 @@ func (c *connection) deliverProbed(inbox *Inbox, message inboundMessage) {
 		case <-t.ctx.Done():
 		}
 	}
+	return true
 }

@@ -90,6 +90,21 @@ func TestLargeMessageOfAnUnregisteredPeerNeedsADownloadKind(t *testing.T) {
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
+func TestConnectionOfAnUnregisteredPeerEndsAfterUselessFrames(t *testing.T) {
+	node := startProbingNode(t, newTestProbes(0))
+	node.Register(testKind+1, node.inbox, func(protocol.ValidatorID, []byte) error { return nil })
+	for name, frame := range map[string][]byte{
+		"pings":              frameHeader{frameType: framePing}.appendTo(nil),
+		"unrequested kind":   append(frameHeader{kind: testKind + 1, size: 1000}.appendTo(nil), make([]byte, 1000)...),
+		"kind without route": append(frameHeader{kind: testKind + 2, size: 1000}.appendTo(nil), make([]byte, 1000)...),
+	} {
+		stream := dialUnregistered(t, node)
+		_, _ = stream.Write(slices.Repeat(frame, (2<<20)/len(frame))) // The node may have closed already.
+		_, err := io.Copy(io.Discard, stream)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, name)
+	}
+}
+
 // The other peers have the holder's address, and have used up its bytes.
 func TestS6UnregisteredPeersAreBoundedButCannotExcludeAProof(t *testing.T) {
 	probes := newTestProbes(0)

@@ -145,9 +145,13 @@ func (c *connection) readUntilFragment(priorityLimit int) error {
 		switch {
 		case err != nil || header.frameType == frameFragment:
 			return err
-		case header.frameType == framePing:
-			c.peer.answerPing(c)
 		case header.frameType != frameMessage:
+			if err := c.peer.discardFrame(0); err != nil {
+				return err
+			}
+			if header.frameType == framePing {
+				c.peer.answerPing(c)
+			}
 		case getPriority(header.kind) >= priorityLimit:
 			return fmt.Errorf("%w: kind %d interrupts a message of priority %d", errInvalidFrame, header.kind, priorityLimit)
 		default:
@@ -199,15 +203,20 @@ func (c *connection) readMessage(header frameHeader) error {
 	}
 	payload, err := c.readPayload(header)
 	route := t.routes[header.kind].Load()
-	if err != nil || route == nil {
+	if err != nil {
 		return err
+	}
+	if route == nil {
+		return c.peer.discardFrame(len(payload))
 	}
 	c.isReaderBlocked.Store(true)
 	defer c.isReaderBlocked.Store(false)
 	switch message := (inboundMessage{sender: c.peer, connection: c, kind: header.kind, payload: payload}); {
 	case !realtime.Sleep(c.ctx, c.peer.getThrottleDelay()):
 	case c.peer.probed != nil:
-		c.deliverProbed(route.inbox, message)
+		if !c.deliverProbed(route.inbox, message) {
+			return cmp.Or(c.ctx.Err(), c.peer.discardFrame(len(payload)))
+		}
 	default:
 		route.inbox.push(c.ctx, message, route.inbox.policy)
 	}

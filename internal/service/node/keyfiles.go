@@ -14,6 +14,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// replacedIdentitySuffix follows the next key file's path in that of the file with the identity that those keys are to replace.
+const replacedIdentitySuffix = ".replaces"
+
 // KeyFiles holds the content of a validator's two key files. Only a registry says which keys are in use.
 type KeyFiles struct {
 	Current *keys.Validator
@@ -58,10 +61,25 @@ func (f KeyFiles) Find(identity protocol.Address) *keys.Validator {
 	return f.Select(func(other protocol.Address) bool { return other == identity })
 }
 
-// CreateNextKeys returns the next keys, and generates them unless their file holds some.
-func (c *Config) CreateNextKeys() (next *keys.Validator, err error) {
+// CreateNextKeys returns the keys that are to replace those of current, and generates them unless their file holds some that
+// isUsable accepts. A restored file may hold keys that were made for an earlier identity. It is then kept like a retired one.
+func (c *Config) CreateNextKeys(current protocol.Address, isUsable func(identity protocol.Address, isForCurrent bool) bool) (next *keys.Validator, err error) {
 	path := c.GetNextKeyFile()
 	err = c.editKeyFiles(func() error {
+		replaced, _ := os.ReadFile(path + replacedIdentitySuffix) // Format 4 wrote no such file.
+		if stored, err := keys.ReadValidator(path); err == nil {
+			identity := protocol.Address(stored.Identity.Public())
+			if isUsable(identity, len(replaced) == 0 || string(replaced) == current.String()) {
+				next = stored
+				return nil
+			}
+			if err := storage.MovePath(path, c.GetRetiredKeyFile(identity)); err != nil {
+				return err
+			}
+		}
+		if err := os.WriteFile(path+replacedIdentitySuffix, []byte(current.String()), 0o600); err != nil {
+			return err
+		}
 		if info, err := os.Lstat(path); err == nil && info.Size() == 0 { // Its writer was killed.
 			if err := os.Remove(path); err != nil {
 				return err

@@ -1,0 +1,20 @@
+# keys6: what a check of the key and clock fixes found
+
+An independent tester (a model) tried the fixes of operator4-1 to -5, K1 and N15 on real processes.
+
+| Id | Symptom | Cause | Fix | Test that failed without it |
+|---|---|---|---|---|
+| keys6-1, caused by the fix of N15 | The clocks of 64 production validators stepped back by 90 s for 70 s. After their correction, block time stayed 92 s behind, and every read was `stale`. | The filter followed the wrong step, and then waited for a block to prove the right time | A return to a time that was accepted before needs no proof | `TestClockReturnsFromAWrongBackwardStep` |
+| keys6-2 | After a revert, `next-keys` offered a snapshot's stale `.next`, and the seat returned to retired keys | Nothing said which identity those keys were made to replace, and the registry forgets retired keys | `.next.replaces` names it. Keys for another identity, or that the registry has used, are moved aside unless their approval is pending. | `TestS28ValidatorCompletesItsKeyReplacementWithoutTheCommand` |
+| From its review, caused by the fix of operator4-1 | 900 Mbit/s of pings from an unknown key took a validator's core, and payments up to 3.8 s | The bound of 2 MB on such a connection had gone with the eight slots | A connection ends after 256 kB of frames that reach no handler. Proofs and downloads do not count. | `TestConnectionOfAnUnregisteredPeerEndsAfterUselessFrames` |
+
+A `.next` that d197c9fd wrote names no identity, so only the registry's last 8 epochs protect it.
+
+## Open: keys6-3
+
+A validator that is down during its own replacement, and reaches no API, starts with its old key and is never ready. Running peers give that key only proofs, and it never tries `.next`.
+d197c9fd has this too. The fix to try is the joiner's lookup through peers, whenever a `.next` exists and the head is not confirmed.
+
+## What held
+
+Two rolling upgrades from d197c9fd, in which 2 and 4 validators stayed old, passed 65,088 transfers, 49 epochs and 8 kills of all. Three reverts with every key replaced kept the right balance.
