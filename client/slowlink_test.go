@@ -20,7 +20,7 @@ import (
 func TestPageThatIsArrivingOutlastsTheGatewayTimeout(t *testing.T) {
 	const timeout = 2 * time.Second
 	f := newFixture(t, querytest.Options{})
-	cursor := protocol.NewGenesisCursor(2)
+	cursor := protocol.NewGenesisCursor(2).WithNetwork(f.Genesis.NetworkID())
 	data, err := proto.Marshal(&salvorav1.GetHistoryResponse{Start: &salvorav1.PageStart{Address: protocol.Address(f.payee.Public()).String(), Cursor: cursor.String()}})
 	require.NoError(t, err)
 	f.overrides.Store(salvorav1connect.GatewayServiceGetHistoryProcedure, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

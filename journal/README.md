@@ -259,6 +259,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [K6: a settled first credit was ignored](bugs/bug-k6-settled-first-credit.md)
 - [K7: a gateway can omit an event](bugs/bug-k7-gateway-omits-events.md)
 - [K8: a resumed payment stayed unknown](bugs/bug-k8-resumed-payment-unknown.md)
+- [keys6: what a check of the key and clock fixes found](bugs/bug-keys6-check-of-the-key-fixes.md)
 - [A feed reported a late payment as pruned](bugs/bug-late-event-reported-as-pruned.md)
 - [The beacon did not grow with the network](bugs/bug-lead-1-beacon-does-not-grow.md)
 - [A banned leader kept its term](bugs/bug-lead-2-banned-leader-keeps-term.md)

@@ -507,3 +507,19 @@ By a second reviewer (a model), of the first reviewer's own changes.
 | `testAmbiguousPayouts` | A refused payout marks another payout's outcomes as `unknown` | The old assertion was payer4-6 |
 | `TestPayStopsAtItsMaxCharge` | Its three refusals run concurrently, under their own names, because each takes 62 s | Stricter: a second key directory |
 | Commands with a flag twice | `clitest.NewCommand` and the test network pass only the last value | The same commands |
+
+An independent tester (a model) read these. It found `TestRowOfARunningProcessIsNotUnpaid` weaker than the lock's test, because nothing covered two runs that start at once, and did not read `testAmbiguousPayouts`.
+
+## Other fixes after d197c9fd
+
+Each verdict is that of an independent tester (a model) who had not written the change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `restart/headrules_test.go` | Deleted with the timeout that depended on the size | Right |
+| `TestLargeNetworkRestartsWithinTenSecondsBesideASilentFifth` | Became `TestSilentFifthDelaysTheRestartOfALargeNetworkByOneAnswerTimeout`, with 35 s | Weaker, which is the cost of K1's fix |
+| `TestS6LargeNetworkWaitsForAPausedHolder` | Pauses for 30 s instead of 5.75 s, and has no case with a long halt | Stricter |
+| `TestUnregisteredPeersAreBoundedInCountAndBytes` | Became `TestS6UnregisteredPeersAreBoundedButCannotExcludeAProof` | It had lost the bound on bytes. `TestConnectionOfAnUnregisteredPeerEndsAfterUselessFrames` restores it. |
+| `TestUnregisteredPeerDeliversOnlyOneResponseToAProbe`, `TestStatusReportsNoExitWaitBeforeTheFirstEvidence` | New set-ups | As strict |
+| `TestRequestInFlightDoesNotDelayTheLastCaptureUntilTheExpiry`, `TestS30Replayed*`, `copyDirectoryDuringCapture` | They follow the new states of a paid request | None is weaker |
+| `TestPageThatIsArrivingOutlastsTheGatewayTimeout` | Its mock echoes a cursor that names the network, as the client now sends | Not checked; the assertion is the same |
