@@ -126,7 +126,10 @@ func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) (err erro
 		return fmt.Errorf("%w\nEarlier payments may be on the lost chain. Once the network's operators keep this one, drop the read tokens, "+
 			"delete the journal, which by default is %s.journal, and repeat the commands", err, f.keyPath)
 	}
-	if _, isUnchecked := errors.AsType[*client.UncheckedOrderError](err); isUnchecked {
+	if _, isUnchecked := errors.AsType[*client.UncheckedOrderError](err); isUnchecked && f.filePath != "" && f.getName() == "" {
+		return fmt.Errorf("%w\nPass --gateway URL; --created-at excludes no debits for a file without a name. If no command has begun this payout, "+
+			"you can pass --created-at with a new --idempotency-key. Otherwise that pays its rows again", err)
+	} else if isUnchecked {
 		return fmt.Errorf("%w\nPass --gateway URL, or --created-at TIME", err)
 	}
 	return addChargeAdvice(err)

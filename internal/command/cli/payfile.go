@@ -134,8 +134,6 @@ func addPayoutAdvice(err error) error {
 		return fmt.Errorf("%w\nTo pay only the rows that are not yet paid, pass --resume. %s", err, newPaymentsAdvice)
 	case errors.Is(err, payout.ErrOtherPayout):
 		return fmt.Errorf("%w\nTo continue that payout, use its name. To pay the rows again, pass --new", err)
-	case errors.Is(err, payout.ErrUnfinished):
-		return fmt.Errorf("%w\nFinish that payout first. If this file replaces it, pass --resume. %s", err, newPaymentsAdvice)
 	case errors.Is(err, payout.ErrChangedRow):
 		return fmt.Errorf("%w\nIf the file was edited, restore that transfer's row. %s", err, newPaymentsAdvice)
 	}

@@ -147,9 +147,35 @@ func (r *run) sumCharges(prices protocol.RuleSet, markerCount int) (charge, fees
 	return charge, fees
 }
 
+// sumEarlierCharges bounds what the payout's debits have cost. It leaves out the other files without a name.
+func (r *run) sumEarlierCharges() (charge protocol.Amount) {
+	h := r.history
+	if r.Name != "" {
+		return h.charge
+	}
+	own := h.findLineage(r.rowsTag)
+	if own == nil && !r.isSeparate() {
+		own = h.current
+	}
+	if own != nil {
+		charge = own.charge
+	}
+	rowTags := make(map[rowTag]bool, len(r.plan.ids))
+	for _, id := range r.plan.ids {
+		rowTags[id.row] = true
+	}
+	for _, debit := range h.rowDebits {
+		if (own == nil || h.owners[debit.Index] != own) && rowTags[decodeRowID(debit.Transfer.ID).row] {
+			charge = addSaturating(charge, debit.Transfer.MaxCharge)
+		}
+	}
+	return charge
+}
+
 func (r *run) checkCharge(prices protocol.RuleSet, markerCount int) error {
 	charge, fees := r.sumCharges(prices, markerCount)
-	if required, limit := addSaturating(r.history.charge, charge), *cmp.Or(r.MaxCharge, new(addSaturating(r.history.charge, fees))); required > limit {
+	earlier := r.sumEarlierCharges()
+	if required, limit := addSaturating(earlier, charge), *cmp.Or(r.MaxCharge, new(addSaturating(earlier, fees))); required > limit {
 		return fmt.Errorf("this run sent nothing: %w", &client.ChargeError{Required: required, Limit: limit})
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/protocol"
 )
 
 // checkIntent refuses a file that the user may not have meant to pay under this name.
@@ -24,7 +23,7 @@ func (r *run) checkIntent(ctx context.Context) error {
 	if r.IgnoresOtherPayouts || len(r.plan.openRows) == 0 {
 		return nil
 	}
-	if err := r.checkOtherPayouts(); err != nil {
+	if err := cmp.Or(r.checkOtherVersions(r.versions), r.checkOtherPayouts()); err != nil {
 		return err
 	}
 	return r.plan.checkOtherRecords(r.Records.ListOtherPayouts(ctx, r.RecordPath))
@@ -33,14 +32,31 @@ func (r *run) checkIntent(ctx context.Context) error {
 // isCorrection reports whether the file may replace the current version. IsResume covers none that is newer than the run.
 func (r *run) isCorrection() bool {
 	current := r.history.getCurrent()
-	return r.IsResume && (current == nil || current.rows == r.rowsTag || current.debit.Index <= r.start.lastIndex)
+	return r.IsResume && !r.history.isSuspended(r.rowsTag) && (current == nil || current.rows == r.rowsTag || current.debit.Index <= r.start.lastIndex)
+}
+
+// isSeparate reports whether the file has no name, and replaces no other. It replaces an unfinished one at its own path.
+func (r *run) isSeparate() bool {
+	switch h := r.history; {
+	case h.isCurrent(r.rowsTag):
+		return h.getCurrent().isSeparate
+	case h.isSuspended(r.rowsTag):
+		return true
+	case r.Name != "":
+		return false
+	case r.IsResume: // There is nothing to correct.
+		return h.current != nil && r.plan.findRow((*payment).isPaid) == nil && !slices.ContainsFunc(h.lineages, func(l *lineage) bool { return l.isUnfinished })
+	}
+	return !slices.ContainsFunc(r.versions, func(v *version) bool {
+		return v.Name == "" && !v.IsFinished && r.hasOtherRows(v) && v.matchesFile(r.FileName)
+	})
 }
 
 // checkLatePayments refuses a correction that lacks a row which the replaced version has paid after it. The user has corrected that row
 // as an unpaid one, and a repetition of the command says nothing new, so only the row in the file lets the payout continue.
 func (r *run) checkLatePayments() error {
 	h := r.history
-	if len(r.plan.openRows) == 0 || !h.isCurrent(r.rowsTag) && !r.isCorrection() {
+	if len(r.plan.openRows) == 0 || r.isSeparate() || !h.isCurrent(r.rowsTag) && !r.isCorrection() {
 		return nil
 	}
 	acceptedIndex := r.start.lastIndex
@@ -66,13 +82,15 @@ func (r *run) checkLatePayments() error {
 func (r *run) checkVersion() error {
 	h, hasOpenRows := r.history, len(r.plan.openRows) > 0
 	switch {
-	case h.isCurrent(r.rowsTag) || h.hasVersion(r.rowsTag) && !hasOpenRows:
+	case h.isCurrent(r.rowsTag) || h.isSuspended(r.rowsTag) || h.hasVersion(r.rowsTag) && !hasOpenRows:
 		return nil
+	case !hasOpenRows && slices.ContainsFunc(r.versions, func(v *version) bool { return v.Name == r.Name && !r.hasOtherRows(v) }):
+		return nil // It has been accepted without a marker.
 	case h.getCurrent() == nil:
 		return r.checkUnmarkedVersion()
 	case h.hasVersion(r.rowsTag):
 		return fmt.Errorf("%w: another file has replaced this one, %s", ErrChangedFile, h.getCurrent().describe())
-	case r.Name != "" || r.plan.findRow(func(paid *payment) bool { return paid.index > h.markers[0].debit.Index }) != nil:
+	case r.Name != "" || r.plan.findRow(func(paid *payment) bool { return h.owners[paid.index] != nil }) != nil:
 		return fmt.Errorf("%w: it has other rows, %s", ErrChangedFile, h.getCurrent().describe())
 	}
 	return r.checkUnmarkedVersion()
@@ -124,56 +142,10 @@ func (r *run) listOwnVersions() []*version {
 // next period's payout to the same people. An idempotency key names the payout wherever its file is.
 func (r *run) checkFileName() error {
 	row, earlier := r.plan.findRow((*payment).isPaid), r.listOwnVersions()
-	if r.IsIdempotencyKey || row == nil || len(earlier) == 0 || slices.ContainsFunc(earlier, func(v *version) bool { return v.matchesFile(r.FileName) }) {
+	if r.IsIdempotencyKey || r.IsResume || row == nil || len(earlier) == 0 || slices.ContainsFunc(earlier, func(v *version) bool { return v.matchesFile(r.FileName) }) {
 		return nil
 	}
 	return fmt.Errorf("line %d: %w, such as %q", row.LineNumber, ErrOtherFile, earlier[0].FileName)
-}
-
-// checkOtherPayouts refuses open rows if the user may have meant to continue another payout. Without a name, that is any payout
-// with an equal row. A new name repeats a finished payout, and an idempotency key is never mistaken.
-func (r *run) checkOtherPayouts() error {
-	if r.IsIdempotencyKey {
-		return nil
-	}
-	// Of two payouts that stop each other, the one with the earlier marker continues.
-	isUnfinished := func(h *history) bool {
-		return h != nil && h != r.history && h.isUnfinished() && (!r.history.isCurrent(r.rowsTag) || h.getCurrent().debit.Index < r.history.getCurrent().debit.Index)
-	}
-	for _, v := range r.versions { // The unpaid rows count too, because that payout may be running, and can be repeated.
-		h := r.histories[computePayoutTag(v.Name)]
-		if isOpen := h == nil && !v.UsesMarkers && !v.IsFinished || isUnfinished(h) && h.isCurrent(v.getRowsTag()); !isOpen {
-			continue
-		}
-		if row := v.findEqualRow(r.plan); row != nil {
-			return fmt.Errorf("line %d: %w, which is unfinished: %s", row.LineNumber, ErrOtherPayout, describeName(v.Name))
-		}
-	}
-	for _, h := range r.histories {
-		if isUnfinished(h) && h.isCurrent(r.rowsTag) {
-			return fmt.Errorf("line %d: %w, which is unfinished: %s", r.plan.rows[r.plan.openRows[0]].LineNumber, ErrOtherPayout, r.describePayout(h.tag, h.getCurrent().debit.Transfer.ID))
-		}
-	}
-	row, id := r.plan.findOtherPayment(r.debits, func(tag payoutTag, index protocol.DebitIndex, hasRowID bool) bool {
-		// A payout that has begun since this one may have been meant to pay its rest, and cannot have seen those rows.
-		other := r.histories[tag]
-		isLater := other != nil && r.history.isCurrent(r.rowsTag) && index > r.history.getCurrent().debit.Index
-		return tag != r.history.tag && (isUnfinished(other) || isLater || r.Name == "" && (hasRowID || other != nil))
-	})
-	if row == nil {
-		return nil
-	}
-	return fmt.Errorf("line %d: %w, %s", row.LineNumber, ErrOtherPayout, r.describePayout(id.payout, id.encode()))
-}
-
-// describePayout takes one of the payout's transfers, for a name that the journal lacks.
-func (r *run) describePayout(tag payoutTag, id protocol.TransferID) string {
-	for _, v := range append(slices.Clip(r.versions), new(version)) {
-		if computePayoutTag(v.Name) == tag {
-			return describeName(v.Name)
-		}
-	}
-	return fmt.Sprintf("the one with transfer %s", id)
 }
 
 // checkSinglePayment refuses the name of a payment without a file.
@@ -191,11 +163,4 @@ func (r *run) mayHaveUnmarkedTransfers(matches func(*version) bool) bool {
 	unmarked := slices.DeleteFunc(slices.Clone(r.versions), func(v *version) bool { return v.Name != r.Name || v.UsesMarkers })
 	return r.history.getCurrent() == nil &&
 		(len(unmarked) == 0 && len(r.history.rowDebits) > 0 || slices.ContainsFunc(unmarked, func(v *version) bool { return v.IsSending && matches(v) }))
-}
-
-func describeName(name string) string {
-	if name == "" {
-		return "the one without a name"
-	}
-	return fmt.Sprintf("the one named %q", name)
 }

@@ -23,6 +23,8 @@ func TestMarkersAreStable(t *testing.T) {
 	actual, tag := decodeMarker(expected.debit)
 	require.Equal(t, expected, actual)
 	require.Equal(t, computePayoutTag("2027-03"), tag)
+	expected.isSeparate = true
+	require.Equal(t, "payout AQIDAAAAAAAAAAAAAADAAYag", string(expected.encodeReference()))
 }
 
 // The first run's transfer is still in flight. The edited reference gives the row another id.
@@ -128,13 +130,11 @@ func TestPayoutWithoutANameWaitsForAnother(t *testing.T) {
 	f.requireReceived(alice, bob)
 }
 
-func TestCreationTimeNeedsANameAndHidesNoMarker(t *testing.T) {
+func TestCreationTimeHidesNoMarkerAndNoRowWithoutAName(t *testing.T) {
 	f := newFixture(t)
 	f.requirePaid(alice)
 	f.options.CreatedAt = f.now.Add(time.Second)
-	report, err := f.runPayout(alice, bob)
-	require.ErrorContains(t, err, "--created-at needs")
-	require.Zero(t, report.PaidCount)
+	require.Zero(t, f.requireStopped(ErrChangedFile, alice, bob).PaidCount)
 	f.options.Name = "march"
 	f.requirePaid(alice, bob)
 	f.options.CreatedAt = f.now.Add(time.Second)

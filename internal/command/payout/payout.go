@@ -54,7 +54,7 @@ type Options struct {
 	Name, RecordPath string
 	// IsIdempotencyKey tells that Name stands for one set of rows, in whichever file.
 	IsIdempotencyKey bool
-	// CreatedAt is client.Order.CreatedAt for every row. It needs a Name.
+	// CreatedAt is client.Order.CreatedAt for every row. Without a Name, the run reads the earlier debits too.
 	CreatedAt time.Time
 	// MaxCharge limits the sum of the payout's fees and account prices over all runs. If it is nil, each transfer may cost its fee.
 	MaxCharge *protocol.Amount
@@ -97,6 +97,8 @@ type run struct {
 	// isPlanChecked tells that the open rows are meant to be paid.
 	isPlanChecked bool
 	hasSigned     bool // A row.
+	// hasEntry tells that this run has stored its version in the journal, and isNewEntry that no earlier run had.
+	hasEntry, isNewEntry bool
 	// ownDebitCount counts the debits that this run has signed, and charge sums the limits of those that history lacks.
 	ownDebitCount int
 	charge        protocol.Amount
@@ -117,6 +119,9 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 	}
 	r.rowsTag = r.version.getRowsTag()
 	err := r.payRows(ctx)
+	if r.isNewEntry && errors.Is(err, ErrOtherPayout) { // It has stopped after its marker, so nothing is left to repeat.
+		_ = r.version.removeEntry() // The journal may have refused it.
+	}
 	isFileAmbiguous := errors.Is(err, ErrOtherFile) || errors.Is(err, ErrChangedFile)
 	if !isFileAmbiguous {
 		err = errors.Join(err, r.plan.checkOutcomes())
@@ -127,7 +132,7 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 		err, isUnpaidProved = errors.Join(err, proofErr), proofErr == nil
 	}
 	report := newReport(r.plan, computePayoutTag(r.Name), ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: !isUnpaidProved}, r.start == nil || r.hasSigned)
-	report.MaxCharge = addSaturating(r.history.charge, r.charge)
+	report.MaxCharge = addSaturating(r.sumEarlierCharges(), r.charge)
 	if err == nil {
 		r.markFinished()
 		report.Tokens = r.readTokens(ctx)
@@ -155,8 +160,8 @@ func (r *run) applyTimeout(ctx context.Context) (context.Context, context.Cancel
 }
 
 func (r *run) payRows(ctx context.Context) (err error) {
-	if r.Name == "" && !r.CreatedAt.IsZero() { // All payouts without a name share their keys and markers, which are older.
-		return errors.New("--created-at needs --idempotency-key")
+	if r.Name == "" { // All payouts without a name share their keys and markers, which may be older.
+		r.CreatedAt = time.Time{}
 	}
 	if r.recorded, err = r.Records.ReadPayout(ctx, r.RecordPath); err != nil {
 		return markUnknown(err)
@@ -183,9 +188,18 @@ func (r *run) payRows(ctx context.Context) (err error) {
 			return nil
 		}
 		if err := r.prepareSchedule(ctx, next); err != nil {
+			if len(r.plan.openRows) > 0 {
+				return err
+			}
+			if r.history.isUnfinished() {
+				r.OnWarning(fmt.Errorf("every row is paid, but a run of the earlier file can still pay the removed rows: %w", err))
+			}
+			return nil
+		}
+		if err := r.addEntry(ctx); err != nil {
+			r.isPlanChecked = false
 			return err
 		}
-		r.OnWarning(r.store.addVersion(r.version, r.plan.rows))
 		if next == nil {
 			return r.sendRows(ctx)
 		}
@@ -194,6 +208,27 @@ func (r *run) payRows(ctx context.Context) (err error) {
 		}
 		minMarkerCount = len(r.history.markers) + 1
 	}
+}
+
+// addEntry checks and extends the journal in one step, so that of two concurrent payouts with an equal row, only one has an entry.
+func (r *run) addEntry(ctx context.Context) error {
+	if r.hasEntry {
+		return nil
+	}
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	unlock, err := r.store.lockVersions(ctx)
+	if err != nil {
+		return markUnknown(err)
+	}
+	defer unlock()
+	versions := r.store.listVersions()
+	if err := r.checkOtherVersions(versions); err != nil {
+		return err
+	}
+	r.hasEntry, r.isNewEntry = true, !slices.ContainsFunc(versions, func(v *version) bool { return v.Name == r.Name && !r.hasOtherRows(v) })
+	r.OnWarning(r.store.addVersion(r.version, r.plan.rows))
+	return nil
 }
 
 // updatePlan reads the ledger and the journal. It keeps the plan and its schedule if no row has a new debit.

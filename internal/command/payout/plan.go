@@ -17,7 +17,6 @@ var (
 	ErrChangedFile = errors.New("the file's rows have changed since the payout began")
 	ErrOtherFile   = errors.New("the row equals a payment of another file")
 	ErrOtherPayout = errors.New("the row equals a payment of another payout")
-	ErrUnfinished  = errors.New("another file without a name has unpaid rows")
 )
 
 var errMissingRecord = errors.New("a release before format 4 has paid other rows of this payout, and its record is missing")

@@ -17,13 +17,13 @@ func (r *run) hasOtherRows(v *version) bool { return v.RowsHash != r.version.Row
 func (r *run) isReplacement() bool {
 	h := r.history
 	isActive := h.permitsRows() || h.isUnfinished() && r.balance.BlockTime <= h.getExpiryTime()
-	return isActive && !h.isCurrent(r.rowsTag) || r.mayHaveUnmarkedTransfers(r.hasOtherRows)
+	return isActive && !h.isCurrent(r.rowsTag) || r.mayHaveUnmarkedTransfers(r.hasOtherRows) && (r.IsResume || r.balance.BlockTime <= r.start.getExpiryTime())
 }
 
 // selectMarker returns the marker that the ledger needs before the run can go on, or nil.
 func (r *run) selectMarker() *marker {
 	h, openCount := r.history, len(r.plan.openRows)
-	next := &marker{rows: r.rowsTag, paidCount: h.paidCount + openCount, isReplacement: r.isReplacement()}
+	next := &marker{rows: r.rowsTag, paidCount: h.paidCount + openCount, isReplacement: r.isReplacement(), isSeparate: r.isSeparate()}
 	if openCount > 0 {
 		if h.isCurrent(r.rowsTag) && h.permitsRows() {
 			return nil
@@ -35,7 +35,7 @@ func (r *run) selectMarker() *marker {
 	}
 	// A correction that only removes rows must still cancel them. A file without a name that has finished corrects no later one.
 	isCorrection := r.isCorrection() && h.getCurrent() != nil && !h.isCurrent(r.rowsTag) && (r.Name != "" || !h.hasVersion(r.rowsTag))
-	if h.paidCount > 0 && (isCorrection || h.isCurrent(r.rowsTag) && h.isUnfinished()) {
+	if h.paidCount > 0 && (isCorrection || h.isCurrent(r.rowsTag) && h.isUnfinished() || h.isSuspended(r.rowsTag) && !h.isUnfinished()) {
 		return next
 	}
 	return nil
@@ -65,30 +65,37 @@ func (r *run) awaitOtherVersion(ctx context.Context) (isReady bool, err error) {
 		return true, nil
 	case slices.ContainsFunc(r.versions, func(v *version) bool { return v.Name == r.Name && !v.UsesMarkers && r.hasOtherRows(v) && v.isRunning() }):
 		return false, fmt.Errorf("%w: an earlier release is running this payout with other rows; repeat the command once it has ended", client.ErrOutcomeUnknown)
-	case h.isUnfinished() && !h.isCurrent(r.rowsTag) && !r.isCorrection():
+	case r.isOtherFileActive() && !r.isCorrection():
 		return false, r.awaitUnnamedPayout(ctx)
+	case h.getCurrent() == nil && r.isReplacement() && !r.IsResume && r.start.getExpiryTime().Time().Sub(r.balance.BlockTime.Time()) < r.Timeout:
+		// A release without markers obeys none, so a run that can outlast its transfers saves the fee of the first.
+		return false, r.awaitBlockTime(ctx, r.start.getExpiryTime(), "transfers of an earlier release can still execute")
 	case !r.isReplacement() && r.balance.BlockTime <= h.getExpiryTime():
 		return false, r.awaitBlockTime(ctx, h.getExpiryTime(), "transfers of this payout's run with other rows can still execute")
 	}
 	return true, nil
 }
 
+// isOtherFileActive reports whether the current file is another one, which is unfinished and has had a debit within the execution window.
+func (r *run) isOtherFileActive() bool {
+	h := r.history
+	return h.isUnfinished() && !h.isCurrent(r.rowsTag) && r.balance.BlockTime <= max(h.lastTime, h.getExpiryTime()).Add(protocol.ExecutionWindow)
+}
+
 // awaitUnnamedPayout waits while another file without a name is being paid, because both share their keys and markers.
 func (r *run) awaitUnnamedPayout(ctx context.Context) error {
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
-	r.OnWait(protocol.ExecutionWindow, ErrUnfinished.Error())
-	for r.history.isUnfinished() && !r.history.isCurrent(r.rowsTag) {
-		if r.balance.BlockTime > max(r.history.lastTime, r.history.getExpiryTime()).Add(protocol.ExecutionWindow) {
-			return fmt.Errorf("%w, %s", ErrUnfinished, r.history.getCurrent().describe())
-		}
+	const reason = "another file without a name is being paid"
+	r.OnWait(protocol.ExecutionWindow, reason)
+	for r.isOtherFileActive() {
 		blockTime := r.balance.BlockTime.Add(time.Second)
 		err := wallet.AwaitBalance(ctx, r.Ledger, r.Address, func(balance client.Balance) bool { return balance.BlockTime > blockTime })
 		if err == nil {
 			err = r.readAccount(ctx)
 		}
 		if err != nil {
-			return markUnknown(fmt.Errorf("%w: %w", ErrUnfinished, err))
+			return markUnknown(fmt.Errorf("%s: %w", reason, err))
 		}
 	}
 	return nil

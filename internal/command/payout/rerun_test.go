@@ -55,9 +55,9 @@ func TestChangedRowIsNotResent(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	f.setFault(faultNone)
 	f.deleteJournal()
-	f.requireStopped(ErrUnfinished, corrected)
-	f.options.IsResume = true
 	f.requirePaid(corrected)
+	f.requireStopped(ErrChangedRow, alice)
+	f.deliverAllPending(f.now)
 	f.requireReceived(corrected)
 }
 

@@ -21,6 +21,9 @@ type startState struct {
 	mayHaveTransfers bool
 }
 
+// getExpiryTime returns the last block time at which a transfer from before the run can execute.
+func (s *startState) getExpiryTime() protocol.Timestamp { return s.bound.Add(protocol.ExecutionWindow) }
+
 func (r *run) newStartState() *startState {
 	s := &startState{
 		bound: orders.GetStartBound(r.startTime, r.balance.Timestamp), debitCount: r.history.getDebitCount(),
@@ -42,7 +45,7 @@ func (r *run) proveUnpaid(ctx context.Context, cause error) error {
 	if r.start.mayHaveTransfers && slices.ContainsFunc(r.plan.payments, func(paid *payment) bool {
 		return isUnpaid(paid) && (paid == nil || paid.status != client.StatusRejected)
 	}) {
-		if err := r.awaitBlockTime(ctx, r.start.bound.Add(protocol.ExecutionWindow), fmt.Sprintf("transfers of an earlier run can still execute, and this one has stopped (%v)", cause)); err != nil {
+		if err := r.awaitBlockTime(ctx, r.start.getExpiryTime(), fmt.Sprintf("transfers of an earlier run can still execute, and this one has stopped (%v)", cause)); err != nil {
 			return err
 		}
 	}

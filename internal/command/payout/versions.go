@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -19,6 +20,7 @@ import (
 const (
 	versionDirectory = "payouts"
 	versionSuffix    = ".json"
+	lockFileName     = "LOCK"
 	// runSuffix follows the name of a version. Each process that signs its rows holds a shared lock on that file.
 	runSuffix = ".run"
 	// rowsSuffix follows the name of an unfinished version. That file has the rowDigest of each of its rows.
@@ -32,8 +34,8 @@ type version struct {
 	Name     string             `json:"name"`
 	FileName string             `json:"file"`
 	RowsHash protocol.Hash      `json:"rows_hash"`
-	// UsesMarkers is false for the entry of a release without markers. Only then do IsSending and IsFinished state the payout's
-	// progress, and only until it has a marker.
+	// UsesMarkers is false for the entry of a release without markers. Only then is IsSending set, and it counts until the payout
+	// has a marker. IsFinished tells that a command has reported every row as paid.
 	UsesMarkers bool `json:"markers"`
 	IsSending   bool `json:"sending"`
 	IsFinished  bool `json:"finished"`
@@ -98,13 +100,29 @@ func (s versionStore) listVersions() (versions []*version) {
 	return versions
 }
 
-// addVersion stores v unless it exists. rows may be nil for a finished version.
+// lockVersions excludes other processes until unlock is called. It fails only if one of them holds the lock until ctx ends.
+func (s versionStore) lockVersions(ctx context.Context) (unlock func(), err error) {
+	for _, directory := range s.directories {
+		_ = storage.CreateDirectory(filepath.Join(directory, versionDirectory)) // LockFile fails too.
+		lock, err := storage.LockFile(ctx, filepath.Join(directory, versionDirectory, lockFileName))
+		if err == nil {
+			return func() { _ = lock.Close() }, nil
+		} else if errors.Is(err, storage.ErrLocked) {
+			return nil, err
+		}
+	}
+	return func() {}, nil
+}
+
+// addVersion stores v as unfinished, and restores lost rows. If rows is nil, it leaves an existing entry as it is.
 func (s versionStore) addVersion(v *version, rows []Row) (err error) {
 	v.RawName, v.RawFileName = []byte(v.Name), []byte(v.FileName)
 	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %s", v.Network, v.Name, v.FileName, v.RowsHash))
 	for _, directory := range s.directories {
-		if v.path = filepath.Join(directory, versionDirectory, fmt.Sprintf("%x%s", hash[:16], versionSuffix)); json.Valid(readFileOrNil(v.path)) {
-			return nil
+		v.path = filepath.Join(directory, versionDirectory, fmt.Sprintf("%x%s", hash[:16], versionSuffix))
+		var stored version
+		if json.Unmarshal(readFileOrNil(v.path), &stored) == nil && (rows == nil || !stored.IsFinished) {
+			return v.writeRows(rows)
 		}
 		writeErr := v.writeRows(rows)
 		if writeErr == nil {
@@ -135,6 +153,11 @@ func (v *version) markFinished() error {
 	v.IsSending, v.IsFinished = false, true
 	_ = os.Remove(v.path + rowsSuffix) // It is never read again, and may be absent.
 	return v.writeEntry()
+}
+
+func (v *version) removeEntry() error {
+	_ = os.Remove(v.path + rowsSuffix) // It is not read without the entry.
+	return os.Remove(v.path)
 }
 
 type rowDigest [12]byte
