@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/operator"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
@@ -237,6 +238,30 @@ func TestS6RunningChainShowsItsProofToARetiredKey(t *testing.T) {
 	o.useOnlyOwnAPI(validator.APIURL)
 	startProcess(t, "validator", "--config", o.configPath)
 	waitForResponse(t, validator.APIURL+"/ready", "a peer that has view")
+}
+
+func TestValidatorThatMissedItsKeyReplacementNeedsNoAPI(t *testing.T) {
+	t.Parallel()
+	n := startOpenNetwork(t, 4, "--committees", "1")
+	validator := &n.Validators[0]
+	o := n.newKeyOperator(filepath.Join(validator.Directory, "config.toml"))
+	identities := o.prepareNextKeys()
+	require.NoError(t, n.Signal(syscall.SIGSTOP, 0))
+	time.Sleep(100 * time.Millisecond) // The running system calls return.
+	revert := takeDiskSnapshot(t, validator.Directory)
+	require.NoError(t, n.Signal(syscall.SIGCONT, 0))
+	o.submitReplacement(identities)
+	o.waitUntilKeysMove()
+	require.NoError(t, n.Kill(0))
+	revert()
+	o.useOnlyOwnAPI(validator.APIURL)
+	startProcess(t, "validator", "--config", o.configPath)
+	waitForResponse(t, validator.APIURL+"/ready", "^ready|a peer that has view")
+	time.Sleep(10 * time.Second) // A lookup through peers takes about 2 s.
+	knownbug.Expect(t, "keys6-3", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.NoFileExists(t, o.GetNextKeyFile()) },
+		Bound: func(t testing.TB) { require.FileExists(t, o.KeyFile) },
+	})
 }
 
 func (o *keyOperator) useOnlyOwnAPI(url string) {

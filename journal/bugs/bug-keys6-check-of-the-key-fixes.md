@@ -14,6 +14,7 @@ A `.next` that d197c9fd wrote names no identity, so only the registry's last 8 e
 
 A validator that is down during its own replacement, and reaches no API, starts with its old key and is never ready. Running peers give that key only proofs, and it never tries `.next`.
 d197c9fd has this too. The fix to try is the joiner's lookup through peers, whenever a `.next` exists and the head is not confirmed.
+It must not delay the start of a holder, which a restarting quorum waits for. `TestValidatorThatMissedItsKeyReplacementNeedsNoAPI` is expected to fail.
 
 ## What held
 
