@@ -280,6 +280,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Members of a slow network voted out each new leader](bugs/bug-ledger-7-slow-network-deposes-leaders.md)
 - [A `PENDING` transfer expired although its shard had resumed](bugs/bug-ledger-8-refused-transfer-resent-late.md)
 - [100 flooding payers made another payer `busy`](bugs/bug-ledger-9-verified-flood-fills-the-queue.md)
+- [ledger6: what a check of the fixes of moves and rollbacks found](bugs/bug-ledger6-check-of-the-move-fixes.md)
 - [The last transfers of a burst waited for the next request](bugs/bug-limits-1-burst-remainder-not-verified.md)
 - [One member's repeated refusals failed a read](bugs/bug-limits-2-repeated-refusals-fail-read.md)
 - [Large transfers of a few payers made other payers `busy`](bugs/bug-limits-3-other-payers-busy.md)

@@ -225,7 +225,7 @@ func applyApprovedKeys(info protocol.ValidatorInfo, later *rootchain.Validator) 
 
 func exportShard(root *rootchain.State, state *ledger.State) (*export.Shard, error) {
 	header := state.Header()
-	shard := &export.Shard{Height: header.Height, SlotVersion: uint64(header.Slots.Version)}
+	shard := &export.Shard{Height: header.Height, Timestamp: header.Timestamp, SlotVersion: uint64(header.Slots.Version)}
 	for slot, owner := range root.Parameters.NewGenesisSlotTable() {
 		shard.Slots[slot].Owner = owner
 	}

@@ -64,3 +64,15 @@ func TestBlocksBeforeALongHaltBelongToTheLastDay(t *testing.T) {
 	}}
 	require.Len(t, listUnknownRanges(exported, []export.BlockRange{{FirstHeight: 10, LastHeight: 20, MinTime: haltTime, MaxTime: exported.Timestamp}}), 1)
 }
+
+func TestExpiredBlocksOfARetiredShardStopNoMove(t *testing.T) {
+	const retirementTime = protocol.Timestamp(1_000_000)
+	countUnknown := func(age time.Duration) int {
+		return len(listUnknownRanges(&export.Ledger{Manifest: export.Manifest{
+			Timestamp: retirementTime.Add(age), ShardEnds: []export.ShardEnd{{Height: 20, Timestamp: retirementTime}},
+			Predecessors: []protocol.Predecessor{{Version: protocol.GenesisVersion}},
+		}}, nil))
+	}
+	require.Zero(t, countUnknown(26*time.Hour))
+	require.Equal(t, 1, countUnknown(time.Hour))
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -31,6 +32,10 @@ func TestLedgerAndGatewayStoreOfFormat4OpenWhole(t *testing.T) {
 	actual, err := exportCluster(t, directory)
 	require.NoError(t, err)
 	expected := readExpectedLedger(t, directory)
+	for shard, end := range actual.ShardEnds {
+		require.NotZero(t, end.Timestamp)
+		expected.ShardEnds[shard].Timestamp = end.Timestamp // That release did not export it.
+	}
 	require.Equal(t, expected.Manifest, actual.Manifest)
 	require.Equal(t, expected.Outcomes, actual.Outcomes)
 	require.Equal(t, slices.Concat(expected.Accounts...), slices.Concat(actual.Accounts...))
@@ -155,4 +160,23 @@ func TestExportReplaysArchivedBlocksThatNoShardDirectoryHas(t *testing.T) {
 	_, exported := publishMove(t, newExportRequest(t, directory, migrate.Overrides{AcceptsLostPayments: true}))
 	const maxUnarchivedBlocks = protocol.MaxSegmentBlocks
 	require.Greater(t, exported.ShardEnds[0].Height+maxUnarchivedBlocks, readExpectedLedger(t, directory).ShardEnds[0].Height)
+}
+
+// The proofs of the last segments are of a root block that the rollback undoes.
+func TestRollbackPublishesTheKeptBlocksOfAnUndoneSegment(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, format4Fixture)
+	removePaths(t, directory, "validators/*/data/shards")
+	for _, path := range listPaths(t, directory, "validators/*/data/archive/segments/0-52?-*.segment") {
+		filesystem, name := storage.NewUnlockedDirectory(filepath.Dir(path)), filepath.Base(path)
+		data, err := storage.ReadFile(filesystem, name)
+		require.NoError(t, err)
+		var segment protocol.Segment
+		require.NoError(t, codec.Decode(data, &segment))
+		segment.Proof.Final.Root.Header.Height += 100
+		require.NoError(t, storage.WriteFile(filesystem, name, codec.Encode(&segment)))
+	}
+	published, exported := publishMove(t, newExportRequest(t, directory, migrate.Overrides{AcceptsLostPayments: true}))
+	require.EqualValues(t, 530, exported.ShardEnds[0].Height)
+	requireAllDebits(t, published, exported)
 }

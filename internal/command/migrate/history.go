@@ -243,7 +243,7 @@ func (r currentReader) VisitFinalBlocks(_ string, dataDirectories []string, visi
 		return nil, err
 	}
 	for shard := range protocol.ShardID(len(root.Shards)) {
-		statesync.VisitAncestors(root.GetHead(shard), openReadOnly(dataDirectories), func(block *protocol.ShardBlock) { visit(export.DescribeBlock(block)) })
+		statesync.VisitAncestors(root.GetHead(shard), openReadOnly(dataDirectories), nil, func(block *protocol.ShardBlock) { visit(export.DescribeBlock(block)) })
 		heights = append(heights, root.GetHead(shard).Height)
 	}
 	return heights, nil

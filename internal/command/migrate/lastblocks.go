@@ -7,12 +7,13 @@ import (
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/parallel"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 
-// buildMissingSegments returns the blocks up to root that the block logs in dataDirectories have, and that archived lacks.
+// buildMissingSegments returns the blocks up to root that dataDirectories have, and that archived lacks.
 // Validators archive blocks in batches, so those include the last ones before every stop.
 func buildMissingSegments(ctx context.Context, stored *rootnode.OfflineChain, root *rootchain.State, dataDirectories []string, archived []export.BlockRange) (segments []*protocol.Segment, _ error) {
 	builders := make([]*segmentBuilder, len(root.Shards))
@@ -55,12 +56,22 @@ type segmentBuilder struct {
 func newSegmentBuilder(head *protocol.ShardHeader, dataDirectories []string, archived []export.BlockRange) *segmentBuilder {
 	b := &segmentBuilder{shard: head.Shard, headers: make(map[protocol.Height]*protocol.ShardHeader)}
 	missing := listMissingRanges(append(slices.Clone(archived), newEndMarker(int(head.Shard), head.Height)))
-	statesync.VisitAncestors(head, openReadOnly(dataDirectories), func(block *protocol.ShardBlock) {
-		height := block.Header.Height
-		b.headers[height] = new(block.Header)
-		if slices.ContainsFunc(missing, func(r export.BlockRange) bool {
+	isMissing := func(height protocol.Height) bool {
+		return slices.ContainsFunc(missing, func(r export.BlockRange) bool {
 			return r.Shard == b.shard && r.FirstHeight <= height && height <= r.LastHeight
-		}) {
+		})
+	}
+	// A rollback cannot publish a segment whose proof is of an undone root block, but may keep some of its blocks.
+	finder := offlinearchive.NewBlockFinder(b.shard, dataDirectories)
+	findArchivedBlock := func(height protocol.Height, hash protocol.Hash) *protocol.ShardBlock {
+		if !isMissing(height) && !isMissing(height+1) {
+			return nil
+		}
+		return finder.FindBlock(height, hash)
+	}
+	statesync.VisitAncestors(head, openReadOnly(dataDirectories), findArchivedBlock, func(block *protocol.ShardBlock) {
+		b.headers[block.Header.Height] = new(block.Header)
+		if isMissing(block.Header.Height) {
 			b.blocks = append(b.blocks, block)
 		}
 	})

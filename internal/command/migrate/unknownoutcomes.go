@@ -17,7 +17,9 @@ var ErrUnknownOutcomes = errors.New("the move would leave the outcomes of interr
 // Since format 4 it returns the later ones too, because an order needs its payer's debits, which only blocks have.
 func listUnknownRanges(exported *export.Ledger, archived []export.BlockRange) (unknown []export.BlockRange) {
 	for shard, end := range exported.ShardEnds {
-		archived = append(archived, newEndMarker(shard, end.Height))
+		marker := newEndMarker(shard, end.Height)
+		marker.MinTime = end.Timestamp // A retired shard's last block may be over a day old.
+		archived = append(archived, marker)
 	}
 	for _, missing := range listMissingRanges(archived) {
 		period := export.Period{First: max(exported.StartTime, exported.Timestamp.Add(-protocol.HistoryDuration-exported.HaltDuration)), Last: exported.ShardEnds[missing.Shard].Watermark}

@@ -138,7 +138,7 @@ type BlockRange struct {
 	Shard       protocol.ShardID `json:"shard"`
 	FirstHeight protocol.Height  `json:"first_height"`
 	LastHeight  protocol.Height  `json:"last_height"`
-	// MinTime and MaxTime bound the times of the blocks, and are 0 if unknown. Those of stored blocks are exact.
+	// MinTime and MaxTime bound the times of the blocks, and are 0 if unknown. Of stored blocks, MaxTime is exact, and MinTime also bounds the earlier blocks.
 	MinTime, MaxTime protocol.Timestamp `json:"-"`
 }
 

@@ -49,6 +49,7 @@ const UnknownHeight = 1 << 48
 type ShardEnd struct {
 	Height    protocol.Height
 	Watermark protocol.Timestamp // The highest one of its slots.
+	Timestamp protocol.Timestamp `json:",omitzero"` // 0 if unknown.
 }
 
 // GetSource returns the exported network.
@@ -100,6 +101,7 @@ type Slot struct {
 // Shard is the verified state after a shard's last block.
 type Shard struct {
 	Height      protocol.Height
+	Timestamp   protocol.Timestamp // 0 before format 4, whose shards never retire.
 	SlotVersion uint64
 	Slots       [protocol.SlotCount]Slot
 	Credits     []protocol.Payment // Those of its outboxes that their destinations have not applied.
@@ -123,7 +125,7 @@ func Build(source *Source) (*Ledger, error) {
 	credits := append(l.settleRegistry(source.Registry), source.Payouts...)
 	authority := source.Shards[0]
 	for _, shard := range source.Shards {
-		l.ShardEnds = append(l.ShardEnds, ShardEnd{Height: shard.Height})
+		l.ShardEnds = append(l.ShardEnds, ShardEnd{Height: shard.Height, Timestamp: shard.Timestamp})
 		if credits = append(credits, shard.Credits...); shard.SlotVersion > authority.SlotVersion {
 			authority = shard
 		}

@@ -78,7 +78,7 @@ func ReadFile(filesystem storage.FS, name string) (*Ledger, error) {
 		l.Accounts[slot] = converted
 	}
 	if header.ExportVersion == uncountedVersion {
-		l.ShardEnds = slices.Repeat([]ShardEnd{{UnknownHeight, l.GetSource().Watermark}}, min(max(l.Shape.CommitteeCount, 0), protocol.MaxShards))
+		l.ShardEnds = slices.Repeat([]ShardEnd{{Height: UnknownHeight, Watermark: l.GetSource().Watermark}}, min(max(l.Shape.CommitteeCount, 0), protocol.MaxShards))
 	}
 	return l, l.checkSupply()
 }

@@ -312,7 +312,7 @@ func (a *Archive) writeMissingSegments(ctx context.Context, output storage.FS, a
 
 func getBlockRange(segment *export.Segment) export.BlockRange {
 	r := segment.Range
-	return export.BlockRange{Shard: r.Shard, FirstHeight: r.FirstHeight, LastHeight: r.LastHeight, MinTime: segment.Blocks[0].Timestamp, MaxTime: r.LastTime}
+	return export.BlockRange{Shard: r.Shard, FirstHeight: r.FirstHeight, LastHeight: r.LastHeight, MinTime: r.FirstTime, MaxTime: r.LastTime}
 }
 
 // ListClaimedRanges returns the ranges in the names of the segments, which it does not verify.

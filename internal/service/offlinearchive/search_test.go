@@ -84,3 +84,9 @@ func TestS7SearchProvesExpiryAcrossARetirement(t *testing.T) {
 	_, err = searcher.SearchTransfer(transfer, lastBlockTime)
 	require.ErrorContains(t, err, "height 1 of shard 2", "a block before the inactive one is missing")
 }
+
+// A shard that starts again after a day has a first block whose parent has expired.
+func TestRangeOfASegmentBoundsTheEarlierBlocksByItsParent(t *testing.T) {
+	segment := &export.Segment{Range: protocol.SegmentRange{FirstTime: 5, LastTime: lastBlockTime}, Blocks: []*export.Block{{Timestamp: lastBlockTime}}}
+	require.EqualValues(t, 5, getBlockRange(segment).MinTime)
+}

@@ -96,7 +96,7 @@ func readOfflineShard(source OfflineSource) *offlineShard {
 }
 
 func (s *offlineShard) findBlock(height protocol.Height, hash protocol.Hash) *protocol.ShardBlock {
-	if block := s.blocks[hash]; block != nil || height == 0 {
+	if block := s.blocks[hash]; block != nil || height == 0 || s.FindArchivedBlock == nil {
 		return block
 	}
 	return s.FindArchivedBlock(height, hash)
