@@ -172,7 +172,9 @@ func (d *duplicateDetector) queryAwaited() {
 func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *LeaseRenewal, mustReport bool) error {
 	d.onRenewal(from)
 	now := d.loop.Elapsed()
-	others := slices.DeleteFunc(d.witnessed[from], func(old witnessedLease) bool { return old.ProcessID == renewal.ProcessID || now > old.expiryTime })
+	others := slices.DeleteFunc(d.witnessed[from], func(old witnessedLease) bool {
+		return old.ProcessID == renewal.ProcessID || now > old.expiryTime || d.areKeysDifferent(from, &old.Lease, &renewal.Lease)
+	})
 	// Either process may hold the connection that carries the report.
 	if len(others) > 0 {
 		d.loop.Send(&LeaseReport{[]protocol.Lease{others[len(others)-1].Lease, renewal.Lease}}, from)
@@ -181,6 +183,23 @@ func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *Le
 	}
 	d.witnessed[from] = bounded.Append(others, witnessedLease{renewal.Lease, now + witnessDuration}, storedLeaseCount)
 	return nil
+}
+
+// areKeysDifferent reports whether validator id has replaced its keys between two leases. Its process would take a report of the
+// other key's lease for a forgery. The head may have either key.
+func (d *duplicateDetector) areKeysDifferent(id protocol.ValidatorID, first, second *protocol.Lease) bool {
+	head := d.config.Chain.GetHead()
+	if int(id) >= len(head.Validators) {
+		return false
+	}
+	entry := &head.Validators[id]
+	if entry.NextKeys == nil && entry.RetiredKeys == nil && d.config.Chain.GetProvedPosition().Epoch <= head.Epoch {
+		return false // The transport knows one key of id, so an ordinary restart costs no signature check.
+	}
+	hasHeadKey := func(lease *protocol.Lease) bool {
+		return crypto.VerifySignature(entry.Identity, head.Network.LeaseMessage(lease), lease.Signature)
+	}
+	return hasHeadKey(first) != hasHeadKey(second)
 }
 
 func (d *duplicateDetector) handleReport(from protocol.ValidatorID, report *LeaseReport) error {

@@ -6,8 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
@@ -122,6 +125,25 @@ func TestReplayedAndForgedLeasesDoNotStopARestartedValidator(t *testing.T) {
 	})
 	c.waitUntilSynced(5 * time.Second)
 	require.ErrorIs(t, c.world.GetHandlerErrors()[0].Err, protocol.ErrInvalidSignature)
+}
+
+// The witnesses have yet to apply the block that replaces the validator's keys, and get a lease of each key.
+func TestWitnessReportsNoLeaseOfAReplacedKey(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, 7, protocol.DefaultParameters(7, 1, time.Hour)))
+	v, identity, votingKey := c.validators[0], crypto.NewSigningKey([32]byte{1}), crypto.NewBLSSecretKey([32]byte{1})
+	approval := protocol.OwnerApproval{Identity: c.head.Validators[v.id].Identity, NewIdentity: identity.Public(), ValidUntil: c.head.Timestamp.Add(time.Hour)}
+	approval.Sign(c.head.Network, c.IdentityKeys[v.id])
+	require.NoError(t, v.node.SubmitAction(&rootchain.OwnerAction{OwnerRequest: *protocol.NewKeyReplacement(c.head.Network, approval, identity, votingKey)}))
+	c.world.RunFor(2 * restart.LeaseInterval)
+	lease := v.node.guard.GetLease()
+	lease.ProcessID, lease.LockID = lease.ProcessID+1, lease.LockID+1
+	voting.NewSigner(c.BLS, c.head.Network, v.id, identity, votingKey).SignLease(&lease)
+	for _, witness := range listWitnesses(c.head, v.id) {
+		c.world.SendMessage(v.id, witness, &restart.LeaseRenewal{Lease: lease})
+	}
+	c.world.RunFor(3 * restart.LeaseInterval)
+	require.Empty(t, c.world.GetHandlerErrors())
 }
 
 // One witness reports an old lease, because it is faulty or a second process itself. The first process gets the others' reports.
