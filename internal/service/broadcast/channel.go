@@ -25,6 +25,8 @@ import (
 type Participants struct {
 	Origin    protocol.ValidatorID
 	OriginKey protocol.Address
+	// OtherOriginKeys are the origin's previous and next keys. A relay with another root state takes one of them for OriginKey.
+	OtherOriginKeys []protocol.Address
 	// IsOriginTentative tolerates a manifest with another signer: its relay may know that Origin was replaced.
 	IsOriginTentative bool
 	// GetRelays returns the relay candidates. A Channel does not modify them.

@@ -53,7 +53,8 @@ type committee struct {
 	relays          voting.RelayGroups
 	lagging         protocol.ValidatorID
 	origin          protocol.ValidatorID
-	queueDelay      time.Duration // Of the downlink of validator 1.
+	editKeys        func(*broadcast.Participants) // May be nil.
+	queueDelay      time.Duration                 // Of the downlink of validator 1.
 	hasTimelyQuorum bool
 	isDropped       func(hosttest.Packet, *fragment) bool
 
@@ -74,11 +75,15 @@ func newBoundedCommittee(t *testing.T, seed uint64, maxOriginBytes int) *committ
 			Loop: node.NewLoop(), Signer: keys.NewSigner(id), Network: state.Network, FragmentSize: fragmentSize, MaxOriginBytes: maxOriginBytes,
 			GetSlot: func(b *block) broadcast.Slot { return broadcast.Slot{Sequence: b.Height} },
 			FindParticipants: func(slot broadcast.Slot) (*broadcast.Participants, error) {
-				return &broadcast.Participants{
+				participants := &broadcast.Participants{
 					Origin: c.origin, OriginKey: state.Validators[c.origin].Identity, GetRelays: func() voting.RelayGroups { return c.relays },
 					HasRecipient: func(id protocol.ValidatorID) bool { return slices.Contains(c.recipients, id) },
 					IsCurrent:    int(slot.Sequence)+protocol.MaxPipelineDepth >= len(c.blocks), IsLagging: id == c.lagging,
-				}, nil
+				}
+				if c.editKeys != nil {
+					c.editKeys(participants)
+				}
+				return participants, nil
 			},
 		})
 		host.Handle(channel, func(from protocol.ValidatorID, b *block) error {
@@ -468,4 +473,19 @@ func TestAbandonedMessageIsNoLongerBeingReceived(t *testing.T) {
 	c.blocks = append(c.blocks, make([]*block, 2*protocol.MaxPipelineDepth)...) // Small messages have decided its slot.
 	c.RunFor(5 * time.Second)
 	require.False(t, slices.ContainsFunc(c.channels, isReceiving))
+}
+
+func TestRelayIsNotBlamedForAManifestOfTheOriginsOtherKey(t *testing.T) {
+	for _, isOtherKey := range []bool{false, true} {
+		c := newCommittee(t, 1)
+		c.editKeys = func(participants *broadcast.Participants) {
+			if isOtherKey {
+				participants.OtherOriginKeys = []protocol.Address{participants.OriginKey}
+			}
+			participants.OriginKey = protocol.DeriveDevelopmentKey(0).Public()
+		}
+		c.sendBlocks(1, 10*fragmentSize)
+		require.Empty(t, c.deliveries[0])
+		require.Equal(t, isOtherKey, len(c.GetHandlerErrors()) == 0)
+	}
 }

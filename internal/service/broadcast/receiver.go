@@ -65,8 +65,11 @@ func (r *receiver[M]) openReception(manifest *Manifest[M]) (*reception[M], error
 	if participants == nil || !participants.IsCurrent && !mustPause {
 		return nil, err
 	}
-	if !crypto.VerifySignature(participants.OriginKey, r.Network.ManifestMessage(manifest.encodeStatement()), manifest.Signature) {
-		if participants.IsOriginTentative {
+	hasSigned := func(key protocol.Address) bool {
+		return crypto.VerifySignature(key, r.Network.ManifestMessage(manifest.encodeStatement()), manifest.Signature)
+	}
+	if !hasSigned(participants.OriginKey) {
+		if participants.IsOriginTentative || slices.ContainsFunc(participants.OtherOriginKeys, hasSigned) {
 			return nil, nil
 		}
 		return nil, fmt.Errorf("manifest of slot %v is not signed by validator %d", manifest.Slot, participants.Origin)

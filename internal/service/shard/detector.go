@@ -6,6 +6,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -43,10 +44,13 @@ func (d *detector) compareProposals(proposals ...SignedProposal) error {
 				continue
 			}
 			err := shardvote.VerifyProposalSignature(d.root, known.leader, proposal.Block, proposal.Signature)
-			if err == nil {
-				d.SubmitAction(&conflict)
+			if err != nil && !slices.ContainsFunc(listOtherIdentities(d.root, known.leader), func(identity protocol.Address) bool {
+				return crypto.VerifySignature(identity, d.root.Network.ShardProposalMessage(proposal.Block), proposal.Signature)
+			}) {
+				return err
 			}
-			return err
+			d.SubmitAction(&conflict)
+			return nil
 		}
 	}
 	return nil

@@ -43,7 +43,7 @@ func (m *Manager) findParticipants(slot broadcast.Slot) (*broadcast.Participants
 	}
 	// The channel can retain these closures after the replica has closed, so they must not capture p and its states.
 	participants := &broadcast.Participants{
-		Origin: term.Leader, OriginKey: root.Validators[term.Leader].Identity,
+		Origin: term.Leader, OriginKey: root.Validators[term.Leader].Identity, OtherOriginKeys: listOtherIdentities(root, term.Leader),
 		GetRelays: sync.OnceValue(func() voting.RelayGroups { return voting.RelayGroups{schedule.SelectCandidates(root, term.Committee)} }),
 		HasRecipient: func(id protocol.ValidatorID) bool {
 			return term.Committee.HasMember(id) || root.IsAssigned(id, block.Shard)
@@ -55,6 +55,16 @@ func (m *Manager) findParticipants(slot broadcast.Slot) (*broadcast.Participants
 	}
 	participants.IsCurrent = !p.isObsolete(block)
 	return participants, nil
+}
+
+// listOtherIdentities returns the previous and the next identity of leader. Its term can span the block that replaces its keys.
+func listOtherIdentities(root *rootchain.State, leader protocol.ValidatorID) (identities []protocol.Address) {
+	for _, keys := range []*rootchain.OnlineKeys{root.Validators[leader].RetiredKeys, root.Validators[leader].NextKeys} {
+		if keys != nil {
+			identities = append(identities, keys.Identity)
+		}
+	}
+	return identities
 }
 
 // observeQuorums passes on the certificates of this validator's committee in a final root block.
