@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -34,7 +35,7 @@ var (
 	failurePattern = regexp.MustCompile(`--- FAIL: (\w+)`)
 )
 
-// mutant replaces one expression with value, which is "false", "true" or "nil".
+// mutant replaces one expression with value, which is "false", "true", "nil" or another expression of the same type.
 type mutant struct {
 	rule, file, function, text string
 	start, end                 int
@@ -82,8 +83,10 @@ func listMutants(fields []string) (mutants []mutant) {
 		ast.Inspect(function.Body, func(node ast.Node) bool {
 			switch n := node.(type) {
 			case ast.Expr:
-				for _, value := range []string{"false", "true", "nil"} {
-					if replacement := fmt.Sprint(getText(n), " => ", value); slices.Contains(fields[4:], replacement) {
+				identifier, isIdentifier := n.(*ast.Ident)
+				isDeclared := isIdentifier && identifier.Obj != nil && identifier.Obj.Pos() == n.Pos()
+				for _, replacement := range fields[4:] {
+					if value, isMatch := strings.CutPrefix(replacement, getText(n)+" => "); isMatch && !isDeclared {
 						unmatched = slices.DeleteFunc(unmatched, func(text string) bool { return text == replacement })
 						addMutant(n, value)
 					}
@@ -129,13 +132,15 @@ func writeOverlay(directory string, mutants []mutant) string {
 			}
 		}
 		format := map[string]string{"false": `(activeMutant != "%d" && (%s`, "true": `(activeMutant == "%d" || (%s`, "nil": `dropError("%d", (%s`}[m.value]
+		format = cmp.Or(format, `replaceValue("%d", `+m.value+`, (%s`)
 		fragments[m.file][m.start] = fmt.Sprintf(format, index, fragments[m.file][m.start])
 		fragments[m.file][m.end-1] += "))"
 	}
 	for name, parts := range fragments {
 		addFile(name, strings.Join(parts, ""))
 		addFile(filepath.Dir(name)+"/mutant.go", "package "+filepath.Base(filepath.Dir(name))+`; import "os"; var activeMutant = os.Getenv("MUTANT")
-			func dropError(mutant string, err error) error { if mutant == activeMutant { return nil }; return err }`)
+			func dropError(mutant string, err error) error { if mutant == activeMutant { return nil }; return err }
+			func replaceValue[T any](mutant string, replacement, value T) T { if mutant == activeMutant { return replacement }; return value }`)
 	}
 	return addFile("overlay.json", string(requireValue(json.Marshal(map[string]any{"Replace": replacements}))))
 }

@@ -28,7 +28,7 @@ type Config struct {
 	FloodRate  int                    // Messages per second of "flood"; 0 selects a rate that suits simulations.
 	// FindHead, if set, returns the state of the head of shard at a root height, or nil.
 	FindHead func(protocol.ShardID, protocol.RootHeight) *ledger.State
-	// OnForgery, if set, takes the kind of each forgery that concerns a slot move.
+	// OnForgery, if set, takes the kind of each forgery of ListChangeBehaviors.
 	OnForgery func(kind string)
 
 	Genesis *protocol.Genesis

@@ -58,13 +58,19 @@ func getCatalog() []behavior {
 
 // listAvailableBehaviors adds the behaviors that the simulator does not draw.
 func listAvailableBehaviors() []behavior {
-	return slices.Concat(listAllRoleBehaviors(), getCatalog(), listSlotMoveBehaviors(), []behavior{{name: StopAndCopy, install: installStopAndCopy}})
+	return slices.Concat(listAllRoleBehaviors(), getCatalog(), listSlotMoveBehaviors(), listBoundaryBehaviors(), []behavior{{name: StopAndCopy, install: installStopAndCopy}})
 }
 
-// ListBehaviors returns the name of every behavior.
-func ListBehaviors() []string {
-	var names []string
-	for _, b := range getCatalog() {
+// ListBehaviors returns the name of every behavior that acts in a network without changes.
+func ListBehaviors() []string { return listNames(getCatalog()) }
+
+// ListChangeBehaviors returns the names of the further behaviors for networks whose slots, keys or committees change.
+func ListChangeBehaviors() []string {
+	return listNames(slices.Concat(listSlotMoveBehaviors(), listBoundaryBehaviors()))
+}
+
+func listNames(behaviors []behavior) (names []string) {
+	for _, b := range behaviors {
 		names = append(names, b.name)
 	}
 	return names

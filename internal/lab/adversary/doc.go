@@ -66,7 +66,12 @@
 //   - forge-slot-records: Imports false records, or signs a false copy; The digests differ, and a later import repairs
 //     the records or the move is aborted.
 //   - forge-slot-headers: Puts headers with false slot reports into root blocks, under implied or foreign certificates;
-//     Refused. The simulator draws none of the forge-slot behaviors.
+//     Refused.
+//   - short-certificates: Submits its headers with one signer; The backups' copies are recorded.
+//   - abandon-fragments: Sends one fragment of a large block, and then a small block for that slot; The reception lapses.
+//   - late-delay-reports: Withholds its delay reports until the last rounds of an epoch; They are dropped if its keys change.
+//   - stage-retiring-credits: Stages invented credits from a retiring shard; They are never applied, and snapshots still load.
+//     The simulator draws these four and the forge-slot behaviors only with --changes.
 //   - oversized: Sends 7 and 8 MiB messages and lists over their limit; Refused, or held within a byte quota.
 //
 // # Timed behaviors

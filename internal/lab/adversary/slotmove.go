@@ -12,7 +12,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// These behaviors act only during slot moves. ListBehaviors omits them, because few simulator runs would have a move
+// These behaviors act only during slot moves. ListBehaviors omits them, because few simulator runs without changes would have a move
 // while the adversary leads one of its shards.
 const (
 	ForgeSlotFields    = "forge-slot-fields"

@@ -32,6 +32,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.Uint64Var(&options.FirstSeed, "seed", 1, "first `seed`")
 	flags.IntVar(&options.SeedCount, "seeds", 1, "`count` of consecutive seeds")
 	flags.IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "`count` of seeds that run in parallel")
+	flags.BoolVar(&options.HasChanges, "changes", false, "combine the faults with new keys, new rules, shard starts and retirements, and reverts of a root quorum")
 	flags.BoolVar(&isTracing, "trace", false, "print one seed's faults, root blocks and validator logs to standard error")
 	cli.AddJSONFlag(command, &asJSON)
 	return command
@@ -51,8 +52,12 @@ func runSimulation(command *cobra.Command, options simulator.Options, asJSON boo
 		err = cli.PrintResult(command, summary, asJSON)
 	}
 	if err == nil && !summary.Passed {
+		repetition := command.CommandPath()
+		if options.HasChanges {
+			repetition += " --changes"
+		}
 		err = fmt.Errorf("%d of %d seeds failed; to repeat the first, run: %s --seed %d --trace",
-			len(summary.Failures), summary.SeedCount, command.CommandPath(), summary.Failures[0].Seed)
+			len(summary.Failures), summary.SeedCount, repetition, summary.Failures[0].Seed)
 	}
 	return err
 }

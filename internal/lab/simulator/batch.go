@@ -23,6 +23,8 @@ type Options struct {
 	FirstSeed   uint64
 	SeedCount   int
 	WorkerCount int
+	// HasChanges selects RunChangeSeed.
+	HasChanges bool
 	// Trace, if not nil, receives the log of the run. It needs a SeedCount of 1.
 	Trace io.Writer
 	// OnProgress, if not nil, is called after each seed, one call at a time.
@@ -68,12 +70,16 @@ func RunSeeds(ctx context.Context, options Options) (*Summary, error) {
 		return nil, err
 	}
 	summary := &Summary{Failures: []Failure{}, FaultCounts: map[string]int{}, StatusCounts: map[string]int{}}
+	runSeed := RunSeed
+	if options.HasChanges {
+		runSeed = RunChangeSeed
+	}
 	var mutex sync.Mutex
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(options.WorkerCount)
 	for index := 0; index < options.SeedCount && groupCtx.Err() == nil; index++ {
 		group.Go(func() error {
-			result := RunSeed(options.FirstSeed+uint64(index), options.Trace)
+			result := runSeed(options.FirstSeed+uint64(index), options.Trace)
 			mutex.Lock()
 			defer mutex.Unlock()
 			summary.addResult(result)

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -8,10 +9,11 @@ import (
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/nextrules"
+	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/protocol"
 )
 
-// changePlan holds the changes of the rules, of keys and of the number of committees. Only tests set it.
+// changePlan holds the changes of the rules, of keys and of the number of committees.
 type changePlan struct {
 	// hasUpgrade restarts all machines but one with nextrules. The last one follows after it has stopped as outdated.
 	hasUpgrade bool
@@ -19,8 +21,12 @@ type changePlan struct {
 	committeeSize, maxShardCount int
 	// turnoverCount validators exit when all shards are active. They and the attackers are replaced after the highest shard has closed.
 	turnoverCount int
+	// isRetirementFinal omits their replacements.
+	isRetirementFinal bool
 	// keyChangeCount validators replace their online keys.
 	keyChangeCount int
+	// keyRequestPeriod, if positive, replaces the fault phase as the time in which they request that.
+	keyRequestPeriod time.Duration
 }
 
 func startChanges(s *simulation, seed uint64) {
@@ -32,9 +38,9 @@ func startChanges(s *simulation, seed uint64) {
 	for _, index := range s.random.Perm(s.validatorCount)[:s.keyChangeCount] {
 		m := s.machines[index]
 		m.nextKeys = genesis.DeriveValidatorKeys(seed, protocol.MaxValidators+index)
-		s.world.After(drawDuration(s.random, 0, s.faultDuration), func() { requestNextKeys(m) })
+		s.world.After(drawDuration(s.random, 0, cmp.Or(s.keyRequestPeriod, s.faultDuration)), func() { requestOwnerAction(m, m.nextKeys) })
 	}
-	for index := 0; index < len(s.machines) && s.keyChangeCount > 0; index++ {
+	for index := 0; index < len(s.machines) && (s.keyChangeCount > 0 || s.isCombined); index++ {
 		repeatLookups(s.machines[index])
 	}
 	highest := protocol.ShardID(s.maxShardCount - 1)
@@ -46,8 +52,17 @@ func startChanges(s *simulation, seed uint64) {
 	for _, index := range s.random.Perm(s.validatorCount)[:s.turnoverCount] {
 		request := protocol.MembershipRequest{Info: s.genesis.Genesis.Validators[index], IsExit: true}
 		callWhen(s, hasSlots, func() {
-			s.world.After(drawDuration(s.random, 0, s.epochDuration), func() { submitRequest(s, protocol.ValidatorID(index), request, func() {}) })
+			s.world.After(drawDuration(s.random, 0, s.epochDuration), func() {
+				if m := s.machines[index]; m.nextKeys != nil {
+					requestOwnerAction(m, nil)
+				} else {
+					submitRequest(s, m.id, request, func() {})
+				}
+			})
 		})
+	}
+	if s.isRetirementFinal {
+		return
 	}
 	for range s.turnoverCount + min(s.turnoverCount, len(s.adversaries)) {
 		id := len(s.machines) // The joiners register in the order of their IDs.
@@ -66,55 +81,26 @@ func callWhen(s *simulation, condition func() bool, callback func()) {
 	s.world.After(time.Second, func() { callWhen(s, condition, callback) })
 }
 
-// requestNextKeys passes the approval of m.nextKeys to random machines until the root records it. The first identity is the owner.
-func requestNextKeys(m *machine) {
+// requestOwnerAction passes the approval of nextKeys, or of an exit if that is nil, to random machines until the root records it.
+func requestOwnerAction(m *machine, nextKeys *keys.Validator) {
 	s, state := m.simulation, m.simulation.chain.GetLatest()
 	entry := &state.Validators[m.id]
-	if entry.NextKeys != nil || entry.Identity == m.nextKeys.Identity.Public() {
+	request := &protocol.OwnerRequest{OwnerApproval: protocol.OwnerApproval{Identity: entry.Identity, ValidUntil: state.Timestamp.Add(time.Hour)}}
+	if nextKeys != nil {
+		request.NewIdentity = nextKeys.Identity.Public()
+	}
+	if request.IsExit() && entry.Membership.IsExitRequested || !request.IsExit() && (entry.NextKeys != nil || entry.Identity == request.NewIdentity) {
 		return
 	}
-	approval := protocol.OwnerApproval{Identity: entry.Identity, NewIdentity: m.nextKeys.Identity.Public(), ValidUntil: state.Timestamp.Add(time.Hour)}
-	approval.Sign(state.Network, s.genesis.Keys[m.id].Identity)
-	action := &rootchain.OwnerAction{OwnerRequest: *protocol.NewKeyReplacement(state.Network, approval, m.nextKeys.Identity, m.nextKeys.Voting)}
+	if request.Sign(state.Network, m.ownerKey); nextKeys != nil {
+		request = protocol.NewKeyReplacement(state.Network, request.OwnerApproval, nextKeys.Identity, nextKeys.Voting)
+	}
 	sponsor := drawElement(s.random, s.machines).process
 	sponsor.rootLoop.Post(func() {
-		s.logger.Info("submitted new keys", "validator", m.id, "error", sponsor.Root.SubmitAction(action))
+		err := sponsor.Root.SubmitAction(&rootchain.OwnerAction{OwnerRequest: *request})
+		s.logger.Info("submitted an owner's request", "validator", m.id, "is_exit", request.IsExit(), "error", err)
 	})
-	s.world.After(time.Second, func() { requestNextKeys(m) })
-}
-
-// repeatLookups stands in for package node, which reads the registry from an API after lookupInterval without a root block.
-func repeatLookups(m *machine) {
-	const lookupInterval = 3 * time.Second
-	s, previousHeight := m.simulation, m.rootHeight
-	s.world.After(lookupInterval, func() {
-		if m.rootHeight == previousHeight && m.process.IsRunning() {
-			adoptNextKeys(m, s.chain.GetLatest())
-		}
-		repeatLookups(m)
-	})
-}
-
-// acceptsIdentity stands in for the TLS handshake, which needs the identity that m has registered for peer.
-func (m *machine) acceptsIdentity(peer *machine) bool {
-	if peer.nextKeys == nil {
-		return true
-	}
-	hasNextKeys := m.registry != nil && m.registry[peer.id].Identity == peer.nextKeys.Identity.Public()
-	return hasNextKeys == (m.simulation.genesis.Keys[peer.id] == peer.nextKeys)
-}
-
-// adoptNextKeys restarts m with its next keys once its own root state has them, as package node does.
-func adoptNextKeys(m *machine, state *rootchain.State) {
-	s := m.simulation
-	if state.Height > m.rootHeight {
-		m.registry, m.rootHeight = state.Validators, state.Height
-	}
-	if m.nextKeys != nil && s.genesis.Keys[m.id] != m.nextKeys && state.Validators[m.id].Identity == m.nextKeys.Identity.Public() {
-		s.genesis.Keys[m.id] = m.nextKeys
-		s.injector.counts["key-change"]++
-		s.world.After(0, func() { m.stopProcess()() })
-	}
+	s.world.After(time.Second, func() { requestOwnerAction(m, nextKeys) })
 }
 
 func upgradeMachine(m *machine) {

@@ -25,7 +25,14 @@ func addJoiner(s *simulation, seed uint64, isDue func() bool) {
 	s.superviseMachines()
 	info := s.genesis.Keys[id].BuildInfo("joiner.invalid:1", "")
 	restart := m.stopProcess()
-	callWhen(s, isDue, func() { submitRequest(s, id, protocol.MembershipRequest{Info: info}, restart) })
+	callWhen(s, isDue, func() {
+		submitRequest(s, id, protocol.MembershipRequest{Info: info}, func() {
+			m.firstRegistry = s.chain.GetLatest()
+			if restart(); s.isCombined {
+				repeatLookups(m)
+			}
+		})
+	})
 }
 
 // scheduleExit lets a random validator of the genesis request its exit within the first two epochs.

@@ -50,6 +50,11 @@ func (c *configuration) getFaultyLimit() int {
 type configuration struct {
 	shape
 	changePlan
+	// isCombined adds faults at the boundaries of the changes, and the transport's treatment of unknown keys.
+	isCombined bool
+	// hasQuorumRevert needs isCombined.
+	hasQuorumRevert bool
+
 	epochDuration time.Duration
 	faultDuration time.Duration // Of the phase before healing.
 	fee           protocol.Amount

@@ -16,6 +16,7 @@
 //     Only if a validator without its votes still waits for an adversary after that time, the run uses "validator
 //     resume", and gets 60 s more. The summary counts these runs as operator-resume.
 //  4. History check. internal/lab/checker compares what the clients sent and accepted with the final blocks.
+//  5. Archive check. Each final block that an honest member has stored, and not lost since, is fetched within 60 s.
 //
 // Two clients send about three transfers a second among 12 accounts. These include overdrafts, validities shorter
 // than a commit, reused ids and replays of old transfers. A client reads the payer's or payee's balance as soon as a
@@ -55,6 +56,24 @@
 //     has a final block of a later epoch.
 //   - At most f clocks are wrong by more than 200 ms.
 //
+// # Changes
+//
+// RunChangeSeed draws another configuration of 4 to 12 validators, and extends the faults until its changes have happened.
+// In one seed of two, the extension has only the faults at steps and boundaries.
+//
+//   - 1 to 5 validators replace their keys. In one seed of two, all move to the rules of nextrules.
+//   - In one seed of three, exits retire a shard, and joins may start it again. It may also start first. No fault begins while the
+//     retiring shard has over 256 slots left after its first move.
+//   - fault-at-BOUNDARY: Kills, pauses, cuts off, wipes or reverts those concerned, or everyone, within two rounds of new keys, new
+//     rules, or a shard's start, deactivation or close.
+//   - quorum-revert, in one seed of two: Reverts whole machines, with their keys, or wipes them. It spares only one running
+//     validator with the last root block, and a voter of each shard block that is a head or can become one. No other fault occurs
+//     until all have caught up, and no API answers a lookup until the root resumes.
+//   - Adversaries also draw from adversary.ListChangeBehaviors.
+//
+// Beside an adversary, a step of the healing gets 60 s more if a validator has restarted with new keys meanwhile.
+// Each process accepts only the keys of its own registry, and exchanges its host.Probes with other peers.
+//
 // # Invariants
 //
 // These are checked on every root block, final shard state, signature and client answer, as it occurs.
@@ -63,6 +82,8 @@
 //   - P2, P3, S7-S9: Each final block's results and balances equal those of a reference model. Only signed,
 //     unexpired transfers execute, each once.
 //   - P2, P4: Balances, the treasury and unapplied credits sum to the supply at every root height.
+//   - P1: Each final shard state loads from its snapshot chunks.
+//   - S3: Each proposal of an honest root leader applies, and has only valid signatures.
 //   - P5: Live, restarted and resynchronized validators have one assignment hash for each epoch.
 //   - S1, S5: When an honest validator signs a vote, the shard block or root vote is in the synced part of its disk.
 //   - S2, S5: Each final certificate has a quorum. Root timestamps increase, and are at most 2.2 s ahead.
@@ -83,7 +104,8 @@
 //     occur. salvora-lab scenario runs all of these in real processes.
 //   - Votes use an insecure stand-in for BLS that detects a wrong message or signer set. Ed25519 and the beacon are
 //     real.
-//   - A joiner pays no bond, and a seed has at most one join and one exit.
+//   - A joiner pays no bond, and a seed without changes has at most one join and one exit.
+//   - The handshakes are a model: they have no byte budgets, and a process learns its ID and its next keys at no cost.
 //   - Only captures have several payees, and a shard's accounts fit in one snapshot chunk.
 //
 // After a change to a format or consensus rule of an unreleased version, rewrite its recording:

@@ -148,13 +148,10 @@ func injectClockJump(m *machine) (undo func()) {
 func injectDataLoss(damageDisk func(*machine)) func(*machine) (undo func()) {
 	return func(m *machine) func() {
 		s := m.simulation
-		if !m.isFaulty() && len(s.filterMachines((*machine).isFaulty)) >= s.getFaultyLimit() {
+		if len(s.filterMachines(func(other *machine) bool { return other == m || other.isFaulty() })) > s.getFaultyLimit() {
 			return nil
 		}
-		m.recoveryEpoch = s.chain.GetLatest().Epoch + 1
-		if m.isHonest() {
-			m.signer.ObserveDataLoss()
-		}
+		m.recordDataLoss()
 		damageDisk(m)
 		return m.stopProcess()
 	}

@@ -25,7 +25,7 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 		}
 	}
 	requireProgress := func(check func() error) {
-		s.runUntil(func() bool { return check() == nil }, recoveryTimeout)
+		awaitRecovery(s, func() bool { return check() == nil }, func() {})
 		recordTimeout(check())
 	}
 	s.logger.Info("healing")
@@ -35,9 +35,10 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 
 	canaries := s.workload.submitCanaries()
 	areSettled := func() bool { return checkSettled(canaries) == nil }
-	if s.runUntil(areSettled, recoveryTimeout); !areSettled() && resumeWithoutAdversaries(s) {
-		canaries = s.workload.submitCanaries() // The first ones have expired.
-		s.runUntil(areSettled, recoveryTimeout)
+	renewCanaries := func() { canaries = s.workload.submitCanaries() } // The first ones have expired.
+	if awaitRecovery(s, areSettled, renewCanaries); !areSettled() && resumeWithoutAdversaries(s) {
+		renewCanaries()
+		awaitRecovery(s, areSettled, renewCanaries)
 	}
 	recordTimeout(checkSettled(canaries))
 	recoveryTime = s.world.Elapsed() - startTime
@@ -59,6 +60,16 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 		return nil
 	})
 	return recoveryTime
+}
+
+// awaitRecovery runs until condition holds, for at most recoveryTimeout. Pending keys still restart their validators, and beside
+// an adversary each restart may halt the root for restart.AnswerTimeout (K30), so it then calls onRetry and waits again.
+func awaitRecovery(s *simulation, condition func() bool, onRetry func()) {
+	restartCount := s.injector.counts[keyChangeName]
+	if s.runUntil(condition, recoveryTimeout); s.isCombined && len(s.adversaries) > 0 && s.injector.counts[keyChangeName] > restartCount && !condition() {
+		onRetry()
+		awaitRecovery(s, condition, onRetry)
+	}
 }
 
 // resumeWithoutAdversaries runs "validator resume" on each honest validator that asks for it, and reports whether one

@@ -22,6 +22,10 @@ type injector struct {
 	undos      []func()
 	counts     map[string]int // Of injected faults, by name.
 	moves      moveWatcher
+	// isSuspended keeps the holders reachable during a revert of a quorum.
+	isSuspended bool
+	// isQuiet leaves only the faults at the steps of slot moves and at the boundaries of changes.
+	isQuiet bool
 }
 
 func startInjector(s *simulation) *injector {
@@ -54,12 +58,14 @@ func (i *injector) observeBlock(state *rootchain.State) {
 }
 
 func (i *injector) injectFault() {
-	i.injectKind(drawElement(i.simulation.random, i.kinds), i.drawTargets())
+	if !i.isQuiet {
+		i.injectKind(drawElement(i.simulation.random, i.kinds), i.drawTargets())
+	}
 }
 
 func (i *injector) injectKind(kind faultKind, targets []*machine) {
 	s := i.simulation
-	if s.isHealing {
+	if s.isHealing || i.isSuspended || s.isCombined && isInBulkOfRetirement(s.chain.GetLatest()) {
 		return
 	}
 	duration := drawDuration(s.random, 0, drawElement(s.random, []time.Duration{100 * time.Millisecond, time.Second, 4 * time.Second}))
@@ -70,11 +76,7 @@ func (i *injector) injectKind(kind faultKind, targets []*machine) {
 	if undo == nil {
 		return
 	}
-	var endpoints []endpoint
-	for _, target := range targets {
-		endpoints = append(endpoints, target.endpoint)
-	}
-	s.logger.Info("injected a fault", "kind", kind.name, "targets", endpoints, "duration", duration)
+	s.logger.Info("injected a fault", "kind", kind.name, "targets", listEndpoints(targets), "duration", duration)
 	i.counts[kind.name]++
 	undo = sync.OnceFunc(undo)
 	i.undos = append(i.undos, undo)

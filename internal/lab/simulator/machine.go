@@ -37,10 +37,12 @@ type machine struct {
 	keyDisk    *storagetest.MemoryFS // Survives the loss of disk.
 	signer     *invariant.Signer     // nil for an attacker.
 	process    *process
-	release    protocol.Release      // Of the next process.
-	registry   []rootchain.Validator // The newest one that a process has seen; nil before that.
-	rootHeight protocol.RootHeight   // Of registry.
-	nextKeys   *keys.Validator       // nil unless it replaces its keys.
+	release    protocol.Release   // Of the next process.
+	nextKeys   *keys.Validator    // nil unless it replaces its keys.
+	ownerKey   *crypto.SigningKey // The first identity.
+	// registry is the state whose keys the transport accepts. A process starts with firstRegistry, which lists its own keys.
+	registry, firstRegistry *rootchain.State
+	leaseKeys               map[*byte]keyPair // By the payload of a lease for this machine.
 
 	clockSkew, clockJump time.Duration
 	// Faults overlap, so the machine counts those that keep it stopped or paused.
@@ -55,6 +57,10 @@ type process struct {
 	*validator.Validator // nil if the start failed.
 	rootLoop, queryLoop  host.Host
 	release              protocol.Release
+	rootHeight           protocol.RootHeight // Of the latest block that it has announced.
+	probes               *host.Probes        // nil while it refuses unknown keys.
+	// probedKinds has an entry for each connection on which a key is unknown: the kinds of the proofs of this second.
+	probedKinds map[*process][]host.Kind
 }
 
 func newMachine(s *simulation, id protocol.ValidatorID) *machine {
@@ -62,6 +68,8 @@ func newMachine(s *simulation, id protocol.ValidatorID) *machine {
 		simulation: s, id: id, endpoint: endpoint(len(s.machines)),
 		disk: storagetest.NewMemoryFS(), backup: storagetest.NewMemoryFS(), keyDisk: storagetest.NewMemoryFS(),
 		clockSkew: drawDuration(s.random, -maxClockSkew, maxClockSkew),
+		ownerKey:  s.genesis.Keys[id].Identity, registry: s.chain.GetLatest(), firstRegistry: s.chain.GetLatest(),
+		leaseKeys: map[*byte]keyPair{},
 	}
 	if !slices.Contains(s.twins, id) && !slices.Contains(s.adversaries, id) {
 		m.signer = invariant.NewSigner(s.chain, id)
@@ -89,7 +97,7 @@ func (m *machine) startProcess() {
 		}
 	}
 	s := m.simulation
-	m.process = &process{Node: s.world.StartNode(m.endpoint), release: m.release}
+	m.process = &process{Node: s.world.StartNode(m.endpoint), release: m.release, probedKinds: map[*process][]host.Kind{}}
 	m.setClockJump(m.clockJump)
 	if m.pauseCount > 0 {
 		m.process.Pause()
@@ -113,12 +121,18 @@ func (m *machine) newValidatorConfig() validator.Config {
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	config.BLS, config.Release = observedBLS{config.BLS, m}, m.release
 	// A suspended validator may crash before it announces a block.
-	config.OnCommit = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }
+	config.OnCommit = func(update *rootchain.Update) {
+		m.process.rootHeight = update.State.Height
+		m.recordViolation(s.observeUpdate(update))
+	}
 	config.OnUpdate = func(update *rootchain.Update) {
 		config.OnCommit(update)
 		adoptNextKeys(m, update.State)
 	}
 	config.OnFinal = func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) }
+	if s.isCombined {
+		installHandshakes(m, &config)
+	}
 	return config
 }
 
@@ -127,8 +141,11 @@ func (m *machine) installAdversary(config *validator.Config) error {
 	s := m.simulation
 	attacker, err := adversary.New(adversary.Config{
 		Behaviors: s.behaviors, StartEpoch: s.attackEpoch, Colluders: s.adversaries, FloodRate: floodRate,
-		FindHead: s.model.FindHead, OnForgery: func(kind string) { s.injector.counts["forged "+kind]++ },
-		Genesis: config.Genesis, ID: config.ID, Keys: config.Keys, BLS: config.BLS,
+		FindHead: func(shard protocol.ShardID, height protocol.RootHeight) *ledger.State {
+			return s.model.FindHead(shard, height)
+		},
+		OnForgery: func(kind string) { s.injector.counts["forged "+kind]++ },
+		Genesis:   config.Genesis, ID: config.ID, Keys: config.Keys, BLS: config.BLS,
 	})
 	if err != nil {
 		return err
@@ -142,6 +159,13 @@ func (m *machine) installAdversary(config *validator.Config) error {
 		attacker.ObserveRoot(update)
 	}
 	return nil
+}
+
+// recordDataLoss makes the machine count as faulty.
+func (m *machine) recordDataLoss() {
+	if m.recoveryEpoch = m.simulation.chain.GetLatest().Epoch + 1; m.isHonest() {
+		m.signer.ObserveDataLoss()
+	}
 }
 
 // stopProcess kills the validator, and keeps the machine stopped until restart is called.

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/internal/service/broadcast/broadcasttest"
 	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -64,20 +67,40 @@ func (h *routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 	if kind := message.Kind(); (kind == restart.KindLeaseRenewal || kind == restart.KindLeaseQuery) && slices.Contains(h.machine.simulation.twins, h.machine.id) {
 		return // A twin that detected the other would exit, and end the attack.
 	}
-	if proposal := h.shardProposals.ObserveSend(message); proposal != nil && h.machine.isHonest() {
-		h.machine.recordViolation(h.machine.signer.ObserveProposal(&proposal.Block.Header))
+	if proposal := observeProposal(&h.shardProposals, message); proposal != nil {
+		if h.machine.simulation.model.ObserveProposal(proposal.Block); h.machine.isHonest() {
+			h.machine.recordViolation(h.machine.signer.ObserveProposal(&proposal.Block.Header))
+		}
 	}
-	if proposal := h.rootProposals.ObserveSend(message); proposal != nil && h.machine.isHonest() {
-		h.machine.recordViolation(h.machine.signer.ObserveRootProposal(&proposal.Block.Header, h.machine.disk))
+	if proposal := observeProposal(&h.rootProposals, message); proposal != nil {
+		err := h.machine.simulation.chain.CheckProposal(proposal.Block, cryptotest.NewFastBLS())
+		if h.machine.isHonest() {
+			h.machine.recordViolation(h.machine.signer.ObserveRootProposal(&proposal.Block.Header, h.machine.disk, err))
+		}
 	}
 	var recipients []endpoint
 	for _, other := range h.machine.simulation.machines {
 		isOwnTwin := other.id == h.machine.id && other != h.machine
-		if !isOwnTwin && slices.Contains(peers, other.id) {
+		if !isOwnTwin && isAddressed(h.machine, other, peers) {
 			recipients = append(recipients, other.endpoint)
 		}
 	}
 	h.Host.Send(message, recipients...)
+}
+
+// observeProposal also decodes the single fragment that a committee without relays gets, which names no further recipient.
+func observeProposal[T any, P interface {
+	*T
+	host.Message
+}](observer *broadcasttest.Observer[T, P], message host.Message) P {
+	if fragment, isFragment := message.(*broadcast.Fragment[P]); isFragment && fragment.Manifest.Commitment.RequiredCount == 1 {
+		received := new(broadcast.Fragment[P])
+		if codec.Decode(codec.Encode(fragment), received) != nil { // An adversary has mutated it.
+			return nil
+		}
+		message, received.ForwardTo = received, []protocol.ValidatorID{0}
+	}
+	return observer.ObserveSend(message)
 }
 
 // Register implements host.Host. A handler error makes a real host throttle the sender, so it must
@@ -85,10 +108,11 @@ func (h *routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 func (h *routedHost) Register(kind host.Kind, handler host.Handler) {
 	h.Host.Register(kind, func(from endpoint, payload []byte) error {
 		sender := h.machine.simulation.machines[from]
-		if !h.machine.acceptsIdentity(sender) || !sender.acceptsIdentity(h.machine) {
+		senderID, isAdmitted := admitMessage(sender, h.machine, kind)
+		if !isAdmitted || hasOutlivedKeys(sender, h.machine, payload) {
 			return nil
 		}
-		err := handler(sender.id, payload)
+		err := handler(senderID, payload)
 		// A head poll's signature is checked against a root state that may precede a signer's new keys.
 		isExempt := h.machine.simulation.keyChangeCount > 0 && (kind == restart.KindHeadVote || kind == restart.KindHeadResult)
 		if err != nil && sender.isHonest() && h.machine.isHonest() && !isExempt {

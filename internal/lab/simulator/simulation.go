@@ -54,6 +54,11 @@ type simulation struct {
 	chain *invariant.RootChain
 	model *invariant.Ledger
 
+	// No API answers a lookup of the registry until the root has passed revertedHeight.
+	revertedHeight protocol.RootHeight
+	// startQuorumRevert is nil unless a revert waits for a boundary.
+	startQuorumRevert func()
+
 	isHealing bool
 	violation error
 }
@@ -64,10 +69,19 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 }
 
 // RunSeed simulates one seed. If trace is not nil, it receives the faults, root blocks and validator logs.
-func RunSeed(seed uint64, trace io.Writer) Result { return newSimulation(seed, trace).runPhases(seed) }
+func RunSeed(seed uint64, trace io.Writer) Result {
+	return newSimulation(seed, trace).runPhases(seed, checkArchive)
+}
 
-// runPhases runs the faults and the healing, and checks the clients' answers.
-func (s *simulation) runPhases(seed uint64) (result Result) {
+// RunChangeSeed is RunSeed with changes of the keys, the rules and the number of committees.
+func RunChangeSeed(seed uint64, trace io.Writer) Result {
+	s := newSimulation(seed, trace)
+	s.configuration = drawChangeConfiguration(s.configuration, s.random)
+	return s.runPhases(seed, checkArchive)
+}
+
+// runPhases runs the faults, the healing and then finalChecks, and checks the clients' answers.
+func (s *simulation) runPhases(seed uint64, finalChecks ...func(*simulation) error) (result Result) {
 	defer func() {
 		// The cores panic when one of their own invariants breaks.
 		if cause := recover(); cause != nil {
@@ -80,9 +94,17 @@ func (s *simulation) runPhases(seed uint64) (result Result) {
 		return result
 	}
 	s.runUntil(func() bool { return false }, s.faultDuration)
+	if s.isCombined {
+		awaitChanges(s)
+	}
 	result.RecoveryTime = runHealingPhase(s)
 	if s.violation == nil {
 		s.recordViolation(s.workload.checkAnswers())
+	}
+	for _, check := range finalChecks {
+		if s.violation == nil {
+			s.recordViolation(check(s))
+		}
 	}
 	countSeatChanges(s, s.injector.counts)
 	result.MoveCounts = s.chain.GetLatest().MoveCounts
@@ -111,7 +133,10 @@ func (s *simulation) startNetwork(seed uint64) (err error) {
 	s.chain, s.network = invariant.NewRootChain(s.genesis.Genesis), &network{baseDelay: s.linkDelay}
 	s.world.SetLogger(s.logger)
 	s.world.SetOutboundOnly(s.outboundOnly)
-	s.world.SetLinkHook(s.network.getLink)
+	s.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		tagLease(s, packet)
+		return s.network.getLink(packet)
+	})
 	s.world.SetBackgroundDelay(s.backgroundDelay)
 	for id := range protocol.ValidatorID(s.validatorCount) {
 		s.machines = append(s.machines, newMachine(s, id))
@@ -122,7 +147,7 @@ func (s *simulation) startNetwork(seed uint64) (err error) {
 			addJoiner(s, seed, func() bool { return true })
 		}
 	}
-	if s.changePlan != (changePlan{}) {
+	if s.changePlan != (changePlan{}) || s.isCombined {
 		startChanges(s, seed)
 	}
 	for _, id := range s.twins {
@@ -130,6 +155,9 @@ func (s *simulation) startNetwork(seed uint64) (err error) {
 	}
 	s.injector, s.workload = startInjector(s), startWorkload(s)
 	s.model = invariant.NewLedger(s.chain, s.genesis.Genesis, s.workload.listAddresses(), s.genesis.States)
+	if s.hasQuorumRevert {
+		scheduleQuorumRevert(s)
+	}
 	s.superviseMachines()
 	return nil
 }
@@ -181,7 +209,9 @@ func (s *simulation) observeUpdate(update *rootchain.Update) error {
 			m.recordViolation(fmt.Errorf("S15: an honest validator's trust fell to %d", state.Validators[m.id].Trust))
 		}
 	}
-	s.injector.observeBlock(state)
+	if s.injector.observeBlock(state); s.isCombined {
+		injectBoundaryFaults(s, previous, state)
+	}
 	return nil
 }
 

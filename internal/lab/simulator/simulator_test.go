@@ -90,3 +90,9 @@ func BenchmarkRunSeed(b *testing.B) {
 		require.NoError(b, RunSeed(seed, nil).Violation)
 	}
 }
+
+func BenchmarkRunChangeSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		require.NoError(b, RunChangeSeed(seed, nil).Violation)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/lab/nextrules"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -15,12 +16,14 @@ import (
 type Ledger struct {
 	chain    *RootChain
 	genesis  *protocol.Genesis
+	config   *ledger.Config
 	accounts []protocol.Address
 	shards   []*shardModel
 
 	signatures map[protocol.Hash][64]byte // Of the transfers that payers signed, by body hash.
 	outcomes   map[protocol.TransferKey]*outcome
 	blocks     []*protocol.ShardBlock
+	proposals  map[protocol.BlockReference][]*protocol.ShardBlock // A faulty leader can send one header with several bodies.
 
 	debitCounts    map[protocol.Address]protocol.DebitIndex
 	paidPayees     map[paidPayee]bool
@@ -66,8 +69,9 @@ func NewLedger(chain *RootChain, genesis *protocol.Genesis, accounts []protocol.
 		chain: chain, genesis: genesis,
 		signatures: map[protocol.Hash][64]byte{}, outcomes: map[protocol.TransferKey]*outcome{},
 		debitCounts: map[protocol.Address]protocol.DebitIndex{}, paidPayees: map[paidPayee]bool{}, creditsByPayee: map[protocol.Address][]*credit{},
-		holdEventCounts: map[string]int{},
+		holdEventCounts: map[string]int{}, config: ledger.NewConfig(genesis), proposals: map[protocol.BlockReference][]*protocol.ShardBlock{},
 	}
+	l.config.Release = nextrules.NewRelease()
 	for _, state := range states {
 		l.shards = append(l.shards, &shardModel{
 			states: []*ledger.State{state}, balances: []map[protocol.Address]protocol.Amount{{}},
@@ -136,11 +140,33 @@ func (l *Ledger) HasExecuted(rootHeight protocol.RootHeight) bool {
 
 // takeExecutableBlock returns a block whose parent and credit sources the model has executed, or nil.
 func (l *Ledger) takeExecutableBlock() *ledger.Execution {
-	for _, model := range l.shards {
+	for shard, model := range l.shards {
 		height := protocol.Height(len(model.states))
+		if model.waiting[height] == nil {
+			model.waiting[height] = l.executeBeforeClose(protocol.ShardID(shard), height)
+		}
 		if next := model.waiting[height]; next != nil && l.hasExecutedSources(&next.Block.Header) {
 			delete(model.waiting, height)
 			return next
+		}
+	}
+	return nil
+}
+
+// ObserveProposal records a block that some validator sends.
+func (l *Ledger) ObserveProposal(block *protocol.ShardBlock) {
+	reference := block.Header.Reference()
+	l.proposals[reference] = append(l.proposals[reference], block)
+}
+
+// executeBeforeClose returns the execution of a final block of a shard that has closed since, or nil. No validator
+// reopens such a shard, so a restart of its members leaves its last blocks unreported.
+func (l *Ledger) executeBeforeClose(shard protocol.ShardID, height protocol.Height) *ledger.Execution {
+	if headers := l.chain.headers[shard][height:]; slices.ContainsFunc(headers, (*protocol.ShardHeader).IsInactive) {
+		for _, block := range l.proposals[headers[0].Reference()] {
+			if execution, err := l.shards[shard].states[height-1].WithConfig(l.config).Execute(block); err == nil {
+				return execution
+			}
 		}
 	}
 	return nil
@@ -184,7 +210,7 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 			model.outboxes[destination] = append(model.outboxes[destination], &creditBatch{header.Sent[destination], credits})
 		}
 	}
-	return cmp.Or(l.compareBalances(execution.State, model.balances[header.Height]), l.compareHolds(execution.State))
+	return cmp.Or(l.compareBalances(execution.State, model.balances[header.Height]), l.compareHolds(execution.State), l.checkSnapshot(execution.State))
 }
 
 // applyCredits applies the model's own batches up to the header's cursors, whatever the block delivers.

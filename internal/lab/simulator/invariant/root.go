@@ -5,8 +5,10 @@ package invariant
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
@@ -18,12 +20,15 @@ type RootChain struct {
 	blocks      []*protocol.RootBlock     // From height 1.
 	assignments []*rootchain.Assignment   // By epoch, from the time when its seed is final.
 	headers     [][]*protocol.ShardHeader // By shard, then height.
+	// proposed holds the states after the valid proposals that are not below the final height, by block hash.
+	proposed map[protocol.Hash]*rootchain.State
 }
 
 // NewRootChain returns the chain that holds only genesis.
 func NewRootChain(genesis *protocol.Genesis) *RootChain {
 	state := schedule.NewGenesisState(genesis)
 	c := &RootChain{states: []*rootchain.State{state}, assignments: []*rootchain.Assignment{state.Assignment}}
+	c.proposed = map[protocol.Hash]*rootchain.State{state.BlockHash: state}
 	for _, record := range state.Shards {
 		c.headers = append(c.headers, []*protocol.ShardHeader{record.Head})
 	}
@@ -51,6 +56,23 @@ func (c *RootChain) ObserveUpdate(update *rootchain.Update) error {
 	if expected := c.states[state.Height].BlockHash; state.BlockHash != expected {
 		return fmt.Errorf("P1: root blocks %s and %s are both final at height %d", state.BlockHash, expected, state.Height)
 	}
+	return nil
+}
+
+// CheckProposal checks block without the caches of a validator. It accepts a filler, and a block whose parent is unknown or obsolete.
+func (c *RootChain) CheckProposal(block *protocol.RootBlock, bls crypto.BLS) error {
+	parent := c.proposed[block.Header.Parent]
+	if parent == nil || block.Header.Kind == protocol.RootFiller {
+		return nil
+	}
+	state, err := parent.Apply(block)
+	if err != nil {
+		return err
+	}
+	if err := parent.VerifySignatures(bls, state.SelectSignedItems(block.Body)); err != nil {
+		return err
+	}
+	c.proposed[state.BlockHash] = state
 	return nil
 }
 
@@ -98,7 +120,8 @@ func (c *RootChain) appendBlock(update *rootchain.Update) error {
 			return err
 		}
 	}
-	c.states = append(c.states, update.State)
+	c.states, c.proposed[update.State.BlockHash] = append(c.states, update.State), update.State
+	maps.DeleteFunc(c.proposed, func(_ protocol.Hash, state *rootchain.State) bool { return state.Height < header.Height })
 	return nil
 }
 

@@ -26,7 +26,9 @@ type Signer struct {
 	rootVotes   map[rootPosition]rootVote
 	// unconfirmedVotes wait for their header, which a signed message names only by hash.
 	unconfirmedVotes []shardVote
-	dataLossCount    int
+	// finalVotes holds the final blocks for which the validator has voted since its last loss of data.
+	finalVotes    []protocol.BlockReference
+	dataLossCount int
 }
 
 // shardPosition admits one signature of each kind.
@@ -38,8 +40,9 @@ type shardPosition struct {
 }
 
 type shardVote struct {
-	block       protocol.BlockReference
-	syncedFiles [][]byte // Of the block's shard, when the vote was signed.
+	block         protocol.BlockReference
+	syncedFiles   [][]byte // Of the block's shard, when the vote was signed.
+	dataLossCount int      // Of the Signer, when the vote was signed.
 }
 
 type rootPosition struct {
@@ -74,7 +77,18 @@ func NewSigner(chain *RootChain, id protocol.ValidatorID) *Signer {
 }
 
 // ObserveDataLoss records that the validator's disk lost synced data.
-func (s *Signer) ObserveDataLoss() { s.dataLossCount++ }
+func (s *Signer) ObserveDataLoss() { s.dataLossCount, s.finalVotes = s.dataLossCount+1, nil }
+
+// ListStoredBlocks returns the shard blocks for which the validator has voted since its last loss of data: the final ones, and
+// those above their shard's head.
+func (s *Signer) ListStoredBlocks() (final, pending []protocol.BlockReference) {
+	for _, vote := range s.unconfirmedVotes {
+		if vote.dataLossCount == s.dataLossCount {
+			pending = append(pending, vote.block)
+		}
+	}
+	return s.finalVotes, pending
+}
 
 // ObserveSignature checks a message that the validator is about to sign.
 func (s *Signer) ObserveSignature(message []byte, disk *storagetest.MemoryFS) error {
@@ -88,7 +102,7 @@ func (s *Signer) ObserveSignature(message []byte, disk *storagetest.MemoryFS) er
 	case decodeAs(simplex.Statement{}.GetMessage(s.network, 0), &vote):
 		return s.observeRootVote(vote, disk)
 	case decodeAs(s.network.ShardVoteMessage(block), &block):
-		s.unconfirmedVotes = append(s.unconfirmedVotes, shardVote{block, disk.ReadSyncedFiles(fmt.Sprint("shards/", block.Shard))})
+		s.unconfirmedVotes = append(s.unconfirmedVotes, shardVote{block, disk.ReadSyncedFiles(fmt.Sprint("shards/", block.Shard)), s.dataLossCount})
 		return s.observeShardSignature(block, false)
 	}
 	return nil
@@ -102,11 +116,14 @@ func (s *Signer) ObserveProposal(header *protocol.ShardHeader) error {
 	return nil
 }
 
-// ObserveRootProposal is ObserveProposal for a root block.
-func (s *Signer) ObserveRootProposal(header *protocol.RootHeader, disk *storagetest.MemoryFS) error {
+// ObserveRootProposal is ObserveProposal for a root block. checkErr is the result of RootChain.CheckProposal.
+func (s *Signer) ObserveRootProposal(header *protocol.RootHeader, disk *storagetest.MemoryFS, checkErr error) error {
 	opening := slices.IndexFunc(s.chain.states, func(state *rootchain.State) bool { return state.Epoch == header.Epoch })
 	if s.chain.states[opening].Assignment.GetRootLeader(header.View.GetRun()) != s.id {
 		return nil
+	}
+	if checkErr != nil {
+		return fmt.Errorf("S3: an honest leader's proposal for view %d of epoch %d is invalid: %w", header.View, header.Epoch, checkErr)
 	}
 	statement := header.GetStatement(protocol.RootPropose)
 	return s.observeRootVote(rootVote{rootPosition: rootPosition{statement.Kind, header.Epoch, header.View}, hash: statement.Hash, origin: statement.Origin}, disk)
@@ -119,6 +136,9 @@ func (s *Signer) CheckFinalVotes() (err error) {
 		header := s.chain.FindHeader(block.Shard, block.Height, block.Hash)
 		if header != nil && !containsEncoding(vote.syncedFiles, header) {
 			err = fmt.Errorf("S1: vote for height %d of shard %d before the block was fsynced", block.Height, block.Shard)
+		}
+		if header != nil && vote.dataLossCount == s.dataLossCount {
+			s.finalVotes = append(s.finalVotes, block)
 		}
 		return block.Height <= s.chain.GetLatest().GetHead(block.Shard).Height
 	})
