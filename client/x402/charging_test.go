@@ -16,6 +16,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/client/x402"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
@@ -97,18 +98,21 @@ func TestHandlerWithoutASuccessfulResponseCostsNothing(t *testing.T) {
 	f := newFixture(t, x402.ServerOptions{})
 	hold := f.openHold(client.HoldOptions{Amount: 100})
 	require.NoError(t, f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})))
-	for name, handleRequest := range map[string]func(http.ResponseWriter, *endingContext){
-		"it returns after its client has gone": func(_ http.ResponseWriter, ctx *endingContext) { ctx.err = context.Canceled },
-		"it answers after its deadline": func(writer http.ResponseWriter, ctx *endingContext) {
-			ctx.err = context.DeadlineExceeded
+	for name, handleRequest := range map[string]http.HandlerFunc{
+		"it returns at its deadline": func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Location", "/content")
+			<-request.Context().Done()
+		},
+		"it answers after its deadline": func(writer http.ResponseWriter, request *http.Request) {
+			<-request.Context().Done()
 			writer.Header().Set("Location", "/content")
 			_, _ = io.WriteString(writer, "content")
 		},
 	} {
 		agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}, Base: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
-			ctx := &endingContext{Context: request.Context()}
-			handler := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { handleRequest(writer, ctx) })
-			f.server.Load().RequirePayment(price, handler).ServeHTTP(writer, request.WithContext(ctx))
+			ctx, cancel := context.WithDeadline(request.Context(), time.Now())
+			defer cancel()
+			f.server.Load().RequirePayment(price, handleRequest).ServeHTTP(writer, request.WithContext(ctx))
 			assert.NotContains(t, writer.(*httptest.ResponseRecorder).Body.String()+writer.Header().Get("Location"), "content")
 		})})
 		require.Equal(t, http.StatusServiceUnavailable, f.fetchStatus(agent, f.url), name)
@@ -116,13 +120,56 @@ func TestHandlerWithoutASuccessfulResponseCostsNothing(t *testing.T) {
 	f.requireRevenue(1)
 }
 
-// endingContext ends when err is set.
-type endingContext struct {
-	context.Context
-	err error
+func TestDisconnectCancelsAHandlerOnlyAfterItsChargeOrHalfAMargin(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		margin        time.Duration
+		handleRequest http.HandlerFunc
+		status        int
+		revenue       protocol.Amount
+	}{
+		"it finishes its work": {time.Minute, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Context().Err() != nil { // As a reverse proxy does, whose upstream has done the work.
+				writer.WriteHeader(http.StatusBadGateway)
+			}
+		}, http.StatusOK, price},
+		"it streams": {20 * time.Minute, func(writer http.ResponseWriter, request *http.Request) {
+			writer.(http.Flusher).Flush()
+			<-request.Context().Done()
+		}, http.StatusOK, price},
+		"it gives up": {time.Second, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }, http.StatusServiceUnavailable, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, x402.ServerOptions{CaptureMargin: testCase.margin})
+			hold := f.openHold(client.HoldOptions{Amount: 100})
+			agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}, Base: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+				ctx, cancel := context.WithCancel(request.Context())
+				defer cancel()
+				f.server.Load().RequirePayment(price, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					cancel()
+					testCase.handleRequest(writer, request)
+				})).ServeHTTP(writer, request.WithContext(ctx))
+			})})
+			require.Equal(t, testCase.status, f.fetchStatus(agent, f.url))
+			require.Equal(t, testCase.revenue, f.requireCaptured(hold))
+		})
+	}
 }
 
-func (c *endingContext) Err() error { return c.err }
+func TestHandlerThatOutlastsTheLastCaptureIsPaid(t *testing.T) {
+	const holdDuration = 24 * time.Second
+	f := newFixture(t, x402.ServerOptions{CaptureMargin: holdDuration - 8*time.Second})
+	hold := f.openHold(client.HoldOptions{Amount: 100, Duration: holdDuration})
+	f.onRequest.Store(new(func() { time.Sleep(time.Until(hold.Expiry.Time())) }))
+	f.fetchStatus(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}}), f.url)
+	require.NoError(t, f.server.Load().CaptureAll(t.Context()))
+	require.EqualValues(t, 1, f.servedCount.Load())
+	balance, err := f.ledger.GetBalance(t.Context(), f.merchant.Public())
+	require.NoError(t, err)
+	knownbug.Expect(t, "x4026-2", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.EqualValues(t, protocol.DevelopmentBalance+price, balance.Amount) },
+		Bound: func(t testing.TB) { require.EqualValues(t, protocol.DevelopmentBalance, balance.Amount) },
+	})
+}
 
 func TestHijackedConnectionIsCharged(t *testing.T) {
 	f := newFixture(t, x402.ServerOptions{})

@@ -44,7 +44,9 @@ func (s *dishonestServer) RoundTrip(request *http.Request) (*http.Response, erro
 			settlement.ErrorReason = reasonHold
 		case draw < 20:
 			settlement.Success, response.StatusCode = true, http.StatusOK
-		case draw < 40:
+		case draw < 30: // A redirect without a settlement claims to be free.
+			return &http.Response{StatusCode: http.StatusFound, Header: http.Header{"Location": {"/"}}, Body: http.NoBody}, nil
+		case draw < 50:
 			settlement.Success, response.StatusCode = true, http.StatusFound
 			response.Header.Set("Location", "/")
 		default:

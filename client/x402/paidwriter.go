@@ -21,7 +21,7 @@ type paidWriter struct {
 	http.ResponseWriter
 	server  *Server
 	request *paidRequest
-	ctx     context.Context // Of the request.
+	input   *paidInput
 	// status and pending are the handler's output before the response has begun.
 	status   int
 	pending  []byte
@@ -31,20 +31,23 @@ type paidWriter struct {
 }
 
 func (w *paidWriter) serveRequest(request *http.Request, next http.Handler) {
+	input, request, endInput := newPaidInput(request, w.request.session.terms.Expiry.Time(), w.server.options.CaptureMargin)
+	defer endInput()
+	w.input = input
 	defer func() { // After a panic, the response may not have begun.
-		isAnswered := w.hasBegun && (w.request.isCharged || !errors.Is(w.ctx.Err(), context.Canceled))
+		isAnswered := w.hasBegun && (w.request.isCharged || !errors.Is(input.parent.Err(), context.Canceled))
 		w.server.finishRequest(w.request, isAnswered)
 	}()
 	next.ServeHTTP(w, request)
-	if w.status == 0 && w.ctx.Err() != nil { // The handler has given up, which net/http would report as 200.
-		w.status = http.StatusServiceUnavailable
+	if w.status == 0 && !w.hasBegun { // net/http would report a handler that has given up as 200.
+		w.err = input.getInterruption()
 	}
 	_ = w.beginResponse() // The client has gone, or has got 503.
 }
 
 // chargeRequest fails after the request's deadline, because the middleware that has set it answers with its own error.
 func (w *paidWriter) chargeRequest() error {
-	if err := w.ctx.Err(); errors.Is(err, context.DeadlineExceeded) {
+	if err := cmp.Or(w.input.parent.Err(), w.input.ctx.Err()); errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	return w.server.chargeRequest(w.request)
@@ -64,7 +67,11 @@ func (w *paidWriter) beginResponse() (err error) {
 	header.Set(HeaderResponse, encodeHeader(settlement))
 	forbidSharedCaching(header)
 	if settlement.Success {
-		if w.err = w.chargeRequest(); w.err != nil {
+		if w.err == nil {
+			w.err = w.chargeRequest()
+		}
+		if w.err != nil {
+			w.input.cancel(w.err)
 			for name := range header { // A header such as Location or Set-Cookie may be what the request buys.
 				if !strings.HasPrefix(name, "Access-Control-") {
 					delete(header, name)
@@ -74,6 +81,7 @@ func (w *paidWriter) beginResponse() (err error) {
 			return w.err
 		}
 	}
+	w.input.markBegun()
 	if w.ResponseWriter.WriteHeader(w.status); len(w.pending) > 0 {
 		_, err = w.ResponseWriter.Write(w.pending)
 	}
@@ -147,6 +155,7 @@ func (w *paidWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		if w.hasBegun, w.err = true, w.chargeRequest(); w.err != nil {
 			return nil, nil, errors.Join(w.err, connection.Close())
 		}
+		w.input.markBegun()
 	}
 	return connection, buffer, err
 }

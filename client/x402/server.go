@@ -183,7 +183,7 @@ func (s *Server) checkPayee(ctx context.Context, price protocol.Amount) error {
 }
 
 // RequirePayment returns a handler that reserves price before it calls next, and charges it when next begins a response with
-// a status below 400. It panics if price is 0.
+// a status below 400. Until then, the context of next outlives a disconnected client by half a margin. It panics if price is 0.
 func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.Handler {
 	if price == 0 {
 		panic("x402: price is 0, expected at least 1")
@@ -216,7 +216,7 @@ func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.H
 		case reason != "":
 			writeRefusal(writer, request, offer, reason)
 		default:
-			(&paidWriter{ResponseWriter: writer, server: s, request: accepted, ctx: request.Context()}).serveRequest(request, next)
+			(&paidWriter{ResponseWriter: writer, server: s, request: accepted}).serveRequest(request, next)
 		}
 	})
 }
@@ -224,7 +224,7 @@ func (s *Server) RequirePayment(price protocol.Amount, next http.Handler) http.H
 func (s *Server) writeFailure(writer http.ResponseWriter, err error) {
 	s.options.Logger.Warn("payment check failed", "error", err)
 	text := "the payment could not be checked, and nothing was charged"
-	if errors.Is(err, errNoAccount) || errors.Is(err, errBacklog) || errors.Is(err, errHoldClosed) {
+	if errors.Is(err, errNoAccount) || errors.Is(err, errBacklog) || errors.Is(err, errHoldClosed) || errors.Is(err, errBodyLate) {
 		text = err.Error()
 	}
 	writer.Header().Set(HeaderResponse, encodeHeader(settlementResponse{ErrorReason: reasonNotServed, Network: s.offer.Network}))

@@ -105,12 +105,12 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	t.mutex.Unlock()
 	var current payment
 	if offer != nil {
-		if current, _ = t.signWithKnownHold(offer); current.channel == nil { // Another query of the URL may be free.
+		if current, _ = t.signWithKnownHold(offer, findExposedChannel(request)); current.channel == nil { // Another query of the URL may be free.
 			offer = nil
 		}
 	}
 	for attempt := 1; ; attempt++ {
-		response, next, err := t.sendAttempt(request, offer, current)
+		response, next, err := t.sendAttempt(request, offer, current, attempt == 1)
 		if next == nil {
 			return response, err
 		}
@@ -147,6 +147,33 @@ func findPaidRedirect(request *http.Request) *http.Response {
 		}
 	}
 	return nil
+}
+
+// exposedChannelKey is the context key of the channel whose voucher a free redirect has received.
+type exposedChannelKey struct{}
+
+// findExposedChannel returns the only channel that may pay for request, or nil for any. A server can capture a voucher that it has
+// answered with a free redirect, so one call pays from one hold.
+func findExposedChannel(request *http.Request) *channel {
+	for cause := request.Response; cause != nil && cause.Request != nil; cause = cause.Request.Response {
+		if exposed, isExposed := cause.Request.Context().Value(exposedChannelKey{}).(*channel); isExposed {
+			return exposed
+		}
+	}
+	return nil
+}
+
+// recordFreeRedirect takes a redirect that has ignored the payment of a cached price.
+func (t *Transport) recordFreeRedirect(original *http.Request, response *http.Response, ignored payment) {
+	t.mutex.Lock()
+	delete(t.offers, getOfferKey(original))
+	t.mutex.Unlock()
+	if response.Request = original; ignored.getReservation() == 0 {
+		ignored.channel.addUnconfirmed(ignored)
+		return
+	}
+	ignored.channel.releaseReservation(ignored)
+	response.Request = original.WithContext(context.WithValue(original.Context(), exposedChannelKey{}, ignored.channel))
 }
 
 // followPaidRedirect keeps a call that is charged from ending with a status of 400 or more.
@@ -193,6 +220,10 @@ func (t *Transport) signNextPayment(request *http.Request, offer *requirements, 
 		next, _ := previous.channel.signPayment(offer, reservation)
 		return next, nil
 	}
+	if exposed := findExposedChannel(request); exposed != nil {
+		next, _ := t.signWithKnownHold(offer, exposed)
+		return next, nil
+	}
 	return t.signPayment(request.Context(), offer)
 }
 
@@ -212,7 +243,7 @@ func makeRepeatable(request *http.Request) (*http.Request, error) {
 }
 
 // sendAttempt sends original with current, if offer is set. It returns the offer for a further attempt, or nil.
-func (t *Transport) sendAttempt(original *http.Request, offer *requirements, current payment) (response *http.Response, next *requirements, err error) {
+func (t *Transport) sendAttempt(original *http.Request, offer *requirements, current payment, isOfferCached bool) (response *http.Response, next *requirements, err error) {
 	request, channel := original.Clone(original.Context()), current.channel
 	if offer != nil {
 		request.Header.Set(HeaderSignature, encodeHeader(paymentPayload{protocolVersion, *offer, commitment{channel.id, current.voucher}}))
@@ -231,7 +262,11 @@ func (t *Transport) sendAttempt(original *http.Request, offer *requirements, cur
 	}
 	var settlement settlementResponse
 	if err != nil || decodeHeader(response.Header.Get(HeaderResponse), &settlement) != nil {
-		channel.addUnconfirmed(current)
+		if err == nil && isOfferCached && response.StatusCode/100 == 3 && response.Header.Get("Location") != "" {
+			t.recordFreeRedirect(original, response, current)
+		} else {
+			channel.addUnconfirmed(current)
+		}
 		return response, nil, err
 	}
 	if settlement.Success {
@@ -272,7 +307,7 @@ func (t *Transport) readOffer(response *http.Response) (_ *requirements, state e
 }
 
 func (t *Transport) signPayment(ctx context.Context, offer *requirements) (payment, error) {
-	if signed, isSigned := t.signWithKnownHold(offer); isSigned {
+	if signed, isSigned := t.signWithKnownHold(offer, nil); isSigned {
 		return signed, nil
 	}
 	if err := t.opening.Acquire(ctx, 1); err != nil {
@@ -280,7 +315,7 @@ func (t *Transport) signPayment(ctx context.Context, offer *requirements) (payme
 	}
 	defer t.opening.Release(1)
 	for {
-		if signed, isSigned := t.signWithKnownHold(offer); isSigned {
+		if signed, isSigned := t.signWithKnownHold(offer, nil); isSigned {
 			return signed, nil
 		}
 		if err := t.openHold(ctx, offer); err != nil {
@@ -289,7 +324,11 @@ func (t *Transport) signPayment(ctx context.Context, offer *requirements) (payme
 	}
 }
 
-func (t *Transport) signWithKnownHold(offer *requirements) (payment, bool) {
+// signWithKnownHold uses only exposed, if that is set.
+func (t *Transport) signWithKnownHold(offer *requirements, exposed *channel) (payment, bool) {
+	if exposed != nil {
+		return exposed.signPayment(offer, 0)
+	}
 	t.mutex.Lock()
 	channels := t.channels
 	t.mutex.Unlock()

@@ -21,6 +21,8 @@ and the buyer's repetition is free. The voucher of an interrupted request is rep
 
 - The first byte counts, not the status: `writeHead(200)` followed by a stream that fails sends nothing. Go keeps up to 4 KiB back, as `net/http` would.
 - A success after the client has gone is charged. Otherwise a buyer could get any side effect free by closing its connection.
+- In Go, a disconnect does not cancel a handler before its charge. A return without a status would be ambiguous, and a reverse proxy would answer 502 for work that its upstream has done.
+- The buyer controls when a body ends, so a body must end a quarter of the margin before the last capture. Aborting it at that capture would leave the handler no time.
 - The last capture cannot wait for a request for ever, and must not charge one that may fail. So a request that outlives half the margin is withheld.
 - The limit of 256 requests in flight only bounded a record's size. Now the list of repeatable vouchers is bounded, and requests are not.
 

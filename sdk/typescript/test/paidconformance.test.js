@@ -11,7 +11,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { Client, formatHold, SigningKey } from "salvora";
+import { Client, formatHold, parseHold, SigningKey } from "salvora";
 
 import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
 
@@ -57,6 +57,7 @@ class Pair {
   chargedCount = 0n;
   url = "";
   hold = "";
+  marginMs = 600_000;
   /** @type {(isRequest: boolean) => boolean} */
   canForward = () => true;
   proxy = createServer((socket) => {
@@ -77,7 +78,7 @@ class Pair {
   }
 
   startSeller(language = this.sellerLanguage) {
-    return startWorker(language, "sell", this.account.path, `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (this.proxy.address()).port}`, this.voucherDirectory);
+    return startWorker(language, "sell", this.account.path, `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (this.proxy.address()).port}`, this.voucherDirectory, String(this.marginMs));
   }
 
   async restartSeller() {
@@ -88,17 +89,41 @@ class Pair {
     assert.match(this.url, /^http/, this.seller.output.errors);
   }
 
-  async openHold(/** @type {number} */ requestCount) {
+  async openHold(/** @type {number} */ requestCount, durationMs = 3_600_000) {
     const { key } = this.payer;
-    const open = await client.createOpen(key, { amount: BigInt(requestCount) * PRICE, payees: [this.account.key.address], voucherKey: key.address, durationMs: 3_600_000 });
+    const open = await client.createOpen(key, { amount: BigInt(requestCount) * PRICE, payees: [this.account.key.address], voucherKey: key.address, durationMs });
     assert.equal((await client.settleTransfer(open)).status, "settled");
     this.hold = formatHold(open.hold.terms);
   }
 
   /** Returns the distinct results of count concurrent requests. */
-  async buyRequests(path = "/paid", { count = 1, timeoutMs = 120_000 } = {}) {
-    this.buyer.child.stdin.write(`${JSON.stringify({ hold: this.hold, url: this.url + path, count, timeoutMs })}\n`);
+  async buyRequests(path = "/paid", { count = 1, timeoutMs = 120_000, url = this.url } = {}) {
+    this.buyer.child.stdin.write(`${JSON.stringify({ hold: this.hold, url: url + path, count, timeoutMs })}\n`);
     return [...new Set(/** @type {string[]} */ (parseJSON(await this.buyer.readLine())))].join();
+  }
+
+  /** Buys /paid and then path through a proxy, which for path announces contentLength bytes of body and sends none. Returns once its handler runs. */
+  async startProxiedRequest(/** @type {string} */ path, contentLength = 0) {
+    /** @type {import("node:net").Socket | undefined} */
+    let paidSocket;
+    const proxy = createServer((socket) => {
+      const upstream = connect(Number(new URL(this.url).port), "127.0.0.1");
+      socket.on("data", (data) => {
+        paidSocket = upstream;
+        upstream.write(data.includes(path) ? String(data).replace(/content-length: 0/i, `Content-Length: ${contentLength}`) : data);
+      });
+      upstream.on("data", (data) => socket.write(data));
+      upstream.on("error", () => undefined).on("close", () => socket.end());
+      socket.on("error", () => undefined).on("close", () => upstream.destroy());
+    }).unref();
+    await once(proxy.listen(0, "127.0.0.1"), "listening");
+    const url = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (proxy.address()).port}`;
+    assert.equal(await this.buyRequests("/paid", { url }), "200");
+    await this.assertCharged(1);
+    const result = this.buyRequests(path, { url }).finally(() => proxy.close());
+    await this.waitForHandlers(1);
+    assert(paidSocket);
+    return { socket: paidSocket, result };
   }
 
   async waitForHandlers(/** @type {number} */ count) {
@@ -192,6 +217,30 @@ const CASES = {
     assert.equal(await pair.buyRequests(), "200");
     await pair.assertCharged(1);
   },
+  "a free redirect of a URL whose price is cached leads to one payment": async (pair) => {
+    await pair.openHold(4);
+    for (const status of [303, 307]) for (const path of ["/paid", `/paid?mode=moved&status=${status}`]) assert.equal(await pair.buyRequests(path), "200", path);
+    await pair.assertCharged(4);
+  },
+  "a failure after an invalid call of the response costs nothing": async (pair) => {
+    await pair.openHold(10);
+    assert.deepEqual([await pair.buyRequests("/paid?mode=invalid-output"), await pair.buyRequests()], ["500", "200"]);
+    await pair.assertCharged(1);
+  },
+  "a response on the socket is charged": async (pair) => {
+    await pair.openHold(10);
+    assert.equal(await pair.buyRequests("/paid?mode=socket"), "200");
+    await pair.assertCharged(1);
+  },
+  "a success without a status is charged after a half-close": async (pair) => {
+    await pair.openHold(10);
+    const { socket, result } = await pair.startProxiedRequest("/paid?mode=implicit");
+    socket.end();
+    await setTimeout(300); // The seller reads the end of the stream.
+    await pair.fetchText("/release");
+    await result;
+    await pair.assertCharged(1);
+  },
   "300 concurrent requests use up a hold for 300": async (pair) => {
     await pair.openHold(300);
     const results = pair.buyRequests("/paid?mode=wait", { count: 300 });
@@ -214,6 +263,17 @@ const CASES = {
       assert.deepEqual(await second.exit, [1, null]);
       assert.match(second.output.errors, language === pair.sellerLanguage ? /locked by another process|uses the vouchers/ : new RegExp(`vouchers of a ${pair.sellerLanguage} server`));
     }
+    await pair.assertCharged(0);
+  },
+  "a body that is delayed until the last capture does not reach the handler": async (pair) => {
+    pair.marginMs = 8000;
+    await pair.restartSeller();
+    await pair.openHold(10, 25_000);
+    const { socket, result } = await pair.startProxiedRequest("/paid?mode=upload", 1);
+    while ((await client.getHold(parseHold(pair.hold))).isOpen) await setTimeout(200);
+    socket.write("x");
+    assert.match(await result, /^(503|error)$/);
+    assert.equal(await pair.fetchText("/uploads"), "0");
     await pair.assertCharged(0);
   },
 };

@@ -5,11 +5,14 @@ import fs, { cpSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import http2 from "node:http2";
 import { syncBuiltinESMExports } from "node:module";
+import { connect } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import { createPayingFetch, OutcomeUnknownError, SigningKey } from "salvora";
 import { PaymentServer } from "salvora/x402-server";
@@ -26,10 +29,12 @@ const [PRICE, HOUR_MS, networkId] = [5n, 3_600_000, "01".repeat(16)];
 /** @typedef {import("salvora").Client} Client */
 /** @typedef {(request: import("node:http").IncomingMessage, response: import("node:http").ServerResponse) => unknown} Handler */
 
+const temporaryDirectory = mkdtempSync(join(tmpdir(), "salvora-"));
+process.once("exit", () => rmSync(temporaryDirectory, { recursive: true, force: true }));
+
 /** @param {TestContext} context */
 function createDirectory(context) {
-  const directory = mkdtempSync(join(tmpdir(), "salvora-"));
-  process.once("exit", () => rmSync(directory, { recursive: true, force: true }));
+  const directory = mkdtempSync(join(temporaryDirectory, "test-"));
   return join(directory, context.name.repeat(2)); // It is longer than the path of a socket.
 }
 
@@ -127,8 +132,60 @@ test("a seller under node:http2 charges by the same rule", async (context) => {
     shop.handleRequest = (_, response) => response.writeHead(status).end();
     statuses.push((await fetchPaid(shop.url)).status);
   }
-  session.destroy();
   assert.deepEqual([statuses, await shop.collectRevenue()], [[200, 201, 500], 2n * PRICE]);
+  /** @type {((stream: http2.ServerHttp2Stream) => unknown)[]} */
+  const streamHandlers = [
+    (stream) => stream.respond({ ":status": 202 }, { endStream: true }),
+    (stream) => stream.respond({ ":status": 500 }, { endStream: true }),
+    (stream) => stream.respondWithFile(fileURLToPath(import.meta.url)),
+    (stream) => stream.respondWithFile("missing-file", {}, { onError: () => stream.respond({ ":status": 404 }, { endStream: true }) }),
+  ];
+  for (const handleStream of streamHandlers) {
+    shop.handleRequest = (_, response) => handleStream(/** @type {http2.Http2ServerResponse} */ (/** @type {unknown} */ (response)).stream);
+    statuses.push((await fetchPaid(shop.url)).status);
+  }
+  session.destroy();
+  assert.deepEqual([statuses.slice(3), await shop.collectRevenue()], [[202, 500, 200, 404], 4n * PRICE]);
+});
+
+test("output on the socket is charged by its status, also behind a pipelined request", async (context) => {
+  const shop = await startShop(context);
+  shop.handleRequest = ({ socket }, response) => {
+    response.writeContinue();
+    socket.write("HTTP/1.1 500 Internal Server Error\r\nConnection: close\r\n\r\n");
+    socket.end("failure");
+  };
+  /** @type {typeof fetch} */
+  const fetchPipelined = async (url, init) => {
+    const payment = new Headers(init?.headers).get("PAYMENT-SIGNATURE");
+    const socket = connect(Number(new URL(shop.url).port), "127.0.0.1");
+    socket.write(`GET / HTTP/1.1\r\nHost: a\r\n\r\nGET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nPAYMENT-SIGNATURE: ${payment}\r\n\r\n`);
+    const text = (await socket.toArray()).join("");
+    const status = Number([...text.matchAll(/HTTP\/1.1 (\d+)/g)].at(-1)?.[1]);
+    return payment && status !== 402 ? new Response(null, { status: status === 101 ? 200 : status }) : fetch(url, init);
+  };
+  const fetchPaid = await shop.createBuyer({ fetch: fetchPipelined });
+  assert.deepEqual([(await fetchPaid(shop.url)).status, await shop.collectRevenue()], [500, 0n]);
+  shop.handleRequest = ({ socket }) => socket.end("HTTP/1.1 101 Switching Protocols\r\n\r\n");
+  assert.deepEqual([(await fetchPaid(shop.url)).status, await shop.collectRevenue()], [200, PRICE]);
+});
+
+test("a buyer keeps its signal through a garbage collection", async (context) => {
+  setFlagsFromString("--expose-gc");
+  const collectGarbage = () => void runInNewContext("gc()");
+  const shop = await startShop(context);
+  const fetchPaid = await shop.createBuyer();
+  for (const hasRequest of [false, true]) {
+    const controller = new AbortController();
+    shop.handleRequest = async (_, response) => {
+      await setTimeout(20);
+      collectGarbage();
+      controller.abort(new Error("aborted by the caller"));
+      response.end();
+    };
+    const init = { method: "POST", body: new Uint8Array(8), signal: controller.signal };
+    await assert.rejects(hasRequest ? fetchPaid(new Request(shop.url, init)) : fetchPaid(shop.url, init), /aborted by the caller/);
+  }
 });
 
 test("a seller captures with a full disk, and serves once it has space", async (context) => {
@@ -197,6 +254,16 @@ test("a wallet resolves a late open before it uses the hold, and repeats one tha
   await assert.rejects(shop.fetchStatus(controller.signal));
   assert.deepEqual([await shop.fetchStatus(), shop.state.openCount], [200, 1]);
   assert.equal(mock.calls[2]?.arguments[0], mock.calls[1]?.arguments[0]);
+});
+
+test("a wallet counts an open with an unknown outcome whose repetition is refused locally", async (context) => {
+  const [shop, controller] = [await startShop(context), new AbortController()];
+  const { mock } = context.mock.method(shop.client, "submitTransfer");
+  mock.mockImplementationOnce((transfer) => (controller.abort(), Promise.reject(new OutcomeUnknownError(transfer, "timeout"))), 0);
+  mock.mockImplementationOnce(() => Promise.reject(new RangeError("the charge is too low")), 1);
+  await assert.rejects(shop.fetchStatus(controller.signal));
+  await assert.rejects(shop.fetchStatus(), /too low/);
+  assert.deepEqual([await shop.fetchStatus(), shop.state.openCount], [200, 0]);
 });
 
 test("a buyer whose clock went back continues its hold", async (context) => {

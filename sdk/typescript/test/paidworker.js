@@ -1,7 +1,8 @@
 // A seller or a buyer for paidconformance.test.js. Both end with their input.
 //
-// With `sell KEY GATEWAY_URL DIRECTORY` it prints its URL. /paid costs 5, and its query has the handler's status and mode. /moved
-// redirects to it for free, /capture calls captureAll, and /release continues the handlers of the mode "wait".
+// With `sell KEY GATEWAY_URL DIRECTORY MARGIN_MS` it prints its URL. /paid costs 5, and its query has the handler's status and mode.
+// /moved and the mode "moved" redirect to it for free, /capture calls captureAll, /release continues the handlers of the modes "wait"
+// and "implicit", and /uploads counts the bodies that the mode "upload" has read.
 // With `buy KEY`, each input line { hold, url, count, timeoutMs } starts count requests, and an output line has their results.
 import { EventEmitter, once } from "node:events";
 import { createReadStream, readFileSync } from "node:fs";
@@ -14,12 +15,13 @@ import { PaymentServer } from "salvora/x402-server";
 
 const PRICE = 5n;
 
-const [role, keyPath = "", gatewayURL = "", directory = ""] = process.argv.slice(2);
+const [role, keyPath = "", gatewayURL = "", directory = "", marginMs] = process.argv.slice(2);
 const parseJSON = (/** @type {string} */ text) => /** @type {unknown} */ (JSON.parse(text));
 const checkpoint = /** @type {import("salvora").Checkpoint} */ (parseJSON(readFileSync("checkpoint.json", "utf8")));
 const key = SigningKey.fromKeyFile(readFileSync(keyPath, "utf8"));
 const killProcess = () => process.kill(process.pid, "SIGKILL");
 const releases = new EventEmitter().setMaxListeners(0);
+let uploadCount = 0;
 
 /**
  * @param {import("node:http").ServerResponse} response
@@ -33,15 +35,23 @@ async function handleRequest(response, mode, status) {
   if (mode?.startsWith("abort")) return pipeline(createReadStream("missing-file"), response, () => undefined);
   if (mode === "redirect") return response.writeHead(302, { Location: "/paid" }).end();
   if (mode === "cache") return response.writeHead(status, { "Cache-Control": "public, max-age=60, s-maxage=60", "X-Accel-Expires": 60 }).end();
-  if (mode === "wait") {
+  if (mode === "socket") return response.req.socket.end("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 0\r\n\r\n");
+  if (mode === "wait" || mode === "implicit" || mode === "upload") {
     console.log(`waiting ${status}`);
-    await once(releases, "release");
+    if (mode !== "upload") await once(releases, "release");
+  }
+  if (mode === "implicit") return response.end();
+  try {
+    if (mode === "invalid-output") response.end(42);
+    if (mode === "upload") await response.req.toArray().then(() => uploadCount++);
+  } catch {
+    return response.writeHead(500).end();
   }
   return response.writeHead(status).end("content");
 }
 
 async function runSeller() {
-  const payments = await PaymentServer.open({ client: new Client({ urls: [gatewayURL], checkpoint }), captureKey: key, directory });
+  const payments = await PaymentServer.open({ client: new Client({ urls: [gatewayURL], checkpoint }), captureKey: key, directory, captureMarginMs: Number(marginMs) });
   const server = createServer((request, response) => {
     const { pathname, searchParams } = new URL(String(request.url), "http://localhost");
     const [mode, status] = [searchParams.get("mode"), Number(searchParams.get("status") ?? 200)];
@@ -49,7 +59,8 @@ async function runSeller() {
       const end = response.end.bind(response);
       response.end = /** @type {typeof end} */ ((/** @type {string} */ text) => (response.statusCode === 200 && killProcess(), end(text)));
     }
-    if (pathname === "/moved") response.writeHead(status, { Location: "/paid" }).end();
+    if (pathname === "/moved" || mode === "moved") response.writeHead(status, { Location: "/paid" }).end();
+    else if (pathname === "/uploads") response.end(String(uploadCount));
     else if (pathname === "/capture") payments.captureAll().then(() => response.end("collected"), (error) => response.end(String(error)));
     else if (pathname === "/release") response.end(String(releases.emit("release")));
     else payments.requirePayment(PRICE)(request, response, () => void handleRequest(response, mode, status));

@@ -72,15 +72,27 @@ export async function createPayingFetch(options: PayingFetchOptions): Promise<ty
 type FetchInput = Parameters<typeof fetch>[0];
 type OpenTransfer = Transfer & { hold: { terms: Hold } };
 
-/** Returns the request that the unpaid redirects of original have led to, as fetch derives it. Returns undefined if its method is unknown. */
-async function deriveRedirectedRequest(original: Request, response: Response): Promise<Request | undefined> {
-  const method = ["GET", "HEAD"].includes(original.method) ? original.method : response.headers.get(HEADER_METHOD);
+/** Returns the request to url that unpaid redirects of original have led to, as fetch derives it. Returns undefined if its method is unknown. */
+async function deriveRedirectedRequest(original: Request, url: URL, redirectedMethod: string | null): Promise<Request | undefined> {
+  const method = ["GET", "HEAD"].includes(original.method) ? original.method : redirectedMethod;
   if (method !== original.method && method !== "GET") return undefined;
-  const [headers, { signal, credentials, mode, cache, referrerPolicy }] = [new Headers(original.headers), original];
-  if (new URL(response.url).origin !== new URL(original.url).origin) for (const name of ["Authorization", "Proxy-Authorization", "Cookie", "Host"]) headers.delete(name);
+  const [headers, { credentials, mode, cache, referrerPolicy }] = [new Headers(original.headers), original];
+  if (url.origin !== new URL(original.url).origin) for (const name of ["Authorization", "Proxy-Authorization", "Cookie", "Host"]) headers.delete(name);
   if (method !== original.method) for (const name of ["Type", "Length", "Encoding", "Language", "Location"]) headers.delete(`Content-${name}`);
   const body = method === original.method && original.body ? await original.blob() : undefined;
-  return new Request(response.url, { method, headers, body, signal, credentials, mode, cache, referrerPolicy });
+  return new Request(url, { method, headers, body, credentials, mode, cache, referrerPolicy });
+}
+
+/** Returns the request that fetch would send after the redirect in response, or undefined if it would send none. */
+async function deriveNextRequest(original: Request, { status, headers }: Response): Promise<Request | undefined> {
+  const url = new URL(headers.get("Location") ?? "", original.url);
+  if (original.redirect !== "follow" || !/^https?:$/.test(url.protocol)) return undefined;
+  return deriveRedirectedRequest(original, url, status === 303 || (status < 303 && original.method === "POST") ? "GET" : original.method);
+}
+
+/** Reports whether response is a redirect that has ignored its request's payment. */
+function isFreeRedirect({ status, headers }: Response): boolean {
+  return [301, 302, 303, 307, 308].includes(status) && headers.has("Location") && !headers.has(HEADER_RESPONSE);
 }
 
 class RequestPayer {
@@ -96,34 +108,46 @@ class RequestPayer {
     this.channels = (options.holds ?? []).map((hold) => new Channel(options.voucherKey, hold));
   }
 
-  async fetchPaid(input: FetchInput, init: RequestInit | undefined, canPayRedirect: boolean): Promise<Response> {
+  /** A server can capture a voucher that it has answered with a free redirect. Only its channel, which is exposed, may then pay for the call. */
+  async fetchPaid(input: FetchInput, init: RequestInit | undefined, canPayRedirect: boolean, exposed?: Channel): Promise<Response> {
     // Only a Request can repeat a stream, and it costs more than a payment.
     const request = input instanceof Request || (init?.body && typeof init.body !== "string") ? new Request(input, init) : undefined;
     const url = request?.url ?? (input as string | URL).toString();
     const offerKey = `${(request ?? init)?.method?.toUpperCase() ?? "GET"} ${url.replace(/[?#].*/s, "")}`;
     const { fetch: baseFetch = fetch } = this.options;
+    // The signal of a derived Request stops following the caller's once that Request is garbage.
+    const signal = (init?.signal === undefined && input instanceof Request ? input.signal : init?.signal) ?? undefined;
+    const commonInit = { ...init, method: undefined, headers: undefined, body: undefined, signal };
     const sendRequest = (payment?: string) => {
       const headers = new Headers((request ?? init)?.headers);
       if (payment !== undefined) headers.set(HEADER_SIGNATURE, payment);
       const overrides: RequestInit = { headers, ...(payment !== undefined && { redirect: "manual" }) };
-      return request ? baseFetch(request.clone(), overrides) : baseFetch(input, { ...init, ...overrides });
+      return request ? baseFetch(request.clone(), { ...commonInit, ...overrides }) : baseFetch(input, { ...init, ...overrides });
     };
-    const signal = (request ?? init)?.signal ?? undefined;
     signal?.throwIfAborted();
     let offer = this.offers.get(offerKey);
-    let payment = offer && this.signWithKnownHold(offer); // Without one it asks again, because another query of the URL may be free.
+    let payment = offer && this.signWithKnownHold(offer, exposed); // Without one it asks again, because another query of the URL may be free.
     for (let attempt = 1; ; attempt++) {
-      const { response, next } = offer && payment ? await this.sendPayment(sendRequest, offer, payment, signal) : await this.sendUnpaid(sendRequest);
-      if (!next) return response;
-      if (!payment && response.redirected) {
-        const target = canPayRedirect && (await deriveRedirectedRequest(request ?? new Request(input, init), response));
+      const { response, next } = offer && payment ? await this.sendPayment(sendRequest, offer, payment, attempt === 1, signal) : await this.sendUnpaid(sendRequest);
+      const fetchTarget = (target: Request | undefined, canPayNext: boolean, channel?: Channel) => {
         if (!target) return response;
         void response.body?.cancel().catch(() => undefined);
-        return this.fetchPaid(target, undefined, false);
+        return this.fetchPaid(target, commonInit, canPayNext, channel);
+      };
+      // A browser hides the headers of a redirect, so only the next call can follow a free one.
+      if (payment && attempt === 1 && (response.type === "opaqueredirect" || isFreeRedirect(response))) {
+        this.offers.delete(offerKey);
+        if (response.type === "opaqueredirect") return response;
+        return fetchTarget(await deriveNextRequest(request ?? new Request(input, init), response), canPayRedirect, payment.reservation ? payment.channel : exposed);
+      }
+      if (!next) return response;
+      if (!payment && response.redirected) {
+        if (!canPayRedirect) return response;
+        return fetchTarget(await deriveRedirectedRequest(request ?? new Request(input, init), new URL(response.url), response.headers.get(HEADER_METHOD)), false, exposed);
       }
       const previous = payment;
       try {
-        payment = attempt < MAX_ATTEMPTS ? await this.signNextPayment(offerKey, (offer = next), previous, attempt, signal) : undefined;
+        payment = attempt < MAX_ATTEMPTS ? await this.signNextPayment(offerKey, (offer = next), previous, exposed, attempt, signal) : undefined;
       } catch (error) {
         previous?.channel.releaseReservation(previous);
         void response.body?.cancel().catch(() => undefined);
@@ -138,11 +162,11 @@ class RequestPayer {
   }
 
   /** Returns undefined if the hold of previous cannot pay for offer. A server can capture a refused voucher too, so one request pays from one hold. */
-  private async signNextPayment(offerKey: string, offer: Requirements, previous: VoucherPayment | undefined, attempt: number, signal?: AbortSignal): Promise<VoucherPayment | undefined> {
+  private async signNextPayment(offerKey: string, offer: Requirements, previous: VoucherPayment | undefined, exposed: Channel | undefined, attempt: number, signal?: AbortSignal): Promise<VoucherPayment | undefined> {
     if (BigInt(offer.amount) > this.options.maxPrice) throw new PaymentRefusedError(`the price is ${offer.amount}, expected at most the maxPrice of ${this.options.maxPrice}`);
     if (this.offers.size >= MAX_OFFERS) this.offers.clear();
     this.offers.set(offerKey, offer);
-    if (!previous?.reservation) return this.signPayment(offer, signal);
+    if (!previous?.reservation) return exposed ? exposed.signPayment(offer) : this.signPayment(offer, signal);
     // Concurrent requests that repeat at once would overtake each other again.
     await awaitWithSignal(new Promise((resolve) => setTimeout(resolve, Math.random() * Math.min(2 ** attempt / 4, MAX_REPETITION_DELAY_MS))), signal);
     return previous.channel.signPayment(offer, previous.reservation);
@@ -154,7 +178,7 @@ class RequestPayer {
   }
 
   /** Also returns the offer for a further attempt. */
-  private async sendPayment(sendRequest: (payment: string) => Promise<Response>, offer: Requirements, payment: VoucherPayment, signal?: AbortSignal): Promise<{ response: Response; next?: Requirements }> {
+  private async sendPayment(sendRequest: (payment: string) => Promise<Response>, offer: Requirements, payment: VoucherPayment, isOfferCached: boolean, signal?: AbortSignal): Promise<{ response: Response; next?: Requirements }> {
     const { channel } = payment;
     const voucher = await awaitWithSignal(payment.voucher, signal).catch((error: unknown) => {
       channel.releaseReservation(payment);
@@ -165,7 +189,8 @@ class RequestPayer {
       throw error;
     });
     const settlement = decodeHeader<SettlementResponse>(response.headers.get(HEADER_RESPONSE));
-    if (!settlement) channel.addUnconfirmed(payment);
+    if (isOfferCached && payment.reservation && isFreeRedirect(response)) channel.releaseReservation(payment);
+    else if (!settlement) channel.addUnconfirmed(payment);
     if (settlement?.success !== false) return { response };
     const refusal = this.readOffer(response);
     const reason = refusal && settlement.errorReason;
@@ -192,8 +217,8 @@ class RequestPayer {
     return isValid ? { offer: { ...found, extra } as Requirements, charged, lastVoucher } : undefined;
   }
 
-  private signWithKnownHold(offer: Requirements): VoucherPayment | undefined {
-    for (const channel of this.channels) {
+  private signWithKnownHold(offer: Requirements, exposed?: Channel): VoucherPayment | undefined {
+    for (const channel of exposed ? [exposed] : this.channels) {
       const payment = channel.signPayment(offer);
       if (payment) return payment;
     }
@@ -235,6 +260,7 @@ class RequestPayer {
 
   /** Offers a hold to servers only once its open can no longer execute, because a refusal is permanent. */
   private async submitOpen(client: Client, open: OpenTransfer, signal: AbortSignal) {
+    const isRepetition = this.pendingOpen === open;
     this.pendingOpen = undefined;
     const addChannel = () => {
       this.openedCount++;
@@ -242,8 +268,9 @@ class RequestPayer {
     };
     const receipt = await client.submitTransfer(open, { signal }).catch((error: unknown) => {
       // Without an abort, no node has its outcome any more.
-      if (error instanceof OutcomeUnknownError && signal.aborted) this.pendingOpen = open;
-      else if (error instanceof OutcomeUnknownError) addChannel();
+      const isUnknown = isRepetition || error instanceof OutcomeUnknownError;
+      if (isUnknown && signal.aborted) this.pendingOpen = open;
+      else if (isUnknown) addChannel();
       throw error;
     });
     if (receipt.status === "committed") addChannel();

@@ -1,5 +1,6 @@
 /// <reference types="node" />
 // The entry point "salvora/x402-server". Unlike the main one, it needs Node.js.
+import { once } from "node:events";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { setTimeout } from "node:timers/promises";
 
@@ -13,7 +14,7 @@ import { isExpiring, updateClosing, type CapturerOptions } from "./attempt.js";
 import { Capturer } from "./capturer.js";
 import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_METHOD, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
 import type { PaymentPayload, Requirements } from "./messages.js";
-import { hasEnded, PaidResponse, writeFailure } from "./paidresponse.js";
+import { hasEnded, isQueued, PaidResponse, writeFailure } from "./paidresponse.js";
 import { UncollectableError } from "./schedule.js";
 import { VoucherSession, type PaidRequest } from "./session.js";
 import { SessionStore } from "./store.js";
@@ -111,11 +112,12 @@ export class PaymentServer {
     if (checkBigint("price", price) <= 0n) throw new RangeError(`price is ${price}, expected at least 1`);
     const [offer, { onError, captureMarginMs }] = [{ ...this.offer, amount: String(price) }, this.options];
     const serveRequest: (...parameters: Parameters<Middleware>) => Promise<void> = async (request, response, next) => {
+      if (isQueued(request, response)) await once(response, "socket"); // Then each write to the socket belongs to this request.
       const accepted = await this.acceptPayment(request, response, offer);
       if (!accepted) return;
-      const paid = new PaidResponse(response, accepted, { store: this.store, network: offer.network, abandonedTimeoutMs: captureMarginMs / 2, onError });
+      const paid = new PaidResponse(response, accepted, { store: this.store, network: offer.network, captureMarginMs, onError });
       if (hasEnded(response)) paid.finishRequest(false);
-      else await paid.runHandler(next);
+      else await paid.runHandler(request, next);
     };
     return (request, response, next) => {
       serveRequest(request, response, next).catch((error: unknown) => {
