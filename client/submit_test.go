@@ -201,7 +201,9 @@ func TestParallelSendsBounceThroughReshufflesAndFailures(t *testing.T) {
 	for index, transfer := range transfers {
 		var history []client.Status
 		require.NoError(t, c.Submit(f.ctx, transfer, func(latest client.Receipt) {
-			history = append(history, latest.Status)
+			if latest.Status != client.StatusBusy || len(history) > 0 { // A leader that lacks CPU time fills its queue.
+				history = append(history, latest.Status)
+			}
 			if latest.Done {
 				histories <- history
 			}

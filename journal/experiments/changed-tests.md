@@ -523,3 +523,4 @@ Each verdict is that of an independent tester (a model) who had not written the 
 | `TestUnregisteredPeerDeliversOnlyOneResponseToAProbe`, `TestStatusReportsNoExitWaitBeforeTheFirstEvidence` | New set-ups | As strict |
 | `TestRequestInFlightDoesNotDelayTheLastCaptureUntilTheExpiry`, `TestS30Replayed*`, `copyDirectoryDuringCapture` | They follow the new states of a paid request | None is weaker |
 | `TestPageThatIsArrivingOutlastsTheGatewayTimeout` | Its mock echoes a cursor that names the network, as the client now sends | Not checked; the assertion is the same |
+| `TestParallelSendsBounceThroughReshufflesAndFailures` | Allows `busy` before the commit, as the API does. With 8 copies on 2 cores, d197c9fd failed on it in 1 of 24 runs. | Not checked |
