@@ -223,6 +223,10 @@ func testOutcomesOfAnotherPayout(t *testing.T, c *cluster.Cluster) {
 		require.NoError(t, errors.Join(err, earlier.Close()))
 		require.Contains(t, string(text), ",paid,", "a reader keeps the complete earlier file")
 	}
+	clitest.RunCommand(t, payout...)
+	clitest.RunCommand(t, "key", "generate", "--out", "other.json")
+	require.Error(t, clitest.NewCommand(t, append(payout, "--key", "other.json", "--genesis", "missing")...).Run())
+	require.NotContains(t, readText(t, "outcomes.csv"), "paid,", "another payer has the same name and rows")
 }
 
 func TestPayStopsAtItsMaxCharge(t *testing.T) {
@@ -232,6 +236,7 @@ func TestPayStopsAtItsMaxCharge(t *testing.T) {
 	// Each refusal of a name takes an execution window.
 	var refusals sync.WaitGroup
 	defer refusals.Wait()
+	defer startRefusalBesideARunningCommand(t, c)()
 	for name, flags := range map[string][]string{"default": nil, "too low": {"--max-charge", "1000"}, "zero": {"--max-charge", "0"}} {
 		expected := map[bool]string{true: "pass --max-charge 1\n", false: "pass --max-charge 1001"}[name == "zero"]
 		command := clitest.NewCommand(t, slices.Concat(arguments, flags, []string{"--to", protocol.Address{2, 1}.String(), "--idempotency-key", name})...)

@@ -15,6 +15,7 @@ Before its first row, a payout commits a *marker*: 1 unit from the payer to itse
 | Reference | 14 bytes of the rows' hash | Any machine sees whether its file is current |
 | | The number of committed rows that finishes the payout | Any machine sees whether it is finished |
 | | Whether it replaces an unfinished version | Its block time starts the wait |
+| | Whether it is a separate file without a name | The previous file stays unfinished, can continue, and has its own charge |
 
 Each row is an order with `CanceledBy` set to the next marker's id. A payer signs only with an anchor before which it knows every debit. So a run that
 has not seen the next marker has an anchor of at most that marker's block time, however long it was suspended, whatever its clock and its node.
@@ -29,7 +30,10 @@ After 60 s of block time, no row of the old file can execute. The correction the
 | Markers under the payout's own tag | d197c9fd takes them for paid rows that the file lacks. Under their own prefix it ignores them, and can repeat a payout that has one. |
 | The first row as the marker, to save the fee | Its id must be equal for all files to conflict, and its reference is the user's. Nothing is left for the hash. |
 | Leave the marker's fee out of `--max-charge` | Exact limits would keep working, but the ledger would charge more than the limit |
-| Let a file without a name replace an unfinished one | It cancels an unrelated run, and hides that the first is unfinished. It waits while the other has new debits, and then needs `--resume`. |
+| Let a file without a name replace an unfinished one | It cancels an unrelated run, and hides that the first is unfinished. It waits while the other has new debits, and its marker states that it is separate. |
+| Stop a file without a name while another is unfinished | The first design. One abandoned file blocked all later ones. |
+| Let the ledger decide whether a journal entry is finished | The first design. It [paid rows twice](../bugs/bug-payouts6-1-ledger-overrides-journal.md). |
+| Withdraw the marker of a run that stops | One more fee beyond `--max-charge`, and a crash skips it. The other debits show that such a payout can never begin. |
 | Prove `unpaid` by a marker | A command that is refused for its cost would cancel another machine's run. It waits 62 s instead. |
 
 A rejected marker counts, because its debit has the same id and reference. Markers survive a move to a new genesis like any debit.
@@ -38,8 +42,9 @@ I first let `--resume` accept every payment that the file lacks. But the wrong p
 right one too. I then let a second `--resume` accept it, but that is also how an interrupted correction is repeated. Such a payment is now a conflict until the file has its row.
 
 The journal keeps what 32 bytes cannot: the file's path, which differs between machines, and the digests of unpaid rows. Both only catch a mistaken name.
+It only adds reasons to stop: an entry counts until a command with that journal has reported success.
 For a payout of d197c9fd, which has no marker, the journal's entries decide until the first marker. Without them, a payout with debits is treated as an
-unfinished version with other rows, and waits once.
+unfinished version with other rows, and waits once. That release obeys no marker, so the wait needs none, unless the file is a correction or `--timeout` is too short.
 
 ## What stays open
 
@@ -47,6 +52,9 @@ unfinished version with other rows, and waits once.
   The complete file then gives a conflict for that row, so nothing is paid twice.
 - `1,2500` under `to,amount,reference` is the amount 1 with the reference 2500, and no grouping of digits reads it otherwise.
 - The repetition of a single payment without a name and without its journal equals a second payment. A marker could not say whether the user saw the first result.
+
+- Exit code 1 says nothing of a command that is still running on another machine, and signs again. No wait bounds that.
+- Without a journal, `--created-at` hides an older unfinished payout of another name. The flag exists because those debits cannot be read.
 
 ## Costs
 

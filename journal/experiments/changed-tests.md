@@ -509,6 +509,12 @@ By a second reviewer (a model), of the first reviewer's own changes.
 | Commands with a flag twice | `clitest.NewCommand` and the test network pass only the last value | The same commands |
 
 An independent tester (a model) read these. It found `TestRowOfARunningProcessIsNotUnpaid` weaker than the lock's test, because nothing covered two runs that start at once, and did not read `testAmbiguousPayouts`.
+The lock and its test are restored. Two tests changed again with the fixes of its finds, and nobody else has checked them:
+
+| Test | Change |
+|---|---|
+| `TestChangedRowIsNotResent` | The corrected file without a name is paid after the wait, as in d197c9fd, and the earlier file then gives a conflict |
+| `TestCreationTimeNeedsANameAndHidesNoMarker` | Became `TestCreationTimeHidesNoMarkerAndNoRowWithoutAName`: the flag is accepted, and the file stops as a changed one |
 
 ## Other fixes after d197c9fd
 

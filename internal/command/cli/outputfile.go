@@ -10,13 +10,20 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/salvora/salvora/internal/platform/storage"
 )
+
+// subjectAttribute is the extended attribute that holds outputFiles.subject.
+const subjectAttribute = "user.salvora.subject"
 
 // outputFiles opens the files that a command writes. An output replaces only an earlier output of the same kind.
 type outputFiles struct {
 	inputPaths []string
-	files      []*outputFile
+	// subject names what the outputs describe, if their contents do not. See matchesSubject.
+	subject string
+	files   []*outputFile
 }
 
 // outputFile replaces a regular file atomically when it is closed, if it has been written to without an error.
@@ -26,6 +33,7 @@ type outputFile struct {
 	// replacement gets the writes, and is renamed to targetPath.
 	replacement *os.File
 	targetPath  string
+	subject     string
 	writeErr    error
 }
 
@@ -43,7 +51,7 @@ func (o *outputFiles) openFile(flagName, path, prefix string) (io.Writer, error)
 	if err != nil {
 		return nil, fmt.Errorf("--%s: %w", flagName, err)
 	}
-	output := &outputFile{file: file, isCreated: isCreated}
+	output := &outputFile{file: file, isCreated: isCreated, subject: o.subject}
 	if err := o.checkFile(output, prefix); err != nil {
 		return nil, errors.Join(fmt.Errorf("--%s names %s, which %w", flagName, path, err), output.close())
 	}
@@ -113,14 +121,41 @@ func (f *outputFile) createReplacement() error {
 }
 
 func (f *outputFile) publishReplacement() error {
+	f.writeSubject(f.replacement)
 	err := cmp.Or(f.writeErr, f.replacement.Sync(), f.replacement.Close())
 	if err == nil {
-		err = os.Rename(f.replacement.Name(), f.targetPath)
+		if os.Rename(f.replacement.Name(), f.targetPath) == nil {
+			return nil
+		}
+		err = f.copyReplacement() // A mount point, or another user's file in a sticky directory, can only be overwritten.
+	}
+	return errors.Join(err, os.Remove(f.replacement.Name()))
+}
+
+func (f *outputFile) copyReplacement() error {
+	data, err := os.ReadFile(f.replacement.Name())
+	if err == nil {
+		err = f.file.Truncate(0)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(f.replacement.Name()))
+		return err
 	}
-	return nil
+	f.writeSubject(f.file)
+	_, err = f.file.WriteAt(data, 0)
+	return cmp.Or(err, f.file.Sync())
+}
+
+func (f *outputFile) writeSubject(file *os.File) {
+	if f.subject != "" {
+		_ = unix.Fsetxattr(int(file.Fd()), subjectAttribute, []byte(f.subject), 0) // The file system may have no attributes.
+	}
+}
+
+// matchesSubject reports whether the file at path was written for o.subject, or its file system cannot tell.
+func (o *outputFiles) matchesSubject(path string) bool {
+	value := make([]byte, len(o.subject))
+	size, err := unix.Getxattr(path, subjectAttribute, value)
+	return errors.Is(err, errors.ErrUnsupported) || err == nil && size == len(value) && string(value) == o.subject
 }
 
 // discardOutputs empties outputs from openFile, so that a killed run leaves no earlier result. They are then logs, which are written

@@ -84,3 +84,18 @@ func TestOutputIsReplacedAtomicallyUnlessItIsALog(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 2)
 }
+
+func TestOutputThatCannotBeRenamedOverIsOverwritten(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("result", []byte(testPrefix+"0,settled\n"), 0o600))
+	var outputs outputFiles
+	writer, err := outputs.openFile("outcomes", "result", testPrefix)
+	require.NoError(t, err)
+	_, err = io.WriteString(writer, testPrefix)
+	outputs.files[0].targetPath = "missing/result" // The renaming fails, as it does for a mount point.
+	require.NoError(t, errors.Join(err, outputs.closeFiles()))
+	requireFileText(t, "result", testPrefix)
+	entries, err := os.ReadDir(".")
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,8 +40,9 @@ type payFlags struct {
 	maxCharge                                    *protocol.Amount
 
 	isResume, isNew bool
-	// readRows reads filePath once, because it may be a pipe.
+	// readRows and readKey read their files once, because each may be a pipe.
 	readRows func() ([]payout.Row, error)
+	readKey  func() (*protocol.SigningKey, error)
 }
 
 func newPayCommand() *cobra.Command {
@@ -70,6 +72,7 @@ directory, or else in $TMPDIR or /var/tmp. It can be deleted, or restored from a
 
 With --record, ./a is the same name as a. Any other spelling of that path is another name,
 and stops with exit code 3 while the journal exists, unless the command has --new.`, exitCodeOutcomeUnknown, exitCodeNoProof)
+	f.readKey = sync.OnceValues(func() (*protocol.SigningKey, error) { return keys.ReadAccount(f.keyPath) })
 	f.classifyFailures(command)
 	f.addAfterFlag(command)
 	flags := command.Flags()
@@ -148,7 +151,7 @@ func printWait(command *cobra.Command, duration time.Duration, reason string) {
 
 // openWallet returns the payer's Wallet, and a function that writes the rest of its journal.
 func (f *payFlags) openWallet(ctx context.Context, command *cobra.Command) (_ *wallet.Wallet, closeWallet func(), _ error) {
-	key, err := keys.ReadAccount(f.keyPath)
+	key, err := f.readKey()
 	if err != nil {
 		return nil, nil, err
 	}

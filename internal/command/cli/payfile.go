@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/salvora/salvora/internal/command/payout"
+	"github.com/salvora/salvora/protocol"
 )
 
 const progressInterval = 100 * time.Millisecond
@@ -86,25 +87,34 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	return errors.Join(addPayoutAdvice(err), outcomesErr)
 }
 
+// newOutputFiles makes the payer the subject, because the rows of all payers have the same transfer ids.
 func (f *payFlags) newOutputFiles() outputFiles {
-	return outputFiles{inputPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
+	outputs := outputFiles{inputPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
+	if key, err := f.readKey(); err == nil { // openWallet reports the error.
+		outputs.subject = protocol.Address(key.Public()).String()
+	}
+	return outputs
 }
 
-// readOutcomes returns the contents of --outcomes, or nil unless it is a readable regular file.
+// readOutcomes returns the contents of --outcomes, or nil unless it is a readable regular file. It omits the rows of another payer.
 func (f *payFlags) readOutcomes() []byte {
 	if info, err := os.Stat(f.outcomesPath); err != nil || !info.Mode().IsRegular() {
 		return nil
 	}
 	text, _ := os.ReadFile(f.outcomesPath) // openFile reports the error.
+	if outputs := f.newOutputFiles(); len(text) > 0 && !outputs.matchesSubject(f.outcomesPath) {
+		return []byte(payout.OutcomesHeader)
+	}
 	return text
 }
 
 // replaceOutcomes passes the earlier contents of --outcomes to write, if there are any.
 func (f *payFlags) replaceOutcomes(write func(writer io.Writer, earlier []byte) error) error {
-	earlier, outputs := f.readOutcomes(), f.newOutputFiles()
+	earlier := f.readOutcomes()
 	if len(earlier) == 0 {
 		return nil
 	}
+	outputs := f.newOutputFiles()
 	outcomes, err := outputs.openFile("outcomes", f.outcomesPath, payout.OutcomesHeader)
 	if err != nil {
 		return err

@@ -84,7 +84,7 @@ func (r *run) checkVersion() error {
 	switch {
 	case h.isCurrent(r.rowsTag) || h.isSuspended(r.rowsTag) || h.hasVersion(r.rowsTag) && !hasOpenRows:
 		return nil
-	case !hasOpenRows && slices.ContainsFunc(r.versions, func(v *version) bool { return v.Name == r.Name && !r.hasOtherRows(v) }):
+	case !hasOpenRows && slices.ContainsFunc(r.versions, r.isOwnVersion):
 		return nil // It has been accepted without a marker.
 	case h.getCurrent() == nil:
 		return r.checkUnmarkedVersion()

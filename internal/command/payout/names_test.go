@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/protocol"
 )
@@ -205,4 +206,48 @@ func TestPaidFileNeedsNoFundsForAMarker(t *testing.T) {
 	for _, f.options.IsResume = range []bool{true, false} {
 		f.requirePaid(alice)
 	}
+}
+
+func TestRemovalFromAnUnmarkedPayoutStopsItsFileOnAnyMachine(t *testing.T) {
+	f := newFixture(t)
+	f.options.Name, f.options.IsResume = "march", true
+	f.interruptUnmarkedPayout([]Row{alice, bob}, 1)
+	f.requirePaid(alice)
+	f.deleteJournal()
+	f.options.IsResume = false
+	f.requireStopped(ErrChangedFile, alice, bob)
+}
+
+func TestFinishedUnmarkedFileWithoutANameCancelsNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.interruptUnmarkedPayout([]Row{alice}, 1)
+	f.requirePaid(alice)
+	f.options.FileName = "/other.csv"
+	f.interruptPayout([]Row{bob})
+	f.options.FileName, f.options.IsResume = "/rows.csv", true
+	f.requirePaid(alice)
+	f.options.FileName, f.options.IsResume = "/other.csv", false
+	f.requirePaid(bob)
+}
+
+func TestRunThatLosesTheWaitForTheLockReportsUnknownRows(t *testing.T) {
+	f := newFixture(t)
+	unlock, err := versionStore{directories: f.options.JournalDirectories}.lockVersions(t.Context())
+	require.NoError(t, err)
+	defer unlock()
+	require.Equal(t, 1, f.requireStopped(client.ErrOutcomeUnknown, alice).UnknownCount)
+}
+
+// Without a journal, the run knows only the debits from its creation time on.
+func TestCreationTimeHidesNoUnfinishedPayoutWithoutAJournal(t *testing.T) {
+	f := newFixture(t)
+	f.options.Name = "march"
+	f.interruptPayout([]Row{alice, bob}, bob.Reference)
+	f.deleteJournal()
+	f.options.Name, f.options.CreatedAt = "retry", f.now.Add(time.Second)
+	_, _ = f.runPayout(alice, bob)
+	knownbug.Expect(t, "created-at-other-name", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Equal(t, alice.Amount, f.received[alice.Payee]) },
+		Bound: func(t testing.TB) { require.LessOrEqual(t, f.received[alice.Payee], 2*alice.Amount) },
+	})
 }

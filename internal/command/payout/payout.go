@@ -226,7 +226,7 @@ func (r *run) addEntry(ctx context.Context) error {
 	if err := r.checkOtherVersions(versions); err != nil {
 		return err
 	}
-	r.hasEntry, r.isNewEntry = true, !slices.ContainsFunc(versions, func(v *version) bool { return v.Name == r.Name && !r.hasOtherRows(v) })
+	r.hasEntry, r.isNewEntry = true, !slices.ContainsFunc(versions, r.isOwnVersion)
 	r.OnWarning(r.store.addVersion(r.version, r.plan.rows))
 	return nil
 }

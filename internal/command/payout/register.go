@@ -13,6 +13,8 @@ import (
 
 func (r *run) hasOtherRows(v *version) bool { return v.RowsHash != r.version.RowsHash }
 
+func (r *run) isOwnVersion(v *version) bool { return v.Name == r.Name && !r.hasOtherRows(v) }
+
 // isReplacement reports whether transfers for other rows may be pending, or may yet be signed.
 func (r *run) isReplacement() bool {
 	h := r.history
@@ -34,7 +36,8 @@ func (r *run) selectMarker() *marker {
 		return next
 	}
 	// A correction that only removes rows must still cancel them. A file without a name that has finished corrects no later one.
-	isCorrection := r.isCorrection() && h.getCurrent() != nil && !h.isCurrent(r.rowsTag) && (r.Name != "" || !h.hasVersion(r.rowsTag))
+	isCorrection := r.isCorrection() && !h.isCurrent(r.rowsTag) && (h.getCurrent() != nil || r.mayHaveUnmarkedTransfers(r.hasOtherRows)) &&
+		(r.Name != "" || !h.hasVersion(r.rowsTag) && !slices.ContainsFunc(r.versions, func(v *version) bool { return r.isOwnVersion(v) && v.IsFinished }))
 	if h.paidCount > 0 && (isCorrection || h.isCurrent(r.rowsTag) && h.isUnfinished() || h.isSuspended(r.rowsTag) && !h.isUnfinished()) {
 		return next
 	}
