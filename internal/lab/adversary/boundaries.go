@@ -14,13 +14,16 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// StageRetiringCredits acts only while a shard retires.
+const StageRetiringCredits = "stage-retiring-credits"
+
 // These behaviors leave data with honest validators that a later epoch, key or committee invalidates or waits for.
 func listBoundaryBehaviors() []behavior {
 	return []behavior{
 		{name: "short-certificates", install: shortenCertificates},
 		{name: "abandon-fragments", install: abandonFragments},
 		{name: "late-delay-reports", install: sendLateDelayReports},
-		{name: "stage-retiring-credits", install: stageRetiringCredits},
+		{name: StageRetiringCredits, install: stageRetiringCredits},
 	}
 }
 

@@ -112,8 +112,10 @@ func dropSends[T any, P messagePointer[T]](i *interceptor) {
 // alterSends sends a copy of each message of type T, after alter has modified it.
 func alterSends[T any, P messagePointer[T]](i *interceptor, alter func(P)) {
 	interceptSends(i, func(message P, peers []protocol.ValidatorID) {
-		message = codec.Clone[T, P](message)
-		alter(message)
+		if altered := P(new(T)); codec.Decode(codec.Encode(message), altered) == nil { // Otherwise another behavior has made it malformed.
+			alter(altered)
+			message = altered
+		}
 		i.transmitMessage(message, peers...)
 	})
 }

@@ -44,10 +44,11 @@ func listBoundaries(previous, state *rootchain.State) (boundaries []boundary) {
 	return boundaries
 }
 
-// injectBoundaryFaults aims a fault at two of three boundaries, whichever kinds the seed has enabled.
+// injectBoundaryFaults aims a fault at each close of a shard, which is rare, and at two of three other boundaries,
+// whichever kinds the seed has enabled.
 func injectBoundaryFaults(s *simulation, previous, state *rootchain.State) {
 	for _, next := range listBoundaries(previous, state) {
-		if s.injector.counts[next.name]++; s.random.IntN(3) == 0 {
+		if s.injector.counts[next.name]++; s.random.IntN(3) == 0 && next.name != shardCloseBoundary {
 			continue
 		}
 		if s.startQuorumRevert != nil && (s.random.IntN(20) == 0 || next.name != newKeysBoundary && s.random.IntN(3) == 0) {

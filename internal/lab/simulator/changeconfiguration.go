@@ -36,6 +36,9 @@ func drawChangeConfiguration(base configuration, random *rand.Rand) configuratio
 	}
 	if len(c.adversaries) > 0 {
 		c.behaviors = drawSubset(random, adversary.ListChangeBehaviors(), maxBehaviorCount)
+		if c.turnoverCount > 0 && !slices.Contains(c.behaviors, adversary.StageRetiringCredits) {
+			c.behaviors = append(c.behaviors, adversary.StageRetiringCredits)
+		}
 		if random.IntN(2) == 0 {
 			c.behaviors = slices.Concat(c.behaviors, drawSubset(random, adversary.ListBehaviors(), maxBehaviorCount))
 		}
