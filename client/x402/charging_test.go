@@ -254,3 +254,28 @@ func TestWalletRepeatsAnOpenThatAnUpgradeHasOvertaken(t *testing.T) {
 	require.NoError(t, <-result)
 	f.requireRevenue(1)
 }
+
+func TestFreeRedirectOfAVoucherDoesNotLeadToASecondHold(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	options := f.options
+	options.CaptureKey, options.Directory = f.network.GetAccount(1, 1), t.TempDir()
+	other, err := x402.NewServer(options)
+	require.NoError(t, err)
+	defer other.Close()
+	holds := []*protocol.Hold{f.openHold(client.HoldOptions{Amount: 100}), f.openHold(client.HoldOptions{Amount: 100, Payees: []protocol.Address{options.CaptureKey.Public()}})}
+	succeed := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+	routes := http.NewServeMux()
+	routes.Handle("/", f.server.Load().RequirePayment(price, succeed))
+	routes.Handle("/other", other.RequirePayment(price, succeed))
+	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("moved") {
+			http.Redirect(writer, request, "/other", http.StatusFound)
+		} else {
+			routes.ServeHTTP(writer, request)
+		}
+	}))
+	defer listener.Close()
+	agent := f.newAgent(x402.TransportOptions{Holds: holds})
+	statuses := []int{f.fetchStatus(agent, listener.URL+"/"), f.fetchStatus(agent, listener.URL+"/?moved"), f.fetchStatus(agent, listener.URL+"/?moved")}
+	require.Equal(t, []int{http.StatusOK, http.StatusPaymentRequired, http.StatusOK}, statuses)
+}

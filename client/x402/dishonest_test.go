@@ -18,6 +18,8 @@ import (
 // dishonestServer gives random answers, and keeps every voucher. It is an http.RoundTripper.
 type dishonestServer struct {
 	offers []requirements
+	// canRedirect adds redirects without a settlement, which claim to be free.
+	canRedirect bool
 
 	mutex    sync.Mutex
 	random   *rand.Rand
@@ -44,9 +46,9 @@ func (s *dishonestServer) RoundTrip(request *http.Request) (*http.Response, erro
 			settlement.ErrorReason = reasonHold
 		case draw < 20:
 			settlement.Success, response.StatusCode = true, http.StatusOK
-		case draw < 30: // A redirect without a settlement claims to be free.
+		case draw >= 70 && s.canRedirect:
 			return &http.Response{StatusCode: http.StatusFound, Header: http.Header{"Location": {"/"}}, Body: http.NoBody}, nil
-		case draw < 50:
+		case draw < 40:
 			settlement.Success, response.StatusCode = true, http.StatusFound
 			response.Header.Set("Location", "/")
 		default:
@@ -83,8 +85,8 @@ func TestDishonestServerGetsAtMostThePriceOfEachRequest(t *testing.T) {
 		offers = append(offers, requirements{Scheme: scheme, Network: formatNetwork(options.Network), Asset: asset, Amount: price, PayTo: merchant, Extra: extra{CaptureKey: merchant}})
 	}
 	var fullyPaidCount int
-	for seed := range uint64(200) {
-		server := &dishonestServer{offers: offers[:1+seed%2], random: rand.New(rand.NewPCG(seed, 0)), vouchers: map[string][]*protocol.Voucher{}}
+	for seed := range uint64(300) {
+		server := &dishonestServer{offers: offers[:1+seed%2], canRedirect: seed >= 200, random: rand.New(rand.NewPCG(seed, 0)), vouchers: map[string][]*protocol.Voucher{}}
 		options.Base = server
 		var agent *http.Client
 		var limit protocol.Amount

@@ -10,4 +10,4 @@
 
 **Cost.** If the target needs another hold, or a browser hides the redirect, only the next call pays.
 
-**Tests.** "a free redirect of a URL whose price is cached leads to one payment" in `paidconformance.test.js`. `TestDishonestServerGetsAtMostThePriceOfEachRequest` now also sends such redirects.
+**Tests.** "a free redirect of a URL whose price is cached leads to one payment" in `paidconformance.test.js`. `TestFreeRedirectOfAVoucherDoesNotLeadToASecondHold` and its counterpart in `paidserver.test.js` show the limit to one hold, which the random dishonest servers did not detect.

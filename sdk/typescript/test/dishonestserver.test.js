@@ -14,8 +14,9 @@ const decodeHeader = (/** @type {string} */ text) => /** @type {unknown} */ (JSO
  * Returns a fetch that gives seeded random answers, and keeps every voucher.
  * @param {number} seed
  * @param {string[]} merchants
+ * @param {boolean} canRedirect Adds redirects without a settlement, which claim to be free.
  */
-function createDishonestServer(seed, merchants) {
+function createDishonestServer(seed, merchants, canRedirect) {
   /** @type {Map<string, string[]>} */
   const vouchersByHold = new Map();
   let drawCount = 0;
@@ -31,6 +32,7 @@ function createDishonestServer(seed, merchants) {
       vouchersByHold.set(hold, vouchers);
       lastVoucher = vouchers[drawInteger(4)] ?? voucher;
       if (draw < 2) return Promise.reject(new TypeError("connection reset"));
+      if (canRedirect && draw >= 50 && draw < 80) return Promise.resolve(new Response(null, { status: 302, headers: { Location: "/" } }));
       headers.set("Payment-Response", encodeHeader({ success: draw >= 80, errorReason: draw < 4 ? "request_failed" : draw < 7 ? "unusable_hold" : REASONS[draw % 3] }));
     }
     const extra = { captureKey: payTo, captureMarginSeconds: 0, charged: "1000000", lastVoucher };
@@ -52,8 +54,8 @@ test("a dishonest server gets at most the price of each request", async () => {
     })),
   );
   let fullyPaidCount = 0;
-  for (let seed = 0; seed < 48; seed++) {
-    const server = createDishonestServer(seed, merchants.slice(0, 1 + (seed % 2)));
+  for (let seed = 0; seed < 72; seed++) {
+    const server = createDishonestServer(seed, merchants.slice(0, 1 + (seed % 2)), seed >= 48);
     const startAgent = () => setTimeout(2).then(() => createPayingFetch({ networkId: NETWORK_ID, voucherKey, maxPrice: PRICE, holds, fetch: server.fetchAnswer }));
     let [fetchPaid, limit] = [await startAgent(), 0n];
     for (let round = 0; round < ROUND_COUNT; round++) {

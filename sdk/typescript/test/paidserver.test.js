@@ -122,8 +122,10 @@ test("a seller under node:http2 charges by the same rule", async (context) => {
   /** @type {typeof fetch} */
   const fetchHTTP2 = async (_, init) => {
     const stream = session.request(Object.fromEntries(new Headers(init?.headers))).resume();
+    const closing = once(stream, "close");
     /** @type {Record<string, string>} */
     const { ":status": status, ...headers } = await new Promise((resolve) => stream.once("response", resolve));
+    await closing; // Node.js 20 can crash if a session is destroyed during respondWithFile.
     return new Response(null, { status: Number(status), headers: Object.entries(headers) });
   };
   const fetchPaid = await shop.createBuyer({ fetch: fetchHTTP2 });
@@ -264,6 +266,19 @@ test("a wallet counts an open with an unknown outcome whose repetition is refuse
   await assert.rejects(shop.fetchStatus(controller.signal));
   await assert.rejects(shop.fetchStatus(), /too low/);
   assert.deepEqual([await shop.fetchStatus(), shop.state.openCount], [200, 0]);
+});
+
+test("a free redirect of a voucher does not lead to a second hold", async (context) => {
+  const [shop, other] = [await startShop(context), await startShop(context)];
+  const redirector = createServer((_, response) => response.writeHead(302, { Location: other.url }).end());
+  context.after(() => redirector.close());
+  await once(redirector.listen(0, "127.0.0.1"), "listening");
+  const movedURL = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (redirector.address()).port}`;
+  const wallet = { client: shop.client, key: shop.key, holdAmount: 100n, maxHolds: 2 };
+  const fetchPaid = await shop.createBuyer({ wallet, fetch: (input, init) => fetch(input === `${shop.url}?moved` ? movedURL : input, init) });
+  const statuses = [];
+  for (const query of ["", "?moved", "?moved"]) statuses.push((await fetchPaid(shop.url + query)).status);
+  assert.deepEqual(statuses, [200, 402, 200]);
 });
 
 test("a buyer whose clock went back continues its hold", async (context) => {
