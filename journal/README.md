@@ -289,6 +289,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [limits4-1: one payer's transfers with 256 small payments stalled its committee](bugs/bug-limits4-1-wide-transfers-stall-committee.md)
 - [limits4-2: look-ups of many pruned transfers make almost no progress](bugs/bug-limits4-2-late-lookups.md)
 - [limits4-4, U28: a validator that was fast again stayed light for the rest of the epoch](bugs/bug-limits4-4-fast-validator-stays-light.md)
+- [limits6: what a check of the fixes at the limits found](bugs/bug-limits6-check-of-the-load-fixes.md)
 - [load-1: Short epochs passed a shard to a committee without a quorum](bugs/bug-load-1-unready-stayers.md)
 - [load-2: `the archive is complete` was never logged after pruning](bugs/bug-load-2-archive-never-complete.md)
 - [load-3: Cheaters kept a new disk from copying its archive](bugs/bug-load-3-false-holder-sets.md)
@@ -488,6 +489,11 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Exit code 1 for a payment that was pending](bugs/bug-payer4-7-exit-code-1-while-pending.md)
 - [A wrong charge during an upgrade's notice](bugs/bug-payer4-8-charge-during-notice.md)
 - [An idempotency key that equaled a file could not pay after a move](bugs/bug-payer4-9-name-equals-a-file.md)
+- [Markers let rows be paid twice under another name (payouts6-1 to -5)](bugs/bug-payouts6-1-ledger-overrides-journal.md)
+- [`--outcomes` kept the `paid` rows of another payer](bugs/bug-payouts6-10-outcomes-of-another-payer.md)
+- [A run that stopped after its marker blocked later payouts](bugs/bug-payouts6-6-stopped-run-blocks-payouts.md)
+- [Files without a name blocked each other and shared one charge (payouts6-7, -12)](bugs/bug-payouts6-7-unnamed-files-are-one-payout.md)
+- [Payouts failed for the fee of a marker that no row needed (payouts6-8, -11)](bugs/bug-payouts6-8-needless-markers.md)
 - [`pay` exited with 3 for a name that is not UTF-8](bugs/bug-public4-12-invalid-name.md)
 - [public4-3: the TypeScript seller's lock was a process id](bugs/bug-public4-3-lock-is-a-process-id.md)
 - [public4-5 and public4-6: a `Payer` ignores its journal with a randomized signer, or after one error](bugs/bug-public4-5-journal-and-signers.md)
@@ -516,11 +522,19 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [scale4-2: a committee is `healthy` while its payments wait 20-40 s](bugs/bug-scale4-2-healthy-while-payments-wait.md)
 - [scale4-3: the shipped service silently ran without BBR](bugs/bug-scale4-3-refused-congestion-control.md)
 - [scale4-4: a leader whose blocks a backup certified stopped proposing](bugs/bug-scale4-4-leaked-pipeline-slots.md)
+- [simulator5-1: a validator with new keys took its honest witnesses for forgers](bugs/bug-simulator5-1-lease-of-a-replaced-key.md)
+- [simulator5-2: honest relays were blamed for the fragments of a leader that replaced its keys](bugs/bug-simulator5-2-manifest-of-a-replaced-key.md)
 - [U1: an unfinished payout whose journal entry was lost paid again under another name](bugs/bug-u1-lost-unfinished-payout.md)
 - [U16: a gateway served only a few hundred feeds](bugs/bug-u16-few-feeds.md)
 - [U2 and U3: what remains of the detection of a revert](bugs/bug-u2-u3-limits-of-revert-detection.md)
 - [U7: no outcome after a move for a transfer that expired while a shard retired](bugs/bug-u7-expiry-across-a-retirement.md)
 - [Paid requests reported an unknown outcome as a loss](bugs/bug-x402-unknown-capture-reported-as-loss.md)
+- [x4026-1: a Go handler without a status was free after a disconnect](bugs/bug-x4026-1-free-after-disconnect.md)
+- [x4026-2: a body that was delayed until the last capture made its work free](bugs/bug-x4026-2-delayed-body-is-free.md)
+- [x4026-3: the TypeScript seller charged a 500 after `end` had thrown](bugs/bug-x4026-3-charge-after-throw.md)
+- [x4026-4: a TypeScript response on the socket was free](bugs/bug-x4026-4-socket-response-is-free.md)
+- [x4026-5: the TypeScript buyer lost its signal after a garbage collection](bugs/bug-x4026-5-signal-lost-after-gc.md)
+- [x4026-6: no buyer paid behind a free redirect of a URL with a cached price](bugs/bug-x4026-6-free-redirect-of-cached-url.md)
 - [Leads in the clients and the gateway](bugs/leads-clients.md)
 - [Untried leads in the fixes of format 3](bugs/leads-format-3.md)
 - [Leads in format 4](bugs/leads-format-4.md)

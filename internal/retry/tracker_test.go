@@ -112,6 +112,22 @@ func TestL6SilentCommitteeGetsFewCopiesAndItsBacklogAtOnce(t *testing.T) {
 	require.Less(t, f.sentCount, f.addedCount*115/100)
 }
 
+// A member acknowledges a small payment only when it has the payee's proof, which can outlast every attempt.
+func TestL6LateProofsEndTheSilenceOfAFlow(t *testing.T) {
+	f := newFixture(t)
+	f.intercept = func(node NodeID, batch []*Transfer) bool {
+		for _, transfer := range batch {
+			if f.watchers[transfer] == nil {
+				f.queue, f.watchers[transfer] = append(f.queue, transfer), []NodeID{node}
+			}
+		}
+		return true
+	}
+	f.addLoad("payer", 50, 0, 30*time.Second)
+	f.runUntilDone()
+	require.Less(t, f.maxLatencies["payer"], 5*time.Second)
+}
+
 func TestL6RefusalsOfAFormerLeaderDoNotSlowTheDrain(t *testing.T) {
 	const outageStart, outageDuration = 2 * time.Second, 3 * time.Second
 	f := newFixture(t)

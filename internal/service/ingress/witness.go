@@ -165,7 +165,9 @@ func (a *admitter) attachWitnesses(r *request, completed []*pendingWitness) {
 			r.waitingEntries = append(r.waitingEntries, e)
 		default:
 			e.transfer, entries = e.transfer.WithWitness(pending.proofs...), append(entries, e)
-			a.proofWindows.setBytes(e, pending.byteCount)
+			if e.windowByteCount > 0 || pending.byteCount > maxLightProofBytes {
+				a.proofWindows.setBytes(e, pending.byteCount)
+			}
 		}
 	}
 	a.admitAgain(r, entries)
