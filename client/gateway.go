@@ -62,7 +62,9 @@ func (g *Gateway) checkCursor(ctx context.Context, address protocol.Address, cur
 	}
 	err := cmp.Or(reader.CheckHasAccount(address), cursor.CheckNetwork(g.reader.Network))
 	if account := cursor.GetAccount(); err == nil && account != nil {
-		err = account.CheckAddress(address)
+		if err = account.CheckAddress(address); account.Kind == protocol.CursorGatewayFeed {
+			err = fmt.Errorf("%w: its kind is %s, which has no proved totals; only a gateway's WatchPayments continues it", protocol.ErrInvalidCursor, account.Kind)
+		}
 	}
 	if err != nil {
 		return err

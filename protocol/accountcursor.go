@@ -24,6 +24,9 @@ const (
 	CursorHistory CursorKind = "history"
 	// CursorFeedHistory is CursorHistory for a history that began at a CursorFeed, whose offsets are in Bound.
 	CursorFeedHistory CursorKind = "feedhistory"
+	// CursorGatewayFeed is a gateway's continuation of a CursorFeed. It follows the events that Coverage covers and those
+	// before the cursor's offsets. It has no totals, so only a gateway's WatchPayments accepts it.
+	CursorGatewayFeed CursorKind = "gatewayfeed"
 )
 
 const (
@@ -78,6 +81,11 @@ func (t AccountTotals) IsZero() bool { return t.DebitCount == 0 && t.Balance.Sig
 
 // GetAccountTag returns the text that keeps a cursor from being used for another account.
 func GetAccountTag(address Address) string { return hex.EncodeToString(address[:accountTagSize]) }
+
+// IsFeed reports whether a is not nil, and is the position of a feed.
+func (a *AccountCursor) IsFeed() bool {
+	return a != nil && (a.Kind == CursorFeed || a.Kind == CursorGatewayFeed)
+}
 
 // CheckAddress refuses the cursor of another account.
 func (a *AccountCursor) CheckAddress(address Address) error {
@@ -159,7 +167,7 @@ func parseAccountCursor(text string, network NetworkID, shardCount int) (*Accoun
 		return nil, fmt.Errorf("%d account fields, expected %d", len(fields), fieldCount)
 	}
 	account := &AccountCursor{Kind: CursorKind(fields[0]), Tag: fields[1], HasGap: fields[7] != ""}
-	if !slices.Contains([]CursorKind{CursorFeed, CursorHistory, CursorFeedHistory}, account.Kind) {
+	if !slices.Contains([]CursorKind{CursorFeed, CursorHistory, CursorFeedHistory, CursorGatewayFeed}, account.Kind) {
 		return nil, fmt.Errorf("kind %.20q is unknown", account.Kind)
 	}
 	if len(fields[2]) <= maxBalanceDigits {

@@ -30,6 +30,22 @@ func (v *Verifier) HasRootBlock(root protocol.RootReference) bool {
 	return root == v.GetRootBlock() || len(v.chain.listUnknown(root)) == 0
 }
 
+// ProveAncestor reports whether a node has proved that root is in the chain of the verified tip, which may be stale.
+// Unlike CheckRootBlock it fetches no newer tip, so a false result does not show a fork.
+func (v *Verifier) ProveAncestor(ctx context.Context, root protocol.RootReference) bool {
+	tip := v.chain.getTip()
+	if !tip.covers(root.Timestamp) {
+		return false
+	}
+	_ = v.nodes.RunRead(ctx, v.nodes.NewRootRead(v.nodes.SelectAny, func(ctx context.Context, node *nodepool.Endpoint) error {
+		if err := v.checkAncestors(ctx, node, tip, root); !errors.Is(err, protocol.ErrForked) && !errors.Is(err, receipt.ErrBeyondHorizon) {
+			return err
+		}
+		return nil
+	})) // A valid proof is recorded in v.chain.
+	return v.HasRootBlock(root)
+}
+
 // CheckRootBlock implements client.Client.CheckRootBlock.
 func (v *Verifier) CheckRootBlock(ctx context.Context, references ...protocol.RootReference) error {
 	var newestTime protocol.Timestamp

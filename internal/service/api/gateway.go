@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
@@ -17,8 +18,22 @@ func NewGatewayMux(gateway salvorav1connect.GatewayServiceHandler, ledger http.H
 	path, handler := salvorav1connect.NewGatewayServiceHandler(gateway, newHandlerOptions())
 	mux := newLedgerMux(ledger)
 	mux.Handle(path, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "gateway reads", maxBulkReads))
-	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitUnaryCall(disableProxyBuffering(handler), maxStreamMessageBytes), "feeds", maxCalls))
+	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitFeeds(limitUnaryCall(disableProxyBuffering(handler), maxStreamMessageBytes), connlimit.ReadBudget().HTTPConnections))
 	return mux
+}
+
+// limitFeeds leaves a third of connectionLimit to other calls and to refusals. An HTTP/1.1 feed occupies a connection, also
+// in the overdraft of its limit and while it waits for a slot.
+func limitFeeds(next http.Handler, connectionLimit int) http.Handler {
+	feeds, limit := limitConcurrency(next, "feeds", maxCalls), connectionLimit/3
+	http1Feeds := limitQueuedCalls(feeds, "feeds over HTTP/1.1", limit, limit/2)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor == 1 {
+			http1Feeds.ServeHTTP(writer, request)
+		} else {
+			feeds.ServeHTTP(writer, request)
+		}
+	})
 }
 
 // NewLedgerHandler serves ledger with a validator's encodings.

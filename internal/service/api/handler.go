@@ -114,7 +114,12 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 
 // limitConcurrency refuses a call at once if its client has used up its share of limit.
 func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
-	slots := newClientSlots(limit, min(3*limit, maxCalls))
+	return limitQueuedCalls(next, class, limit, min(3*limit, maxCalls))
+}
+
+// limitQueuedCalls is limitConcurrency with at most maxWaiterCount calls that wait for a slot.
+func limitQueuedCalls(next http.Handler, class string, limit, maxWaiterCount int) http.Handler {
+	slots := newClientSlots(limit, maxWaiterCount)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !slots.runInSlot(writer, request, func(request *http.Request) { next.ServeHTTP(writer, request) }) {
 			WriteBusy(writer, request, fmt.Errorf("the client has used up its share of the limit of %d concurrent %s", limit, class))

@@ -17,12 +17,17 @@ func (s *service) checkChain(ctx context.Context, cursor protocol.FeedCursor) er
 	if err := cursor.CheckNetwork(s.store.Network); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if s.ledger.Verifier.HasRootBlock(cursor.GetRootBlock()) { // The store stays readable without validators.
-		return nil
+	root := cursor.GetRootBlock()
+	// The store stays readable without validators.
+	if isStored, err := s.store.HasRootBlock(root); err != nil || isStored || s.ledger.Verifier.HasRootBlock(root) {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	switch err := s.ledger.Verifier.CheckRootBlock(ctx, cursor.GetRootBlock()); {
+	if s.ledger.Verifier.ProveAncestor(ctx, root) { // In a halt, no validator has a newer tip.
+		return nil
+	}
+	switch err := s.ledger.Verifier.CheckRootBlock(ctx, root); {
 	case err == nil:
 		return nil
 	case errors.Is(err, protocol.ErrForked):
@@ -34,16 +39,29 @@ func (s *service) checkChain(ctx context.Context, cursor protocol.FeedCursor) er
 	}
 }
 
-// formatChainCursor returns cursor in the form c4. The gateway must have verified the blocks before cursor.
-func (s *service) formatChainCursor(cursor protocol.FeedCursor) string {
-	return cursor.WithRootBlock(s.ledger.Verifier.GetRootBlock()).String()
+// cursorFormatter returns the text of a cursor that holds only offsets.
+type cursorFormatter func(protocol.FeedCursor) string
+
+// newChainFormatter returns the formatter of cursors that name their chain. The gateway must already have verified the
+// blocks before them. The form is c4, or a CursorGatewayFeed if the offsets alone would repeat events that query excludes.
+func (s *service) newChainFormatter(query *paymentstore.Query) (cursorFormatter, error) {
+	root := s.ledger.Verifier.GetRootBlock()
+	err := s.store.RaiseRootBlock(root) // checkChain then accepts the cursors without validators, also after a restart.
+	if len(query.Excluded.Positions) == 0 {
+		return func(cursor protocol.FeedCursor) string { return cursor.WithRootBlock(root).String() }, err
+	}
+	account := &protocol.AccountCursor{
+		Kind: protocol.CursorGatewayFeed, Tag: protocol.GetAccountTag(query.Address), AccountTotals: protocol.NewAccountTotals(0, 0),
+		Coverage: query.Excluded, RootBlock: root,
+	}
+	return func(cursor protocol.FeedCursor) string { return cursor.WithAccount(account).String() }, err
 }
 
-// selectCursorFormat returns the formatter for the responses to query. A light client parses their cursors, and may know
-// only the form c2. It needs proofs, and sends no c4 cursor.
-func (s *service) selectCursorFormat(query *paymentstore.Query) func(protocol.FeedCursor) string {
-	if query.OmitProofs || query.Cursor.GetAccount() == nil && !query.Cursor.GetRootBlock().IsZero() {
-		return s.formatChainCursor
+// isLightClient reports whether the sender of query may parse the cursors of responses, and know only the form c2. Such a
+// client needs proofs, and sends no cursor of newChainFormatter.
+func isLightClient(query *paymentstore.Query) bool {
+	if account := query.Cursor.GetAccount(); account != nil {
+		return !query.OmitProofs && account.Kind != protocol.CursorGatewayFeed
 	}
-	return protocol.FeedCursor.String
+	return !query.OmitProofs && query.Cursor.GetRootBlock().IsZero()
 }

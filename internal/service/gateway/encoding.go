@@ -36,7 +36,7 @@ func parseHistoryRequest(request *salvorav1.GetHistoryRequest, shardCount int) (
 	if err == nil && request.GetCursor() != "" {
 		query.Cursor, err = protocol.ParseFeedCursor(request.GetCursor(), shardCount)
 	}
-	if account := query.Cursor.GetAccount(); account != nil && account.Kind == protocol.CursorFeed {
+	if query.Cursor.GetAccount().IsFeed() {
 		err = fmt.Errorf("%w: only a verifying client can read a history from the cursor of its feed", protocol.ErrInvalidCursor)
 	}
 	return query, err
@@ -47,8 +47,13 @@ func parseWatchRequest(request *salvorav1.WatchPaymentsRequest, shardCount int) 
 	if query.Address, err = protocol.ParseAddress(request.GetAddress()); err == nil && request.GetCursor() != "" {
 		query.Cursor, err = protocol.ParseFeedCursor(request.GetCursor(), shardCount)
 	}
-	if account := query.Cursor.GetAccount(); account != nil && account.Kind == protocol.CursorFeed {
+	if account := query.Cursor.GetAccount(); account.IsFeed() {
 		query.Excluded, err = account.Coverage, account.CheckAddress(query.Address)
+		if query.OmitProofs { // Only a verifying client needs the delivered events before Bound again.
+			for shard, bound := range account.Bound {
+				query.Cursor[shard].TransferOffset = max(query.Cursor[shard].TransferOffset, bound.TransferOffset)
+			}
+		}
 	}
 	return query, err
 }
@@ -62,7 +67,7 @@ func convertStoreError(err error) error {
 }
 
 // newPrunedError names the first gap of page, which must have a ResumeCursor.
-func newPrunedError(page *paymentstore.Page, pageStart *salvorav1.PageStart, formatCursor func(protocol.FeedCursor) string) error {
+func newPrunedError(page *paymentstore.Page, pageStart *salvorav1.PageStart, formatCursor cursorFormatter) error {
 	shard := 0
 	for page.Cursor[shard] == page.ResumeCursor[shard] {
 		shard++

@@ -59,7 +59,7 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	formatCursor := s.selectCursorFormat(query)
+	needsOffsetsOnly := isLightClient(query)
 	if err := s.prepareHistory(ctx, query); err != nil {
 		return nil, err
 	}
@@ -69,6 +69,12 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	}
 	if page.IsWaiting && (len(page.Events) == 0 || len(page.Events) < query.Limit && slices.ContainsFunc(page.Gaps, s.isDownloading)) {
 		return nil, newDownloadingError()
+	}
+	formatCursor := cursorFormatter(protocol.FeedCursor.String)
+	if !needsOffsetsOnly {
+		if formatCursor, err = s.newChainFormatter(query); err != nil {
+			return nil, err
+		}
 	}
 	response := &salvorav1.GetHistoryResponse{Start: &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor(), Reference: query.Reference}}
 	if page.ResumeCursor != nil && len(page.Events) == 0 {
@@ -147,7 +153,7 @@ func (s *service) WatchPayments(
 	if err := s.checkFeedCursor(ctx, query.Cursor); err != nil {
 		return err
 	}
-	formatCursor := s.selectCursorFormat(query)
+	needsOffsetsOnly := isLightClient(query)
 	var openingProof []byte
 	if query.Cursor.IsGenesis() {
 		_, openingProof = s.openings.proveBalance(query.Address)
@@ -164,9 +170,16 @@ func (s *service) WatchPayments(
 		if err != nil {
 			return err
 		}
-		query.Cursor = page.Cursor
+		formatChainCursor, err := s.newChainFormatter(query)
+		if err != nil {
+			return err
+		}
+		formatCursor := formatChainCursor
+		if needsOffsetsOnly {
+			formatCursor = protocol.FeedCursor.String
+		}
 		if len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
-			response := &salvorav1.WatchPaymentsResponse{Start: start, Cursor: formatCursor(page.Cursor), ChainCursor: s.formatChainCursor(page.Cursor), OpeningProof: openingProof}
+			response := &salvorav1.WatchPaymentsResponse{Start: start, Cursor: formatCursor(page.Cursor), ChainCursor: formatChainCursor(page.Cursor), OpeningProof: openingProof}
 			response.Events, response.Payouts = encodeEvents(page.Events)
 			if err := stream.Send(response); err != nil {
 				return err
@@ -187,6 +200,7 @@ func (s *service) WatchPayments(
 	return ctx.Err()
 }
 
+// readFeedPage advances query to the end of the page.
 func (s *service) readFeedPage(ctx context.Context, query *paymentstore.Query) (_ *paymentstore.Page, err error) {
 	if err := s.feedReads.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -196,7 +210,17 @@ func (s *service) readFeedPage(ctx context.Context, query *paymentstore.Query) (
 		return nil, err
 	}
 	page, err := s.store.ReadPage(query)
-	return page, convertStoreError(err)
+	if err != nil {
+		return nil, convertStoreError(err)
+	}
+	if query.Cursor = page.Cursor; len(query.Excluded.Positions) == 0 {
+		return page, nil
+	}
+	hasPassed, err := s.store.HasPassedCovered(query.Cursor, &query.Excluded)
+	if hasPassed {
+		query.Excluded = protocol.Coverage{}
+	}
+	return page, err
 }
 
 func (s *service) GetDebits(_ context.Context, request *salvorav1.GetDebitsRequest) (*salvorav1.GetDebitsResponse, error) {
@@ -302,8 +326,12 @@ func (s *service) GetGatewayStatus(context.Context, *salvorav1.GetGatewayStatusR
 	if err != nil {
 		return nil, err
 	}
+	formatCursor, err := s.newChainFormatter(new(paymentstore.Query))
+	if err != nil {
+		return nil, err
+	}
 	return &salvorav1.GetGatewayStatusResponse{
-		Cursor:    s.formatChainCursor(progress.Cursor),
+		Cursor:    formatCursor(progress.Cursor),
 		LagMs:     uint64(s.computeLag(progress).Milliseconds()),
 		DiskBytes: s.store.GetDiskBytes(),
 		Samples:   s.timeline.listSamples(),

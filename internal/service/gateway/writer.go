@@ -19,5 +19,9 @@ func (w *writer) writeDownload(d download) error {
 	}
 	w.subscriptions.notifyAccounts(d.blocks)
 	w.timeline.addDownload(d)
+	// The cursors of other gateways name these root blocks too.
+	if err := w.store.RaiseRootBlock(d.head.Root.Header.GetReference()); err != nil {
+		return err
+	}
 	return w.pruner.observeHead(d.head.Header.Timestamp)
 }

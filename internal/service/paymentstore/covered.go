@@ -31,3 +31,25 @@ func (s *Store) SkipCovered(cursor protocol.FeedCursor, covered *protocol.Covera
 	}
 	return cursor, nil
 }
+
+// HasPassedCovered reports whether a stored block of each shard shows that covered covers no block from cursor on.
+func (s *Store) HasPassedCovered(cursor protocol.FeedCursor, covered *protocol.Coverage) (_ bool, err error) {
+	defer func() { err = s.reportDamage(err) }()
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	for shard := range protocol.ShardID(len(cursor)) {
+		stored, err := readCoverage(snapshot, shard)
+		if err != nil {
+			return false, err
+		}
+		height := min(cursor[shard].GetHeight(), stored.getHeight())
+		if !stored.isStored(height) {
+			return false, nil
+		}
+		block, err := readNextBlock(snapshot, shard, height)
+		if err != nil || block.header.Height > height || covered.Covers(&block.header) {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -9,16 +9,48 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// RaiseRootBlock takes a verified root block of the store's chain. After it returns, GetRootBlock is not older, also
-// after a crash.
+// RaiseRootBlock takes a verified root block of the store's chain. After it returns, GetRootBlock is not older and
+// HasRootBlock is true, also after a crash.
 func (s *Store) RaiseRootBlock(root protocol.RootReference) error {
 	s.rootHeightMutex.Lock()
 	defer s.rootHeightMutex.Unlock()
-	stored, err := readRootBlock(s.db)
-	if err != nil || stored.Height >= root.Height {
+	if isStored, err := s.HasRootBlock(root); err != nil || isStored {
+		return err
+	}
+	highest, err := readRootBlock(s.db)
+	if err != nil {
 		return s.reportDamage(err)
 	}
-	return s.db.Set(newKey(tableRootHeight, 0, 0), codec.Encode(&root), pebble.Sync)
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	if root.Height > highest.Height {
+		highest = root
+	}
+	if err := errors.Join(batch.Set(newRootBlockKey(root), nil, nil), batch.Set(newKey(tableRootHeight, 0, 0), codec.Encode(&highest), nil)); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+// HasRootBlock reports whether root is zero, or was an argument of RaiseRootBlock and has not been pruned.
+func (s *Store) HasRootBlock(root protocol.RootReference) (bool, error) {
+	if root.IsZero() {
+		return true, nil
+	}
+	_, err := readBytes(s.db, newRootBlockKey(root))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, s.reportDamage(err)
+}
+
+func newRootBlockKey(root protocol.RootReference) []byte {
+	return append(newKey(tableRootBlocks, 0, uint64(root.Timestamp)), codec.Encode(&root)...)
+}
+
+// pruneRootBlocks deletes the arguments of RaiseRootBlock whose time is before cutoff.
+func (s *Store) pruneRootBlocks(cutoff protocol.Timestamp) error {
+	return s.db.DeleteRange(newKey(tableRootBlocks, 0, 0), newKey(tableRootBlocks, 0, uint64(cutoff)), pebble.NoSync)
 }
 
 // GetRootBlock returns the highest root block of RaiseRootBlock and of the proofs of the shards' newest blocks.

@@ -20,6 +20,7 @@ const (
 	tableCoverage   table = 'c' // The number is 0.
 	tableRetention  table = 't' // The shard and the number are 0: Config.Retention of the latest start.
 	tableRootHeight table = 'h' // The shard and the number are 0: the highest argument of RaiseRootBlock.
+	tableRootBlocks table = 'a' // The shard is 0. By timestamp, and then the encoded reference: no value. The arguments of RaiseRootBlock.
 	tableFilter     table = 'f' // The shard and the number are 0: the accountFilter, if there is one.
 	tableExcerpts   table = 'e' // By height: the excerpt of a block that was stored with a filter.
 	tableBlocks     table = 'b' // By height: a blockRecord.

@@ -131,7 +131,10 @@ func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (
 			stored.prunedHeight = oldest.first - 1
 		}
 		if oldest.first <= oldest.last {
-			return s.deleteUncovered(shard, stored)
+			if shard == 0 { // It is never inactive.
+				err = s.pruneRootBlocks(cutoff)
+			}
+			return cmp.Or(err, s.deleteUncovered(shard, stored))
 		}
 		stored.ranges = stored.ranges[1:]
 	}
