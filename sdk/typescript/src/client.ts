@@ -366,6 +366,7 @@ export class Client {
       await this.verifier.checkRootBlocks(connection, [getRootReference(final.root.header)], signal, isInLiveEpoch ? final.root.header : undefined);
     };
     await this.tryEachNode(verifyOnline, signal);
+    this.session.raiseRootHeight(final.root.header.height); // An older read could name a payee's former owner.
     this.session.recordProof({ header, root: final.root }, destinationMask ?? (await this.payees.readDestinationMask(header, transfer, signal)));
     return transfer;
   }

@@ -128,6 +128,16 @@ test("pruned transfers get outcomes and proofs from the archive, and an old proo
 
   assert(client.getCheckpoint().epoch > checkpoint.epoch + 2);
   for (const oldProof of [earlyProof, proof]) assert.deepEqual(await client.verifyPayment(oldProof), early.paid);
+  // The read of the payees' owners must not be older than the proof, or it could name a former owner.
+  const verifier = new Client({ urls: [gatewayURL], checkpoint });
+  const internals = /** @type {{ getRootHeight(): bigint, payees: { readDestinationMask(): Promise<bigint> } }} */ (/** @type {unknown} */ (verifier));
+  let readRootHeight;
+  internals.payees.readDestinationMask = () => {
+    readRootHeight = internals.getRootHeight();
+    return Promise.resolve(0n);
+  };
+  await verifier.verifyPayment(proof);
+  assert.equal(readRootHeight, internals.getRootHeight());
   await assert.rejects(client.verifyPayment({ ...proof, transfer: Buffer.from(encodeTransfer(early.unsent)).toString("base64") }), InvalidProofError);
   await assert.rejects(new Client({ urls: [gatewayURL], checkpoint: client.getCheckpoint() }).verifyPayment(earlyProof), RetiredProofError);
   writeFileSync(join(directory, "archived.json"), JSON.stringify(await client.addTransitions(proof)));
