@@ -63,6 +63,9 @@ func (s *sourceList) getRegistry() []protocol.ValidatorID {
 // isExemptSource reports whether self needs its uplink for payments, and leaves snapshots to stronger
 // members. At least half of a committee is never exempt, which exceeds the attackers that it tolerates.
 func isExemptSource(root *rootchain.State, self protocol.ValidatorID, shard protocol.ShardID) bool {
+	if int(self) >= len(root.Validators) { // A joiner replays root states from before its registration.
+		return false
+	}
 	return isUnderLoad(root, shard) && root.Validators[self].Capacity < rootchain.GetSlowMemberCapacity(root, root.Shards[shard].Term.Committee)
 }
 
