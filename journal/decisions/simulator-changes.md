@@ -39,8 +39,11 @@ A change of the protocol redraws the four seeds in the tests. `safety-mutations.
 - No validator reports a closed shard's last blocks after a restart, so the model executes those from the proposals. That showed that the simulator had never seen the proposals
   that small committees get as one fragment. The adversaries' hooks on proposals still miss them, and a fix would redraw the existing seeds.
 - Packets outlive a process here, but not a real connection. A lease in flight across a key replacement then looked forged, so those are dropped.
+- An outdated process that is the first to finalize the new rules stops before anybody has announced them. The check of its stop now waits for that block.
 - Beside a silent validator, each restart with new keys can halt a small root for 30 s (K30), also during the healing. A step that contains such a restart gets another 60 s.
+  The same holds for an I/O error that was armed before the healing and fires during it. Seed 20039 without changes failed for that reason.
 
 ## New bugs
 
-[simulator5-1](../bugs/bug-simulator5-1-lease-of-a-replaced-key.md) and [simulator5-2](../bugs/bug-simulator5-2-manifest-of-a-replaced-key.md).
+[simulator5-1](../bugs/bug-simulator5-1-lease-of-a-replaced-key.md), [simulator5-2](../bugs/bug-simulator5-2-manifest-of-a-replaced-key.md) and
+[simulator5-3](../bugs/bug-simulator5-3-chunk-request-crashes-a-joiner.md).

@@ -114,8 +114,13 @@ func handleOutdatedExit(m *machine, err error) bool {
 	if _, isOutdated := errors.AsType[*protocol.UnsupportedVersionError](err); !isOutdated || !s.hasUpgrade {
 		return false
 	}
-	if version := s.chain.GetLatest().ProtocolVersion; version <= m.process.release.GetLatestVersion() {
-		m.recordViolation(fmt.Errorf("stopped in protocol version %d: %w", version, err))
+	if known, supported := s.chain.GetLatest(), m.process.release.GetLatestVersion(); known.ProtocolVersion <= supported {
+		// The process may have been the first to finalize the next block, which it does not announce.
+		callWhen(s, func() bool { return s.chain.GetLatest().Height > known.Height }, func() {
+			if version := s.chain.GetState(known.Height + 1).ProtocolVersion; version <= supported {
+				m.recordViolation(fmt.Errorf("stopped in protocol version %d: %w", version, err))
+			}
+		})
 	}
 	s.injector.counts["outdated"]++
 	s.world.After(drawDuration(s.random, 0, 2*s.epochDuration), func() { m.release = nextrules.NewRelease() })

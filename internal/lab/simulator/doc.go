@@ -15,6 +15,7 @@
 //     has a proven result; - every honest validator is in a later epoch and reports that it is ready.
 //     Only if a validator without its votes still waits for an adversary after that time, the run uses "validator
 //     resume", and gets 60 s more. The summary counts these runs as operator-resume.
+//     Beside an adversary, a step also gets 60 s more if new keys or an earlier I/O fault have restarted a validator meanwhile.
 //  4. History check. internal/lab/checker compares what the clients sent and accepted with the final blocks.
 //  5. Archive check. Each final block that an honest member has stored, and not lost since, is fetched within 60 s.
 //
@@ -71,7 +72,6 @@
 //     until all have caught up, and no API answers a lookup until the root resumes.
 //   - Adversaries also draw from adversary.ListChangeBehaviors.
 //
-// Beside an adversary, a step of the healing gets 60 s more if a validator has restarted with new keys meanwhile.
 // Each process accepts only the keys of its own registry, and exchanges its host.Probes with other peers.
 //
 // # Invariants

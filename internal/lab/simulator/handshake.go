@@ -144,6 +144,9 @@ func adoptNextKeys(m *machine, state *rootchain.State) {
 	if m.nextKeys != nil && s.genesis.Keys[m.id] != m.nextKeys && state.Validators[m.id].Identity == m.nextKeys.Identity.Public() {
 		s.genesis.Keys[m.id], m.firstRegistry = m.nextKeys, state
 		s.injector.counts[keyChangeName]++
+		if s.isCombined {
+			s.delayedRestartCount++
+		}
 		s.world.After(0, func() { m.stopProcess()() })
 	}
 }

@@ -62,11 +62,11 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 	return recoveryTime
 }
 
-// awaitRecovery runs until condition holds, for at most recoveryTimeout. Pending keys still restart their validators, and beside
-// an adversary each restart may halt the root for restart.AnswerTimeout (K30), so it then calls onRetry and waits again.
+// awaitRecovery runs until condition holds, for at most recoveryTimeout. Pending keys and I/O errors still restart validators, and
+// beside an adversary each restart may halt the root for restart.AnswerTimeout (K30), so it then calls onRetry and waits again.
 func awaitRecovery(s *simulation, condition func() bool, onRetry func()) {
-	restartCount := s.injector.counts[keyChangeName]
-	if s.runUntil(condition, recoveryTimeout); s.isCombined && len(s.adversaries) > 0 && s.injector.counts[keyChangeName] > restartCount && !condition() {
+	restartCount := s.delayedRestartCount
+	if s.runUntil(condition, recoveryTimeout); len(s.adversaries) > 0 && s.delayedRestartCount > restartCount && !condition() {
 		onRetry()
 		awaitRecovery(s, condition, onRetry)
 	}

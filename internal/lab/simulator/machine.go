@@ -95,6 +95,9 @@ func (m *machine) startProcess() {
 		if err := previous.Err(); err != nil && !errors.Is(err, storagetest.ErrInjected) && !errors.Is(err, storagetest.ErrDiskFull) && !handleOutdatedExit(m, err) {
 			m.recordViolation(fmt.Errorf("stopped without an injected I/O error: %w", err))
 		}
+		if errors.Is(previous.Err(), storagetest.ErrInjected) && m.isHonest() {
+			m.simulation.delayedRestartCount++
+		}
 	}
 	s := m.simulation
 	m.process = &process{Node: s.world.StartNode(m.endpoint), release: m.release, probedKinds: map[*process][]host.Kind{}}

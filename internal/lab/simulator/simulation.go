@@ -59,6 +59,9 @@ type simulation struct {
 	// startQuorumRevert is nil unless a revert waits for a boundary.
 	startQuorumRevert func()
 
+	// delayedRestartCount counts the restarts that follow their cause at any distance: a request for new keys, or an injected I/O error.
+	delayedRestartCount int
+
 	isHealing bool
 	violation error
 }

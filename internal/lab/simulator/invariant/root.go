@@ -41,6 +41,9 @@ func (c *RootChain) ListBlocks() []*protocol.RootBlock { return c.blocks }
 // GetLatest returns the state after the highest block that is final on any validator.
 func (c *RootChain) GetLatest() *rootchain.State { return c.states[len(c.states)-1] }
 
+// GetState returns the state after the final block at height.
+func (c *RootChain) GetState(height protocol.RootHeight) *rootchain.State { return c.states[height] }
+
 // ObserveUpdate checks one validator's final root state, and extends the chain if it is the first at its height.
 func (c *RootChain) ObserveUpdate(update *rootchain.Update) error {
 	state := update.State
