@@ -88,6 +88,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Certification latency under load](decisions/shard-latency.md)
 - [Signature verification](decisions/signature-verification.md)
 - [Real load sizes in the simulator](decisions/simulated-load.md)
+- [Simulator: changes under faults](decisions/simulator-changes.md)
 - [Simulator: what to run, and what to check](decisions/simulator.md)
 - [Slot moves](decisions/slot-moves.md)
 - [Detecting and repairing a slow committee](decisions/slow-committees.md)
@@ -217,6 +218,10 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [dashboard4-5: one stalled committee hid the others' rate and the epochs](bugs/bug-dashboard4-5-one-stall-hides-all-load.md)
 - [A download that started before discovery pinned its state at one node](bugs/bug-download-single-pin.md)
 - [The order of escalations decided whether a slow leader was replaced](bugs/bug-escalation-order.md)
+- [feeds6-1: a refilling gateway moved a cursor backwards](bugs/bug-feeds6-1-cursor-moves-backwards.md)
+- [feeds6-2: a restarted gateway refused its own cursors in an outage](bugs/bug-feeds6-2-own-cursor-refused-in-outage.md)
+- [feeds6-3: feeds took every connection of a gateway](bugs/bug-feeds6-3-feeds-take-every-connection.md)
+- [feeds6-4: `verifyPayment` could read a payee's owner from before the proof](bugs/bug-feeds6-4-owner-read-before-the-proof.md)
 - [A gateway served invalid segments for blocks with a witness](bugs/bug-gateway-drops-witnesses.md)
 - [A known root block skips its certificate](bugs/bug-history-1-cached-root-skips-certificate.md)
 - [A stalled, unrelated shard left a settled payment unknown](bugs/bug-history-10-stalled-shard-blocks-late-outcome.md)
@@ -524,6 +529,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [scale4-4: a leader whose blocks a backup certified stopped proposing](bugs/bug-scale4-4-leaked-pipeline-slots.md)
 - [simulator5-1: a validator with new keys took its honest witnesses for forgers](bugs/bug-simulator5-1-lease-of-a-replaced-key.md)
 - [simulator5-2: honest relays were blamed for the fragments of a leader that replaced its keys](bugs/bug-simulator5-2-manifest-of-a-replaced-key.md)
+- [simulator5-3: a chunk request crashed a joiner that was still catching up](bugs/bug-simulator5-3-chunk-request-crashes-a-joiner.md)
 - [U1: an unfinished payout whose journal entry was lost paid again under another name](bugs/bug-u1-lost-unfinished-payout.md)
 - [U16: a gateway served only a few hundred feeds](bugs/bug-u16-few-feeds.md)
 - [U2 and U3: what remains of the detection of a revert](bugs/bug-u2-u3-limits-of-revert-detection.md)
