@@ -45,5 +45,5 @@ A change of the protocol redraws the four seeds in the tests. `safety-mutations.
 
 ## New bugs
 
-[simulator5-1](../bugs/bug-simulator5-1-lease-of-a-replaced-key.md), [simulator5-2](../bugs/bug-simulator5-2-manifest-of-a-replaced-key.md) and
-[simulator5-3](../bugs/bug-simulator5-3-chunk-request-crashes-a-joiner.md).
+[simulator5-1](../bugs/bug-simulator5-1-lease-of-a-replaced-key.md), [simulator5-2](../bugs/bug-simulator5-2-manifest-of-a-replaced-key.md),
+[simulator5-3](../bugs/bug-simulator5-3-chunk-request-crashes-a-joiner.md) and the open [simulator5-4](../bugs/bug-simulator5-4-lost-head-hides-earlier-blocks.md), for which a rare seed still fails.

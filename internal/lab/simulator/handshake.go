@@ -120,6 +120,12 @@ func hasOutlivedKeys(sender, recipient *machine, payload []byte) bool {
 	return isTagged && pair != getKeyPair(sender, recipient)
 }
 
+// mayGetLastLease reports whether the witnesses of m may still be answering the lease that its previous process has signed in
+// the event of its key change. tagLease takes that lease for one of the new keys.
+func (m *machine) mayGetLastLease() bool {
+	return m.keyChangeTime > 0 && m.simulation.world.Elapsed() <= m.keyChangeTime+4*m.simulation.linkDelay
+}
+
 // repeatLookups reads the registry from an API after each lookupInterval without a root block.
 func repeatLookups(m *machine) {
 	const lookupInterval = 3 * time.Second
@@ -147,6 +153,7 @@ func adoptNextKeys(m *machine, state *rootchain.State) {
 		if s.isCombined {
 			s.delayedRestartCount++
 		}
+		m.keyChangeTime = s.world.Elapsed()
 		s.world.After(0, func() { m.stopProcess()() })
 	}
 }

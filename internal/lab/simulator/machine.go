@@ -44,6 +44,7 @@ type machine struct {
 	registry, firstRegistry *rootchain.State
 	leaseKeys               map[*byte]keyPair // By the payload of a lease for this machine.
 
+	keyChangeTime        time.Duration // 0 before the first one.
 	clockSkew, clockJump time.Duration
 	// Faults overlap, so the machine counts those that keep it stopped or paused.
 	stopCount, pauseCount int
