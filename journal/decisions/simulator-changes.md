@@ -24,10 +24,10 @@ Each fix was undone alone with `go build -overlay`. All figures are simulated. T
 |---|---|---|
 | operator4-1 | 82 | Two root blocks are final at one height. About a quarter of all seeds halt for good instead, because one reverted validator has unchanged keys. |
 | consensus4-1 | 81 | An honest leader proposes a report with an invalid signature. This seed has no cheater, so an honest replacement sufficed. |
-| consensus4-3 | 7 | A chunk of a final state does not load. |
-| record4-3 | 40 | The archive lacks a block of the closed shard. |
+| consensus4-3 | 98 | A chunk of a final state does not load. |
+| record4-3 | 29, then 44 | The archive lacks a block of the closed shard. |
 
-Earlier drafts found consensus4-1 at seed 11, consensus4-3 at 75 and 16, and record4-3 at 36 and 188, so expect a hundred seeds for each. The fork showed in 2 of 300.
+Earlier drafts and builds found consensus4-1 at seed 11, consensus4-3 at 75, 16 and 7, and record4-3 at 36, 188 and 40, so expect a hundred seeds for each. The second chain showed in 2 of 300 seeds, and in none of 320 on another draw.
 A change of the protocol redraws the four seeds in the tests. `safety-mutations.go` then relies on the fixes' own tests.
 
 ## What failed
@@ -42,6 +42,10 @@ A change of the protocol redraws the four seeds in the tests. `safety-mutations.
 - An outdated process that is the first to finalize the new rules stops before anybody has announced them. The check of its stop now waits for that block.
 - Beside a silent validator, each restart with new keys can halt a small root for 30 s (K30), also during the healing. A step that contains such a restart gets another 60 s.
   The same holds for an I/O error that was armed before the healing and fires during it. Seed 20039 without changes failed for that reason.
+
+## Sweep
+
+About 1,000 seeds with changes and 220 without ran on the last three builds, at about 3 s and 1 s of CPU time each. The goal of 10,000 needs about 8 CPU-hours, and was not reached.
 
 ## New bugs
 

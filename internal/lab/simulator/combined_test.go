@@ -20,9 +20,11 @@ func TestS6RevertedQuorumWithReplacedKeysStartsNoSecondChain(t *testing.T) { req
 
 func TestS3HonestLeaderProposesNoReportOfAReplacedKey(t *testing.T) { requireChangeSeed(t, 81) }
 
-func TestS18StagedCreditOfARetiringShardKeepsSnapshotsLoadable(t *testing.T) { requireChangeSeed(t, 7) }
+func TestS18StagedCreditOfARetiringShardKeepsSnapshotsLoadable(t *testing.T) {
+	requireChangeSeed(t, 98)
+}
 
-func TestS16RestartAtTheCloseOfAShardLosesNoBlock(t *testing.T) { requireChangeSeed(t, 40) }
+func TestS16RestartAtTheCloseOfAShardLosesNoBlock(t *testing.T) { requireChangeSeed(t, 44) }
 
 func TestOneChangeSeedGivesOneTrace(t *testing.T) {
 	longtest.SkipIfShort(t)
