@@ -119,7 +119,10 @@ func TestS28ValidatorCompletesItsKeyReplacementWithoutTheCommand(t *testing.T) {
 		third := o.prepareNextKeys()
 		require.NotEqual(t, third.Identity, third.NextIdentity)
 
-		require.NoError(t, os.WriteFile(o.GetNextKeyFile()+".replaces", []byte(first.Identity), 0o600))
+		require.NoError(t, os.WriteFile(o.GetNextKeyFile()+".replaces", []byte(first.NextIdentity+" "+first.Identity), 0o600))
+		require.Equal(t, third, o.prepareNextKeys(), "the record is of other keys")
+
+		require.NoError(t, os.WriteFile(o.GetNextKeyFile()+".replaces", []byte(third.NextIdentity+" "+first.Identity), 0o600))
 		require.NotEqual(t, third.NextIdentity, o.prepareNextKeys().NextIdentity)
 		require.FileExists(t, o.KeyFile+"."+third.NextIdentity)
 	})

@@ -8,6 +8,9 @@ An independent tester (a model) tried the fixes of operator4-1 to -5, K1 and N15
 | keys6-2 | After a revert, `next-keys` offered a snapshot's stale `.next`, and the seat returned to retired keys | Nothing said which identity those keys were made to replace, and the registry forgets retired keys | `.next.replaces` names it. Keys for another identity, or that the registry has used, are moved aside unless their approval is pending. | `TestS28ValidatorCompletesItsKeyReplacementWithoutTheCommand` |
 | From its review, caused by the fix of operator4-1 | 900 Mbit/s of pings from an unknown key took a validator's core, and payments up to 3.8 s | The bound of 2 MB on such a connection had gone with the eight slots | A connection ends after 256 kB of frames that reach no handler. Proofs and downloads do not count. | `TestConnectionOfAnUnregisteredPeerEndsAfterUselessFrames` |
 
+A second tester (a model) found that the first form of that file, with one identity, outlived its keys (late7-1). `next-keys` then moved aside approved keys from `key validator`, and the validator
+could not start. The file now also names the keys that it is about. The same test has that case.
+
 A `.next` that d197c9fd wrote names no identity, so only the registry's last 8 epochs protect it.
 
 ## Open: keys6-3

@@ -10,7 +10,7 @@ An independent tester (a model) tried them on 8 processes in 2 committees. All t
 
 **Not chosen** for limits6-1: letting the last transfer exceed the window. Two wide transfers would then be in it, and a window of that size had ended terms.
 
-**Cost.** One payer's transfers with up to 12 such payees are paced as in d197c9fd. Nobody has measured a flood of those.
+**Cost.** One payer's transfers with up to 12 such payees are paced as in d197c9fd. A second tester flooded with 8 and 12: the others waited at most 1.7, 3.0 and 6.0 s in three variants, against 1.6, 2.7 and 7.1 s in d197c9fd (one run each).
 
 **Tests.** `TestWindowExcludesNeitherAWideTransferBehindSmallerOnesNorSinglePayments` and `TestL6LateProofsEndTheSilenceOfAFlow`. The latter, and the former's case for limits6-1, failed without their fixes.
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -14,7 +15,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// replacedIdentitySuffix follows the next key file's path in that of the file with the identity that those keys are to replace.
+// replacedIdentitySuffix follows the next key file's path in that of the file with two identities: that of the next keys, and the
+// one that they are to replace. It says nothing about other keys, such as those of "key validator".
 const replacedIdentitySuffix = ".replaces"
 
 // KeyFiles holds the content of a validator's two key files. Only a registry says which keys are in use.
@@ -66,19 +68,17 @@ func (f KeyFiles) Find(identity protocol.Address) *keys.Validator {
 func (c *Config) CreateNextKeys(current protocol.Address, isUsable func(identity protocol.Address, isForCurrent bool) bool) (next *keys.Validator, err error) {
 	path := c.GetNextKeyFile()
 	err = c.editKeyFiles(func() error {
-		replaced, _ := os.ReadFile(path + replacedIdentitySuffix) // Format 4 wrote no such file.
+		record, _ := os.ReadFile(path + replacedIdentitySuffix) // Format 4 wrote no such file.
+		recorded, replaced, _ := strings.Cut(string(record), " ")
 		if stored, err := keys.ReadValidator(path); err == nil {
 			identity := protocol.Address(stored.Identity.Public())
-			if isUsable(identity, len(replaced) == 0 || string(replaced) == current.String()) {
+			if isUsable(identity, recorded != identity.String() || replaced == current.String()) {
 				next = stored
 				return nil
 			}
 			if err := storage.MovePath(path, c.GetRetiredKeyFile(identity)); err != nil {
 				return err
 			}
-		}
-		if err := os.WriteFile(path+replacedIdentitySuffix, []byte(current.String()), 0o600); err != nil {
-			return err
 		}
 		if info, err := os.Lstat(path); err == nil && info.Size() == 0 { // Its writer was killed.
 			if err := os.Remove(path); err != nil {
@@ -88,8 +88,10 @@ func (c *Config) CreateNextKeys(current protocol.Address, isUsable func(identity
 		if err := keys.WriteValidator(path, keys.GenerateValidator()); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		next, err = keys.ReadValidator(path)
-		return err
+		if next, err = keys.ReadValidator(path); err != nil {
+			return err
+		}
+		return os.WriteFile(path+replacedIdentitySuffix, fmt.Appendf(nil, "%s %s", protocol.Address(next.Identity.Public()), current), 0o600)
 	})
 	return next, err
 }
