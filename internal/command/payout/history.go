@@ -7,6 +7,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+const maxDebitIndex = ^protocol.DebitIndex(0)
+
 // lineage is a file and its corrections. A name has one, and each separate file without a name has its own.
 type lineage struct {
 	latest *marker
@@ -106,6 +108,28 @@ func (h *history) findLineage(rows rowsTag) *lineage {
 func (h *history) isSuspended(rows rowsTag) bool {
 	l := h.findLineage(rows)
 	return l != nil && l != h.current && l.isUnfinished
+}
+
+// findReplacementRange returns the index of the first of the consecutive replacement markers that include replacement, and that of the
+// next marker that permits rows, or maxDebitIndex. Only a replaced version has rows between them.
+func (h *history) findReplacementRange(replacement *marker) (startIndex, endIndex protocol.DebitIndex) {
+	startIndex = maxDebitIndex
+	for _, m := range h.markers {
+		switch {
+		case m.isReplacement:
+			startIndex = min(startIndex, m.debit.Index)
+		case m.debit.Index > replacement.debit.Index:
+			return startIndex, m.debit.Index
+		default:
+			startIndex = maxDebitIndex
+		}
+	}
+	return startIndex, maxDebitIndex
+}
+
+// hasCorrection reports whether a marker has replaced the files before it, which include those without markers.
+func (h *history) hasCorrection() bool {
+	return slices.ContainsFunc(h.markers, func(m *marker) bool { return !m.isSeparate })
 }
 
 // hasBegunBefore reports whether the payout has a debit before index.

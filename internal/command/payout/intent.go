@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/protocol"
 )
 
 // checkIntent refuses a file that the user may not have meant to pay under this name.
@@ -56,21 +57,37 @@ func (r *run) isSeparate() bool {
 // as an unpaid one, and a repetition of the command says nothing new, so only the row in the file lets the payout continue.
 func (r *run) checkLatePayments() error {
 	h := r.history
-	if len(r.plan.openRows) == 0 || r.isSeparate() || !h.isCurrent(r.rowsTag) && !r.isCorrection() {
+	if len(r.plan.openRows) == 0 {
+		return nil
+	}
+	for _, l := range h.lineages { // A separate file has followed these corrections, and has not made their check.
+		if l == h.current || !l.latest.isReplacement || l.latest.isSeparate {
+			continue
+		}
+		if l.latest.rows == r.rowsTag || r.isCorrection() && !h.isCurrent(r.rowsTag) && r.plan.findRow(func(paid *payment) bool { return h.owners[paid.index] == l }) != nil {
+			if err := r.plan.checkUnmatchedBetween(h.findReplacementRange(l.latest)); err != nil {
+				return err
+			}
+		}
+	}
+	if r.isSeparate() || !h.isCurrent(r.rowsTag) && !r.isCorrection() {
 		return nil
 	}
 	acceptedIndex := r.start.lastIndex
 	if h.isCurrent(r.rowsTag) && !h.getCurrent().isReplacement { // The run that signed it has made this check.
 		acceptedIndex = max(acceptedIndex, h.getCurrent().debit.Index)
 	}
-	for _, m := range slices.Backward(h.markers) {
-		if !m.isReplacement {
-			break
-		}
-		acceptedIndex = min(acceptedIndex, m.debit.Index)
+	if current := h.getCurrent(); current != nil && current.isReplacement {
+		startIndex, _ := h.findReplacementRange(current)
+		acceptedIndex = min(acceptedIndex, startIndex)
 	}
-	for _, paid := range r.plan.unmatched {
-		if paid.index > acceptedIndex {
+	return r.plan.checkUnmatchedBetween(acceptedIndex, maxDebitIndex)
+}
+
+// checkUnmatchedBetween refuses an unmatched payment after startIndex and before endIndex.
+func (p *plan) checkUnmatchedBetween(startIndex, endIndex protocol.DebitIndex) error {
+	for _, paid := range p.unmatched {
+		if paid.index > startIndex && paid.index < endIndex {
 			return fmt.Errorf("%w, which the earlier file has made since the correction: %s", ErrChangedRow, paid.describeUnmatched())
 		}
 	}
@@ -90,7 +107,8 @@ func (r *run) checkVersion() error {
 		return r.checkUnmarkedVersion()
 	case h.hasVersion(r.rowsTag):
 		return fmt.Errorf("%w: another file has replaced this one, %s", ErrChangedFile, h.getCurrent().describe())
-	case r.Name != "" || r.plan.findRow(func(paid *payment) bool { return h.owners[paid.index] != nil }) != nil:
+	case r.Name != "" || r.plan.findRow(func(paid *payment) bool { return h.owners[paid.index] != nil }) != nil,
+		hasOpenRows && h.hasCorrection() && r.plan.findRow((*payment).isPaid) != nil:
 		return fmt.Errorf("%w: it has other rows, %s", ErrChangedFile, h.getCurrent().describe())
 	}
 	return r.checkUnmarkedVersion()
@@ -144,6 +162,9 @@ func (r *run) checkFileName() error {
 	row, earlier := r.plan.findRow((*payment).isPaid), r.listOwnVersions()
 	if r.IsIdempotencyKey || r.IsResume || row == nil || len(earlier) == 0 || slices.ContainsFunc(earlier, func(v *version) bool { return v.matchesFile(r.FileName) }) {
 		return nil
+	}
+	if r.Name == "" && len(r.plan.openRows) == 0 && r.history.hasVersion(r.rowsTag) && !slices.ContainsFunc(earlier, r.isOwnVersion) {
+		return nil // The ledger shows this file as paid, and the journal has only the paths of other files.
 	}
 	return fmt.Errorf("line %d: %w, such as %q", row.LineNumber, ErrOtherFile, earlier[0].FileName)
 }

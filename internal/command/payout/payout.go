@@ -285,8 +285,10 @@ func (r *run) markFinished() {
 	}
 	err := errors.Join(payerrecord.MarkFinished(recorded), r.store.addVersion(r.version, nil))
 	isCurrent := r.history.getCurrent() == nil || r.history.isCurrent(r.rowsTag)
+	// IsResume replaces nothing if it continues a separate file, or repeats a finished one.
+	isCorrection := r.IsResume && (r.isNewEntry || !r.isSeparate()) && (r.hasEntry || !r.hasFinishedEntry())
 	for _, v := range r.store.listVersions() {
-		isReplaced := isCurrent && (r.Name != "" || r.IsResume || v.matchesFile(r.FileName))
+		isReplaced := isCurrent && (r.Name != "" || isCorrection || v.matchesFile(r.FileName))
 		if v.Name == r.Name && !v.IsFinished && (isReplaced || v.RowsHash == r.version.RowsHash) {
 			err = errors.Join(err, v.markFinished())
 		}

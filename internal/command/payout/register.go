@@ -15,6 +15,10 @@ func (r *run) hasOtherRows(v *version) bool { return v.RowsHash != r.version.Row
 
 func (r *run) isOwnVersion(v *version) bool { return v.Name == r.Name && !r.hasOtherRows(v) }
 
+func (r *run) hasFinishedEntry() bool {
+	return slices.ContainsFunc(r.versions, func(v *version) bool { return r.isOwnVersion(v) && v.IsFinished })
+}
+
 // isReplacement reports whether transfers for other rows may be pending, or may yet be signed.
 func (r *run) isReplacement() bool {
 	h := r.history
@@ -37,7 +41,7 @@ func (r *run) selectMarker() *marker {
 	}
 	// A correction that only removes rows must still cancel them. A file without a name that has finished corrects no later one.
 	isCorrection := r.isCorrection() && !h.isCurrent(r.rowsTag) && (h.getCurrent() != nil || r.mayHaveUnmarkedTransfers(r.hasOtherRows)) &&
-		(r.Name != "" || !h.hasVersion(r.rowsTag) && !slices.ContainsFunc(r.versions, func(v *version) bool { return r.isOwnVersion(v) && v.IsFinished }))
+		(r.Name != "" || !h.hasVersion(r.rowsTag) && !r.hasFinishedEntry())
 	if h.paidCount > 0 && (isCorrection || h.isCurrent(r.rowsTag) && h.isUnfinished() || h.isSuspended(r.rowsTag) && !h.isUnfinished()) {
 		return next
 	}
