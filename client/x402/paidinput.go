@@ -21,7 +21,9 @@ type paidInput struct {
 	// bodyDeadline leaves the handler a quarter of the margin before the last capture.
 	bodyDeadline time.Time
 	hasBegun     atomic.Bool
+	// readError has been returned to the handler, and pendingError is the result of its next Read.
 	readError    atomic.Pointer[error]
+	pendingError error
 }
 
 // newPaidInput returns the request for the handler, and a function that ends its context. That context keeps the values and
@@ -73,9 +75,12 @@ func (i *paidInput) markBegun() {
 	i.forwardCancellation()
 }
 
-// Read discards data that arrives too late for a charge.
-func (i *paidInput) Read(data []byte) (int, error) {
-	count, err := i.ReadCloser.Read(data)
+// Read discards data that arrives too late for a charge. It never returns a failure together with data, because a
+// decoder that needs no more data would succeed without reporting that failure to the handler.
+func (i *paidInput) Read(data []byte) (count int, err error) {
+	if err, i.pendingError = i.pendingError, nil; err == nil {
+		count, err = i.ReadCloser.Read(data)
+	}
 	if !i.hasBegun.Load() {
 		if i.ctx.Err() != nil {
 			count, err = 0, context.Cause(i.ctx)
@@ -84,6 +89,10 @@ func (i *paidInput) Read(data []byte) (int, error) {
 		}
 	}
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, http.ErrBodyReadAfterClose) {
+		if count > 0 {
+			i.pendingError = err
+			return count, nil
+		}
 		i.readError.Store(new(err))
 	}
 	return count, err

@@ -150,6 +150,49 @@ test("a seller under node:http2 charges by the same rule", async (context) => {
   assert.deepEqual([statuses.slice(3), await shop.collectRevenue()], [[202, 500, 200, 404], 4n * PRICE]);
 });
 
+test("a reset of the HTTP/2 stream does not change the charge", async (context) => {
+  const path = fileURLToPath(import.meta.url);
+  const descriptor = fs.openSync(path, "r");
+  context.after(() => fs.closeSync(descriptor));
+  /** @type {[string, (stream: http2.ServerHttp2Stream) => unknown, bigint][]} */
+  const testCases = [
+    ["status 200", (stream) => stream.respond(), PRICE],
+    ["status 500", (stream) => stream.respond({ ":status": 500 }), 0n],
+    ["file", (stream) => stream.respondWithFile(path), PRICE],
+    ["descriptor", (stream) => stream.respondWithFD(descriptor), PRICE],
+    ["file with status 404", (stream) => stream.respondWithFile(path, { ":status": 404 }), 0n],
+    ["missing file", (stream) => stream.respondWithFile("missing-file"), 0n],
+    ["directory", (stream) => stream.respondWithFile(temporaryDirectory), 0n],
+    ["file that statCheck refuses", (stream) => stream.respondWithFile(path, {}, { statCheck: () => false }), 0n],
+    ["reset during the open", (stream) => stream.respondWithFile(path), PRICE],
+  ];
+  for (const [name, handleStream, expectedRevenue] of testCases) {
+    const shop = await startShop(context, /** @type {typeof createServer} */ (/** @type {unknown} */ (http2.createServer)));
+    const session = http2.connect(shop.url);
+    /** @type {typeof fetch} */
+    const fetchWithReset = (_, init) => new Promise((resolve) => {
+      const request = session.request(Object.fromEntries(new Headers(init?.headers))).resume();
+      request.once("response", ({ ":status": status, ...headers }) => resolve(new Response(null, { status, headers: /** @type {[string, string][]} */ (Object.entries(headers)) })));
+      shop.handleRequest = async (_request, response) => {
+        const { stream } = /** @type {http2.Http2ServerResponse} */ (/** @type {unknown} */ (response));
+        const isOpenPending = name === "reset during the open";
+        if (isOpenPending) {
+          const { mock } = context.mock.method(fs, "open", () => undefined);
+          handleStream(stream);
+          mock.restore();
+        }
+        request.close(http2.constants.NGHTTP2_CANCEL);
+        await once(stream, "close");
+        if (!isOpenPending) assert.throws(() => handleStream(stream), { code: "ERR_HTTP2_INVALID_STREAM" });
+        resolve(new Response());
+      };
+    });
+    await (await shop.createBuyer({ fetch: fetchWithReset }))(shop.url);
+    session.destroy();
+    assert.equal(await shop.collectRevenue(), expectedRevenue, name);
+  }
+});
+
 test("output on the socket is charged by its status, also behind a pipelined request", async (context) => {
   const shop = await startShop(context);
   shop.handleRequest = ({ socket }, response) => {

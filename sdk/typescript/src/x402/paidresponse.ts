@@ -3,7 +3,7 @@ import type { IncomingMessage, OutgoingHttpHeader, OutgoingHttpHeaders, ServerRe
 import type { Http2ServerResponse, ServerHttp2Stream } from "node:http2";
 
 import { encodeHeader, HEADER_RESPONSE, Reason } from "./messages.js";
-import { interceptSocket, interceptStream, wrapMethod, type Method } from "./rawoutput.js";
+import { interceptSocket, interceptStream, isClosedStreamError, wrapMethod, type Method } from "./rawoutput.js";
 import { UncollectableError } from "./schedule.js";
 import type { PaidRequest } from "./session.js";
 import type { SessionStore } from "./store.js";
@@ -172,7 +172,7 @@ export class PaidResponse {
     return response;
   }
 
-  /** Returns the result of send, or undefined if the response is withheld. A first call that throws has sent nothing, and so is not charged. */
+  /** Returns the result of send, or undefined if the response is withheld. A first call that throws has sent nothing, and so is not charged, unless the cause is a closed stream. */
   private sendOutput(status: number, send: () => unknown): unknown {
     if (this.state !== "waiting") return this.state === "begun" ? send() : undefined;
     const [{ response, request }, wasCharged] = [this, this.request.isCharged];
@@ -187,7 +187,7 @@ export class PaidResponse {
     try {
       return send();
     } catch (error) {
-      if (!getStream(response)?.headersSent) {
+      if (!getStream(response)?.headersSent && !isClosedStreamError(error)) {
         this.state = "waiting";
         if (request.isCharged && !wasCharged) {
           request.session.setCharged(request, false);

@@ -1,7 +1,9 @@
 /// <reference types="node" />
 // Intercepts the output of a handler that bypasses the methods of its response, as a WebSocket library does.
+import { accessSync, constants, fstatSync, statSync, type PathLike, type Stats } from "node:fs";
+import type { FileHandle } from "node:fs/promises";
 import type { OutgoingHttpHeaders } from "node:http";
-import type { ServerHttp2Stream, ServerStreamFileResponseOptions } from "node:http2";
+import type { ServerHttp2Stream, ServerStreamFileResponseOptionsWithError } from "node:http2";
 import type { Socket } from "node:net";
 
 export type Method = (...parameters: unknown[]) => unknown;
@@ -38,7 +40,7 @@ export function interceptSocket(socket: Socket, sendOutput: (send: () => unknown
   return () => restorers.forEach((restoreMethod) => restoreMethod());
 }
 
-/** Passes each header of stream to sendHeaders, which may change it. A file's header is passed only once the file is open. */
+/** Passes each header of stream to sendHeaders, which may change it. A file's header is passed only once the file is known to be readable. */
 export function interceptStream(stream: ServerHttp2Stream, sendHeaders: (headers: OutgoingHttpHeaders, send: () => unknown) => unknown): void {
   wrapMethod(stream, "respond", (respond, [original, ...rest]) => {
     const headers = (Array.isArray(original) ? convertHeaderList(original as string[]) : { ...(original as object) }) as OutgoingHttpHeaders;
@@ -46,11 +48,45 @@ export function interceptStream(stream: ServerHttp2Stream, sendHeaders: (headers
   });
   for (const name of ["respondWithFile", "respondWithFD"] as const) {
     wrapMethod(stream, name, (respond, [file, headers, options]) => {
-      const { statCheck: checkFile } = (options ?? {}) as ServerStreamFileResponseOptions;
-      const statCheck: typeof checkFile = (...parameters) => (checkFile?.apply(stream, parameters) as unknown) !== false && sendHeaders(parameters[1], () => true) === true;
-      respond(file, headers, { ...(options as object), statCheck });
+      const { statCheck: checkFile, onError: handleError = (error) => stream.destroy(error), offset = 0, length = -1 } = (options ?? {}) as ServerStreamFileResponseOptionsWithError;
+      const statCheck: NonNullable<typeof checkFile> = (...parameters) => {
+        stream.off("close", checkUnsentFile);
+        return (checkFile?.apply(stream, parameters) as unknown) !== false && sendHeaders(parameters[1], () => true) === true;
+      };
+      const onError: typeof handleError = (error) => {
+        stream.off("close", checkUnsentFile);
+        handleError(error);
+      };
+      // node:http2 calls neither callback on a closed stream.
+      const checkUnsentFile = (): void => {
+        try {
+          const stats = readFileStats(file as PathLike | FileHandle | number);
+          if (!stats.isDirectory()) statCheck(stats, { ...(headers as object) }, { offset, length });
+        } catch {
+          // The file is unreadable, or checkFile has thrown, so there is no header to pass.
+        }
+      };
+      try {
+        respond(file, headers, { ...(options as object), statCheck, onError });
+      } catch (error) {
+        if (isClosedStreamError(error)) checkUnsentFile();
+        throw error;
+      }
+      stream.prependOnceListener("close", checkUnsentFile); // A listener of the handler may close the descriptor.
     });
   }
+}
+
+export function isClosedStreamError(error: unknown): boolean {
+  return (error as NodeJS.ErrnoException | undefined)?.code === "ERR_HTTP2_INVALID_STREAM";
+}
+
+/** Throws if file is unreadable. */
+function readFileStats(file: PathLike | FileHandle | number): Stats {
+  if (typeof file === "number") return fstatSync(file);
+  if (typeof file === "object" && "fd" in file) return fstatSync(file.fd);
+  accessSync(file, constants.R_OK);
+  return statSync(file);
 }
 
 /** Takes alternating names and values. */
