@@ -121,6 +121,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Faulty validators, and what they found](experiments/faulty-validators.md)
 - [The last checks of format 3](experiments/final-checks-of-format-3.md)
 - [Commit 63b044f on one machine](experiments/final-single-machine.md)
+- [The first fixes after format 4: scripts and costs](experiments/first-fixes-after-format-4.md)
 - [Why other payers wait 38-41 s in `flooding-payer`](experiments/flooding-payer-bottleneck.md)
 - [Results of format 1](experiments/format-1-results.md)
 - [Simulating 4,000 validators, and the limit at 400 committees](experiments/full-size-simulation.md)
@@ -202,6 +203,8 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Replayed root blocks of any age passed for the present](bugs/bug-clients-3-replayed-root-blocks.md)
 - [clients-4: a TypeScript feed with a null cursor never yielded](bugs/bug-clients-4-null-cursor.md)
 - [clients-5 to clients-9: a gateway relayed each stream message as a call](bugs/bug-clients-5-gateway-stream-as-batches.md)
+- [clients7-1 and clients7-2: an invalid chunk header or an HTTP/2 reset made a handler's work free](bugs/bug-clients7-free-work.md)
+- [Payouts without a name affect each other](bugs/bug-clients7-unnamed-payouts.md)
 - [consensus4-1: a delay report of replaced keys halts a small root](bugs/bug-consensus4-1-stale-delay-report.md)
 - [consensus4-2: two ordinary accounts make a validator allocate gigabytes](bugs/bug-consensus4-2-inbox-proofs-exhaust-memory.md)
 - [consensus4-3: one invented staged credit makes a shard's snapshots unloadable](bugs/bug-consensus4-3-staged-credit-breaks-snapshots.md)
@@ -530,6 +533,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [simulator5-1: a validator with new keys took its honest witnesses for forgers](bugs/bug-simulator5-1-lease-of-a-replaced-key.md)
 - [simulator5-2: honest relays were blamed for the fragments of a leader that replaced its keys](bugs/bug-simulator5-2-manifest-of-a-replaced-key.md)
 - [simulator5-3: a chunk request crashed a joiner that was still catching up](bugs/bug-simulator5-3-chunk-request-crashes-a-joiner.md)
+- [simulator5-4: the lost head of a closed shard hides the blocks before it (open)](bugs/bug-simulator5-4-lost-head-hides-earlier-blocks.md)
 - [U1: an unfinished payout whose journal entry was lost paid again under another name](bugs/bug-u1-lost-unfinished-payout.md)
 - [U16: a gateway served only a few hundred feeds](bugs/bug-u16-few-feeds.md)
 - [U2 and U3: what remains of the detection of a revert](bugs/bug-u2-u3-limits-of-revert-detection.md)

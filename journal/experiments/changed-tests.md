@@ -534,3 +534,8 @@ Each verdict is that of an independent tester (a model) who had not written the 
 | `TestMemberBoundsTheProofsThatItHoldsForOneClient`, `TestWitnessesOfOneClientAreBoundedInBytes`, `TestS7ArchiveSearchDecidesBesideInactiveShards` | Many payers; a new interface | As strict |
 | `TestIdleCursorOutlastsTheRetention`, `TestFeedBlamesNoMissingEventOnAGapThatItHasProvedEmpty` | They ask the gateway whether it has pruned, instead of waiting for merchant4-11's error | As strict |
 | S11 in `vectors.test.js` | A lower slot version passes at the same root height | Weaker on purpose, and sound: the old rule was record4-1 |
+| `TestChangedRowIsNotResent`, `TestCreationTimeHidesNoMarkerAndNoRowWithoutAName` | They had asserted the errors of payouts6-7 and payouts6-3 | As strict on double payments |
+| `TestHandlerWithoutASuccessfulResponseCostsNothing` | One case had required x4026-1 | Sound, but no case has a deadline that expires during the handler |
+| The simulator's healing | Beside an adversary, a step gets its 60 s again after a restart by new keys or by an I/O error that was armed earlier | Read by a developer (a model) who had not written it. Sound: the limit counts from the last fault. |
+| The simulator's data loss | It spares a faulty machine while more than a fifth count as faulty | Likewise. That state is outside the assumptions. |
+| The simulator's check of an outdated stop, and of leases across a change of keys | See [its design](../decisions/simulator-changes.md) | Not checked |
