@@ -539,3 +539,5 @@ Each verdict is that of an independent tester (a model) who had not written the 
 | The simulator's healing | Beside an adversary, a step gets its 60 s again after a restart by new keys or by an I/O error that was armed earlier | Read by a developer (a model) who had not written it. Sound: the limit counts from the last fault. |
 | The simulator's data loss | It spares a faulty machine while more than a fifth count as faulty | Likewise. That state is outside the assumptions. |
 | The simulator's check of an outdated stop, and of leases across a change of keys | See [its design](../decisions/simulator-changes.md) | Not checked |
+| `TestFeedFromOffsetsReadsBlocksThatOnlyTheGatewayHas` | Its new last part follows every gap, and requires that the cursor advances. As the head advances, more blocks need the lost archive: 13 of 32 loaded runs had failed, and none of 32 does. | Not checked |
+| `TestGatewayForwardsAStreamMessageThatExceedsOneBatch` | If its second stream reaches the liar again, it repeats that stream at the honest node. That happened once, and in none of 32 loaded runs. By reading, the honest node counted as slow. | Not checked. It no longer requires that the second stream avoids the liar. |

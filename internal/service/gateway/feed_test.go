@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -95,6 +96,12 @@ func TestFeedFromOffsetsReadsBlocksThatOnlyTheGatewayHas(t *testing.T) {
 	var gap *client.GapError
 	require.ErrorAs(t, err, &gap)
 	ids, err := f.readFeed(f.url, gap.ResumeCursor)
+	for previous := gap.ResumeCursor; errors.As(err, &gap); previous = gap.ResumeCursor { // As the head advances, more blocks need the lost archive.
+		require.False(t, previous.Covers(gap.ResumeCursor), "the cursor must advance")
+		var laterIDs []protocol.TransferID
+		laterIDs, err = f.readFeed(f.url, gap.ResumeCursor)
+		ids = append(ids, laterIDs...)
+	}
 	require.NoError(t, err)
 	require.Contains(t, ids, later, "the cursor skips no block of the other shard")
 }
