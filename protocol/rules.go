@@ -12,8 +12,12 @@ import (
 // versions of files and proofs.
 type Version uint32
 
-// FirstProtocolVersion is that of a genesis which names none.
-const FirstProtocolVersion Version = 4
+const (
+	// FirstProtocolVersion is that of a genesis which names none.
+	FirstProtocolVersion Version = 4
+	// Version5 changes rules, but no encoding and no price.
+	Version5 Version = 5
+)
 
 // maxPriceFactor bounds the change of a nonzero price in one upgrade, because wallets follow the prices by default.
 const maxPriceFactor = 2

@@ -2,6 +2,7 @@
 package genesis
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,14 +27,14 @@ type Specification struct {
 	Validators              []protocol.ValidatorInfo
 	Accounts                []protocol.Payment // initial balances
 	DevelopmentAccountCount uint64             // how many of Accounts are development accounts
+	ProtocolVersion         protocol.Version   // 0 selects the latest one
 
 	// The other fields continue a ledger.
-	ProtocolVersion protocol.Version
-	Predecessors    []protocol.Predecessor
-	RewardPool      protocol.Amount
-	Membership      protocol.CarriedMembership
-	AccountRecords  [][]byte // by slot, the concatenated records of protocol.TableAccounts
-	HoldRecords     [][]byte // likewise of protocol.TableHolds; may be nil
+	Predecessors   []protocol.Predecessor
+	RewardPool     protocol.Amount
+	Membership     protocol.CarriedMembership
+	AccountRecords [][]byte // by slot, the concatenated records of protocol.TableAccounts
+	HoldRecords    [][]byte // likewise of protocol.TableHolds; may be nil
 }
 
 // Network is a genesis and the data that its validators need.
@@ -54,7 +55,7 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 		Parameters:              specification.Parameters,
 		Validators:              specification.Validators,
 		DevelopmentAccountCount: specification.DevelopmentAccountCount,
-		ProtocolVersion:         specification.ProtocolVersion,
+		ProtocolVersion:         cmp.Or(specification.ProtocolVersion, protocol.Release{}.GetLatestVersion()),
 		Predecessors:            specification.Predecessors,
 		RewardPool:              specification.RewardPool,
 		Membership:              specification.Membership,

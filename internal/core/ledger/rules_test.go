@@ -38,9 +38,9 @@ func TestS26BlockExecutesWithTheRulesOfItsHeader(t *testing.T) {
 	require.NoError(t, verifyBlock(parent, n.Root, next.Block))
 
 	_, err = execution.State.Execute(next.Block)
-	require.ErrorContains(t, err, "needs protocol version 5")
+	require.ErrorContains(t, err, "needs protocol version 6")
 	n.Root.Rules = oldBlock.Header.Rules
-	require.ErrorContains(t, parent.Validate(n.Root, next.Block), "rule set is version 5")
+	require.ErrorContains(t, parent.Validate(n.Root, next.Block), "rule set is version 6")
 }
 
 func TestS9RestartedStreamReplaysNoEarlierCredit(t *testing.T) {

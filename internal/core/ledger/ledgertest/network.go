@@ -45,7 +45,7 @@ func NewNetwork(shardCount, accountsPerShard int, fee protocol.Amount) *Network 
 	parameters := protocol.DefaultParameters(4*shardCount, shardCount, time.Minute)
 	parameters.Fee = fee
 	n := &Network{
-		Genesis:  &protocol.Genesis{Version: protocol.GenesisVersion, Timestamp: GenesisTime, Parameters: parameters},
+		Genesis:  &protocol.Genesis{Version: protocol.GenesisVersion, ProtocolVersion: protocol.Release{}.GetLatestVersion(), Timestamp: GenesisTime, Parameters: parameters},
 		Accounts: make([][]Account, shardCount),
 	}
 	slots, balances := protocol.NewSlotTable(shardCount), make([][]protocol.Payment, shardCount)

@@ -34,7 +34,7 @@ func NewNetwork(seed uint64, validatorCount int, parameters protocol.Parameters)
 	parameters.Development = true
 	n := &Network{
 		Genesis: &protocol.Genesis{
-			Version: protocol.GenesisVersion, Timestamp: hosttest.StartTime, Parameters: parameters,
+			Version: protocol.GenesisVersion, ProtocolVersion: protocol.Release{}.GetLatestVersion(), Timestamp: hosttest.StartTime, Parameters: parameters,
 			Shards: make([]protocol.GenesisShard, parameters.ShardCount),
 		},
 		BLS: cryptotest.NewFastBLS(),
