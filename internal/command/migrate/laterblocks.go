@@ -79,6 +79,10 @@ func (n *network) checkEpochMarkers(dataDirectories []string, exported *export.L
 					return fmt.Errorf("%w: the data directories end at view %d of epoch %d, but %s shows that the network has run until view %d of epoch %d",
 						ErrLaterBlocks, end.View, end.Epoch, path, marked.View, marked.Epoch)
 				}
+				// A marker lags its validator by a second, so it does not exclude blocks that a lost data directory held.
+				if !hasRootChain(dataDirectory) && exported.GetSource().RootHeight == 0 {
+					return fmt.Errorf("%w: the data directories hold no block, but %s shows that the network has started", ErrLaterBlocks, path)
+				}
 			}
 		}
 	}

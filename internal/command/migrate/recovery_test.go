@@ -57,6 +57,9 @@ func TestClusterThatStoppedBeforeItsFirstBlockMigrates(t *testing.T) {
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
 	writeEpochMarker(t, directory, convertCluster(t, directory, migrate.Changes{}).NetworkID(), 0, 0, 0, 5) // It has voted until view 5.
+	_, err := migrate.ConvertCluster(t.Context(), directory, nil, migrate.Changes{CommitteeCount: 1})
+	require.ErrorIs(t, err, migrate.ErrLaterBlocks, "the validator has lost its data directory")
+	require.NoError(t, storage.WriteFile(storage.NewUnlockedDirectory(filepath.Join(directory, "validators/0/data/root")), "continuity", nil))
 	require.Len(t, convertCluster(t, directory, migrate.Changes{CommitteeCount: 1}).Predecessors, 2)
 }
 
