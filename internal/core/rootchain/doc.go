@@ -27,11 +27,11 @@
 // certified header of any published term that extends the head and does not lower the term number. So a committee
 // changes its leader without the root, which learns of that from the successor's first header.
 //
-//   - The term has a block and TermDuration has passed, or the epoch has changed and half of that has: The handover
-//     is due, and the leader's next block must be a closing block.
+//   - The term has a block and getMaxTermDuration has passed, or the epoch has changed and half a TermDuration has:
+//     The handover is due, and the leader's next block must be a closing block.
 //   - That block is recorded: The term is complete. The successor's headers may follow in the same root block.
 //   - A header of a later term is recorded: Each term before it has failed.
-//   - The epoch has changed, a successor is penalized, or a handover is about to be due: The successors of the previous epoch
+//   - The epoch has changed, a successor is penalized or (since version 5) absent, or a handover is about to be due: The successors of the previous epoch
 //     and those that are no longer candidates are withdrawn. None is withdrawn while a handover is due.
 //   - A first proof of the leader's misbehavior: The term has failed, and the next one starts.
 //   - No header for 4 LeaderTimeouts (one more for each consecutive empty term, up to 8), across two root leaders, or a

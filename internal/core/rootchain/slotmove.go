@@ -102,12 +102,12 @@ func isFreezeTimely(s *State, move *protocol.SlotMove) bool {
 	})
 }
 
-// hasStableLeader excludes the start of a term, in which its leader is unproven, and the last quarter.
+// hasStableLeader excludes the start of a term, in which its leader is unproven, and its last quarter of a TermDuration.
 // Over half of a term remains, so the result is sometimes true for any two shards at once.
 func hasStableLeader(s *State, record *ShardRecord) bool {
 	duration := s.Parameters.TermDuration
 	return !record.IsHandoverDue &&
-		s.getElapsed(record.termStarted) >= min(duration/8, s.Parameters.LeaderTimeout) && s.getElapsed(record.termStarted) <= duration*3/4
+		s.getElapsed(record.termStarted) >= min(duration/8, s.Parameters.LeaderTimeout) && s.getElapsed(record.termStarted) <= getMaxTermDuration(s)-(duration-duration*3/4)
 }
 
 func freezeSlots(s *State, move *protocol.SlotMove) {

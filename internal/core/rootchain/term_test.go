@@ -229,3 +229,32 @@ func TestL4TakeoversReachOverAFifthOfTheSeatsBeforeAnyRepeats(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkingLeaderKeepsALongTermAfterTheFirstEpochs(t *testing.T) {
+	for version, expectedCounts := range map[protocol.Version][]int{protocol.FirstProtocolVersion: {2, 2, 2}, protocol.Version5: {2, 2, 0}} {
+		network := newNetwork(20, 1)
+		network.Genesis.ProtocolVersion, network.Genesis.Parameters.TermDuration = version, epochDuration/4
+		d := newDriver(t, network)
+		for epoch, expectedCount := range expectedCounts {
+			d.runUntil(func() bool { return d.State.Shards[0].Term.Epoch == protocol.Epoch(epoch) })
+			first := d.State.Shards[0].Term.GetIndex()
+			d.runFor(epochDuration * 11 / 16)
+			require.EqualValues(t, expectedCount, d.State.Shards[0].Term.GetIndex()-first, "handovers in epoch %d of version %d", epoch, version)
+			require.EqualValues(t, epoch, d.State.Epoch)
+		}
+	}
+}
+
+func TestLongTermEndsAndReplacesItsAbsentSuccessors(t *testing.T) {
+	d := newDriver(t, newNetwork(20, 1))
+	d.runUntil(func() bool { return d.State.Shards[0].Term.Epoch == 2 })
+	d.State.Parameters.EpochDuration, d.State.Parameters.ShortEpochDuration = time.Hour, time.Hour
+	term, absent := d.State.Shards[0].Term, d.State.Shards[0].Successors[0].Leader
+	d.IsDown[absent] = true
+	d.runFor(4 * d.State.Parameters.TermDuration)
+	require.Equal(t, term, d.State.Shards[0].Term)
+	require.NotEqual(t, absent, d.State.Shards[0].Successors[0].Leader)
+	successor := d.State.Shards[0].Successors[0]
+	d.runFor(12 * d.State.Parameters.TermDuration)
+	require.Equal(t, successor, d.State.Shards[0].Term)
+}
