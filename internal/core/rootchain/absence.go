@@ -54,15 +54,16 @@ func isAbsent(s *State, id protocol.ValidatorID) bool {
 }
 
 // IsHeartbeatDue reports whether validator id has been released or, without a heartbeat in this epoch, waits for a seat, has a
-// new signal or an idle seat, is halfway to a release, or has missed the latest sample. The root records no other heartbeats, which bounds their rate.
+// new signal or an idle seat, is halfway to a release, or has missed the latest sample. One more is due if it withdraws a signal.
+// The root records no other heartbeats, which bounds their rate.
 func IsHeartbeatDue(s *State, id protocol.ValidatorID, signal protocol.RuleSet) bool {
 	validator, err := findValidator(s, id)
 	if err != nil || validator.Penalty.IsBanned {
 		return false
 	}
-	m, last := &validator.Membership, s.GetLastHeartbeat(id)
-	if isRecorded := last.Time > 0 && last.Epoch == s.Epoch; isRecorded || m.Status != Seated {
-		return m.Status == Released || m.Status == Waiting && !isRecorded
+	m := &validator.Membership
+	if isRecorded := hasHeartbeatInEpoch(s, id); isRecorded || m.Status != Seated {
+		return m.Status == Released || m.Status == Waiting && !isRecorded || isLateWithdrawal(s, id, signal)
 	}
 	return isSignalNew(s, m, signal) || hasIdleSeat(s, id) || 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
 		slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return slices.Contains(record.Absent, id) })
@@ -96,9 +97,11 @@ func (a *HeartbeatAction) verifyProof(s *State, _ crypto.BLS, _ protocol.Validat
 }
 
 func (a *HeartbeatAction) applyTo(t *transition, _ protocol.ValidatorID) {
-	t.setLastHeartbeat(a.Validator, LastHeartbeat{t.state.Epoch, a.Timestamp})
 	m := t.state.Validators[a.Validator].Membership
-	recordSignal(t.state, &m, a.Signal)
+	if recordSignal(t.state, &m, a.Signal); isLateWithdrawal(t.state, a.Validator, a.Signal) {
+		m.Signal = protocol.RuleSet{} // Other rules wait for the next epoch, or the validator could alternate without a limit.
+	}
+	t.setLastHeartbeat(a.Validator, LastHeartbeat{t.state.Epoch, a.Timestamp})
 	if m.Status == Released {
 		m.Status, m.QueueEpoch = Waiting, t.state.Epoch
 	}

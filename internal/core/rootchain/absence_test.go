@@ -493,12 +493,11 @@ func TestS12AddressChangeAfterTheFreezeDoesNotChangeTheAssignment(t *testing.T) 
 
 // Four founders and two joiners may shrink to three seats. Two exits are pending when they move to a new genesis.
 func TestMoveHoldsBackNoPendingExit(t *testing.T) {
-	d := newMembershipDriver(t, 6, 1)
-	d.Genesis.Membership.Exiting = []protocol.ValidatorID{2, 3}
-	d = membershipDriver{newDriver(t, d.Network)}
-	d.runEpochs(16)
-	knownbug.Expect(t, "operator4-8", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.Equal(t, 4, d.State.CountValidators(rootchain.Seated)) },
-		Bound: func(t testing.TB) { require.Equal(t, 5, d.State.CountValidators(rootchain.Seated)) },
-	})
+	for version, seatCount := range map[protocol.Version]int{0: 5, protocol.Version5: 4} {
+		d := newMembershipDriver(t, 6, 1)
+		d.Genesis.ProtocolVersion, d.Genesis.Membership.Exiting = version, []protocol.ValidatorID{2, 3}
+		d = membershipDriver{newDriver(t, d.Network)}
+		d.runEpochs(16)
+		require.Equal(t, seatCount, d.State.CountValidators(rootchain.Seated), "protocol_version %d", version)
+	}
 }

@@ -38,6 +38,11 @@ func (t *transition) setLastHeartbeat(id protocol.ValidatorID, heartbeat LastHea
 	s.heartbeats[id] = heartbeat
 }
 
+func hasHeartbeatInEpoch(s *State, id protocol.ValidatorID) bool {
+	last := s.GetLastHeartbeat(id)
+	return last.Time > 0 && last.Epoch == s.Epoch
+}
+
 func hasRecentHeartbeat(s *State, id protocol.ValidatorID) bool {
 	last := s.GetLastHeartbeat(id)
 	return last.Time > 0 && last.Epoch+1 >= s.Epoch

@@ -59,7 +59,7 @@ type Membership struct {
 
 	JoinHeight   protocol.RootHeight // 0 for a validator of the genesis.
 	QueueEpoch   protocol.Epoch      // In which Status last became Waiting.
-	RequestCount uint64              // The Sequence of the next request.
+	RequestCount uint64              // The Sequence of the next request. voidApprovals also raises it.
 	RequestTime  protocol.Timestamp
 
 	Signal protocol.RuleSet // The next rules that its executable runs, if any.
@@ -221,6 +221,9 @@ func (a *MembershipAction) applyTo(t *transition, _ protocol.ValidatorID) {
 	}
 	validator := t.editValidator(id)
 	validator.PeerAddress, validator.APIURL = a.Info.PeerAddress, a.Info.APIURL
+	if !isRegistered {
+		voidApprovals(t.state, validator, 0)
+	}
 	m := &validator.Membership
 	m.IsExitRequested, m.RequestCount, m.RequestTime = a.IsExit, m.RequestCount+1, t.state.Timestamp
 	if m.Status == Released && !a.IsExit {

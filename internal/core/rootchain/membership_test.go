@@ -56,6 +56,24 @@ func newMembershipDriver(t *testing.T, validatorCount, shardCount int, edits ...
 	return membershipDriver{newDriver(t, network)}
 }
 
+// withVersion4 returns a new chain of the same network that starts at protocol version 4.
+func (d membershipDriver) withVersion4() membershipDriver {
+	d.Genesis.ProtocolVersion = 0
+	return membershipDriver{newDriver(d.t, d.Network)}
+}
+
+// activateNextVersion upgrades the validators that run.
+func (d membershipDriver) activateNextVersion() {
+	u := upgradeDriver{membershipDriver: d, next: d.State.GetRuleSet()}
+	u.next.Version++
+	d.closeEpoch()
+	u.commitSignals(u.next, d.listOnlineMembers(d.State.Assignment.Root)...)
+	d.Advance(d.State.Parameters.UpgradeNotice)
+	d.closeEpoch()
+	d.Advance(d.State.Parameters.UpgradeNotice)
+	u.awaitActivation()
+}
+
 // newRequest returns the next request of newOperatorKeys(index), signed after edit.
 func (d membershipDriver) newRequest(index int, edit func(*protocol.MembershipRequest)) protocol.MembershipRequest {
 	keys := newOperatorKeys(index)

@@ -14,6 +14,32 @@ import (
 // loses its share of the beacon key.
 const maxKeyChangePercent = 5
 
+// From version 5, an approval of new keys takes a range of the validator's request sequence, which its ValidUntil selects. The
+// online keys can also advance that sequence, but need two years of requests for a range, which is one millisecond of ValidUntil.
+const (
+	approvalSequenceBits = 20
+	maxApprovalTime      = protocol.Timestamp(1<<(64-approvalSequenceBits) - 2) // In the year 2527.
+)
+
+// getApprovedTime returns the ValidUntil that the next approval of new keys must exceed.
+func (m *Membership) getApprovedTime() protocol.Timestamp {
+	return protocol.Timestamp(m.RequestCount >> approvalSequenceBits)
+}
+
+// voidApprovals invalidates for validator the approvals of new keys that are valid until validUntil at most, and each one that
+// its owner has used for another entry, because keys can pass from one entry to another (S28).
+func voidApprovals(s *State, validator *Validator, validUntil protocol.Timestamp) {
+	if s.ProtocolVersion < protocol.Version5 {
+		return
+	}
+	for id := range s.Validators {
+		if other := &s.Validators[id]; other.GetOwner() == validator.GetOwner() {
+			validUntil = max(validUntil, other.Membership.getApprovedTime())
+		}
+	}
+	validator.Membership.RequestCount = max(validator.Membership.RequestCount, uint64(validUntil)<<approvalSequenceBits)
+}
+
 // OnlineKeys are the keys that a validator had or will have.
 type OnlineKeys struct {
 	Identity   protocol.Address
@@ -69,6 +95,12 @@ func (s *State) CheckOwnerRequest(request *protocol.OwnerRequest) error {
 		return nil
 	case validator.NextKeys != nil:
 		return fmt.Errorf("validator %d already awaits identity %s", id, validator.NextKeys.Identity)
+	case s.ProtocolVersion < protocol.Version5:
+	case request.ValidUntil > maxApprovalTime:
+		return fmt.Errorf("the approval is valid until %d, expected at most %d", request.ValidUntil, maxApprovalTime)
+	case request.ValidUntil <= validator.Membership.getApprovedTime():
+		return fmt.Errorf("the approval is used or superseded: it is valid until %v, and the owner must sign one that is valid beyond %v",
+			request.ValidUntil.Time().UTC(), validator.Membership.getApprovedTime().Time().UTC())
 	}
 	return checkKeysUnused(s, request.NewIdentity, request.VotingKey)
 }
@@ -92,6 +124,7 @@ func (a *OwnerAction) applyTo(t *transition, _ protocol.ValidatorID) {
 		validator.Membership.IsExitRequested = true
 	} else {
 		validator.NextKeys = &OnlineKeys{a.NewIdentity, a.VotingKey, a.Possession, t.state.Epoch}
+		voidApprovals(t.state, validator, a.ValidUntil)
 	}
 }
 

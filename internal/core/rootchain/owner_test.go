@@ -1,13 +1,13 @@
 package rootchain_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -113,24 +113,74 @@ func TestS28NewKeysNeedAnActiveValidatorWithoutOthersAndAnUnusedIdentity(t *test
 	}
 }
 
-func TestS28UsedApprovalStaysInvalidAfterAReturnToTheOldKeys(t *testing.T) {
-	d := newOwnerDriver(t)
-	replaceKeys := func(keysIndex int) *protocol.OwnerRequest {
-		keys := newOperatorKeys(keysIndex)
-		approval := protocol.OwnerApproval{Identity: d.State.Validators[ownedID].Identity, NewIdentity: keys.identity.Public(), ValidUntil: d.State.Timestamp.Add(time.Hour)}
-		approval.Sign(d.State.Network, newOperatorKeys(ownerIndex).identity)
-		request := protocol.NewKeyReplacement(d.State.Network, approval, keys.identity, keys.voting)
+// newKeyReplacement returns an approval of newOperatorKeys(keysIndex) for the current keys of ownedID.
+func (d membershipDriver) newKeyReplacement(keysIndex int, validUntil protocol.Timestamp) *protocol.OwnerRequest {
+	keys := newOperatorKeys(keysIndex)
+	approval := protocol.OwnerApproval{Identity: d.State.Validators[ownedID].Identity, NewIdentity: keys.identity.Public(), ValidUntil: validUntil}
+	approval.Sign(d.State.Network, newOperatorKeys(ownerIndex).identity)
+	return protocol.NewKeyReplacement(d.State.Network, approval, keys.identity, keys.voting)
+}
+
+// cycleKeys installs the keys of each index in turn, and returns the first request once the registry has forgotten all retired keys.
+func (d membershipDriver) cycleKeys(keysIndices ...int) (first *protocol.OwnerRequest) {
+	for _, keysIndex := range keysIndices {
+		request := d.newKeyReplacement(keysIndex, d.State.Timestamp.Add(7*24*time.Hour))
+		first = cmp.Or(first, request)
 		d.commitAction(&rootchain.OwnerAction{OwnerRequest: *request})
 		d.closeEpoch()
 		d.IsDown[ownedID] = true // The driver has one key for each validator.
 		d.closeEpochsUntil(func() bool { return d.State.Validators[ownedID].RetiredKeys == nil })
-		return request
 	}
-	used := replaceKeys(nextKeysIndex)
-	withOtherKeys := d.State
-	replaceKeys(ownedID)
-	knownbug.Expect(t, "operator5-4", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.Error(t, d.State.CheckOwnerRequest(used)) },
-		Bound: func(t testing.TB) { require.Error(t, withOtherKeys.CheckOwnerRequest(used)) },
-	})
+	return first
+}
+
+func TestS28UsedApprovalStaysInvalidAfterAReturnToTheOldKeys(t *testing.T) {
+	for _, cycle := range [][]int{{nextKeysIndex, ownedID}, {nextKeysIndex, nextKeysIndex + 1, ownedID}} {
+		d := newOwnerDriver(t)
+		used := d.cycleKeys(cycle...)
+		d.requireRefused(d.newActionBody(&rootchain.OwnerAction{OwnerRequest: *used}), "used or superseded")
+		d.cycleKeys(nextKeysIndex)
+	}
+}
+
+func TestS28UsedApprovalIsInvalidForAnotherSeatWithTheOldKeys(t *testing.T) {
+	d := newOwnerDriver(t)
+	used := d.cycleKeys(nextKeysIndex, nextKeysIndex+1)
+	d.commitDeposit(used.Identity)
+	d.commitRequest(ownedID, func(request *protocol.MembershipRequest) { request.Info.Owner = used.Owner })
+	require.ErrorContains(t, d.State.CheckOwnerRequest(used), "used or superseded")
+}
+
+func TestS28OnlineKeysVoidNoApproval(t *testing.T) {
+	d := newOwnerDriver(t)
+	d.cycleKeys(nextKeysIndex)
+	validUntil := d.State.Timestamp.Add(7 * 24 * time.Hour)
+	d.cycleKeys(ownedID)
+	require.Error(t, d.State.CheckOwnerRequest(d.newKeyReplacement(nextKeysIndex, validUntil)))
+	next := d.newKeyReplacement(nextKeysIndex, validUntil+1)
+	for range 3 {
+		d.commitRequest(ownedID, func(request *protocol.MembershipRequest) { request.Info.Owner = next.Owner })
+		d.runFor(d.State.Parameters.EpochDuration)
+	}
+	require.NoError(t, d.State.CheckOwnerRequest(next))
+	require.ErrorContains(t, d.State.CheckOwnerRequest(d.newKeyReplacement(nextKeysIndex, 1<<44)), "expected at most")
+}
+
+func TestS28ApprovalOfVersion4IsInvalidAfterAReturnInVersion5(t *testing.T) {
+	newDriver := func() membershipDriver {
+		d := newMembershipDriver(t, 8, 2, func(p *protocol.Parameters) { p.UpgradeNotice = 10 * time.Second }).withVersion4()
+		d.State.Validators[ownedID].Owner = newOperatorKeys(ownerIndex).identity.Public()
+		return d
+	}
+	d := newDriver()
+	require.NoError(t, d.State.CheckOwnerRequest(d.newKeyReplacement(nextKeysIndex, 1<<44)))
+	used := d.cycleKeys(nextKeysIndex, ownedID)
+	require.NoError(t, d.State.CheckOwnerRequest(used))
+	require.Zero(t, d.getMembership(ownedID).RequestCount)
+
+	d = newDriver()
+	used = d.cycleKeys(nextKeysIndex)
+	d.activateNextVersion()
+	d.cycleKeys(ownedID)
+	require.ErrorContains(t, d.State.CheckOwnerRequest(used), "used or superseded")
 }

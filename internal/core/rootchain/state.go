@@ -1,6 +1,7 @@
 package rootchain
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/reputation"
@@ -116,6 +117,9 @@ func newGenesisRegistry(genesis *protocol.Genesis) *State {
 	}
 	for _, id := range genesis.Membership.Exiting {
 		s.Validators[id].Membership.IsExitRequested = true
+	}
+	if s.ProtocolVersion >= protocol.Version5 { // A move must not raise the least number of seats above what its pending exits leave.
+		seatCount = len(slices.DeleteFunc(listSeated(s), func(id protocol.ValidatorID) bool { return s.Validators[id].Membership.IsExitRequested }))
 	}
 	if parameters.CommitteeSize > 0 { // The network can shrink to one committee.
 		seatCount = min(seatCount, parameters.CommitteeSize)

@@ -61,6 +61,12 @@ func isSignalNew(s *State, m *Membership, signal protocol.RuleSet) bool {
 	return m.Signal != getSupportedRules(s, signal) || m.IsOutdated && signal.Version >= s.ProtocolVersion
 }
 
+// isLateWithdrawal reports whether signal, from version 5, ends a recorded one after the validator's heartbeat of this epoch.
+func isLateWithdrawal(s *State, id protocol.ValidatorID, signal protocol.RuleSet) bool {
+	recorded := s.Validators[id].Membership.Signal
+	return s.ProtocolVersion >= protocol.Version5 && hasHeartbeatInEpoch(s, id) && recorded.Version > 0 && recorded != getSupportedRules(s, signal)
+}
+
 func recordSignal(s *State, m *Membership, signal protocol.RuleSet) {
 	m.Signal, m.IsOutdated = getSupportedRules(s, signal), m.IsOutdated && signal.Version < s.ProtocolVersion
 }
@@ -91,13 +97,29 @@ func hasSignaled(s *State, id protocol.ValidatorID, rules protocol.RuleSet) bool
 	return s.Validators[id].Membership.Signal == rules && !s.Validators[id].Penalty.IsActive()
 }
 
+// listStopped returns, from version 5, the validators that have missed the latest sample. It omits those that missed the last
+// epoch's too and still send heartbeats: they are only slow, and would give a fifth a veto.
+func listStopped(s *State) map[protocol.ValidatorID]bool {
+	hasStopped := map[protocol.ValidatorID]bool{}
+	if s.ProtocolVersion >= protocol.Version5 {
+		for _, record := range s.ListOpenShards() {
+			for _, id := range record.Absent {
+				hasStopped[id] = s.Evidence.HasVoteInNewestEpoch(id) || !hasHeartbeatInEpoch(s, id)
+			}
+		}
+	}
+	return hasStopped
+}
+
 // CheckUpgradeQuorums returns an error if a committee of this epoch or the next one would lose its quorum when the validators
 // without the scheduled rules stop. Those of this epoch must still finalize its end, and hand their shards over.
 func CheckUpgradeQuorums(s *State) error {
+	hasStopped := listStopped(s)
+	isReady := func(id protocol.ValidatorID) bool { return hasSignaled(s, id, s.Upgrade.Scheduled) && !hasStopped[id] }
 	check := func(name string, epoch protocol.Epoch, committee *protocol.Committee, getQuorum func(int) int) error {
-		count := selectSeats(committee, func(id protocol.ValidatorID) bool { return hasSignaled(s, id, s.Upgrade.Scheduled) }).Count()
+		count := selectSeats(committee, isReady).Count()
 		if quorum := getQuorum(committee.Size()); count < quorum {
-			return fmt.Errorf("%d members of %s in epoch %d have signaled, and its quorum is %d", count, name, epoch, quorum)
+			return fmt.Errorf("%d members of %s in epoch %d have signaled and run, and its quorum is %d", count, name, epoch, quorum)
 		}
 		return nil
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -148,13 +147,58 @@ func TestS26SignalOfAPenalizedValidatorDoesNotCount(t *testing.T) {
 	require.Equal(t, 1, rootchain.CountSignals(d.State).SignalCount)
 }
 
+func (d upgradeDriver) withVersion4() upgradeDriver {
+	d.membershipDriver = d.membershipDriver.withVersion4()
+	d.current.Version, d.next.Version = protocol.FirstProtocolVersion, protocol.Version5
+	return d
+}
+
 func TestS26SignalIsWithdrawnInTheEpochThatRecordedIt(t *testing.T) {
 	d := newUpgradeDriver(t)
+	other := d.next
+	other.Bond--
+	for id, signal := range []protocol.RuleSet{d.current, other} {
+		id := protocol.ValidatorID(id)
+		d.closeEpoch()
+		d.commitSignals(d.next, id)
+		require.False(t, rootchain.IsHeartbeatDue(d.State, id, d.next))
+		d.commitSignals(signal, id)
+		require.Zero(t, rootchain.CountSignals(d.State).SignalCount)
+		for _, third := range []protocol.RuleSet{d.current, d.next, other} {
+			d.requireRefused(d.newActionBody(d.newSignal(id, third)), "no heartbeat")
+		}
+	}
+
+	d = d.withVersion4()
 	d.commitSignals(d.next, 0)
-	isDueAtOnce := rootchain.IsHeartbeatDue(d.State, 0, d.current)
+	require.False(t, rootchain.IsHeartbeatDue(d.State, 0, d.current))
+	d.activateNextVersion()
+	d.current.Version, d.next.Version = protocol.Version5, protocol.Version5+1
+	d.commitSignals(d.next, 0)
+	require.True(t, rootchain.IsHeartbeatDue(d.State, 0, d.current))
+}
+
+// stopSignalers schedules an upgrade of 15 validators, stops 2 of them, and returns once a sample lacks those. The root's quorum is 14.
+func (d upgradeDriver) stopSignalers() {
+	d.commitSignals(d.next, listIDs(0, 15)...)
 	d.closeEpoch()
-	knownbug.Expect(t, "operator5-1", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.True(t, isDueAtOnce) },
-		Bound: func(t testing.TB) { require.True(t, rootchain.IsHeartbeatDue(d.State, 0, d.current)) },
-	})
+	d.IsDown[0], d.IsDown[1], d.isSeedWithheld = true, true, true
+	d.runFor(d.State.Parameters.UpgradeNotice)
+	d.isSeedWithheld = false
+}
+
+func TestS26SignalOfAStoppedValidatorActivatesNothing(t *testing.T) {
+	d := newUpgradeDriver(t)
+	d.stopSignalers()
+	require.ErrorContains(t, rootchain.CheckUpgradeQuorums(d.State), "13 members of the root")
+	d.runEpochs(2)
+	require.Equal(t, d.current, d.State.GetRuleSet())
+	d.commitSignals(d.next, 0, 1) // They run, but are too slow to vote.
+	d.closeEpoch()
+	require.Equal(t, d.next, d.State.GetRuleSet())
+
+	d = d.withVersion4()
+	d.stopSignalers()
+	d.closeEpoch()
+	require.Equal(t, d.next, d.State.GetRuleSet())
 }
