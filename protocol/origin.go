@@ -13,7 +13,7 @@ const MaxConflictInterval = 4 * time.Second
 // Origin is the parent, the timestamp and the incarnation of a root or shard block. Its proposal and its votes sign it.
 //
 // A revert makes honest validators sign the views and heights of the lost chain again. They then sign on other parents, except
-// where the chains diverge. If they have restarted, the root ends that incarnation before it records a conflict. If they
+// where the chains diverge. If they have restarted, the root voids that incarnation before it records a conflict. If they
 // resume from memory, only the revert's duration separates the timestamps.
 type Origin struct {
 	Parent      Hash
@@ -28,8 +28,8 @@ func (o *Origin) Code(c *codec.Codec) {
 	o.Incarnation.Code(c)
 }
 
-// isConcurrentWith reports whether nothing shows that a revert separates two blocks with the origins o and other.
+// isConcurrentWith reports whether neither the parents nor the timestamps show that a revert separates two blocks with the origins o and other.
 func (o Origin) isConcurrentWith(other Origin) bool {
 	earlier, later := min(o.Timestamp, other.Timestamp), max(o.Timestamp, other.Timestamp)
-	return o.Parent == other.Parent && o.Incarnation == other.Incarnation && later <= earlier.Add(MaxConflictInterval)
+	return o.Parent == other.Parent && later <= earlier.Add(MaxConflictInterval)
 }

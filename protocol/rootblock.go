@@ -48,7 +48,7 @@ type RootHeader struct {
 	AncestorsRoot Hash
 	// Opening is the block that closed the previous epoch, or zero in epoch 0. So a header identifies every earlier transition.
 	Opening Hash
-	// Incarnation is that of the parent's state. It changes after many members have restarted, which voids earlier conflicts (S13).
+	// Incarnation is that of the parent's state. Its conflicts are void once many members have restarted since it began (S13).
 	Incarnation RootID
 }
 

@@ -64,7 +64,7 @@ func (s RootStatement) GetMessage(network NetworkID, epoch Epoch) []byte {
 	})
 }
 
-// ConflictsWith reports whether no honest validator signs both s and other in one epoch of a current incarnation. A finalize
+// ConflictsWith reports whether no honest validator signs both s and other in one epoch of valid incarnations. A finalize
 // vote conflicts with none: it takes effect only for a notarized block, and two of those need conflicting votes to notarize.
 func (s RootStatement) ConflictsWith(other RootStatement) bool {
 	return s.Kind.hasOrigin() && s.Kind == other.Kind && s.View == other.View && s.Hash != other.Hash && s.Origin.isConcurrentWith(other.Origin)

@@ -139,7 +139,7 @@ func (r BlockReference) GetPosition() BlockReference {
 	return r
 }
 
-// ConflictsWith reports whether no honest validator signs both r and other in a current incarnation.
+// ConflictsWith reports whether no honest validator signs both r and other in valid incarnations.
 func (r BlockReference) ConflictsWith(other BlockReference) bool {
 	return r.GetPosition() == other.GetPosition() && r.Hash != other.Hash && r.Origin.isConcurrentWith(other.Origin)
 }

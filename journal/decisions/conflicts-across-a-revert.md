@@ -52,6 +52,8 @@ views, and propose on the same parent. A restarted process knows that it has sta
 2. Once `2 * quorum - size` members of the root have a notice, the *incarnation* becomes the id of that block, and the notices are cleared.
 3. Proposals and votes, of the root and of shards, sign their incarnation. The root records only conflicts of the current one.
 
+That is version 4. Version 5 [counts only the notices since a conflict's incarnation began](../bugs/bug-voided-conflicts.md).
+
 A notarization has at least that many honest signers. If they have restarted, their notices precede the proof, so an incarnation has ended since the first of them. Its successor's id
 depends on a nonce from after the revert, so no lost statement names it. A replay of the lost chain's own notices changes nothing, because each member waits for its own nonce.
 

@@ -58,7 +58,7 @@
 //
 // An operation is a validator's signed request to the root. A block holds at most 8. Leaders spread those of 4 KiB
 // or more, so that 55 dealings take about half an epoch. A block with an invalid payer signature and a false key
-// share are a ban. Two votes or proposals for one height or view, of the current incarnation (incarnation.go), with one
+// share are a ban. Two votes or proposals for one height or view, of valid incarnations (incarnation.go), with one
 // parent and timestamps within 4 s, are an equivocation, which costs the seat and Penalty.ComputeForfeit.
 //
 // A leader verifies at most 8 operations for a block: key dealings, then proofs and joins in turn with other

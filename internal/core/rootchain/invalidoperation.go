@@ -3,7 +3,6 @@ package rootchain
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -53,8 +52,7 @@ func (s *State) IsReportable(operation *protocol.Operation) bool {
 func (s *State) IsRepeatable(operation *protocol.Operation) bool {
 	var request protocol.MembershipRequest
 	if operation.Kind != kindMembership || codec.Decode(operation.Payload, &request) != nil {
-		return operation.Kind == kindHeartbeat ||
-			IsStartNotice(operation) && slices.ContainsFunc(s.starts, func(start recordedStart) bool { return start.validator == operation.Sender })
+		return operation.Kind == kindHeartbeat || IsStartNotice(operation) && hasStartOf(s.starts, operation.Sender)
 	}
 	_, isRegistered := s.FindIdentity(request.Info.Identity)
 	return isRegistered

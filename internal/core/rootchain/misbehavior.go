@@ -121,7 +121,7 @@ func (p *ShardConflict) checkState(s *State, _ protocol.ValidatorID) error {
 	if !p.First.ConflictsWith(&p.Second) {
 		return errNoConflict
 	}
-	return cmp.Or(checkIncarnation(s, p.First.Block.Origin.Incarnation), p.getOffense().checkState(s))
+	return cmp.Or(s.CheckIncarnation(p.First.Block.Origin.Incarnation), s.CheckIncarnation(p.Second.Block.Origin.Incarnation), p.getOffense().checkState(s))
 }
 
 func (p *ShardConflict) verifyProof(s *State, bls crypto.BLS, _ protocol.ValidatorID) error {
@@ -162,7 +162,7 @@ func (p *RootConflict) checkState(s *State, _ protocol.ValidatorID) error {
 	if !p.Statements[0].ConflictsWith(p.Statements[1]) {
 		return errNoConflict
 	}
-	return cmp.Or(checkIncarnation(s, p.Statements[0].Origin.Incarnation), p.getOffense().checkState(s))
+	return cmp.Or(s.CheckIncarnation(p.Statements[0].Origin.Incarnation), s.CheckIncarnation(p.Statements[1].Origin.Incarnation), p.getOffense().checkState(s))
 }
 
 // IsApplicable reports whether s would record the proof, if its signatures are valid.

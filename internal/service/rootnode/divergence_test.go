@@ -224,7 +224,7 @@ func TestS13EquivocationIsPenalizedAfterAnyNumberOfRestarts(t *testing.T) {
 				return !slices.ContainsFunc(c.validators, func(v *testValidator) bool { return !v.node.application.isRecorded })
 			})
 			c.world.RunFor(time.Second)
-			require.Equal(t, restartCount >= 3, c.head.GetIncarnation() != protocol.RootID{})
+			require.Equal(t, restartCount >= 3, c.head.CheckIncarnation(protocol.RootID{}) != nil)
 			require.NoError(t, c.submitConflict(c.validators[0], 1, newEquivocation(c.head)))
 			c.waitUntil("the penalty", 2*time.Second, func() bool { return countPenalties(c.head) == 1 })
 		})
@@ -243,7 +243,7 @@ func TestS13ProofThatRestartedMembersRefuseHaltsNothing(t *testing.T) {
 	for _, v := range refusers {
 		v.node.application.isRecorded = false
 	}
-	c.waitUntil("the next incarnation", 15*time.Second, func() bool { return c.head.GetIncarnation() != protocol.RootID{} })
+	c.waitUntil("the first incarnation is void", 15*time.Second, func() bool { return c.head.CheckIncarnation(protocol.RootID{}) != nil })
 	require.Zero(t, countPenalties(c.head))
 }
 
