@@ -2,8 +2,8 @@ package protocol
 
 import "github.com/salvora/salvora/internal/platform/codec"
 
-// ShardLoad is a leader's report on its queue at the time of a block. Voters cannot check it, so no rule
-// of the ledger or of the root chain depends on it.
+// ShardLoad is a leader's report on its queue at the time of a block. Voters cannot check it, so it
+// decides nothing in the ledger or the root chain but whether the release of an expired hold waits.
 type ShardLoad struct {
 	BlockLimit      uint32 // The size that the leader expects its quorum to process in time, in payments.
 	QueuedPayments  uint32 // Left in the queue after the block.

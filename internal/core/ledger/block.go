@@ -53,7 +53,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	body, slots := &block.Body, view.GetSlotMap()
 	e := newExecutor(s.withViewRules(view).buildSlotFields(slots, block, draft.SlotRecords), &block.Header, len(draft.Transfers))
 	defer e.releaseBuffers()
-	body.Payouts, body.BlocksCaptures = getDuePayouts(s, view), s.blocksCaptures(view)
+	body.Payouts, body.BlocksCaptures = getDuePayouts(s, view), s.blocksCaptures(view, &block.Header)
 	e.applyPayouts(body.Payouts)
 	e.inbox.buildCredits(view, &draft, body)
 	e.finishCredits()
@@ -94,7 +94,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareField("next rule set", block.Header.NextRules, view.GetScheduledRules()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
-		compareField("blocks captures", block.Body.BlocksCaptures, s.blocksCaptures(view)),
+		compareField("blocks captures", block.Body.BlocksCaptures, s.blocksCaptures(view, &block.Header)),
 		checkDepositCapacity(view, s.header.Shard, block.Body.Transfers...),
 		newBlockInbox(s, &block.Header).applyCredits(view, &block.Body),
 		s.validateSlotFields(view.GetSlotMap(), block),

@@ -9,7 +9,7 @@ import (
 
 // An expired hold is released at its HoldGraceSteps-th step. Steps are at least HoldGraceStepTime and HoldSweepPeriod
 // blocks apart, and only a block that could have taken any capture counts. So neither a jump of block time after a stall,
-// nor a burst of empty blocks, nor a stalled payee takes a hold from a signer that keeps submitting its capture (S30).
+// nor a burst of empty blocks, nor a stalled payee, nor an overload takes a hold from a signer that keeps submitting its capture (S30).
 const (
 	HoldGraceSteps    = 4
 	HoldGraceStepTime = 5 * time.Second
@@ -18,10 +18,14 @@ const (
 	holdSweepBits = 4
 )
 
-// blocksCaptures returns protocol.ShardBody.BlocksCaptures of the block after s.
-func (s *State) blocksCaptures(view RootView) bool {
+// blocksCaptures returns protocol.ShardBody.BlocksCaptures of the block after s, which has header.
+func (s *State) blocksCaptures(view RootView, header *protocol.ShardHeader) bool {
 	if s.tables[protocol.TableHolds].Len() == 0 {
 		return false
+	}
+	// A false report delays releases until the leader's term ends.
+	if queueAge := time.Duration(header.Load.QueueAgeMillis) * time.Millisecond; header.Rules.Version >= protocol.Version5 && queueAge >= s.config.Parameters.RootInterval {
+		return true
 	}
 	for destination := range protocol.ShardID(len(s.streams)) {
 		if s.checkDestinationCapacity(view, destination) != nil {

@@ -251,6 +251,28 @@ func TestS30ExpiryNeedsTimeAndBlocksThatCouldCapture(t *testing.T) {
 	}
 }
 
+func TestS30HoldOutlastsAnOverloadOfItsShard(t *testing.T) {
+	const blockCount = (ledger.HoldGraceSteps + 1) * ledger.HoldSweepPeriod
+	for _, version := range []protocol.Version{protocol.FirstProtocolVersion, protocol.Version5} {
+		f := newHoldFixture()
+		commitBlocks := func(queueAge time.Duration) {
+			for range blockCount {
+				f.Root.AddBlock(time.Second)
+				execution, _ := f.States[0].Build(f.Root, ledger.Draft{Load: protocol.ShardLoad{QueueAgeMillis: uint32(queueAge.Milliseconds())}})
+				require.NoError(t, verifyBlock(f.States[0], f.Root, execution.Block))
+				f.FinalizeBlock(execution)
+			}
+		}
+		f.Root.Rules.Version = protocol.FirstProtocolVersion
+		f.openHold(protocol.Hold{Amount: 1000, Expiry: f.Root.Timestamp.Add(time.Second)})
+		f.Root.Rules.Version = version
+		commitBlocks(f.Genesis.Parameters.RootInterval)
+		require.Equal(t, version >= protocol.Version5, f.getHeldSum() > 0, "version %d", version)
+		commitBlocks(f.Genesis.Parameters.RootInterval - time.Millisecond)
+		require.Zero(t, f.getHeldSum())
+	}
+}
+
 func countHoldRecords(state *ledger.State) (count int) {
 	var reader ledger.ChunkReader
 	for index := range state.ChunkCount() {

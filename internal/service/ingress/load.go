@@ -8,7 +8,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// loadMeter measures what a leader reports in its headers. The report is unproven, so it serves only displays and clients' windows (L1).
+// loadMeter measures what a leader reports in its headers. The report is unproven, so it serves only displays, clients' windows (L1) and the delay of holds' releases.
 type loadMeter struct {
 	refusals  rateCounter
 	nonFinal  []blockArrival // Oldest first.
