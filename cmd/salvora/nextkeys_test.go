@@ -13,7 +13,6 @@ import (
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/operator"
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
@@ -259,12 +258,8 @@ func TestValidatorThatMissedItsKeyReplacementNeedsNoAPI(t *testing.T) {
 	revert()
 	o.useOnlyOwnAPI(validator.APIURL)
 	startProcess(t, "validator", "--config", o.configPath)
-	waitForResponse(t, validator.APIURL+"/ready", "^ready|a peer that has view")
-	time.Sleep(10 * time.Second) // A lookup through peers takes about 2 s.
-	knownbug.Expect(t, "keys6-3", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.NoFileExists(t, o.GetNextKeyFile()) },
-		Bound: func(t testing.TB) { require.FileExists(t, o.KeyFile) },
-	})
+	o.waitUntilKeysMove()
+	waitForResponse(t, validator.APIURL+"/ready", "^ready")
 }
 
 func (o *keyOperator) useOnlyOwnAPI(url string) {

@@ -13,11 +13,15 @@ could not start. The file now also names the keys that it is about. The same tes
 
 A `.next` that d197c9fd wrote names no identity, so only the registry's last 8 epochs protect it.
 
-## Open: keys6-3
+## keys6-3
 
-A validator that is down during its own replacement, and reaches no API, starts with its old key and is never ready. Running peers give that key only proofs, and it never tries `.next`.
-d197c9fd has this too. The fix to try is the joiner's lookup through peers, whenever a `.next` exists and the head is not confirmed.
-It must not delay the start of a holder, which a restarting quorum waits for. `TestValidatorThatMissedItsKeyReplacementNeedsNoAPI` is expected to fail.
+A validator that was down during its own replacement, and reached no API, started with its old key and was never ready. Running peers give that key only proofs, and it never tried `.next`.
+
+While no root block arrives and a `.next` exists, it now runs the joiner's lookup with those keys, from its own head and on a second transport without a listener. If a later registry lists them for its id,
+it restarts with them. The old keys keep serving meanwhile, so a holder delays no restarting quorum. In a real halt, the lookup costs one refused connection a second.
+`TestValidatorThatMissedItsKeyReplacementNeedsNoAPI` shows it.
+
+A validator that is restored with only its retired keys still cannot learn why it is not ready, unless it reaches an API: peers serve the registry to no other key.
 
 ## What held
 

@@ -43,11 +43,14 @@ type peerDiscovery struct {
 	head           atomic.Pointer[rootchain.State]
 }
 
-// startLookups returns a function that ends the lookups and waits for them.
-func (d *peerDiscovery) startLookups(ctx context.Context, logger *slog.Logger) (stop func()) {
+// startLookups also runs others. It returns a function that ends the lookups and waits for them.
+func (d *peerDiscovery) startLookups(ctx context.Context, logger *slog.Logger, others ...func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() { d.runLookups(ctx, logger) })
+	for _, lookUp := range others {
+		group.Go(func() { lookUp(ctx) })
+	}
 	return func() {
 		cancel()
 		group.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 	peerLookupInterval = time.Second
 )
 
-// joiner is the peer network of a process that does not know its ID. Its methods run on loop.
+// joiner is the peer network of keys whose ID the process does not know. Its methods run on loop.
 type joiner struct {
 	loop     host.Host
 	peers    *transport.Transport
@@ -45,23 +46,32 @@ type joiner struct {
 	runningTime time.Duration
 }
 
-// startJoiner runs a joiner on its own transport until stop is called, and sets the callbacks of discovery that update it.
+// startJoiner runs a joiner until stop is called, and sets the callbacks of discovery that update it.
 func startJoiner(ctx context.Context, config *Config, identity *Identity, data storage.FS, discovery *peerDiscovery, logger *slog.Logger, onState func(*rootchain.State)) (stop func(), err error) {
 	signer := voting.NewSigner(crypto.NewBLS(), identity.Network, unassignedID, identity.Keys.Identity, identity.Keys.Voting)
 	j := &joiner{onState: onState}
 	if j.reporter, err = restart.NewJoinerReporter(identity.Network, signer, identity.Genesis.Parameters.RootInterval, data, newMarkerDirectory(config)); err != nil {
 		return nil, err
 	}
-	transportConfig := transport.Config{Network: identity.Network, Self: unassignedID, Identity: identity.Keys.Identity, Logger: logger}
+	var listener net.Listener
 	if config.PeerListenAddress != "" {
-		if transportConfig.Listener, err = listen(ctx, config.PeerListenAddress); err != nil {
+		if listener, err = listen(ctx, config.PeerListenAddress); err != nil {
 			return nil, fmt.Errorf("peer_listen_address: %w", err)
 		}
 	}
-	if j.peers, err = transport.New(transportConfig); err != nil {
-		if transportConfig.Listener != nil {
-			_ = transportConfig.Listener.Close()
-		}
+	if stop, err = j.startLookup(identity.Keys.Identity, listener, schedule.NewGenesisState(identity.Genesis), logger); err != nil && listener != nil {
+		_ = listener.Close()
+	}
+	discovery.onState = func(state *rootchain.State) { j.loop.Post(func() { j.observeState(state) }) }
+	discovery.onStatus = func(isStalled bool) {
+		j.loop.Post(func() { j.observeStatus(isStalled, config.PeerListenAddress == "") })
+	}
+	return stop, err
+}
+
+// startLookup follows the chain from head on a transport of its own, until stop is called. listener may be nil.
+func (j *joiner) startLookup(key *crypto.SigningKey, listener net.Listener, head *rootchain.State, logger *slog.Logger) (stop func(), err error) {
+	if j.peers, err = transport.New(transport.Config{Network: head.Network, Self: unassignedID, Identity: key, Listener: listener, Logger: logger}); err != nil {
 		return nil, err
 	}
 	loops := newLoopGroup(j.peers, metrics.NewPeers(prometheus.NewRegistry()), hardware.NewLimiter(unassignedID), logger)
@@ -69,15 +79,10 @@ func startJoiner(ctx context.Context, config *Config, identity *Identity, data s
 	if j.reporter != nil {
 		j.reporter.RegisterHandlers(j.loop)
 	}
-	j.lookup = rootnode.NewRegistryLookup(j.loop, signer.BLS(), schedule.NewGenesisState(identity.Genesis))
+	j.lookup = rootnode.NewRegistryLookup(j.loop, crypto.NewBLS(), head)
 	j.observeState(j.lookup.GetOpening())
 	j.peers.SetProbes(j.lookup.BuildProbes())
 	j.loop.Post(func() { host.Repeat(j.loop, peerLookupInterval, j.runPeerLookup) })
-
-	discovery.onState = func(state *rootchain.State) { j.loop.Post(func() { j.observeState(state) }) }
-	discovery.onStatus = func(isStalled bool) {
-		j.loop.Post(func() { j.observeStatus(isStalled, config.PeerListenAddress == "") })
-	}
 	loops.start()
 	j.peers.Start()
 	return func() {

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/platform/storage"
 )
 
@@ -19,6 +21,32 @@ func (n *node) promoteNextKeys() {
 	}
 	if err := n.config.PromoteNextKeys(n.identity.Keys.Identity.Public()); err != nil {
 		n.logger.Warn("cannot move the keys in use to key_file; keep both files", "path", n.config.GetNextKeyFile(), "error", err)
+	}
+}
+
+// lookUpNextKeys asks peers for the registry with the next keys while no root block arrives, until ctx ends. A validator that has
+// missed its replacement has no other source without an API, because peers serve no blocks to retired keys.
+func (n *node) lookUpNextKeys(ctx context.Context) {
+	for n.discovery.awaitStall(ctx) {
+		head := n.discovery.head.Load()
+		files, _ := n.config.ReadKeyFiles()
+		if files.Next == nil || files.Next.Identity.Public() == n.identity.Keys.Identity.Public() {
+			continue
+		}
+		j := &joiner{onState: func(state *rootchain.State) {
+			if id, isRegistered := state.FindIdentity(files.Next.Identity.Public()); isRegistered && id == n.identity.ID && state.Epoch > head.Epoch {
+				n.discovery.onState(state)
+			}
+		}}
+		stop, err := j.startLookup(files.Next.Identity, nil, head, n.logger)
+		if err != nil {
+			n.logger.Warn("cannot look the next keys up", "error", err)
+			continue
+		}
+		for n.discovery.head.Load() == head && ctx.Err() == nil {
+			realtime.Sleep(ctx, peerLookupInterval)
+		}
+		stop()
 	}
 }
 

@@ -224,7 +224,7 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.loops.start()
 	n.transport.Start()
-	n.cleanups = append(n.cleanups, n.discovery.startLookups(ctx, n.logger))
+	n.cleanups = append(n.cleanups, n.discovery.startLookups(ctx, n.logger, n.lookUpNextKeys))
 	return nil
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// RegistryLookup follows the root chain from genesis in memory, for a process that does not know its ID and so cannot
+// RegistryLookup follows the root chain in memory, for keys whose ID is unknown, and which so cannot
 // start a Node. Its peers may be the only holders of the chain, and serve no API. All methods must run on its loop.
 type RegistryLookup struct {
 	loop          host.Host
@@ -23,13 +23,13 @@ type RegistryLookup struct {
 }
 
 // NewRegistryLookup registers its message handler on loop.
-func NewRegistryLookup(loop host.Host, bls crypto.BLS, genesis *rootchain.State) *RegistryLookup {
-	l := &RegistryLookup{loop: loop, bls: bls, head: genesis, opening: genesis, committee: genesis.Assignment.Root}
+func NewRegistryLookup(loop host.Host, bls crypto.BLS, head *rootchain.State) *RegistryLookup {
+	l := &RegistryLookup{loop: loop, bls: bls, head: head, opening: head, epoch: head.Epoch, committee: head.Assignment.Root, closingHash: head.Opening}
 	loop.Register(kindSyncResponse, l.handleResponse)
 	return l
 }
 
-// GetOpening returns the latest verified state that opens an epoch.
+// GetOpening returns the latest verified state that opens an epoch, or else the first head.
 func (l *RegistryLookup) GetOpening() *rootchain.State { return l.opening }
 
 // BuildRequest returns the message to send to any peer. The lookup asks one that delivers again by itself.
