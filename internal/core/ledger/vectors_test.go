@@ -19,6 +19,8 @@ var shouldUpdate = flag.Bool("update", false, "rewrite "+stateVectorsPath)
 
 func TestProofsMatchPublishedVectors(t *testing.T) {
 	n := ledgertest.NewNetwork(2, 20, 0)
+	n.Genesis.ProtocolVersion = 0 // The vectors are of the first version.
+	n.BindGenesis()
 	transfer, absentAddress := n.NewTransfer(n.Accounts[0][0], n.Accounts[1][0].Address, 300), protocol.Address{}
 	for n.Root.Slots.GetOwner(absentAddress) != 0 {
 		absentAddress[0]++

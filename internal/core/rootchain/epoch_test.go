@@ -166,7 +166,7 @@ func TestS14LateSeedStillGivesMoversTime(t *testing.T) {
 func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	longtest.SkipIfShort(t)
 	network := newNetwork(30, 3)
-	network.Genesis.Parameters.RootSize = 20
+	network.Genesis.Parameters.RootSize, network.Genesis.ProtocolVersion = 20, 0 // The hashes are of the first version.
 	d := newDriver(t, network)
 	d.getDelay = func(leader, voter protocol.ValidatorID) uint16 { return uint16(1 + (7*voter+leader)%50) }
 	d.IsDown[d.State.Shards[0].Term.Leader] = true

@@ -30,10 +30,14 @@ type fixture struct {
 }
 
 func newFixture(t require.TestingT) *fixture {
+	return newFixtureOfVersion(t, protocol.Release{}.GetLatestVersion())
+}
+
+func newFixtureOfVersion(t require.TestingT, version protocol.Version) *fixture {
 	f := &fixture{Network: ledgertest.NewNetwork(shardCount, 1, 0), t: t}
 	f.Genesis.Parameters.TermDuration, f.Genesis.Parameters.LeaderTimeout = time.Hour, time.Hour
 	signers := rootchaintest.NewNetwork(1, 4*shardCount, f.Genesis.Parameters)
-	signers.Genesis.Shards = f.Genesis.Shards
+	signers.Genesis.Shards, signers.Genesis.ProtocolVersion = f.Genesis.Shards, version
 	f.Genesis, f.chain = signers.Genesis, rootchaintest.NewChain(signers)
 	f.BindGenesis()
 	key := ledgertest.FindAccount(f.Root.Slots.SlotTable, destination, 1)

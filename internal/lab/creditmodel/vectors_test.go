@@ -18,7 +18,7 @@ const balanceVectorsPath = "../../../protocol/testdata/balance_vectors.json"
 var shouldUpdate = flag.Bool("update", false, "rewrite "+balanceVectorsPath)
 
 func TestBalanceProofsMatchPublishedVectors(t *testing.T) {
-	f, actual := newFixture(t), make(map[string]string)
+	f, actual := newFixtureOfVersion(t, 0), make(map[string]string)
 	addVector := func(name string, value codec.Value) { actual[name] = hex.EncodeToString(codec.Encode(value)) }
 	addVector("payee", &f.payee.Address)
 	f.stageCredits(f.proposePayment(5))
