@@ -139,6 +139,7 @@ func TestUnfairScoreConsecutiveTimeoutsCostOnlyThoseLeadersWorkShare(t *testing.
 
 func TestUnfairScoreDisconnectedCommitteeLosesOnlyItsLeadersWorkShare(t *testing.T) {
 	d := newDriver(t, newNetwork(40, 2))
+	d.runUntil(func() bool { return d.State.GetHead(0).Term.GetIndex() > 1 }) // The first term of a network never counts as failed.
 	d.runUntilSample()
 	d.isDisconnected[0] = true
 	d.runEpochs(2)

@@ -164,8 +164,12 @@ func TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay(t *testing.T) {
 	for id := protocol.ValidatorID(outboundOnlyCount); id < excludedCount; id++ {
 		d.IsDown[id] = true
 	}
-	d.runFor(2 * d.State.Parameters.SampleInterval)
+	downHeight := d.State.Height
+	d.runUntil(func() bool {
+		return len(d.State.Shards[0].Absent)+len(d.State.Shards[1].Absent) == excludedCount-outboundOnlyCount
+	})
 	detectionHeight := d.State.Height
+	require.LessOrEqual(t, detectionHeight, downHeight+2*protocol.RootRunLength+protocol.RootHeight(d.State.Parameters.SampleInterval/d.State.Parameters.RootInterval))
 	d.runEpochs(4)
 	for _, update := range d.Updates[detectionHeight:] {
 		state := update.State
