@@ -23,6 +23,9 @@ const (
 const (
 	// MaxBlockPayments bounds the sum of Transfer.GetWeight in a shard block, and so its payees.
 	MaxBlockPayments = 8192
+	// MaxTransferWeight replaces MaxBlockPayments for a block whose last transfer alone exceeds that, from Version5 on. It
+	// holds 12 kB of proofs for each of MaxPayees.
+	MaxTransferWeight = MaxBlockPayments * 3 / 2
 	// MaxBlockCredits bounds the credits of all deliveries in a shard block.
 	MaxBlockCredits = 32768
 	// MaxPipelineDepth bounds the non-final blocks of a shard.

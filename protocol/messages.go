@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/salvora/salvora/internal/platform/codec"
+import (
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+)
 
 // messageType follows the network id in every message that a validator signs, so that a signature is valid for
 // one network and one purpose only (S5). The values are part of the protocol.
@@ -27,6 +30,7 @@ const (
 	messageArchiveConfirmation
 	messageOwnerApproval
 	messageNewKeys
+	messageLeaves
 )
 
 func (n NetworkID) encodeMessage(kind messageType, codeFields func(*codec.Codec)) (message []byte) {
@@ -41,6 +45,15 @@ func (n NetworkID) encodeMessage(kind messageType, codeFields func(*codec.Codec)
 // ShardProposalMessage returns what a leader signs to propose block.
 func (n NetworkID) ShardProposalMessage(block BlockReference) []byte {
 	return n.encodeMessage(messageShardProposal, block.Code)
+}
+
+// LeavesMessage returns what a leader signs to attach the leaves of its transfers to block, whose hash does not cover them.
+func (n NetworkID) LeavesMessage(block *ShardBlock) []byte {
+	hash := crypto.SumEncoding(crypto.DomainAccountLeaves, func(c *codec.Codec) {
+		block.Header.Code(c)
+		CodeWitnesses(c, block.Body.Transfers, PartLeaves)
+	})
+	return n.encodeMessage(messageLeaves, hash.Code)
 }
 
 // ManifestMessage returns what a leader signs to commit to the fragments of a proposed block.

@@ -13,7 +13,9 @@ type Revision struct {
 
 // listRevisions returns the versions that this source tree runs, oldest first. A release that changes a rule or a price
 // appends one, and keeps the previous one, which it runs until the network activates the new one.
-func listRevisions() []Revision { return []Revision{{Version: FirstProtocolVersion}, {Version: Version5}} }
+func listRevisions() []Revision {
+	return []Revision{{Version: FirstProtocolVersion}, {Version: Version5}}
+}
 
 // Release is the protocol versions that an executable runs. The zero value has those of this source tree.
 type Release struct {

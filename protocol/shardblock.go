@@ -192,7 +192,7 @@ type ShardBody struct {
 	SlotImport   *SlotImport  // May be nil.
 	// BlocksCaptures is set if the shard has holds, and its queue, a busy destination or a frozen slot could exclude a capture.
 	BlocksCaptures bool
-	WitnessHash    *Hash // HashWitnesses of Transfers; nil if none has a Witness.
+	WitnessHash    *Hash // HashWitnesses of Transfers; nil if none has a PayeeProof.
 }
 
 // Code implements codec.Value.
@@ -209,7 +209,7 @@ func (b *ShardBody) Code(c *codec.Codec) {
 	codec.Optional(c, &b.SlotImport)
 	c.Bool(&b.BlocksCaptures)
 	if codec.Optional(c, &b.WitnessHash); b.WitnessHash != nil {
-		CodeWitnesses(c, b.Transfers)
+		CodeWitnesses(c, b.Transfers, PartProofs)
 	}
 }
 

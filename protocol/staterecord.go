@@ -22,7 +22,7 @@ const (
 	// TableHolds maps a HoldKey to its HoldRecord.
 	TableHolds
 	// TablePayees is a bounded cache of AccountKeys in other shards that a Witness has proved to exist, or for which
-	// this shard has charged the account price.
+	// this shard has charged the account price. From Version5 on, it also has the runs in which a Witness has shown an account.
 	TablePayees
 	// TableCount is the number of tables.
 	TableCount

@@ -21,6 +21,7 @@ type Witness struct {
 	proofs payeeProofs
 	// encoding is that of proofs. A member encodes a block several times, to measure, hash, store and archive it.
 	encoding []byte
+	leaves   []AccountLeaf // Not part of a block.
 }
 
 type payeeProofs []*PayeeProof
@@ -33,10 +34,15 @@ func (p *payeeProofs) Code(c *codec.Codec) {
 }
 
 // WithWitness returns a copy of t whose Witness consists of proofs.
-func (t *Transfer) WithWitness(proofs ...*PayeeProof) *Transfer {
+func (t *Transfer) WithWitness(proofs ...*PayeeProof) *Transfer { return t.WithLeaves(nil, proofs...) }
+
+// WithLeaves returns a copy of t whose Witness consists of leaves and proofs.
+func (t *Transfer) WithLeaves(leaves []AccountLeaf, proofs ...*PayeeProof) *Transfer {
 	witnessed := *t
-	if witnessed.Witness = nil; len(proofs) > 0 {
-		witnessed.Witness = &Witness{proofs: proofs}
+	if witnessed.Witness = nil; len(proofs)+len(leaves) > 0 {
+		witnessed.Witness = &Witness{proofs: proofs, leaves: leaves}
+	}
+	if len(proofs) > 0 {
 		witnessed.Witness.encoding = codec.Encode(&witnessed.Witness.proofs)
 	}
 	return &witnessed
@@ -65,7 +71,7 @@ func (t *Transfer) VerifyWitness() error {
 	return nil
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. It omits the leaves.
 func (w *Witness) Code(c *codec.Codec) {
 	if c.Bytes(&w.encoding, MaxPayloadSize); !c.IsDecoding() {
 		return
@@ -83,12 +89,32 @@ func (w *Witness) GetProofs() []*PayeeProof {
 	return w.proofs
 }
 
-// GetSize returns the length of the encoded proofs.
+// GetLeaves returns the leaves, which the caller must not modify.
+func (w *Witness) GetLeaves() []AccountLeaf {
+	if w == nil {
+		return nil
+	}
+	return w.leaves
+}
+
+// GetSize returns the length of the encoded proofs and leaves.
 func (w *Witness) GetSize() int {
 	if w == nil {
 		return 0
 	}
-	return len(w.encoding)
+	size := len(w.encoding)
+	for index := range w.leaves {
+		size += leafHeaderSize + len(w.leaves[index].encoding)
+	}
+	return size
+}
+
+// FindLeaf returns the first leaf for paymentIndex, or nil.
+func (w *Witness) FindLeaf(paymentIndex int) *AccountLeaf {
+	if index := slices.IndexFunc(w.GetLeaves(), func(leaf AccountLeaf) bool { return int(leaf.PaymentIndex) == paymentIndex }); index >= 0 {
+		return &w.leaves[index]
+	}
+	return nil
 }
 
 // FindProof returns the first proof for payee, or nil.
@@ -99,17 +125,56 @@ func (w *Witness) FindProof(payee Address) *PayeeProof {
 	return nil
 }
 
-// CodeWitnesses codes the Witness of each of transfers, which precede it in the encoding.
-func CodeWitnesses(c *codec.Codec, transfers []*Transfer) {
+// WitnessParts is a set of the parts of a Witness.
+type WitnessParts uint8
+
+// A block has the proofs, its proposal adds the leaves, and a transfer has both on its way to the leader.
+const (
+	PartProofs WitnessParts = 1 << iota
+	PartLeaves
+)
+
+func (w *Witness) getParts() (parts WitnessParts) {
+	if len(w.GetProofs()) > 0 {
+		parts |= PartProofs
+	}
+	if len(w.GetLeaves()) > 0 {
+		parts |= PartLeaves
+	}
+	return parts
+}
+
+// CodeWitnesses codes the selected parts of the Witness of each of transfers, which precede it in the encoding.
+func CodeWitnesses(c *codec.Codec, transfers []*Transfer, selected WitnessParts) {
 	for index := 0; index < len(transfers) && c.IsValid(); index++ {
-		codec.Optional(c, &transfers[index].Witness)
+		transfer := transfers[index]
+		parts := transfer.Witness.getParts() & selected
+		if codec.Uint(c, &parts); parts&^selected != 0 {
+			c.Failf("a witness has the parts %d, expected a subset of %d", parts, selected)
+		} else if parts != 0 {
+			transfer.codeWitness(c, parts)
+		}
+	}
+}
+
+func (t *Transfer) codeWitness(c *codec.Codec, parts WitnessParts) {
+	if t.Witness == nil {
+		t.Witness = new(Witness)
+	}
+	if parts&PartProofs != 0 {
+		t.Witness.Code(c)
+	}
+	if parts&PartLeaves != 0 {
+		if codec.List(c, &t.Witness.leaves, len(t.Payments)); len(t.Witness.leaves) == 0 {
+			c.Failf("a list of leaves is empty, expected at least 1")
+		}
 	}
 }
 
 // HashWitnesses returns the value of ShardBody.WitnessHash.
 func HashWitnesses(transfers []*Transfer) *Hash {
-	if !slices.ContainsFunc(transfers, func(transfer *Transfer) bool { return transfer.Witness != nil }) {
+	if !slices.ContainsFunc(transfers, func(transfer *Transfer) bool { return len(transfer.Witness.GetProofs()) > 0 }) {
 		return nil
 	}
-	return new(crypto.SumEncoding(crypto.DomainWitnesses, func(c *codec.Codec) { CodeWitnesses(c, transfers) }))
+	return new(crypto.SumEncoding(crypto.DomainWitnesses, func(c *codec.Codec) { CodeWitnesses(c, transfers, PartProofs) }))
 }

@@ -45,7 +45,7 @@ func (t *transferSet) isKnownPayee(payee *account) bool {
 	if _, exists := t.balances.getBalance(payee); exists || payee.isRemembered {
 		return true
 	}
-	_, payee.isRemembered = t.parent.tables[protocol.TablePayees].Get(payee.key[:])
+	payee.isRemembered = t.parent.hasPayeeRecord(payee.key)
 	return payee.isRemembered
 }
 
@@ -56,12 +56,12 @@ func (t *transferSet) needsProof(payee *account) bool {
 }
 
 // selectNewPayees returns those of unknownPayees that cost the account price, and an error for one that lacks a proof.
-func (t *transferSet) selectNewPayees(transfer *loadedTransfer, unknownPayees []*account) (newPayees []*account, err error) {
+func (t *transferSet) selectNewPayees(view RootView, transfer *loadedTransfer, unknownPayees []*account) (newPayees []*account, err error) {
 	for _, payee := range unknownPayees {
 		switch proof := transfer.Witness.FindProof(payee.address); {
 		case proof == nil && t.needsProof(payee):
 			if err == nil {
-				err = fmt.Errorf("%w: %s in shard %d", ErrPayeeUnproved, payee.address, payee.owner)
+				err = t.requireLeaf(view, transfer, payee)
 			}
 		case proof == nil || !proof.Exists:
 			newPayees = append(newPayees, payee)

@@ -83,7 +83,7 @@ func (t *transferSet) applyDraft(view RootView, draft *Draft) (transfers []*prot
 }
 
 // Validate checks the parts of block that depend on the root chain, with view at the block's
-// RootHeight. A voter also needs Execute to succeed, and must verify the payer signatures (S1).
+// RootHeight. A voter also needs Execute and ValidateLeaves to succeed, and must verify the payer signatures (S1).
 func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 	if err := cmp.Or(
 		compareField("root height", block.Header.RootHeight, view.GetHeight()),

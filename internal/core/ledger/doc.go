@@ -71,6 +71,10 @@
 // recent head of the payee's shard. Validate checks these proofs, and Execute uses their results. The head is that
 // of one of the last 32 root blocks, and its shard has gained no slot since.
 //
+// From version 5 on, the payees table also remembers each run of an accounts table in which such a proof has shown a payee.
+// Any account of a remembered run needs only a protocol.AccountLeaf, which is not part of the block. So Execute treats a payee
+// that lacks a proof as existing, and voters check its leaf with ValidateLeaves.
+//
 // At every root height, account balances + the treasury + outbox credits beyond their destination's cursor = supply.
 //
 // # Holds (S30)

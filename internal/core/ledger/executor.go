@@ -17,6 +17,8 @@ type Execution struct {
 	Outcomes    []protocol.Outcome // by index in Block.Body.Transfers
 	OutcomeTree *merkle.Tree
 	EncodedBody []byte // of Block, or nil
+
+	assumed []assumedPayee // See State.ValidateLeaves.
 }
 
 // executor derives one block's state and header. Build and Execute both use it, so a leader and its
@@ -91,7 +93,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 	accountRecords, credits := e.balances.splitChanges()
 	state.putRecords(protocol.TableAccounts, accountRecords)
 	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
-	state.putPayees(e.transfers.payeeRecords)
+	state.putPayees(parent.appendRunRecords(e.transfers.payeeRecords, body.Transfers))
 	e.transfers.holds.putRecords(state)
 	state.sweepHolds(header.Height, header.Timestamp, body.BlocksCaptures)
 	inactiveCount := header.Slots.InactiveCount
@@ -114,7 +116,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.Shard
 	outcomeTree, roots := merkle.NewTree(outcomeHashes), state.Roots()
 	header.OutcomeRoot, header.StateRoot, header.OutboxRoot = outcomeTree.Root(), roots.StateRoot, roots.OutboxRoot
 	state.setHeader(header)
-	return &Execution{State: state, Outcomes: outcomes, OutcomeTree: outcomeTree}
+	return &Execution{State: state, Outcomes: outcomes, OutcomeTree: outcomeTree, assumed: e.transfers.assumed}
 }
 
 // getDebits returns nil for a block without transfers, as decoding it does.

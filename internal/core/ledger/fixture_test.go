@@ -47,8 +47,11 @@ func verifyBlock(parent *ledger.State, view ledger.RootView, block *protocol.Sha
 	if err := parent.Validate(view, block); err != nil {
 		return err
 	}
-	_, err := parent.Execute(block)
-	return err
+	execution, err := parent.Execute(block)
+	if err != nil {
+		return err
+	}
+	return parent.ValidateLeaves(block, execution)
 }
 
 // requireInadmissible checks that admission, a leader and a voter of shard 0 all refuse transfer, and
@@ -62,7 +65,7 @@ func requireInadmissible(t *testing.T, n *ledgertest.Network, transfer *protocol
 	require.Len(t, exclusions, 1)
 	require.ErrorIs(t, exclusions[0].Err, expected)
 	require.Equal(t, empty.Block, execution.Block)
-	require.ErrorIs(t, verifyBlock(state, n.Root, appendTransfer(empty.Block, transfer)), expected)
+	require.ErrorIs(t, verifyBlock(state, n.Root, state.CompleteUnchecked(appendTransfer(empty.Block, transfer))), expected)
 }
 
 func requireBalance(t require.TestingT, n *ledgertest.Network, address protocol.Address, expected protocol.Amount) {

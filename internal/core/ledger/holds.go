@@ -114,7 +114,7 @@ func (t *transferSet) applyHoldTransfer(view RootView, loaded *loadedTransfer) e
 		return nil
 	}
 	unknownPayees := t.listUnknownPayees(loaded)
-	newPayees, proofErr := t.selectNewPayees(loaded, unknownPayees)
+	newPayees, proofErr := t.selectNewPayees(view, loaded, unknownPayees)
 	debit, chargeErr := t.newDebit(loaded.Transfer, newPayees)
 	record, holdErr := captureFunds(record, loaded.Transfer, debit.GetCharge())
 	if err := cmp.Or(proofErr, chargeErr, holdErr, t.checkPayees(view, loaded), witnessErr); err != nil {

@@ -24,6 +24,7 @@ type transferSet struct {
 	debits        []protocol.Debit
 	replayRecords []byte
 	payeeRecords  []byte
+	assumed       []assumedPayee
 	rateLimit     int // transfers that the block may hold
 	weight        int
 	fees          protocol.Amount
@@ -134,7 +135,7 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	balance, exists := t.getSpendableBalance(payer)
 	stagedBalance, hasStaged := balance, false // With the staged credits, which only an unfunded transfer looks up.
 	unknownPayees := t.listUnknownPayees(loaded)
-	newPayees, proofErr := t.selectNewPayees(loaded, unknownPayees)
+	newPayees, proofErr := t.selectNewPayees(view, loaded, unknownPayees)
 	isFunded := t.coversCost(balance, transfer, len(newPayees))
 	if !isFunded {
 		stagedBalance, hasStaged = t.getStagedBalance(payer)
@@ -222,8 +223,13 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 		return fmt.Errorf("%w: anchor_time is %d, block time is %d", ErrAnchorAhead, transfer.AnchorTime, t.now)
 	case len(t.outcomes) >= t.rateLimit:
 		return fmt.Errorf("%w: a shard admits %d transfers per second", ErrBlockFull, MaxTransferRate)
-	case t.weight+transfer.GetWeight() > protocol.MaxBlockPayments:
-		return fmt.Errorf("%w: the limit is the weight of %d payments", ErrBlockFull, protocol.MaxBlockPayments)
+	}
+	weight, maxWeight := transfer.GetWeight(), protocol.MaxBlockPayments
+	if weight > maxWeight && t.parent.config.ProtocolVersion >= protocol.Version5 {
+		maxWeight = protocol.MaxTransferWeight
+	}
+	if t.weight+weight > maxWeight {
+		return fmt.Errorf("%w: the limit is the weight of %d payments", ErrBlockFull, maxWeight)
 	}
 	return nil
 }

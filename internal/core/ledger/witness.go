@@ -30,7 +30,7 @@ func (s *State) ProvePayees(final *protocol.HeaderProof, payees []protocol.Addre
 }
 
 // ListWitnessPayees returns the payees for which transfer needs a proof in the block after s, and whether its witness
-// is valid at view and covers them.
+// and its leaves are valid at view and cover them.
 func (s *State) ListWitnessPayees(view RootView, transfer *protocol.Transfer) (payees []protocol.Address, isComplete bool) {
 	isComplete = checkWitness(view, transfer) == nil
 	if !slices.ContainsFunc(transfer.Payments, s.withViewRules(view).isBelowAccountPrice) {
@@ -39,7 +39,8 @@ func (s *State) ListWitnessPayees(view RootView, transfer *protocol.Transfer) (p
 	s.withLoadedTransfer(view, transfer, func(t *transferSet, loaded *loadedTransfer) {
 		for _, payee := range t.listUnknownPayees(loaded) {
 			if t.needsProof(payee) {
-				payees, isComplete = append(payees, payee.address), isComplete && transfer.Witness.FindProof(payee.address) != nil
+				payees = append(payees, payee.address)
+				isComplete = isComplete && (transfer.Witness.FindProof(payee.address) != nil || t.requireLeaf(view, loaded, payee) == nil)
 			}
 		}
 	})

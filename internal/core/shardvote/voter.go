@@ -59,6 +59,9 @@ func (v *Voter) VoteOnProposal(parent *ledger.State, proposal *Proposal, store S
 		return nil, err
 	}
 	execution, err := v.executor.ExecuteBlock(parent, proposal.block)
+	if err == nil {
+		err = parent.ValidateLeaves(proposal.block.ShardBlock, execution)
+	}
 	if err != nil {
 		return nil, err
 	}

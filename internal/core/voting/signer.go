@@ -81,6 +81,11 @@ func (s *Signer) SignShardProposal(block protocol.BlockReference) [64]byte {
 	return s.identityKey.Sign(s.network.ShardProposalMessage(block))
 }
 
+// SignLeaves signs the leaves that a proposal attaches to block.
+func (s *Signer) SignLeaves(block *protocol.ShardBlock) [64]byte {
+	return s.identityKey.Sign(s.network.LeavesMessage(block))
+}
+
 // SignManifest signs the encoded commitment to the fragments of a proposal.
 func (s *Signer) SignManifest(manifest []byte) [64]byte {
 	return s.identityKey.Sign(s.network.ManifestMessage(manifest))

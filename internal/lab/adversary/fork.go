@@ -80,7 +80,7 @@ func (f *shardFork) getVariant(original *protocol.ShardBlock, term *rootchain.Te
 	if known := f.findVariant(originalHash); known != nil {
 		return known
 	}
-	block := codec.Clone(original)
+	block := codec.Clone(&shard.Proposal{Block: original}).Block // With the leaves of its transfers.
 	f.alterBlock(block)
 	if parent := f.findVariant(block.Header.Parent); parent != nil {
 		block.Header.Parent = parent.reference.Hash
@@ -92,6 +92,7 @@ func (f *shardFork) getVariant(original *protocol.ShardBlock, term *rootchain.Te
 		proposal: &shard.Proposal{Block: block, Signature: f.config.Keys.Identity.Sign(f.network.ShardProposalMessage(reference))},
 		votes:    voting.NewCollector(f.config.BLS, term.Committee, f.network.ShardVoteMessage(reference)),
 	}
+	v.proposal.SignLeaves(f.signer)
 	f.variants = bounded.Append(f.variants, v, maxVariants)
 	f.sendVote(reference, f.config.ID)
 	return v

@@ -39,6 +39,7 @@ func mutateMessages(i *interceptor) {
 			block := mutateCopy(proposal.Block, random)
 			block.Header.PayloadRoot, block.Header.PayloadSize = block.Body.ComputeHashAndSize()
 			proposal = &shard.Proposal{Block: block, Signature: i.signer.SignShardProposal(block.Header.Reference())}
+			proposal.SignLeaves(i.signer)
 		}
 		i.transmitMessage(proposal, peers...)
 	})

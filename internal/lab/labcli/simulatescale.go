@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/command/cli"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/lab/simulator/scale"
+	"github.com/salvora/salvora/protocol"
 )
 
 func newSimulateScaleCommand() *cobra.Command {
@@ -56,6 +57,8 @@ func newSimulateScaleCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", genesis.DefaultEpochDuration, "simulated time under load")
 	flags.StringVar(&options.Workload, "workload", bench.WorkloadRetail, "distribution of payers and payees: retail or uniform")
 	flags.Uint64Var(&options.AccountCount, "accounts", 0, "number of accounts (default: 1000 for each committee)")
+	options.AccountPrice = new(protocol.Amount)
+	flags.Uint64Var((*uint64)(options.AccountPrice), "account-price", 0, "least payment that needs no proof of its payee; the workloads pay 1 to 4 units")
 	flags.IntVar(&options.BurstRate, "burst-rate", 0, "transfers per second that one more payer sends from 5 s to 15 s")
 	flags.DurationVar(&options.WarmUp, "warm-up", time.Minute, "simulated time between genesis and the load")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 10*time.Second, "simulated time to wait for open transfers after the load")

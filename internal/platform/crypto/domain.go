@@ -47,4 +47,5 @@ const (
 	DomainWitnesses
 	DomainHold
 	DomainVoucher
+	DomainAccountLeaves
 )

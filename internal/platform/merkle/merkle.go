@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -95,6 +96,19 @@ func (p *Path) Code(c *codec.Codec) {
 func (p Path) Verify(leaf, root crypto.Hash) error {
 	verifier := SequenceVerifier{Root: root}
 	return verifier.VerifyPath(p, leaf)
+}
+
+// ComputeRoot returns the root to which the path leads from leaf.
+func (p Path) ComputeRoot(leaf crypto.Hash) (crypto.Hash, error) {
+	if p.Index < 0 || p.Index >= p.Count {
+		return crypto.Hash{}, newIndexError(p)
+	}
+	top, err := new(SequenceVerifier).computeAncestor(p, leaf, bits.Len(uint(p.Count-1)))
+	return hashRoot(p.Count, top), err
+}
+
+func newIndexError(p Path) error {
+	return fmt.Errorf("%w: index %d is out of range for %d leaves", ErrInvalidPath, p.Index, p.Count)
 }
 
 func getParentWidth(width int) int { return width - width/2 }

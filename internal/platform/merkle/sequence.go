@@ -38,7 +38,7 @@ func (v *SequenceVerifier) VerifyPath(p Path, leaf crypto.Hash) error {
 	previousCount, topLevel := v.count, getJoinLevel(p.Index, v.index)
 	switch v.count = 0; {
 	case p.Index < 0 || p.Index >= p.Count:
-		return fmt.Errorf("%w: index %d is out of range for %d leaves", ErrInvalidPath, p.Index, p.Count)
+		return newIndexError(p)
 	case previousCount == 0:
 		topLevel = bits.Len(uint(p.Count - 1))
 	case p.Count != previousCount:

@@ -1,22 +1,54 @@
 package trie
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/merkle"
+)
 
 // ProveMembership returns a proof that the trie has a record with the given key, or that it has none. It is smaller
-// than the result of ProveKey, because it does not show that no newer run supersedes the record.
+// than the result of ProveKey, because it does not show that no newer run supersedes the record. It shows the oldest run
+// with the key, whose hash changes least often.
 func (t *Trie) ProveMembership(key []byte) (proof Proof, found bool) {
-	if _, found = t.Get(key); !found {
-		return t.ProveKey(key), false
-	}
-	isShown := false
-	return t.provePath(Prefix{Key: key, BitCount: t.layout.PartitionBits}, func(r *run, _ int) (firstLeaf, endLeaf int) {
-		index, isInRun := t.layout.searchRun(r, key)
-		if isShown || !isInRun {
-			return 0, 0
+	runs := t.findRuns(padBits(key))
+	for runIndex := range slices.Backward(runs) {
+		shown := &runs[runIndex]
+		if index, isInRun := t.layout.searchRun(shown, key); isInRun {
+			return t.provePath(Prefix{Key: key, BitCount: t.layout.PartitionBits}, func(r *run, _ int) (firstLeaf, endLeaf int) {
+				if r != shown {
+					return 0, 0
+				}
+				return index / t.layout.LeafCapacity, t.layout.countLeaves(index + 1)
+			}), true
 		}
-		isShown = true
-		return index / t.layout.LeafCapacity, t.layout.countLeaves(index + 1)
-	}), true
+	}
+	return t.ProveKey(key), false
+}
+
+// LeafProof shows that a run has the records of one leaf.
+type LeafProof struct {
+	Records []byte
+	Path    merkle.Path
+}
+
+// FindLeaf returns the first window of p, if that is one leaf.
+func (p *Proof) FindLeaf(layout Layout) (leaf LeafProof, found bool) {
+	for _, node := range p.Nodes {
+		for _, window := range node.Runs {
+			if size := len(window.Records); size > 0 {
+				path := merkle.Path{Index: int(window.FirstLeaf), Count: layout.countLeaves(int(window.Count)), Siblings: window.Siblings}
+				return LeafProof{[]byte(window.Records), path}, size%layout.RecordSize == 0 && size <= layout.LeafCapacity*layout.RecordSize
+			}
+		}
+	}
+	return leaf, false
+}
+
+// ComputeRunHash returns the hash of the run to which p leads.
+func (p *LeafProof) ComputeRunHash() (crypto.Hash, error) {
+	return p.Path.ComputeRoot(crypto.Sum(crypto.DomainTrieLeaf, p.Records))
 }
 
 // VerifyMembership reports whether the trie that root commits to has a record with the given key. It refuses more

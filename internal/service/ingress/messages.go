@@ -84,7 +84,7 @@ func (f *Forward) Code(c *codec.Codec) {
 	codec.Uint(c, &f.Shard)
 	codec.Uint(c, &f.Term)
 	codec.PointerList(c, &f.Transfers, MaxBatchTransfers)
-	protocol.CodeWitnesses(c, f.Transfers)
+	protocol.CodeWitnesses(c, f.Transfers, protocol.PartProofs|protocol.PartLeaves)
 	codec.Uint(c, &f.RefusedCount)
 }
 

@@ -151,12 +151,13 @@ func (t *table) addProof(pending *pendingWitness, proof *protocol.PayeeProof, si
 
 func (a *admitter) attachWitnesses(r *request, completed []*pendingWitness) {
 	var entries []*entry
+	state, _ := a.View.GetCurrentState(r.Shard)
 	for _, pending := range completed {
 		e := pending.entry
 		switch e.unpaidProofCount += len(pending.proofs); {
 		case !e.isOpen:
 			a.chargeUnpaidProofs(e)
-		case e.isForwarded || r.stage != stageAdmitted || a.forwarders[r.Shard] == nil:
+		case e.isForwarded || r.stage != stageAdmitted || a.forwarders[r.Shard] == nil || state == nil:
 		case errors.Is(pending.err, query.ErrBusy):
 			a.forwarders[r.Shard].refuseEntry(e, BusyNodeFull)
 		case pending.err != nil:
@@ -164,9 +165,9 @@ func (a *admitter) attachWitnesses(r *request, completed []*pendingWitness) {
 		case pending.isOutdated:
 			r.waitingEntries = append(r.waitingEntries, e)
 		default:
-			e.transfer, entries = e.transfer.WithWitness(pending.proofs...), append(entries, e)
+			e.transfer, entries = state.AttachProofs(e.transfer, pending.proofs), append(entries, e)
 			if e.windowByteCount > 0 || pending.byteCount > maxLightProofBytes {
-				a.proofWindows.setBytes(e, pending.byteCount)
+				a.proofWindows.setBytes(e, e.transfer.Witness.GetSize())
 			}
 		}
 	}

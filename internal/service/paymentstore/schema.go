@@ -167,7 +167,7 @@ func (l *payloadLeaves) Code(c *codec.Codec) {
 type blockWitnesses []*protocol.Transfer
 
 // Code implements codec.Value.
-func (w blockWitnesses) Code(c *codec.Codec) { protocol.CodeWitnesses(c, w) }
+func (w blockWitnesses) Code(c *codec.Codec) { protocol.CodeWitnesses(c, w, protocol.PartProofs) }
 
 // valueReader is the part of pebble.Reader that reads blocks.
 type valueReader interface {

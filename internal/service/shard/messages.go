@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"fmt"
+
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -30,6 +33,9 @@ type Proposal struct {
 	// member checks it and an Ed25519 check costs a small fraction of a pairing.
 	Signature [64]byte
 	Hints     protocol.SignatureHints
+	// LeavesSignature is the leader's, on LeavesMessage, if the block's rules allow leaves. Otherwise any member could
+	// keep another from voting, with a copy that lacks them.
+	LeavesSignature [64]byte
 
 	encodedBody []byte // Nil unless the proposal was received.
 }
@@ -46,6 +52,24 @@ func (p *Proposal) Code(c *codec.Codec) {
 	c.CodeSpan(&p.Block.Body, &p.encodedBody)
 	c.Fixed(p.Signature[:])
 	p.Hints.Code(c)
+	if p.Block.Header.Rules.AllowsLeaves() {
+		protocol.CodeWitnesses(c, p.Block.Body.Transfers, protocol.PartLeaves)
+		c.Fixed(p.LeavesSignature[:])
+	}
+}
+
+// SignLeaves sets LeavesSignature, if p needs one.
+func (p *Proposal) SignLeaves(leader *voting.Signer) {
+	if p.Block.Header.Rules.AllowsLeaves() {
+		p.LeavesSignature = leader.SignLeaves(p.Block)
+	}
+}
+
+func (p *Proposal) verifyLeavesSignature(view *rootchain.State, leader protocol.ValidatorID) error {
+	if p.Block.Header.Rules.AllowsLeaves() && !crypto.VerifySignature(view.Validators[leader].Identity, view.Network.LeavesMessage(p.Block), p.LeavesSignature) {
+		return fmt.Errorf("the leaves are not from leader %d", leader)
+	}
+	return nil
 }
 
 // Vote is a member's signature on ShardVoteMessage, sent to the block's leader and its backups.

@@ -83,6 +83,9 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) (*
 		return nil, nil
 	}
 	authenticated, err := shardvote.AuthenticateProposal(view, proposal.Block, proposal.encodedBody, proposal.Signature)
+	if err == nil {
+		err = proposal.verifyLeavesSignature(view, term.Leader)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
 	}

@@ -101,7 +101,8 @@ func (n *Network) NewBatch(payer Account, payments ...protocol.Payment) *protoco
 
 // AttachWitness returns transfer with the proofs that the next block of its shard needs, if it lacks any.
 func (n *Network) AttachWitness(transfer *protocol.Transfer) *protocol.Transfer {
-	payees, isComplete := n.States[n.Root.Slots.GetOwner(transfer.Payer)].ListWitnessPayees(n.Root, transfer)
+	payerState := n.States[n.Root.Slots.GetOwner(transfer.Payer)]
+	payees, isComplete := payerState.ListWitnessPayees(n.Root, transfer)
 	if isComplete {
 		return transfer
 	}
@@ -114,7 +115,7 @@ func (n *Network) AttachWitness(transfer *protocol.Transfer) *protocol.Transfer 
 		final := &protocol.HeaderProof{Header: *state.Header(), Root: protocol.RootProof{Header: protocol.RootHeader{Height: n.Root.Height}}}
 		proofs = append(proofs, state.ProvePayees(final, []protocol.Address{payee})...)
 	}
-	return transfer.WithWitness(proofs...)
+	return payerState.AttachProofs(transfer, proofs)
 }
 
 // GetDeliveries returns one delivery from each shard that has final credits for destination to apply.
