@@ -11,8 +11,11 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// signatureCacheSize covers what a busy member admits in the time until those transfers return in a block.
-const signatureCacheSize = 1 << 12
+// signatureCacheSize covers what a busy member admits in the time until those transfers return in a block, and a large block of a leader.
+const signatureCacheSize = 1 << 13
+
+// setSize entries share a set, so that the transfers of a large block rarely evict each other before ComputeHints.
+const setSize, setCount = 8, signatureCacheSize / setSize
 
 // minParallelBatch signatures cost little more each than those of the largest batch.
 const minParallelBatch = 1024
@@ -23,8 +26,9 @@ type Cached struct {
 	Direct
 	mutex sync.Mutex
 	// tags has 16 further bits of the body hash of each entry, so that most lookups read only this small table.
-	tags    [signatureCacheSize]uint16
-	entries [signatureCacheSize]signedBody // Direct-mapped, so a collision costs only a verification.
+	tags    [setCount][setSize]uint16
+	entries [setCount][setSize]signedBody // An eviction costs only a verification.
+	oldest  [setCount]uint8               // The index of the entry that each set replaces next.
 }
 
 // signedBody determines the result of a verification, because a body names its signer. No body has the zero hash.
@@ -34,17 +38,25 @@ type signedBody struct {
 	xSum      [32]byte
 }
 
-func locateEntry(bodyHash *protocol.Hash) (index int, tag uint16) {
-	return int(binary.LittleEndian.Uint16(bodyHash[:]) % signatureCacheSize), binary.LittleEndian.Uint16(bodyHash[2:])
+func locateEntry(bodyHash *protocol.Hash) (set int, tag uint16) {
+	return int(binary.LittleEndian.Uint16(bodyHash[:]) % setCount), binary.LittleEndian.Uint16(bodyHash[2:])
 }
 
 // findEntryLocked returns nil unless the signature of transfer is cached.
 func (c *Cached) findEntryLocked(transfer *protocol.Transfer, bodyHash *protocol.Hash) *signedBody {
-	index, tag := locateEntry(bodyHash)
-	if entry := &c.entries[index]; c.tags[index] == tag && entry.bodyHash == *bodyHash && entry.signature == transfer.Signature {
-		return entry
+	set, tag := locateEntry(bodyHash)
+	for index, storedTag := range &c.tags[set] {
+		if entry := &c.entries[set][index]; storedTag == tag && entry.bodyHash == *bodyHash && entry.signature == transfer.Signature {
+			return entry
+		}
 	}
 	return nil
+}
+
+func (c *Cached) addEntryLocked(entry signedBody) {
+	set, tag := locateEntry(&entry.bodyHash)
+	index := c.oldest[set]
+	c.tags[set][index], c.entries[set][index], c.oldest[set] = tag, entry, (index+1)%setSize
 }
 
 // VerifyTransfers implements Engine.
@@ -56,8 +68,7 @@ func (c *Cached) VerifyTransfers(transfers []*protocol.Transfer) []int {
 	defer c.mutex.Unlock()
 	for position, transfer := range uncached.Transfers {
 		if _, isInvalid := slices.BinarySearch(invalidPositions, position); !isInvalid {
-			index, tag := locateEntry(&uncached.BodyHashes[position])
-			c.tags[index], c.entries[index] = tag, signedBody{uncached.BodyHashes[position], transfer.Signature, uncached.XSums[position]}
+			c.addEntryLocked(signedBody{uncached.BodyHashes[position], transfer.Signature, uncached.XSums[position]})
 		}
 	}
 	return selectElements(indices, invalidPositions)

@@ -43,8 +43,8 @@ func TestS1CacheAcceptsNoOtherBodyWithTheSameTag(t *testing.T) {
 	transfers := newSignedTransfers(2)
 	valid, forged := transfers[0], transfers[1]
 	forged.Signature = valid.Signature
-	index, tag := locateEntry(new(forged.BodyHash()))
-	engine.tags[index], engine.entries[index] = tag, signedBody{bodyHash: valid.BodyHash(), signature: valid.Signature}
+	set, tag := locateEntry(new(forged.BodyHash()))
+	engine.tags[set][0], engine.entries[set][0] = tag, signedBody{bodyHash: valid.BodyHash(), signature: valid.Signature}
 	require.Equal(t, []int{0}, engine.VerifyTransfers(transfers[1:]))
 }
 
@@ -101,9 +101,17 @@ func TestCacheSkipsTheVerificationOfItsEntries(t *testing.T) {
 	transfer := newSignedTransfers(1)[0]
 	require.Empty(t, engine.VerifyTransfers([]*protocol.Transfer{transfer}))
 	transfer.Signature[0]++
-	index, _ := locateEntry(new(transfer.BodyHash()))
-	engine.entries[index].signature[0]++
+	set, _ := locateEntry(new(transfer.BodyHash()))
+	engine.entries[set][0].signature[0]++
 	require.Empty(t, engine.VerifyTransfers([]*protocol.Transfer{transfer}))
+}
+
+func TestCacheKeepsTheTransfersOfALargeBlock(t *testing.T) {
+	var engine Cached
+	transfers := newSignedTransfers(3000)
+	require.Empty(t, engine.VerifyTransfers(transfers))
+	uncached, _ := engine.selectUncached(protocol.SignatureBatch{Transfers: transfers, BodyHashes: protocol.ComputeBodyHashes(transfers)})
+	require.Less(t, len(uncached.Transfers), len(transfers)/100)
 }
 
 func TestS1EachPartOfAParallelVerificationReportsItsForgeries(t *testing.T) {
