@@ -78,7 +78,8 @@ func (c *connection) writeFrames() {
 	pool := &c.peer.transport.writeBuffers
 	buffers := pool.Get().(*writeBuffers)
 	defer pool.Put(buffers)
-	for writeSize := maxFragmentSize; ; {
+	// The kernel takes maxUnsentKernelBytes without blocking. Each further write would wake both processes again.
+	for writeSize := maxUnsentKernelBytes; ; {
 		hasBatch, isRetired := c.takeBatch(buffers, writeSize)
 		var err error
 		if isRetired {
