@@ -138,6 +138,15 @@ func (c *Codec) CodeSpan(value Value, span *[]byte) {
 	}
 }
 
+// HasTrailer reports whether to code an optional field that ends the whole encoding, and takes no byte if it is absent. It
+// returns isPresent in an encoding pass, and otherwise whether input remains.
+func (c *Codec) HasTrailer(isPresent bool) bool {
+	if c.decoding {
+		return len(c.buffer) > 0
+	}
+	return isPresent
+}
+
 // Bool codes a boolean as 0 or 1.
 func (c *Codec) Bool(value *bool) {
 	var number uint8

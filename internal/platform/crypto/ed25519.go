@@ -70,7 +70,7 @@ type SignatureHint = edbatch.Hint
 
 // VerifyBatch returns, in ascending order, the indices of the entries that VerifySignature rejects.
 // The batch coefficients come from the operating system, and the result does not depend on them.
-// hints[i], if present, is for entries 2i and 2i + 1. Without hints, it may set the XSum of any entry.
+// hints[i], if present, is for entries 2i and 2i + 1. It may set the XSum of any entry.
 func VerifyBatch(entries []SignedHash, hints ...SignatureHint) (invalidIndices []int) {
 	batchCount := 1 + len(entries)/maxBatchSize
 	return verifyInBatches(entries, hints, 0, (2+len(entries)/batchCount)&^1)

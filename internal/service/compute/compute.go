@@ -12,9 +12,10 @@ import (
 // Engine returns the same results as Direct, except that ComputeHints may return hints.
 type Engine interface {
 	VerifyTransfers(transfers []*protocol.Transfer) (invalidIndices []int)
+	VerifyHinted(transfers []*protocol.Transfer, hints protocol.SignatureHints) (invalidIndices []int)
 	VerifyBlock(block *protocol.CheckedBlock) (invalidIndices []int)
 	BuildBlock(parent *ledger.State, view ledger.RootView, draft ledger.Draft) (*ledger.Execution, []ledger.Exclusion)
-	ComputeHints(execution *ledger.Execution) protocol.SignatureHints
+	ComputeHints(transfers []*protocol.Transfer, getBodyHash func(index int) *protocol.Hash) protocol.SignatureHints
 	ExecuteBlock(parent *ledger.State, block *protocol.CheckedBlock) (*ledger.Execution, error)
 }
 
@@ -34,6 +35,11 @@ func (Direct) VerifyTransfers(transfers []*protocol.Transfer) []int {
 	return protocol.VerifySignatures(transfers)
 }
 
+// VerifyHinted is VerifyTransfers with the hints of the first transfers.
+func (Direct) VerifyHinted(transfers []*protocol.Transfer, hints protocol.SignatureHints) []int {
+	return protocol.SignatureBatch{Transfers: transfers, BodyHashes: protocol.ComputeBodyHashes(transfers), Hints: hints}.Verify()
+}
+
 // VerifyBlock calls block.VerifySignatures.
 func (Direct) VerifyBlock(block *protocol.CheckedBlock) []int { return block.VerifySignatures() }
 
@@ -43,7 +49,9 @@ func (Direct) BuildBlock(parent *ledger.State, view ledger.RootView, draft ledge
 }
 
 // ComputeHints returns nil. Whether there are hints depends on the processor, and a simulation must not.
-func (Direct) ComputeHints(*ledger.Execution) protocol.SignatureHints { return nil }
+func (Direct) ComputeHints([]*protocol.Transfer, func(int) *protocol.Hash) protocol.SignatureHints {
+	return nil
+}
 
 // ExecuteBlock calls parent.ExecuteChecked.
 func (Direct) ExecuteBlock(parent *ledger.State, block *protocol.CheckedBlock) (*ledger.Execution, error) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -21,7 +20,7 @@ const setSize, setCount = 8, signatureCacheSize / setSize
 const minParallelBatch = 1024
 
 // Cached is a Direct that remembers the latest valid signatures of VerifyTransfers, so that a validator does not verify
-// its own clients' transfers again in a block, and a leader gets hints for free. The zero value is ready, and safe for concurrent use.
+// its own clients' transfers again in a block, and it gets hints for free. The zero value is ready, and safe for concurrent use.
 type Cached struct {
 	Direct
 	mutex sync.Mutex
@@ -61,7 +60,12 @@ func (c *Cached) addEntryLocked(entry signedBody) {
 
 // VerifyTransfers implements Engine.
 func (c *Cached) VerifyTransfers(transfers []*protocol.Transfer) []int {
-	uncached, indices := c.selectUncached(protocol.SignatureBatch{Transfers: transfers, BodyHashes: protocol.ComputeBodyHashes(transfers)})
+	return c.VerifyHinted(transfers, nil)
+}
+
+// VerifyHinted implements Engine. It caches the coordinates that it has checked, so a false hint reaches no other validator.
+func (c *Cached) VerifyHinted(transfers []*protocol.Transfer, hints protocol.SignatureHints) []int {
+	uncached, indices := c.selectUncached(protocol.SignatureBatch{Transfers: transfers, BodyHashes: protocol.ComputeBodyHashes(transfers), Hints: hints})
 	uncached.XSums = make([][32]byte, len(uncached.Transfers))
 	invalidPositions := verifyInParallel(uncached)
 	c.mutex.Lock()
@@ -81,11 +85,11 @@ func (c *Cached) VerifyBlock(block *protocol.CheckedBlock) []int {
 }
 
 // ComputeHints implements Engine.
-func (c *Cached) ComputeHints(execution *ledger.Execution) protocol.SignatureHints {
-	batch := protocol.SignatureBatch{Transfers: execution.Block.Body.Transfers, XSums: make([][32]byte, len(execution.Outcomes))}
+func (c *Cached) ComputeHints(transfers []*protocol.Transfer, getBodyHash func(index int) *protocol.Hash) protocol.SignatureHints {
+	batch := protocol.SignatureBatch{Transfers: transfers, XSums: make([][32]byte, len(transfers))}
 	c.mutex.Lock()
 	for index, transfer := range batch.Transfers {
-		if entry := c.findEntryLocked(transfer, &execution.Outcomes[index].BodyHash); entry != nil {
+		if entry := c.findEntryLocked(transfer, getBodyHash(index)); entry != nil {
 			batch.XSums[index] = entry.xSum
 		}
 	}

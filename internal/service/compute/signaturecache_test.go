@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/platform/crypto/edbatch"
 	"github.com/salvora/salvora/protocol"
 )
@@ -59,11 +58,19 @@ func newCheckedBlock(t *testing.T, transfers []*protocol.Transfer) *protocol.Che
 }
 
 func computeHints(engine *Cached, transfers []*protocol.Transfer) protocol.SignatureHints {
-	execution := &ledger.Execution{Block: &protocol.ShardBlock{Body: protocol.ShardBody{Transfers: transfers}}}
-	for _, transfer := range transfers {
-		execution.Outcomes = append(execution.Outcomes, protocol.Outcome{BodyHash: transfer.BodyHash()})
+	return engine.ComputeHints(transfers, func(index int) *protocol.Hash { return new(transfers[index].BodyHash()) })
+}
+
+func TestFalseHintsOfAForwardDoNotReachTheProposal(t *testing.T) {
+	transfers := newSignedTransfers(81)
+	hints := computeHints(new(Cached), transfers)
+	// Other pairs need the sum of each transfer, which no hint states.
+	expected := computeHints(new(Cached), transfers[1:])
+	for _, forwarded := range []protocol.SignatureHints{hints, hints[:len(hints)/4], hints[len(hints)/4:], make(protocol.SignatureHints, 40)} {
+		var engine Cached
+		require.Empty(t, engine.VerifyHinted(transfers, forwarded))
+		require.Equal(t, expected, computeHints(&engine, transfers[1:]))
 	}
-	return engine.ComputeHints(execution)
 }
 
 func TestHintsDoNotDependOnTheCache(t *testing.T) {
@@ -93,6 +100,7 @@ func TestS1HintsHideNoForgeryAndBlameNoValidTransfer(t *testing.T) {
 	block := newCheckedBlock(t, transfers)
 	for _, block.Hints = range []protocol.SignatureHints{hints, hints[:len(hints)/4], hints[len(hints)/4:], make(protocol.SignatureHints, 100)} {
 		require.Equal(t, expected, engine.VerifyBlock(block))
+		require.Equal(t, expected, engine.VerifyHinted(transfers, block.Hints))
 	}
 }
 

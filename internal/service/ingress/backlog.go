@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
@@ -35,6 +36,7 @@ type senderQueue struct {
 
 type queuedTransfer struct {
 	*protocol.Transfer
+	hint           *crypto.SignatureHint // Shared with the other transfer of its pair; may be nil.
 	arrivalTime    time.Duration
 	sender, origin protocol.ValidatorID
 	weight         int32

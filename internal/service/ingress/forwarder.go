@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
@@ -216,6 +217,7 @@ func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []
 		e.member = peer
 	}
 	forward := Forward{ID: id, Origin: f.Self, Shard: f.shard, Term: f.term.Number, Transfers: listTransfers(entries), RefusedCount: f.refusedCount}
+	forward.Hints = computeHints(compute.GetEngine(f.Loop), f.getRoot().ProtocolVersion, entries)
 	if f.refusedCount = 0; peer == f.term.Leader {
 		f.Loop.Send(&forward, peer)
 	} else {

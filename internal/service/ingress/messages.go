@@ -72,6 +72,8 @@ type Forward struct {
 	// RefusedCount is the number of transfers that Origin has refused for the leader since its last Forward.
 	// It is for display only (L1).
 	RefusedCount uint32
+	// Hints is empty before protocol.Version5, because an older validator refuses the trailing bytes.
+	Hints protocol.SignatureHints
 }
 
 // Kind implements host.Message.
@@ -86,6 +88,11 @@ func (f *Forward) Code(c *codec.Codec) {
 	codec.PointerList(c, &f.Transfers, MaxBatchTransfers)
 	protocol.CodeWitnesses(c, f.Transfers, protocol.PartProofs|protocol.PartLeaves)
 	codec.Uint(c, &f.RefusedCount)
+	if c.HasTrailer(len(f.Hints) > 0) {
+		if f.Hints.Code(c); len(f.Hints) != (len(f.Transfers)+1)/2 || len(f.Hints) == 0 {
+			c.Failf("%d hints for %d transfers, expected one for each pair", len(f.Hints), len(f.Transfers))
+		}
+	}
 }
 
 // Relay asks a member to verify Forward and to send it to Leader.

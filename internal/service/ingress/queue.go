@@ -101,8 +101,8 @@ func (q *Queue) AddForward(sender protocol.ValidatorID, forward *Forward) error 
 	reply.IDs = append(reply.IDs, forward.ID)
 	q.load.refusals.addEvents(now, int(forward.RefusedCount))
 	source := q.waiting.getQueue(getShareOwner(sender, forward.Origin))
-	for _, transfer := range forward.Transfers {
-		source.pushTransfer(queuedTransfer{Transfer: transfer, arrivalTime: now, sender: sender, origin: forward.Origin, weight: int32(transfer.GetWeight())})
+	for index, transfer := range forward.Transfers {
+		source.pushTransfer(queuedTransfer{Transfer: transfer, hint: forward.getHint(index), arrivalTime: now, sender: sender, origin: forward.Origin, weight: int32(transfer.GetWeight())})
 	}
 	if q.CountWaiting() > maxOpenPayments {
 		q.refuseExcess()
@@ -201,10 +201,9 @@ func (q *Queue) takeVerified(s selection) []*protocol.Transfer {
 	if len(items) == 0 {
 		return nil
 	}
-	transfers := listQueuedTransfers(items)
-	invalidIndices := compute.GetEngine(q.config.Loop).VerifyTransfers(transfers)
+	invalidIndices := verifyQueuedTransfers(compute.GetEngine(q.config.Loop), items)
 	if len(invalidIndices) == 0 {
-		return transfers
+		return listQueuedTransfers(items)
 	}
 	for _, index := range invalidIndices {
 		q.faults[items[index].sender] = fmt.Errorf("forwarded transfer %s: %w", items[index].ID, protocol.ErrInvalidSignature)

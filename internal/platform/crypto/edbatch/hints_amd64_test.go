@@ -100,7 +100,11 @@ func TestHintsDecodeEdgeEncodingsLikeLibrary(t *testing.T) {
 
 func TestXSumsMatchLibrary(t *testing.T) {
 	skipIfUnsupported(t)
-	for _, setXSums := range []func([]Entry) bool{SetXSums, func(entries []Entry) bool { return Verify(entries, nil) }} {
+	for _, setXSums := range []func([]Entry) bool{
+		SetXSums,
+		func(entries []Entry) bool { return Verify(entries, nil) },
+		func(entries []Entry) bool { return Verify(entries, computeHintsWithLibrary(entries)) },
+	} {
 		entries := slices.Repeat(newValidEntries(11), 2)
 		require.True(t, setXSums(entries))
 		for index := range entries {

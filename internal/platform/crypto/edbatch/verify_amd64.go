@@ -24,7 +24,7 @@ func IsFaster(entryCount int) bool {
 //	[8] (sum [z]R + sum [z k]A - [sum z s]B) = identity.
 //
 // A valid batch of at most 16,383 entries always passes, and an invalid one with probability at most 2^-128. hints may cover any
-// prefix of entries. Without hints, a successful call sets each XSum. It needs up to 1.5 kB per entry, so the caller bounds len(entries).
+// prefix of entries. A successful call sets each XSum. It needs up to 1.5 kB per entry, so the caller bounds len(entries).
 func Verify(entries []Entry, hints []Hint) bool {
 	if !IsSupported() || 2*len(entries) >= maxTermCount {
 		return false
@@ -81,10 +81,8 @@ func (e *equation) loadPoints(entries []Entry, hints []Hint) bool {
 		return false
 	}
 	e.keyPoints, e.points = append(e.keyPoints, len(e.points)*laneCount), append(e.points, *getBasePoint())
-	if len(hints) == 0 {
-		for index := range entries {
-			entries[index].XSum = e.addXCoordinates(e.commitmentPoints[index], e.keyPoints[e.entryKeys[index]])
-		}
+	for index := range entries {
+		entries[index].XSum = e.addXCoordinates(e.commitmentPoints[index], e.keyPoints[e.entryKeys[index]])
 	}
 	return true
 }
