@@ -33,4 +33,4 @@ func addPointsAVX2(result, p, q *point)
 func loadBucketsAVX2(result *point, buckets *[laneCount]*bucket)
 
 //go:noescape
-func accumulateAddendsAVX2(sum *point, addends *[laneCount]*addend, buckets *[laneCount]*bucket)
+func accumulateAddendsAVX2(sum *point, addends *[laneCount]*addend, buckets *[laneCount]*bucket, nextAddends *[laneCount]*addend)

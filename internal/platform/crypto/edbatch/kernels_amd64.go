@@ -102,14 +102,14 @@ func loadBuckets(result *point, buckets *[laneCount]*bucket) {
 //go:noescape
 func loadBucketsIFMA(result *point, buckets *[laneCount]*bucket)
 
-// accumulateAddends adds addends[lane] to each lane of sum, and copies the result to buckets[lane].
-func accumulateAddends(sum *point, addends *[laneCount]*addend, buckets *[laneCount]*bucket) {
+// accumulateAddends adds addends[lane] to each lane of sum, and copies the result to buckets[lane]. It prefetches nextAddends.
+func accumulateAddends(sum *point, addends *[laneCount]*addend, buckets *[laneCount]*bucket, nextAddends *[laneCount]*addend) {
 	if hasIFMA() {
-		accumulateAddendsIFMA(sum, addends, buckets)
+		accumulateAddendsIFMA(sum, addends, buckets, nextAddends)
 	} else {
-		accumulateAddendsAVX2(sum, addends, buckets)
+		accumulateAddendsAVX2(sum, addends, buckets, nextAddends)
 	}
 }
 
 //go:noescape
-func accumulateAddendsIFMA(sum *point, addends *[laneCount]*addend, buckets *[laneCount]*bucket)
+func accumulateAddendsIFMA(sum *point, addends *[laneCount]*addend, buckets *[laneCount]*bucket, nextAddends *[laneCount]*addend)

@@ -1840,9 +1840,34 @@ TEXT ·loadBucketsIFMA(SB), $0-16
 	VZEROUPPER
 	RET
 
-// func accumulateAddendsIFMA(sum uintptr, addends uintptr, buckets uintptr)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·accumulateAddendsIFMA(SB), $2624-24
+// func accumulateAddendsIFMA(sum uintptr, addends uintptr, buckets uintptr, nextAddends uintptr)
+// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA, MMX+
+TEXT ·accumulateAddendsIFMA(SB), $2624-32
+	MOVQ         nextAddends+24(FP), AX
+	MOVQ         (AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         8(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         16(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         24(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         32(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         40(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         48(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         56(AX), AX
+	PREFETCHT0   (AX)
+	PREFETCHT0   64(AX)
 	MOVQ         sum+0(FP), AX
 	LEAQ         63(SP), CX
 	ANDQ         $-64, CX
@@ -7097,17 +7122,42 @@ half:
 	VZEROUPPER
 	RET
 
-// func accumulateAddendsAVX2(sum uintptr, addends uintptr, buckets uintptr)
-// Requires: AVX, AVX2, FMA3
-TEXT ·accumulateAddendsAVX2(SB), $2912-24
-	LEAQ 63(SP), AX
-	ANDQ $-64, AX
-	MOVQ sum+0(FP), CX
-	MOVQ addends+8(FP), DX
-	MOVQ buckets+16(FP), BX
-	LEAQ 1887(SP), SI
-	ANDQ $-64, SI
-	MOVQ $0x00000002, DI
+// func accumulateAddendsAVX2(sum uintptr, addends uintptr, buckets uintptr, nextAddends uintptr)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·accumulateAddendsAVX2(SB), $2912-32
+	LEAQ       63(SP), AX
+	ANDQ       $-64, AX
+	MOVQ       sum+0(FP), CX
+	MOVQ       addends+8(FP), DX
+	MOVQ       buckets+16(FP), BX
+	MOVQ       nextAddends+24(FP), SI
+	MOVQ       (SI), DI
+	PREFETCHT0 (DI)
+	PREFETCHT0 64(DI)
+	MOVQ       8(SI), DI
+	PREFETCHT0 (DI)
+	PREFETCHT0 64(DI)
+	MOVQ       16(SI), DI
+	PREFETCHT0 (DI)
+	PREFETCHT0 64(DI)
+	MOVQ       24(SI), DI
+	PREFETCHT0 (DI)
+	PREFETCHT0 64(DI)
+	MOVQ       32(SI), DI
+	PREFETCHT0 (DI)
+	PREFETCHT0 64(DI)
+	MOVQ       40(SI), DI
+	PREFETCHT0 (DI)
+	PREFETCHT0 64(DI)
+	MOVQ       48(SI), DI
+	PREFETCHT0 (DI)
+	PREFETCHT0 64(DI)
+	MOVQ       56(SI), SI
+	PREFETCHT0 (SI)
+	PREFETCHT0 64(SI)
+	LEAQ       1887(SP), SI
+	ANDQ       $-64, SI
+	MOVQ       $0x00000002, DI
 
 half:
 	MOVQ         (DX), R8

@@ -165,13 +165,15 @@ func (l *termList) sortDigits(scalars []biasedScalar, offset, width int) (counts
 // fillBuckets runs the steps. It writes only the buckets of their magnitudes.
 func (l *termList) fillBuckets() {
 	sum := newIdentity()
-	var addends [laneCount]*addend
+	var addends, nextAddends [laneCount]*addend
 	var buckets [laneCount]*bucket
 	for index := range l.steps {
-		for lane, next := range &l.steps[index] {
-			addends[lane], buckets[lane] = &l.addends[next.index], &l.buckets[next.magnitude][lane]
+		nextSteps := &l.steps[min(index+1, len(l.steps)-1)]
+		for lane, current := range &l.steps[index] {
+			addends[lane], buckets[lane] = &l.addends[current.index], &l.buckets[current.magnitude][lane]
+			nextAddends[lane] = &l.addends[nextSteps[lane].index]
 		}
-		accumulateAddends(&sum, &addends, &buckets)
+		accumulateAddends(&sum, &addends, &buckets, &nextAddends)
 	}
 }
 

@@ -46,8 +46,9 @@ func (*avx2Kernel) generateLoadBuckets() {
 }
 
 func (k *avx2Kernel) generateAccumulateAddends() {
-	k.beginFunction("accumulateAddendsAVX2", "sum, addends, buckets", 11)
+	k.beginFunction("accumulateAddendsAVX2", "sum, addends, buckets, nextAddends", 11)
 	sum, addends, buckets := emit.LoadPointer("sum"), emit.LoadPointer("addends"), emit.LoadPointer("buckets")
+	prefetchAddends(emit.LoadPointer("nextAddends"))
 	transposed := emit.AllocateAligned(addendBytes)
 	emitForHalves(func() {
 		copyBuckets(transposed, addends, addendLimbCount, copyTransposed)

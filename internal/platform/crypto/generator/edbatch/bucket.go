@@ -74,6 +74,15 @@ func scatterBuckets(buckets, point operand.Mem) {
 	}
 }
 
+// prefetchAddends loads the cache lines of 8 addends, because those of a large batch exceed the L2 cache.
+func prefetchAddends(addends operand.Mem) {
+	for lane := range laneCount {
+		addend := getLimbAddress(addends, lane, 0)
+		build.PREFETCHT0(addend)
+		build.PREFETCHT0(addend.Offset(vectorBytes))
+	}
+}
+
 func generateLoadBuckets() {
 	emit.BeginFunction("loadBucketsIFMA", "result, buckets")
 	gatherLimbs(emit.LoadPointer("result"), emit.LoadPointer("buckets"), pointLimbCount)
@@ -81,7 +90,8 @@ func generateLoadBuckets() {
 }
 
 func generateAccumulateAddends() {
-	emit.BeginFunction("accumulateAddendsIFMA", "sum, addends, buckets")
+	emit.BeginFunction("accumulateAddendsIFMA", "sum, addends, buckets, nextAddends")
+	prefetchAddends(emit.LoadPointer("nextAddends"))
 	sum, addends := emit.LoadPointer("sum"), emit.AllocateAligned(addendBytes)
 	gatherLimbs(addends, emit.LoadPointer("addends"), addendLimbCount)
 	k := newKernel()
