@@ -12,14 +12,24 @@ Before its first row, a payout commits a *marker*: 1 unit from the payer to itse
 | Field | Contents | Purpose |
 |---|---|---|
 | Id | `payout`, the payout's tag, a number from 0 | The ledger admits one successor of each marker, so concurrent runs agree on the current file |
-| Reference | 14 bytes of the rows' hash | Any machine sees whether its file is current |
+| Reference | 9 bytes of the rows' hash | Any machine sees whether its file is current |
+| | 5 bytes that identify its *lineage*: a file and its corrections | A name has one lineage. Each unrelated file without a name has its own. |
 | | The number of committed rows that finishes the payout | Any machine sees whether it is finished |
 | | Whether it replaces an unfinished version | Its block time starts the wait |
-| | Whether it is a separate file without a name | The previous file stays unfinished, can continue, and has its own charge |
 
 Each row is an order with `CanceledBy` set to the next marker's id. A payer signs only with an anchor before which it knows every debit. So a run that
 has not seen the next marker has an anchor of at most that marker's block time, however long it was suspended, whatever its clock and its node.
 After 60 s of block time, no row of the old file can execute. The correction then plans again, and commits a second marker with the final count.
+
+## Invariants
+
+1. **One file signs.** All files without a name count as one name here. A row is signed only under the name's latest marker, and no marker permits rows while those of another file can execute.
+2. **A row has one owner:** the lineage of the last marker before it that permits rows.
+3. **A marker changes only the lineage that it states.** The current file, the progress, the charge and the late payments of a lineage follow from its own markers and rows.
+4. **A file joins a lineage that has paid rows only by evidence:** its own marker, or `--resume` with a common row or that lineage's path. [An ambiguous correction](../../docs/payers.md#files-without-a-name) is refused.
+5. **Missing evidence finishes nothing.** The journal only adds reasons to stop.
+
+A lineage's id is a hash of its first marker's id. One that continues a file of d197c9fd takes the hash of a paid row's id instead, which the replaced file has too.
 
 ## Options
 
@@ -30,7 +40,9 @@ After 60 s of block time, no row of the old file can execute. The correction the
 | Markers under the payout's own tag | d197c9fd takes them for paid rows that the file lacks. Under their own prefix it ignores them, and can repeat a payout that has one. |
 | The first row as the marker, to save the fee | Its id must be equal for all files to conflict, and its reference is the user's. Nothing is left for the hash. |
 | Leave the marker's fee out of `--max-charge` | Exact limits would keep working, but the ledger would charge more than the limit |
-| Let a file without a name replace an unfinished one | It cancels an unrelated run, and hides that the first is unfinished. It waits while the other has new debits, and its marker states that it is separate. |
+| Let a file without a name replace an unfinished one | It cancels an unrelated run, and hides that the first is unfinished. It waits while the other has new debits. |
+| A flag for "separate file" instead of a lineage's id | The second design. A correction had to finish all files, which [paid rows twice](../bugs/bug-unnamed-correction-finishes-other-files.md). |
+| Derive a name from the first file, with its own markers and row ids | By reading: no turns, but an edit with nothing paid looks like an unrelated file, so edited-payout returns. Rows of d197c9fd would also change their ids. |
 | Stop a file without a name while another is unfinished | The first design. One abandoned file blocked all later ones. |
 | Let the ledger decide whether a journal entry is finished | The first design. It [paid rows twice](../bugs/bug-payouts6-1-ledger-overrides-journal.md). |
 | Withdraw the marker of a run that stops | One more fee beyond `--max-charge`, and a crash skips it. The other debits show that such a payout can never begin. |
@@ -53,8 +65,11 @@ unfinished version with other rows, and waits once. That release obeys no marker
 - `1,2500` under `to,amount,reference` is the amount 1 with the reference 2500, and no grouping of digits reads it otherwise.
 - The repetition of a single payment without a name and without its journal equals a second payment. A marker could not say whether the user saw the first result.
 
-- Exit code 1 says nothing of a command that is still running on another machine, and signs again. No wait bounds that.
-- Without a journal, `--created-at` hides an older unfinished payout of another name. The flag exists because those debits cannot be read.
+- Exit code 1 says nothing of a command that is still running on another machine, and signs again. Until that transfer executes, the ledger equals one without that command,
+  so no wait tells them apart. Only a debit can cancel it, and the refused command may not or cannot pay for one. A limit on signing again would break long timeouts, and add to the 62 s.
+- Without a journal, a payout that signs again after 60 s without a debit equals an abandoned one, and 32 bytes cannot list its unpaid rows. Another name can pay those too.
+  Waiting for every unfinished payout would delay all later ones for good, and still miss a run that outlasts the wait.
+- Without a journal, `--created-at` hides an unfinished payout of another name whose debits no validator or gateway has.
 
 ## Costs
 
@@ -74,3 +89,6 @@ A payout takes one more commit and one more fee. A repetition also rewrites the 
 `TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce` runs 300 seeds against a model of the ledger: 10 runs of 3 files each, with kills, suspensions, lost requests
 and journals, nodes up to 10 s behind and clocks up to 90 s wrong. Its first version passed without `CanceledBy` and with half the wait, because few seeds had an edited row in flight.
 With the edits and losses on the same rows, it fails for each of the two.
+
+`TestS7InterleavedPayoutsDoNotAffectEachOther` has the same faults, and 30 runs of three payouts without a name and two with one: first files, corrections, replaced files and mistaken names.
+Its oracle knows each invoice and no lineage. It also fails for a refusal or a charge that another payout has caused. `-payout-seeds` sets the number of seeds.

@@ -541,3 +541,5 @@ Each verdict is that of an independent tester (a model) who had not written the 
 | The simulator's check of an outdated stop, and of leases across a change of keys | See [its design](../decisions/simulator-changes.md) | Not checked |
 | `TestFeedFromOffsetsReadsBlocksThatOnlyTheGatewayHas` | Its new last part follows every gap, and requires that the cursor advances. As the head advances, more blocks need the lost archive: 13 of 32 loaded runs had failed, and none of 32 does. | Not checked |
 | `TestGatewayForwardsAStreamMessageThatExceedsOneBatch` | If its second stream reaches the liar again, it repeats that stream at the honest node. That happened once, and in none of 32 loaded runs. By reading, the honest node counted as slow. | Not checked. It no longer requires that the second stream avoids the liar. |
+| `TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce` | Its last run adds `--new` if it is refused as an ambiguous correction | Not checked |
+| `TestCreationTimeHidesNoMarkerAndNoRowWithoutAName`, `TestMarkersAreStable` | The first has its old assertion for missing debits, and expects the changed file's error otherwise. The second has the new marker. | Not checked |

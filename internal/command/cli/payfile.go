@@ -142,6 +142,8 @@ func addPayoutAdvice(err error) error {
 		return fmt.Errorf("%w\nIf the file was renamed, moved or copied, pass --resume. %s", err, newPaymentsAdvice)
 	case errors.Is(err, payout.ErrChangedFile):
 		return fmt.Errorf("%w\nTo pay only the rows that are not yet paid, pass --resume. %s", err, newPaymentsAdvice)
+	case errors.Is(err, payout.ErrAmbiguousCorrection):
+		return fmt.Errorf("%w\nTo correct a file, keep its paid rows and add none of another file. To pay the unpaid rows and replace no file, pass --new", err)
 	case errors.Is(err, payout.ErrOtherPayout):
 		return fmt.Errorf("%w\nTo continue that payout, use its name. To pay the rows again, pass --new", err)
 	case errors.Is(err, payout.ErrChangedRow):

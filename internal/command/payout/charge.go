@@ -147,25 +147,14 @@ func (r *run) sumCharges(prices protocol.RuleSet, markerCount int) (charge, fees
 	return charge, fees
 }
 
-// sumEarlierCharges bounds what the payout's debits have cost. It leaves out the other files without a name.
-func (r *run) sumEarlierCharges() (charge protocol.Amount) {
-	h := r.history
-	if r.Name != "" {
-		return h.charge
-	}
-	own := h.findLineage(r.rowsTag)
-	if own == nil && !r.isSeparate() {
-		own = h.current
-	}
-	if own != nil {
-		charge = own.charge
-	}
-	rowTags := make(map[rowTag]bool, len(r.plan.ids))
+// sumEarlierCharges bounds what the lineage's debits have cost, with those of other lineages for the file's rows.
+func (r *run) sumEarlierCharges() protocol.Amount {
+	charge, rowTags := r.lineage.charge, make(map[rowTag]bool, len(r.plan.ids))
 	for _, id := range r.plan.ids {
 		rowTags[id.row] = true
 	}
-	for _, debit := range h.rowDebits {
-		if (own == nil || h.owners[debit.Index] != own) && rowTags[decodeRowID(debit.Transfer.ID).row] {
+	for _, debit := range r.history.rowDebits {
+		if rowTags[decodeRowID(debit.Transfer.ID).row] && r.history.getOwner(debit.Index).id != r.lineage.id {
 			charge = addSaturating(charge, debit.Transfer.MaxCharge)
 		}
 	}

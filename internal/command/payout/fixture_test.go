@@ -56,6 +56,8 @@ type fakeLedger struct {
 	// haltTime, unless zero, is the time of the last block that the node has.
 	haltTime protocol.Timestamp
 	listErr  error
+	// prunedTime is the time before which no source has the debits.
+	prunedTime time.Time
 
 	recorded []payerrecord.Transfer
 	others   []payerrecord.OtherPayout
@@ -98,6 +100,9 @@ func (l *fakeLedger) computeCharge(payment protocol.Payment) protocol.Amount {
 func (l *fakeLedger) ListDebits(_ context.Context, createdAt time.Time) (debits []client.Debit, _ error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if createdAt.Before(l.prunedTime) {
+		return nil, &client.UncheckedOrderError{FirstMissing: 1, LastMissing: 1, Cause: client.ErrPruned}
+	}
 	hiddenCount := l.hiddenCount
 	for _, debit := range slices.Backward(l.debits) {
 		if !isMarker(debit.Transfer.ID) && hiddenCount > 0 {

@@ -8,12 +8,11 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/protocol"
 )
 
 // checkIntent refuses a file that the user may not have meant to pay under this name.
 func (r *run) checkIntent(ctx context.Context) error {
-	if err := cmp.Or(r.checkSinglePayment(), r.plan.checkEdits(), r.checkLatePayments()); err != nil {
+	if err := cmp.Or(r.checkSinglePayment(), r.plan.checkEdits(), r.selectLineage(), r.checkLatePayments()); err != nil {
 		return err
 	}
 	if !r.isCorrection() {
@@ -30,88 +29,45 @@ func (r *run) checkIntent(ctx context.Context) error {
 	return r.plan.checkOtherRecords(r.Records.ListOtherPayouts(ctx, r.RecordPath))
 }
 
-// isCorrection reports whether the file may replace the current version. IsResume covers none that is newer than the run.
+// isCorrection reports whether the file may replace the current one of its lineage, which must not be newer than the run.
 func (r *run) isCorrection() bool {
-	current := r.history.getCurrent()
-	return r.IsResume && !r.history.isSuspended(r.rowsTag) && (current == nil || current.rows == r.rowsTag || current.debit.Index <= r.start.lastIndex)
-}
-
-// isSeparate reports whether the file has no name, and replaces no other. It replaces an unfinished one at its own path.
-func (r *run) isSeparate() bool {
-	switch h := r.history; {
-	case h.isCurrent(r.rowsTag):
-		return h.getCurrent().isSeparate
-	case h.isSuspended(r.rowsTag):
-		return true
-	case r.Name != "":
-		return false
-	case r.IsResume: // There is nothing to correct.
-		return h.current != nil && r.plan.findRow((*payment).isPaid) == nil && !slices.ContainsFunc(h.lineages, func(l *lineage) bool { return l.isUnfinished })
-	}
-	return !slices.ContainsFunc(r.versions, func(v *version) bool {
-		return v.Name == "" && !v.IsFinished && r.hasOtherRows(v) && v.matchesFile(r.FileName)
-	})
+	l := r.lineage
+	return r.canReplace && (l.latest == nil || l.isCurrent(r.rowsTag) || l.latest.debit.Index <= r.start.lastIndex)
 }
 
 // checkLatePayments refuses a correction that lacks a row which the replaced version has paid after it. The user has corrected that row
 // as an unpaid one, and a repetition of the command says nothing new, so only the row in the file lets the payout continue.
 func (r *run) checkLatePayments() error {
-	h := r.history
-	if len(r.plan.openRows) == 0 {
+	h, l, acceptedIndex := r.history, r.lineage, r.start.lastIndex
+	if len(r.plan.openRows) == 0 || !l.isCurrent(r.rowsTag) && !r.isCorrection() {
 		return nil
 	}
-	for _, l := range h.lineages { // A separate file has followed these corrections, and has not made their check.
-		if l == h.current || !l.latest.isReplacement || l.latest.isSeparate {
-			continue
-		}
-		if l.latest.rows == r.rowsTag || r.isCorrection() && !h.isCurrent(r.rowsTag) && r.plan.findRow(func(paid *payment) bool { return h.owners[paid.index] == l }) != nil {
-			if err := r.plan.checkUnmatchedBetween(h.findReplacementRange(l.latest)); err != nil {
-				return err
-			}
-		}
+	if l.replacementIndex > 0 {
+		acceptedIndex = min(acceptedIndex, l.replacementIndex)
+	} else if l.isCurrent(r.rowsTag) { // The run that signed its marker has made this check.
+		acceptedIndex = max(acceptedIndex, l.latest.debit.Index)
 	}
-	if r.isSeparate() || !h.isCurrent(r.rowsTag) && !r.isCorrection() {
-		return nil
-	}
-	acceptedIndex := r.start.lastIndex
-	if h.isCurrent(r.rowsTag) && !h.getCurrent().isReplacement { // The run that signed it has made this check.
-		acceptedIndex = max(acceptedIndex, h.getCurrent().debit.Index)
-	}
-	if current := h.getCurrent(); current != nil && current.isReplacement {
-		startIndex, _ := h.findReplacementRange(current)
-		acceptedIndex = min(acceptedIndex, startIndex)
-	}
-	return r.plan.checkUnmatchedBetween(acceptedIndex, maxDebitIndex)
-}
-
-// checkUnmatchedBetween refuses an unmatched payment after startIndex and before endIndex.
-func (p *plan) checkUnmatchedBetween(startIndex, endIndex protocol.DebitIndex) error {
-	for _, paid := range p.unmatched {
-		if paid.index > startIndex && paid.index < endIndex {
+	for _, paid := range r.plan.unmatched {
+		if paid.index > acceptedIndex && (h.ownsRow(l, paid.index) || r.IsResume && h.getOwner(paid.index) == h.initial) {
 			return fmt.Errorf("%w, which the earlier file has made since the correction: %s", ErrChangedRow, paid.describeUnmatched())
 		}
 	}
 	return nil
 }
 
-// checkVersion refuses rows that differ from the payout's current version. Files without a name and without a common row are
-// separate payouts.
+// checkVersion refuses rows that differ from the current file of their lineage.
 func (r *run) checkVersion() error {
-	h, hasOpenRows := r.history, len(r.plan.openRows) > 0
+	h, l, isPaid := r.history, r.lineage, len(r.plan.openRows) == 0
+	hasMarker := h.findLineage(r.rowsTag) != nil
 	switch {
-	case h.isCurrent(r.rowsTag) || h.isSuspended(r.rowsTag) || h.hasVersion(r.rowsTag) && !hasOpenRows:
+	case l.isCurrent(r.rowsTag) || isPaid && (hasMarker || slices.ContainsFunc(r.versions, r.isOwnVersion)):
 		return nil
-	case !hasOpenRows && slices.ContainsFunc(r.versions, r.isOwnVersion):
-		return nil // It has been accepted without a marker.
-	case h.getCurrent() == nil:
+	case l.latest == nil || isPaid && r.Name == "" && r.plan.findRow(func(paid *payment) bool { return h.owners[paid.index] != nil }) == nil:
 		return r.checkUnmarkedVersion()
-	case h.hasVersion(r.rowsTag):
-		return fmt.Errorf("%w: another file has replaced this one, %s", ErrChangedFile, h.getCurrent().describe())
-	case r.Name != "" || r.plan.findRow(func(paid *payment) bool { return h.owners[paid.index] != nil }) != nil,
-		hasOpenRows && h.hasCorrection() && r.plan.findRow((*payment).isPaid) != nil:
-		return fmt.Errorf("%w: it has other rows, %s", ErrChangedFile, h.getCurrent().describe())
+	case hasMarker:
+		return fmt.Errorf("%w: another file has replaced this one, %s", ErrChangedFile, l.latest.describe())
 	}
-	return r.checkUnmarkedVersion()
+	return fmt.Errorf("%w: it has other rows, %s", ErrChangedFile, l.latest.describe())
 }
 
 func (m *marker) describe() string {
@@ -141,9 +97,12 @@ func (r *run) checkUnmarkedVersion() error {
 	return nil
 }
 
-// listOwnVersions returns the payout's versions from the journal, and from its record of a release before format 4.
+// listOwnVersions returns the lineage's versions from the journal, and from its record of a release before format 4.
 func (r *run) listOwnVersions() []*version {
-	versions := slices.DeleteFunc(slices.Clone(r.versions), func(v *version) bool { return v.Name != r.Name })
+	versions := slices.DeleteFunc(slices.Clone(r.versions), func(v *version) bool {
+		l := r.history.findLineage(v.getRowsTag())
+		return v.Name != r.Name || r.Name == "" && r.hasOtherRows(v) && l != r.lineage && (l != nil || v.UsesMarkers || !r.lineage.hasUnmarkedRows)
+	})
 	for _, paid := range r.plan.payments {
 		if paid == nil || paid.recorded == nil {
 			continue
@@ -162,9 +121,6 @@ func (r *run) checkFileName() error {
 	row, earlier := r.plan.findRow((*payment).isPaid), r.listOwnVersions()
 	if r.IsIdempotencyKey || r.IsResume || row == nil || len(earlier) == 0 || slices.ContainsFunc(earlier, func(v *version) bool { return v.matchesFile(r.FileName) }) {
 		return nil
-	}
-	if r.Name == "" && len(r.plan.openRows) == 0 && r.history.hasVersion(r.rowsTag) && !slices.ContainsFunc(earlier, r.isOwnVersion) {
-		return nil // The ledger shows this file as paid, and the journal has only the paths of other files.
 	}
 	return fmt.Errorf("line %d: %w, such as %q", row.LineNumber, ErrOtherFile, earlier[0].FileName)
 }

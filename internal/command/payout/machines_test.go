@@ -33,6 +33,32 @@ type machine struct {
 	sessionTime  protocol.Timestamp // No read is older.
 }
 
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit))).Truncate(time.Millisecond)
+}
+
+func newMachine(l *fakeLedger, random *rand.Rand, startTime time.Time, maxSuspension time.Duration) *machine {
+	m := &machine{fakeLedger: l, seed: random.Uint64(), clockError: []time.Duration{0, 0, 8 * time.Second, 90 * time.Second, -90 * time.Second}[random.IntN(5)]}
+	if m.clockError >= 0 { // A slow clock and a node that follows the chain at a distance cannot be told from a current node.
+		m.lag = drawDuration(random, client.DefaultMaxAge)
+	}
+	if random.IntN(3) == 0 {
+		m.suspendedFrom = startTime.Add(drawDuration(random, 8*time.Second))
+		m.suspendedUntil = m.suspendedFrom.Add(drawDuration(random, maxSuspension))
+	}
+	return m
+}
+
+// deliverLateTransfers lets some lost transfers arrive, many of them at the end of their window.
+func (l *fakeLedger) deliverLateTransfers(seed uint64, duration time.Duration) {
+	for range duration / time.Second {
+		time.Sleep(time.Second)
+		l.deliverPending(getBlockTime(), func(transfer pendingTransfer) bool {
+			return getBlockTime() > transfer.anchor.Add(time.Duration(min(58, newTransferRandom(seed, transfer.order.ID).IntN(80)))*time.Second) && transfer.anchor%4 > 0
+		})
+	}
+}
+
 func (m *machine) getViewTime(minTime protocol.Timestamp) protocol.Timestamp {
 	m.sessionMutex.Lock()
 	defer m.sessionMutex.Unlock()
@@ -155,23 +181,13 @@ func TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce(t *testing.T) {
 			}
 			return max(faultNone, fault(draw-5))
 		}
-		drawDuration := func(limit time.Duration) time.Duration {
-			return time.Duration(random.Int64N(int64(limit))).Truncate(time.Millisecond)
-		}
 		synctest.Test(t, func(t *testing.T) {
 			var runs sync.WaitGroup
 			reports, errs := make([]*Report, runCount), make([]error, runCount)
 			for index := range runCount {
-				startTime, killDelay, rows := time.Now().Add(drawDuration(period)), drawDuration(period), slices.Clone(files[random.IntN(len(files))])
+				startTime, killDelay, rows := time.Now().Add(drawDuration(random, period)), drawDuration(random, period), slices.Clone(files[random.IntN(len(files))])
 				random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
-				m := &machine{fakeLedger: f.fakeLedger, seed: random.Uint64(), clockError: []time.Duration{0, 0, 8 * time.Second, 90 * time.Second, -90 * time.Second}[random.IntN(5)]}
-				if m.clockError >= 0 { // A slow clock and a node that follows the chain at a distance cannot be told from a current node.
-					m.lag = drawDuration(client.DefaultMaxAge)
-				}
-				if random.IntN(3) == 0 {
-					m.suspendedFrom = startTime.Add(drawDuration(8 * time.Second))
-					m.suspendedUntil = m.suspendedFrom.Add(drawDuration(period))
-				}
+				m := newMachine(f.fakeLedger, random, startTime, period)
 				options := f.options
 				options.Ledger, options.Payer, options.IsResume, options.JournalDirectories = m, m, random.IntN(3) > 0, journals[random.IntN(len(journals))]
 				if options.Timeout = 5 * time.Minute; random.IntN(4) == 0 {
@@ -188,12 +204,7 @@ func TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce(t *testing.T) {
 					reports[index], errs[index] = report, f.checkReport(report, err, startTime)
 				})
 			}
-			for range 3 * period / time.Second { // Some lost transfers arrive, many of them at the end of their window.
-				time.Sleep(time.Second)
-				f.deliverPending(getBlockTime(), func(transfer pendingTransfer) bool {
-					return getBlockTime() > transfer.anchor.Add(time.Duration(min(58, newTransferRandom(seed, transfer.order.ID).IntN(80)))*time.Second) && transfer.anchor%4 > 0
-				})
-			}
+			f.deliverLateTransfers(seed, 3*period)
 			runs.Wait()
 			require.NoError(t, errors.Join(errs...), "seed %d", seed)
 			for _, report := range reports {
@@ -216,6 +227,10 @@ func TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce(t *testing.T) {
 		f.options.IsResume, f.options.JournalDirectories = true, nil
 		f.setFault(faultNone)
 		_, err := f.runPayout(rows...)
+		if errors.Is(err, ErrAmbiguousCorrection) { // Edits without IsResume have begun several lineages.
+			f.options.IgnoresOtherPayouts = true
+			_, err = f.runPayout(rows...)
+		}
 		require.NoError(t, err, "seed %d", seed)
 		f.requireReceived(rows...)
 	}

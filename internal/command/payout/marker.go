@@ -2,6 +2,7 @@ package payout
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
@@ -15,27 +16,33 @@ import (
 // latest marker, and is canceled by the next. A rejected marker counts too, because its debit has the same contents.
 const (
 	markerAmount = 1
-	// markerPrefix starts a marker's reference. The rest is base64 of the rowsTag, and of 4 bytes with paidCount and the flags.
+	// markerPrefix starts a marker's reference. The rest is base64 of the rowsTag, the lineageID, and 4 bytes with paidCount and the flag.
 	markerPrefix    = "payout "
 	replacementFlag = 1 << 31
-	separateFlag    = 1 << 30
 )
 
 var markerTag = payoutTag([]byte("payout"))
 
 // rowsTag is the start of payerrecord.HashRows.
-type rowsTag [14]byte
+type rowsTag [9]byte
+
+// lineageID is zero under a name. Otherwise it is computeLineageID of the lineage's first marker, or of an unmarked row that it continues.
+type lineageID [5]byte
+
+func computeLineageID(id protocol.TransferID) lineageID {
+	hash := sha256.Sum256(id[:])
+	return lineageID(hash[:])
+}
 
 type marker struct {
-	rows rowsTag
+	rows      rowsTag
+	lineageID lineageID
 	// paidCount is the number of the payout's committed rows, of all versions, once this one is finished. It is 0 if transfers of
 	// the replaced version can still change that number.
 	paidCount int
 	// isReplacement tells that the previous version is unfinished. No row is signed under such a marker, and the next marker
 	// permits rows only after that version's transfers have expired.
 	isReplacement bool
-	// isSeparate tells that the file has no name and corrects no other. If the previous file is unfinished, it stays so.
-	isSeparate bool
 
 	debit client.Debit
 }
@@ -49,10 +56,7 @@ func (m *marker) encodeReference() []byte {
 	if m.isReplacement {
 		count |= replacementFlag
 	}
-	if m.isSeparate {
-		count |= separateFlag
-	}
-	return base64.RawURLEncoding.AppendEncode([]byte(markerPrefix), binary.BigEndian.AppendUint32(m.rows[:], count))
+	return base64.RawURLEncoding.AppendEncode([]byte(markerPrefix), binary.BigEndian.AppendUint32(slices.Concat(m.rows[:], m.lineageID[:]), count))
 }
 
 // decodeMarker returns nil for any other debit.
@@ -62,12 +66,12 @@ func decodeMarker(debit client.Debit) (*marker, payoutTag) {
 		return nil, payoutTag{}
 	}
 	data, err := base64.RawURLEncoding.AppendDecode(nil, bytes.TrimPrefix(debit.Transfer.Reference, []byte(markerPrefix)))
-	if err != nil || len(data) != len(rowsTag{})+4 {
+	const countOffset = len(rowsTag{}) + len(lineageID{})
+	if err != nil || len(data) != countOffset+4 {
 		return nil, payoutTag{}
 	}
-	count := binary.BigEndian.Uint32(data[len(rowsTag{}):])
+	count := binary.BigEndian.Uint32(data[countOffset:])
 	return &marker{
-		rows: rowsTag(data), paidCount: int(count &^ (replacementFlag | separateFlag)),
-		isReplacement: count&replacementFlag != 0, isSeparate: count&separateFlag != 0, debit: debit,
+		rows: rowsTag(data), lineageID: lineageID(data[len(rowsTag{}):]), paidCount: int(count &^ replacementFlag), isReplacement: count&replacementFlag != 0, debit: debit,
 	}, payoutTag(id)
 }

@@ -16,15 +16,14 @@ import (
 
 // Markers are part of the stored format.
 func TestMarkersAreStable(t *testing.T) {
-	expected := &marker{rows: rowsTag{1, 2, 3}, paidCount: 100_000, isReplacement: true}
+	expected := &marker{rows: rowsTag{1, 2, 3}, lineageID: lineageID{4, 5}, paidCount: 100_000, isReplacement: true}
 	expected.debit.Transfer = &protocol.Transfer{ID: computeMarkerID(computePayoutTag("2027-03"), 2), Reference: expected.encodeReference()}
 	require.Equal(t, "7061796f75744bbbceb5a36a00000002", expected.debit.Transfer.ID.String())
-	require.Equal(t, "payout AQIDAAAAAAAAAAAAAACAAYag", string(expected.debit.Transfer.Reference))
+	require.Equal(t, "payout AQIDAAAAAAAABAUAAACAAYag", string(expected.debit.Transfer.Reference))
 	actual, tag := decodeMarker(expected.debit)
 	require.Equal(t, expected, actual)
 	require.Equal(t, computePayoutTag("2027-03"), tag)
-	expected.isSeparate = true
-	require.Equal(t, "payout AQIDAAAAAAAAAAAAAADAAYag", string(expected.encodeReference()))
+	require.Equal(t, lineageID{0x36, 0x86, 0xe0, 0xd5, 0x82}, computeLineageID(expected.debit.Transfer.ID))
 }
 
 // The first run's transfer is still in flight. The edited reference gives the row another id.
@@ -138,6 +137,8 @@ func TestCreationTimeHidesNoMarkerAndNoRowWithoutAName(t *testing.T) {
 	f.options.Name = "march"
 	f.requirePaid(alice, bob)
 	f.options.CreatedAt = f.now.Add(time.Second)
+	f.requireStopped(ErrChangedFile, alice, carol)
+	f.prunedTime = f.options.CreatedAt
 	f.requireStopped(client.ErrOutcomeUnknown, alice, carol)
 	f.requireReceived(alice, alice, bob)
 }
@@ -266,9 +267,32 @@ func TestPayoutStopsAtARowThatAnotherHasPaidSinceItsMarker(t *testing.T) {
 
 // Neither the ledger nor a journal lists the unpaid row of march, whose transfer is in flight.
 func TestPendingRowOfAnotherNameIsPaidOnceWithoutAJournal(t *testing.T) {
+	for _, name := range []string{"", "rest"} {
+		for _, arrivesInTime := range []bool{false, true} {
+			f := newFixture(t)
+			f.options.Name = "march"
+			f.interruptPayout([]Row{alice, bob}, bob.Reference)
+			f.deleteJournal()
+			if f.options.Name = name; arrivesInTime {
+				f.options.OnWait = func(time.Duration, string) { f.deliverAllPending(time.Now()) }
+				f.requireStopped(ErrOtherPayout, bob)
+			} else {
+				f.requirePaid(bob)
+			}
+			f.deliverAllPending(f.now)
+			f.requireReceived(alice, bob)
+		}
+	}
+}
+
+// A payout that signs its row again after a minute without a debit looks like an abandoned one.
+func TestRowOfAStalledPayoutIsPaidOnceWithoutAJournal(t *testing.T) {
 	f := newFixture(t)
 	f.options.Name = "march"
-	f.interruptPayout([]Row{alice, bob}, bob.Reference)
+	for range 2 {
+		f.now = f.now.Add(2 * protocol.ExecutionWindow)
+		f.interruptPayout([]Row{alice, bob}, bob.Reference)
+	}
 	f.deleteJournal()
 	f.options.Name = "rest"
 	_, _ = f.runPayout(bob)

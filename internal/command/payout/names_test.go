@@ -238,13 +238,29 @@ func TestRunThatLosesTheWaitForTheLockReportsUnknownRows(t *testing.T) {
 	require.Equal(t, 1, f.requireStopped(client.ErrOutcomeUnknown, alice).UnknownCount)
 }
 
-// Without a journal, the run knows only the debits from its creation time on.
 func TestCreationTimeHidesNoUnfinishedPayoutWithoutAJournal(t *testing.T) {
+	for _, hasPrunedDebits := range []bool{false, true} {
+		f := newFixture(t)
+		f.options.Name = "march"
+		f.interruptPayout([]Row{alice, bob}, bob.Reference)
+		f.deleteJournal()
+		if f.now = f.now.Add(time.Hour); hasPrunedDebits {
+			f.prunedTime = f.now.Add(-protocol.HistoryDuration)
+		}
+		f.options.Name, f.options.CreatedAt = "retry", f.now
+		f.requireStopped(ErrOtherPayout, alice, bob)
+		f.requirePaid(carol)
+	}
+}
+
+// No journal, validator or gateway has the debits of march.
+func TestCreationTimeHidesNoPrunedPayout(t *testing.T) {
 	f := newFixture(t)
 	f.options.Name = "march"
 	f.interruptPayout([]Row{alice, bob}, bob.Reference)
 	f.deleteJournal()
-	f.options.Name, f.options.CreatedAt = "retry", f.now.Add(time.Second)
+	f.prunedTime, f.now = f.now.Add(time.Second), f.now.Add(protocol.HistoryDuration)
+	f.options.Name, f.options.CreatedAt = "retry", f.now
 	_, _ = f.runPayout(alice, bob)
 	knownbug.Expect(t, "created-at-other-name", knownbug.Checks{
 		Fixed: func(t testing.TB) { require.Equal(t, alice.Amount, f.received[alice.Payee]) },

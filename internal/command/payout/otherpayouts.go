@@ -1,9 +1,14 @@
 package payout
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -16,21 +21,39 @@ func (r *run) checkOtherVersions(versions []*version) error {
 		if r.IgnoresOtherPayouts || isExempt || v.Name == r.Name || v.IsFinished {
 			continue
 		}
-		if row := v.findEqualRow(r.plan); row != nil {
+		if row := v.findEqualRow(r.plan.listOpenRows()); row != nil {
 			return fmt.Errorf("line %d: %w, which is unfinished: %s", row.LineNumber, ErrOtherPayout, describeName(v.Name))
 		}
 	}
 	return nil
 }
 
+// selectReadTime returns a time before CreatedAt if those debits are available, because CreatedAt says nothing of other names.
+func (r *run) selectReadTime(ctx context.Context) (time.Time, error) {
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	for _, readTime := range []time.Time{{}, r.startTime.Add(time.Hour - protocol.HistoryDuration)} {
+		if !r.checksOtherPayouts() || !readTime.Before(r.CreatedAt) || ctx.Err() != nil {
+			break
+		}
+		_, err := r.Payer.ListDebits(ctx, readTime)
+		if _, isMissing := errors.AsType[*client.UncheckedOrderError](err); !isMissing && !errors.Is(err, client.ErrInvalidOrder) {
+			return readTime, err
+		}
+	}
+	return r.CreatedAt, nil
+}
+
+func (r *run) checksOtherPayouts() bool { return !r.IsIdempotencyKey && !r.IgnoresOtherPayouts }
+
 // checkOtherPayouts refuses open rows if the ledger shows a payout that the user may have meant to continue. Without a name, that is
 // any payout with an equal row. A new name repeats a finished payout, and an idempotency key is never mistaken.
 func (r *run) checkOtherPayouts() error {
-	if r.IsIdempotencyKey {
+	if !r.checksOtherPayouts() {
 		return nil
 	}
 	for _, h := range r.histories {
-		if l := h.findLineage(r.rowsTag); h != r.history && l != nil && r.hasPrecedence(l) && !r.isSuperseded(h, l) {
+		if l := h.findLineage(r.rowsTag); h != r.history && l != nil && l.isCurrent(r.rowsTag) && r.hasPrecedence(l) && !r.isSuperseded(h, l) {
 			return fmt.Errorf("line %d: %w, which is unfinished: %s", r.plan.rows[r.plan.openRows[0]].LineNumber, ErrOtherPayout, r.describePayout(h.tag, l.latest.debit.Transfer.ID))
 		}
 	}
@@ -40,10 +63,8 @@ func (r *run) checkOtherPayouts() error {
 			return false
 		}
 		// A payout that has paid a row since this one began may have been meant to pay its rest.
-		return r.Name == "" || r.history.hasBegunBefore(index) || other != nil && slices.ContainsFunc(other.lineages, func(l *lineage) bool {
-			owner := other.owners[index]
-			return (owner == l || owner == nil && !l.latest.isSeparate) && r.hasPrecedence(l)
-		})
+		return r.Name == "" || r.history.hasBegunBefore(index) || index > r.start.lastIndex || other != nil &&
+			slices.ContainsFunc(slices.Collect(maps.Values(other.lineages)), func(l *lineage) bool { return other.ownsRow(l, index) && r.hasPrecedence(l) })
 	})
 	if row == nil {
 		return nil
@@ -61,7 +82,7 @@ func (r *run) hasPrecedence(other *lineage) bool {
 func (r *run) isSuperseded(h *history, l *lineage) bool {
 	for _, other := range r.histories {
 		finished := other.findLineage(l.latest.rows)
-		if l.lastPaidIndex == 0 && other != h && finished != nil && !finished.isUnfinished &&
+		if l.lastPaidIndex == 0 && other != h && finished != nil && finished.isCurrent(l.latest.rows) && !finished.isUnfinished &&
 			(h.hasBegunBefore(finished.lastPaidIndex) || h.tag == computePayoutTag("")) {
 			return true
 		}

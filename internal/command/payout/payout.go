@@ -82,7 +82,9 @@ type run struct {
 	version   *version
 	rowsTag   rowsTag
 	startTime time.Time
-	recorded  []payerrecord.Transfer
+	// readTime is the time from which the run reads the debits.
+	readTime time.Time
+	recorded []payerrecord.Transfer
 
 	// start is from the first read of the ledger, or nil. The fields below it are from the latest.
 	start     *startState
@@ -90,10 +92,13 @@ type run struct {
 	debits    []client.Debit
 	histories map[payoutTag]*history
 	history   *history
+	lineage   *lineage
 	versions  []*version
 	plan      *plan
 	schedule  *schedule // Of plan, or nil.
 
+	// canReplace tells that the file may be a correction of the current one of lineage.
+	canReplace bool
 	// isPlanChecked tells that the open rows are meant to be paid.
 	isPlanChecked bool
 	hasSigned     bool // A row.
@@ -112,7 +117,7 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 		orders[index] = row.Order
 	}
 	r := &run{
-		Options: options, store: versionStore{options.JournalDirectories, options.Networks}, plan: newEmptyPlan(rows), history: new(history), startTime: time.Now(),
+		Options: options, store: versionStore{options.JournalDirectories, options.Networks}, plan: newEmptyPlan(rows), history: new(history), lineage: new(lineage), startTime: time.Now(),
 		version: &version{
 			Network: options.Networks[len(options.Networks)-1], Name: options.Name, FileName: options.FileName, RowsHash: payerrecord.HashRows(orders), UsesMarkers: true,
 		},
@@ -122,7 +127,7 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 	if r.isNewEntry && errors.Is(err, ErrOtherPayout) { // It has stopped after its marker, so nothing is left to repeat.
 		_ = r.version.removeEntry() // The journal may have refused it.
 	}
-	isFileAmbiguous := errors.Is(err, ErrOtherFile) || errors.Is(err, ErrChangedFile)
+	isFileAmbiguous := errors.Is(err, ErrOtherFile) || errors.Is(err, ErrChangedFile) || errors.Is(err, ErrAmbiguousCorrection)
 	if !isFileAmbiguous {
 		err = errors.Join(err, r.plan.checkOutcomes())
 	}
@@ -164,6 +169,9 @@ func (r *run) payRows(ctx context.Context) (err error) {
 		r.CreatedAt = time.Time{}
 	}
 	if r.recorded, err = r.Records.ReadPayout(ctx, r.RecordPath); err != nil {
+		return markUnknown(err)
+	}
+	if r.readTime, err = r.selectReadTime(ctx); err != nil {
 		return markUnknown(err)
 	}
 	for minMarkerCount := 0; ; {
@@ -258,7 +266,7 @@ func (r *run) readAccount(ctx context.Context) error {
 	if err != nil {
 		return markUnknown(err)
 	}
-	debits, err := r.Payer.ListDebits(ctx, r.CreatedAt)
+	debits, err := r.Payer.ListDebits(ctx, r.readTime)
 	if err != nil {
 		return markUnknown(err)
 	}
@@ -284,12 +292,14 @@ func (r *run) markFinished() {
 		}
 	}
 	err := errors.Join(payerrecord.MarkFinished(recorded), r.store.addVersion(r.version, nil))
-	isCurrent := r.history.getCurrent() == nil || r.history.isCurrent(r.rowsTag)
-	// IsResume replaces nothing if it continues a separate file, or repeats a finished one.
-	isCorrection := r.IsResume && (r.isNewEntry || !r.isSeparate()) && (r.hasEntry || !r.hasFinishedEntry())
+	isCurrent := r.lineage.latest == nil || r.lineage.isCurrent(r.rowsTag)
 	for _, v := range r.store.listVersions() {
-		isReplaced := isCurrent && (r.Name != "" || isCorrection || v.matchesFile(r.FileName))
+		l := r.history.findLineage(v.getRowsTag())
+		// A file without a marker has no lineage. If it is of an earlier release, it may have paid rows, so its path alone does not suffice.
+		isOverwritten := (v.UsesMarkers || r.IsResume && r.start.history.lineages[r.lineage.id] == nil) && !v.IsFinished && v.matchesFile(r.FileName)
+		isReplaced := isCurrent && (r.Name != "" || l == r.lineage || l == nil && (isOverwritten || r.correctsVersion(v)))
 		if v.Name == r.Name && !v.IsFinished && (isReplaced || v.RowsHash == r.version.RowsHash) {
+			v.UsesMarkers = v.UsesMarkers || l != nil // Through a lagging node, a finished entry without markers looks replaced.
 			err = errors.Join(err, v.markFinished())
 		}
 	}

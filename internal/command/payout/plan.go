@@ -133,6 +133,13 @@ func (p *plan) assignIDs(id rowID, usedTags map[rowTag]bool, nextAttempts map[ro
 	return nil
 }
 
+func (p *plan) listOpenRows() (rows []Row) {
+	for _, index := range p.openRows {
+		rows = append(rows, p.rows[index])
+	}
+	return rows
+}
+
 // findRow returns the first row whose payment matches, or nil.
 func (p *plan) findRow(matches func(*payment) bool) *Row {
 	if index := slices.IndexFunc(p.payments, func(paid *payment) bool { return paid != nil && matches(paid) }); index >= 0 {

@@ -15,10 +15,6 @@ func (r *run) hasOtherRows(v *version) bool { return v.RowsHash != r.version.Row
 
 func (r *run) isOwnVersion(v *version) bool { return v.Name == r.Name && !r.hasOtherRows(v) }
 
-func (r *run) hasFinishedEntry() bool {
-	return slices.ContainsFunc(r.versions, func(v *version) bool { return r.isOwnVersion(v) && v.IsFinished })
-}
-
 // isReplacement reports whether transfers for other rows may be pending, or may yet be signed.
 func (r *run) isReplacement() bool {
 	h := r.history
@@ -28,8 +24,8 @@ func (r *run) isReplacement() bool {
 
 // selectMarker returns the marker that the ledger needs before the run can go on, or nil.
 func (r *run) selectMarker() *marker {
-	h, openCount := r.history, len(r.plan.openRows)
-	next := &marker{rows: r.rowsTag, paidCount: h.paidCount + openCount, isReplacement: r.isReplacement(), isSeparate: r.isSeparate()}
+	h, l, openCount := r.history, r.lineage, len(r.plan.openRows)
+	next := &marker{rows: r.rowsTag, lineageID: l.id, paidCount: h.paidCount + openCount, isReplacement: r.isReplacement()}
 	if openCount > 0 {
 		if h.isCurrent(r.rowsTag) && h.permitsRows() {
 			return nil
@@ -39,10 +35,9 @@ func (r *run) selectMarker() *marker {
 		}
 		return next
 	}
-	// A correction that only removes rows must still cancel them. A file without a name that has finished corrects no later one.
-	isCorrection := r.isCorrection() && !h.isCurrent(r.rowsTag) && (h.getCurrent() != nil || r.mayHaveUnmarkedTransfers(r.hasOtherRows)) &&
-		(r.Name != "" || !h.hasVersion(r.rowsTag) && !r.hasFinishedEntry())
-	if h.paidCount > 0 && (isCorrection || h.isCurrent(r.rowsTag) && h.isUnfinished() || h.isSuspended(r.rowsTag) && !h.isUnfinished()) {
+	// A correction that only removes rows must still cancel them. A file whose rows other files have paid must be marked as finished.
+	isCorrection := r.isCorrection() && !l.isCurrent(r.rowsTag) && (h.getCurrent() != nil || r.mayHaveUnmarkedTransfers(r.hasOtherRows))
+	if h.paidCount > 0 && (isCorrection || l.isCurrent(r.rowsTag) && l.isUnfinished && (h.isCurrent(r.rowsTag) || !h.isUnfinished())) {
 		return next
 	}
 	return nil
@@ -68,12 +63,12 @@ func (r *run) commitMarker(ctx context.Context, next *marker) error {
 func (r *run) awaitOtherVersion(ctx context.Context) (isReady bool, err error) {
 	h := r.history
 	switch {
+	case r.selectMarker() != nil && r.isOtherFileActive():
+		return false, r.awaitOtherFile(ctx)
 	case len(r.plan.openRows) == 0:
 		return true, nil
 	case slices.ContainsFunc(r.versions, func(v *version) bool { return v.Name == r.Name && !v.UsesMarkers && r.hasOtherRows(v) && v.isRunning() }):
 		return false, fmt.Errorf("%w: an earlier release is running this payout with other rows; repeat the command once it has ended", client.ErrOutcomeUnknown)
-	case r.isOtherFileActive() && !r.isCorrection():
-		return false, r.awaitUnnamedPayout(ctx)
 	case h.getCurrent() == nil && r.isReplacement() && !r.IsResume && r.start.getExpiryTime().Time().Sub(r.balance.BlockTime.Time()) < r.Timeout:
 		// A release without markers obeys none, so a run that can outlast its transfers saves the fee of the first.
 		return false, r.awaitBlockTime(ctx, r.start.getExpiryTime(), "transfers of an earlier release can still execute")
@@ -83,17 +78,26 @@ func (r *run) awaitOtherVersion(ctx context.Context) (isReady bool, err error) {
 	return true, nil
 }
 
-// isOtherFileActive reports whether the current file is another one, which is unfinished and has had a debit within the execution window.
+// isOtherFileActive reports whether the run must wait for an unfinished file that has had a debit within the execution window.
+// That is a file of another lineage, which the next marker would cancel. Before a payout begins, it is also one of another name whose
+// rows the journal lacks, because only its debits can show a common row.
 func (r *run) isOtherFileActive() bool {
-	h := r.history
-	return h.isUnfinished() && !h.isCurrent(r.rowsTag) && r.balance.BlockTime <= max(h.lastTime, h.getExpiryTime()).Add(protocol.ExecutionWindow)
+	for _, h := range r.histories {
+		if !h.isUnfinished() || r.balance.BlockTime > h.lastTime.Add(protocol.ExecutionWindow) {
+			continue
+		}
+		isListed := slices.ContainsFunc(r.versions, func(v *version) bool { return v.getRowsTag() == h.getCurrent().rows })
+		if h == r.history && h.getCurrent().lineageID != r.lineage.id || h != r.history && r.checksOtherPayouts() && r.lineage.latest == nil && !isListed {
+			return true
+		}
+	}
+	return false
 }
 
-// awaitUnnamedPayout waits while another file without a name is being paid, because both share their keys and markers.
-func (r *run) awaitUnnamedPayout(ctx context.Context) error {
+func (r *run) awaitOtherFile(ctx context.Context) error {
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
-	const reason = "another file without a name is being paid"
+	const reason = "another file, which can have equal rows, is being paid"
 	r.OnWait(protocol.ExecutionWindow, reason)
 	for r.isOtherFileActive() {
 		blockTime := r.balance.BlockTime.Add(time.Second)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -95,13 +94,7 @@ func TestCorrectionIgnoresALateRowOfAnotherFile(t *testing.T) {
 	f.interruptPayout([]Row{unrelatedRow})
 	f.options.OnWait = func(time.Duration, string) { f.deliverAllPending(time.Now().Add(time.Second)) }
 	f.selectFile("/rows.csv", true)
-	_, _ = f.runPayout(alice, bob)
-	_, err := f.runPayout(alice, bob)
-	knownbug.Expect(t, "clients7-6", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.NoError(t, err) },
-		Bound: func(t testing.TB) { require.ErrorIs(t, err, ErrChangedRow) },
-	})
-	f.requirePaid(alice, bob, unrelatedRow)
+	f.requirePaid(alice, bob)
 	f.requireReceived(alice, bob, unrelatedRow)
 }
 
@@ -113,11 +106,134 @@ func TestMaxChargeOfACorrectionCountsNoOtherFile(t *testing.T) {
 	f.requirePaid(carol, unrelatedRow)
 	f.selectFile("/rows.csv", true)
 	f.options.MaxCharge = new(protocol.Amount(4))
-	_, err := f.runPayout(alice, bob)
-	knownbug.Expect(t, "clients7-7", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.NoError(t, err) },
-		Bound: func(t testing.TB) {
-			require.ErrorContains(t, err, (&client.ChargeError{Required: 6, Limit: 4}).Error())
-		},
-	})
+	require.EqualValues(t, 4, f.requirePaid(alice, bob).MaxCharge)
+}
+
+func TestCorrectionFinishesNoOtherFile(t *testing.T) {
+	for _, hasJournal := range []bool{true, false} {
+		f := newFixture(t)
+		if !hasJournal {
+			f.options.JournalDirectories = nil
+		}
+		f.requirePaid(carol)
+		f.selectFile("/other.csv", false)
+		f.interruptPayout([]Row{alice, bob}, bob.Reference)
+		f.selectFile("/rows.csv", true)
+		f.requirePaid(carol, unrelatedRow)
+		f.selectFile("/other.csv", false)
+		f.options.Name = "march"
+		_, err := f.runPayout(alice, bob)
+		require.Equal(t, alice.Amount, f.received[alice.Payee])
+		require.ErrorIs(t, err, ErrOtherPayout)
+		f.options.Name = ""
+		f.requirePaid(alice, bob)
+		f.requireReceived(alice, bob, carol, unrelatedRow)
+	}
+}
+
+// requireUnfinished requires that the file without a name at fileName stops another name, and continues without a flag.
+func (f *fixture) requireUnfinished(fileName string, rows ...Row) {
+	f.t.Helper()
+	f.selectFile(fileName, false)
+	f.options.Name, f.options.IgnoresOtherPayouts = "march", false
+	f.requireStopped(ErrOtherPayout, rows...)
+	f.options.Name = ""
+	f.requirePaid(rows...)
+}
+
+func TestAmbiguousCorrectionIsRefused(t *testing.T) {
+	dave := newRow(5, 4, 40, "d")
+	for name, test := range map[string]struct {
+		otherFile, correction []Row
+		hasPaidRows           bool
+	}{
+		"no row in common with a partly paid file": {correction: []Row{dave}, hasPaidRows: true},
+		"two files without a paid row":             {otherFile: []Row{carol}, correction: []Row{dave}},
+		"paid rows of two files":                   {otherFile: []Row{unrelatedRow, carol}, correction: []Row{alice, unrelatedRow, dave}, hasPaidRows: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, lostReferences := newFixture(t), []string{bob.Reference, carol.Reference}
+			if !test.hasPaidRows {
+				lostReferences = nil
+			}
+			f.interruptPayout([]Row{alice, bob}, lostReferences...)
+			if f.selectFile("/other.csv", false); test.otherFile != nil {
+				f.interruptPayout(test.otherFile, lostReferences...)
+			}
+			f.selectFile("/fixed.csv", true)
+			require.Equal(t, len(test.correction), f.requireStopped(ErrAmbiguousCorrection, test.correction...).UnknownCount)
+			f.options.IgnoresOtherPayouts = true
+			f.requirePaid(test.correction...)
+			f.requireUnfinished("/rows.csv", alice, bob)
+		})
+	}
+}
+
+func TestJournalIdentifiesTheCorrectedFile(t *testing.T) {
+	for fileName, correction := range map[string][]Row{"/rows.csv": {carol}, "/fixed.csv": {alice, carol}} {
+		f := newFixture(t)
+		f.interruptPayout([]Row{alice, bob})
+		f.selectFile("/other.csv", false)
+		f.interruptPayout([]Row{unrelatedRow})
+		f.selectFile(fileName, true)
+		f.requirePaid(correction...)
+		f.deleteJournal()
+		f.selectFile("/rows.csv", false)
+		f.requireStopped(ErrChangedFile, alice, bob)
+		f.requireUnfinished("/other.csv", unrelatedRow)
+		f.requireReceived(append(correction, unrelatedRow)...)
+	}
+}
+
+func TestReusedPathFinishesNoPartlyPaidFile(t *testing.T) {
+	for _, hasMarker := range []bool{true, false} {
+		f := newFixture(t)
+		if hasMarker {
+			f.interruptPayout([]Row{alice, bob}, bob.Reference)
+		} else {
+			f.interruptUnmarkedPayout([]Row{alice, bob}, 1)
+		}
+		f.requirePaid(carol)
+		f.requireUnfinished("/rows.csv", alice, bob)
+		f.requireReceived(alice, bob, carol)
+	}
+}
+
+func TestReplacedUnmarkedFileWithoutAPaidRowStops(t *testing.T) {
+	f := newFixture(t)
+	f.interruptUnmarkedPayout([]Row{bob}, 0)
+	f.selectFile("/rows.csv", true)
+	f.requirePaid(carol)
+	f.selectFile("/rows.csv", false)
+	f.requireStopped(ErrChangedFile, bob)
+}
+
+func TestFinishedUnmarkedFileIsNotReplacedForALaggingNode(t *testing.T) {
+	f := newFixture(t)
+	f.interruptUnmarkedPayout([]Row{alice, bob}, 1)
+	haltTime := protocol.NewTimestamp(f.now)
+	f.requirePaid(alice, bob)
+	f.haltTime = haltTime
+	f.requireStopped(client.ErrOutcomeUnknown, alice, bob)
+}
+
+func TestCorrectionAtAReusedPathReplacesOnlyItsOwnFile(t *testing.T) {
+	dave := newRow(5, 4, 40, "d")
+	for _, hasMarker := range []bool{true, false} {
+		for _, correction := range [][]Row{{unrelatedRow, dave}, {dave}} {
+			f := newFixture(t)
+			if hasMarker {
+				f.interruptPayout([]Row{alice, bob}, bob.Reference)
+			} else {
+				f.interruptUnmarkedPayout([]Row{alice, bob}, 1)
+			}
+			f.interruptPayout([]Row{unrelatedRow, carol}, carol.Reference)
+			f.options.IsResume = true
+			f.requirePaid(correction...)
+			f.options.IsResume = false
+			f.requireStopped(ErrChangedFile, unrelatedRow, carol)
+			f.requireUnfinished("/rows.csv", alice, bob)
+			f.requireReceived(alice, bob, unrelatedRow, dave)
+		}
+	}
 }

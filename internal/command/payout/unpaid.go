@@ -14,9 +14,9 @@ import (
 
 // startState is what the first read of a run has shown.
 type startState struct {
-	bound      protocol.Timestamp  // See orders.GetStartBound.
-	lastIndex  protocol.DebitIndex // Of the payer's debits.
-	debitCount int                 // Of the payout.
+	bound     protocol.Timestamp  // See orders.GetStartBound.
+	lastIndex protocol.DebitIndex // Of the payer's debits.
+	history   *history
 	// mayHaveTransfers tells that an earlier run may have pending transfers.
 	mayHaveTransfers bool
 }
@@ -26,7 +26,7 @@ func (s *startState) getExpiryTime() protocol.Timestamp { return s.bound.Add(pro
 
 func (r *run) newStartState() *startState {
 	s := &startState{
-		bound: orders.GetStartBound(r.startTime, r.balance.Timestamp), debitCount: r.history.getDebitCount(),
+		bound: orders.GetStartBound(r.startTime, r.balance.Timestamp), history: r.history,
 		mayHaveTransfers: r.history.permitsRows() || r.balance.BlockTime <= r.history.getExpiryTime() || r.mayHaveUnmarkedTransfers(func(*version) bool { return true }),
 	}
 	if len(r.debits) > 0 {
@@ -58,7 +58,7 @@ func (r *run) proveUnpaid(ctx context.Context, cause error) error {
 		return err
 	}
 	isRunning := slices.ContainsFunc(r.store.listVersions(), func(v *version) bool { return v.Name == r.Name && v.isRunning() })
-	if isRunning || r.history.getDebitCount() > r.start.debitCount+r.ownDebitCount {
+	if isRunning || r.history.getDebitCount() > r.start.history.getDebitCount()+r.ownDebitCount {
 		return fmt.Errorf("%w: another run of this payout has been active; repeat the command", client.ErrOutcomeUnknown)
 	}
 	return nil

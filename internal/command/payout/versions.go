@@ -178,16 +178,14 @@ func (v *version) writeRows(rows []Row) error {
 	return storage.WritePlainFile(v.path+rowsSuffix, digests)
 }
 
-// findEqualRow returns the first open row of p that the unfinished version v has too, or nil.
-func (v *version) findEqualRow(p *plan) *Row {
+// findEqualRow returns the first of rows that the unfinished version v has too, or nil.
+func (v *version) findEqualRow(rows []Row) *Row {
 	digests := make(map[rowDigest]bool)
 	for data, size := readFileOrNil(v.path+rowsSuffix), len(rowDigest{}); len(data) >= size; data = data[size:] {
 		digests[rowDigest(data)] = true
 	}
-	for _, index := range p.openRows {
-		if digests[hashRow(p.rows[index].Order)] {
-			return &p.rows[index]
-		}
+	if index := slices.IndexFunc(rows, func(row Row) bool { return digests[hashRow(row.Order)] }); index >= 0 {
+		return &rows[index]
 	}
 	return nil
 }
