@@ -44,7 +44,7 @@ const (
 func (t Table) GetLayout() trie.Layout {
 	return [TableCount]trie.Layout{
 		TableAccounts: {KeySize: accountKeySize, RecordSize: accountKeySize + 8 + 8, PartitionBits: 5, LeafCapacity: 20},
-		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8 + 8, PartitionBits: ReplayPartitionBits, LeafCapacity: 12, IsInsertOnly: true},
+		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8 + 8, PartitionBits: ReplayPartitionBits, LeafCapacity: 12, PaddingBits: 8*slotKeySize - SlotBits, IsInsertOnly: true},
 		TableHolds:    {KeySize: holdKeySize, RecordSize: holdRecordSize, PartitionBits: 7, LeafCapacity: 10},
 		TablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 4, LeafCapacity: 28, IsInsertOnly: true},
 		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2 + 8, PartitionBits: ReplayPartitionBits, LeafCapacity: 16},

@@ -101,21 +101,21 @@ func (l *Layout) startSearch(r *run, keyBits uint64) search {
 	if len(r.getDirectory()) == 0 {
 		s.start, s.end = l.findPrefix(r, Prefix{Key: binary.BigEndian.AppendUint64(make([]byte, 0, 8), keyBits), BitCount: maxPartitionBits})
 	}
-	s.estimate = s.start + int(getFraction(keyBits)*int64(s.end-s.start)>>fractionBits)
+	s.estimate = s.start + int(l.getFraction(keyBits)*int64(s.end-s.start)>>fractionBits)
 	return s
 }
 
 const fractionBits = 30
 
 // getFraction returns the position of a key among the possible keys of its directory entry.
-func getFraction(keyBits uint64) int64 {
-	return int64(keyBits << maxPartitionBits >> (64 - fractionBits))
+func (l *Layout) getFraction(keyBits uint64) int64 {
+	return int64(keyBits << (maxPartitionBits + l.PaddingBits) >> (64 - fractionBits))
 }
 
 // refineEstimate moves the estimate by the expected number of records between its key and the searched one.
 func (s *search) refineEstimate(l *Layout) {
 	if s.start < s.end {
-		distance := getFraction(s.keyBits) - getFraction(loadBits(l.getRecord(s.run.data, s.estimate)))
+		distance := l.getFraction(s.keyBits) - l.getFraction(loadBits(l.getRecord(s.run.data, s.estimate)))
 		step := int((distance*int64(s.end-s.start) + 1<<(fractionBits-1)) >> fractionBits)
 		s.estimate = min(max(s.estimate+step, s.start), s.end-1)
 	}

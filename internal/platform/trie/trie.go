@@ -27,6 +27,8 @@ type Layout struct {
 	RecordSize    int // even, and at least 8
 	PartitionBits int
 	LeafCapacity  int // records in one leaf of a run's Merkle tree
+	// PaddingBits is the number of zero bits that follow the first 12 bits of each key. It affects only the speed of lookups.
+	PaddingBits int
 	// IsInsertOnly promises that no merge is needed to reclaim space: an update repeats a stored key only if each
 	// DeleteFunc that selects the new record also selects the old one.
 	IsInsertOnly bool
