@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unsafe"
 )
 
@@ -17,6 +18,9 @@ var ErrMalformed = errors.New("malformed encoding")
 
 // maxPreallocatedElements bounds the allocation that an unverified element count can cause.
 const maxPreallocatedElements = 256
+
+// listGrowthFactor bounds the further capacity of a longer list, as a multiple of its decoded elements.
+const listGrowthFactor = 7
 
 // Value is a type with a canonical encoding. Code must not write to the value while encoding.
 type Value interface {
@@ -196,6 +200,10 @@ func Uint[T Integer](c *Codec, value *T) {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
 		return
 	}
+	if len(c.buffer) > 0 && c.buffer[0] < 0x80 { // Most integers have one byte.
+		*value, c.buffer = T(c.buffer[0]), c.buffer[1:]
+		return
+	}
 	number, length := binary.Uvarint(c.buffer)
 	switch {
 	case length <= 0:
@@ -236,6 +244,9 @@ func ListInto[S ~[]T, T any](c *Codec, list *S, storage S, limit int, codeElemen
 	}
 	for index := 0; index < count && c.err == nil; index++ {
 		if c.decoding {
+			if index == cap(*list) { // The elements so far justify the memory, and append would grow by only a quarter.
+				*list = slices.Grow(*list, min(count-index, listGrowthFactor*index))
+			}
 			var zero T
 			*list = append(*list, zero)
 		}
