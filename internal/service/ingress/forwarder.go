@@ -263,8 +263,8 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 		f.route.demotePeer(refusal.Relay)
 	case reason == BusyOverloaded:
 		f.overloadEndTime = now + delay
-	case reason == BusyPayerOverShare: // A payer's refused witnesses cost the links at most a small block in each delay.
-		f.payerEndTimes[e.transfer.GetSigner()] = now + delay*time.Duration(max(e.transfer.GetWeight()/proposer.FullBlockPayments, 1))
+	case reason == BusyPayerOverShare:
+		f.payerEndTimes[e.transfer.GetSigner()] = now + delay
 	}
 	if f.refused == nil || f.Loop.Random().IntN(2) == 0 { // A fixed choice would let the leader show only exempt payers.
 		f.refused = e.transfer

@@ -71,7 +71,7 @@ type entry struct {
 	offerTime      time.Duration        // Since when it waits for the current leader.
 	// unpaidProofCount is the number of proofs that were fetched for its payees. It becomes 0 if the transfer executes.
 	unpaidProofCount  int
-	windowByteCount   int                  // In table.proofWindows.
+	windowByteCount   int                  // In table.proofWindow.
 	nextWitnessHeight protocol.RootHeight  // The first at which proofs may be requested again.
 	proofReservation  *bounded.Reservation // In table.witnessQuota.
 }
@@ -98,14 +98,14 @@ type table struct {
 	guarantees   guaranteeTable
 	proofBudget  proofBudget
 	witnessQuota *bounded.Quota
-	proofWindows proofWindows
+	proofWindow  proofWindow
 }
 
 func newTable(env *environment) *table {
 	return &table{
 		environment: env, entries: make(map[protocol.TransferKey][]*entry), quota: bounded.NewEvictingQuota(maxOpenPayments),
 		outbox: outbox{loop: env.Loop, pending: make(map[outboxKey]*Notification)}, guarantees: newGuaranteeTable(),
-		proofBudget: proofBudget{environment: env}, witnessQuota: bounded.NewQuota(maxWitnessBytes), proofWindows: make(proofWindows),
+		proofBudget: proofBudget{environment: env}, witnessQuota: bounded.NewQuota(maxWitnessBytes), proofWindow: proofWindow{payerCounts: make(map[protocol.Address]int)},
 	}
 }
 

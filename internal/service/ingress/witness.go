@@ -51,7 +51,7 @@ func (a *admitter) needsWitness(e *entry, state *ledger.State, batch *witnessBat
 	if len(payees) == 0 {
 		return false
 	}
-	if !a.proofWindows.reserveBytes(e, len(payees)*requestedProofBytes) {
+	if !a.proofWindow.reserveBytes(e, len(payees)*requestedProofBytes) {
 		a.getForwarder(e.request.Shard).refuseEntry(e, BusyPayerOverShare)
 		return true
 	}
@@ -96,7 +96,7 @@ func (t *table) reserveWitness(e *entry, byteCount int) {
 
 // releaseWitness frees the proofs of e, and their share of maxWitnessBytes.
 func (t *table) releaseWitness(e *entry) {
-	t.proofWindows.setBytes(e, 0)
+	t.proofWindow.setBytes(e, 0)
 	e.proofReservation.Release()
 	e.proofReservation = nil
 	if e.transfer.Witness != nil {
@@ -165,14 +165,34 @@ func (a *admitter) attachWitnesses(r *request, completed []*pendingWitness) {
 		case pending.isOutdated:
 			r.waitingEntries = append(r.waitingEntries, e)
 		default:
-			e.transfer, entries = state.AttachProofs(e.transfer, pending.proofs), append(entries, e)
-			if e.windowByteCount > 0 || pending.byteCount > maxLightProofBytes {
-				a.proofWindows.setBytes(e, e.transfer.Witness.GetSize())
+			e.transfer = state.AttachProofs(e.transfer, pending.proofs)
+			if reason := a.checkWitnessSize(e, len(pending.proofs)); reason != NotBusy {
+				e.unpaidProofCount += pending.byteCount / requestedProofBytes
+				a.releaseWitness(e)
+				a.forwarders[r.Shard].refuseEntry(e, reason)
+			} else {
+				entries = append(entries, e)
 			}
 		}
 	}
 	a.admitAgain(r, entries)
 	a.recheckWaiting(r)
+}
+
+// checkWitnessSize puts the true size of the witness of e in the window. One that is far larger than requested must pass the
+// window again, because payers can inflate a proof of absence with credits to its inbox bucket.
+func (t *table) checkWitnessSize(e *entry, proofCount int) BusyReason {
+	size := e.transfer.Witness.GetSize()
+	t.proofWindow.setBytes(e, 0)
+	switch {
+	case e.transfer.GetWeight() > protocol.MaxTransferWeight: // The bucket empties within a few blocks.
+		return BusyDestination
+	case size > maxLightProofBytes && size <= 2*proofCount*requestedProofBytes:
+		t.proofWindow.setBytes(e, size)
+	case !t.proofWindow.reserveBytes(e, size):
+		return BusyPayerOverShare
+	}
+	return NotBusy
 }
 
 // renewWitness takes an entry that the leader could not execute. It reports whether this node's state shows the witness

@@ -63,3 +63,18 @@ func TestProofsOfOneResponseRepeatAtMostAWholeInbox(t *testing.T) {
 	require.NoError(t, provePayees(protocol.MaxBlockCredits/protocol.MaxBlockPayments))
 	require.ErrorIs(t, provePayees(protocol.MaxBlockCredits/protocol.MaxBlockPayments+1), query.ErrBusy)
 }
+
+// Each transfer has too few payees for the window, but its proofs have 1 MB.
+func TestInflatedProofsOfOnePayerStayWithinItsWindow(t *testing.T) {
+	f, payments := newFullBucketFixture(t, 2048)
+	f.Shards[0].IsFrozen = true
+	payer, transfers := ledgertest.FindAccount(f.Chain.State.Slots.SlotTable, 0, 0), make([]*protocol.Transfer, 10)
+	for index := range transfers {
+		transfers[index] = f.NewTransfer(payer, f.Payee, 1, func(transfer *protocol.Transfer) {
+			transfer.Payments, transfer.MaxCharge = payments[:12], protocol.MaxAmount
+		})
+	}
+	f.SubmitTransfers(f.Member, transfers...)
+	f.RunRounds(3)
+	require.InDelta(t, 1<<20, f.Member.Ingress.MeasureWitnesses(), 1<<19)
+}

@@ -281,18 +281,31 @@ func TestMemberBoundsTheProofsThatItHoldsForOneClient(t *testing.T) {
 	}
 	n.requireSettled(n.getFollower(), n.signPayments(n.findAccount(0), protocol.MaxAmount, funding...))
 	n.world.RunFor(time.Second)
-	require.InDelta(t, 2<<14, n.countProofsUntilBusy(payers), 8*protocol.MaxPayees) // An absence is proved twice.
+	const lightPayeeCount = 12 // Such transfers need no window.
+	proofCount, _ := n.submitUntilBusy(slices.Repeat(payers, 20), lightPayeeCount, 20)
+	require.InDelta(t, 2<<14, proofCount, 8*protocol.MaxPayees) // An absence is proved twice.
 }
 
-func TestMemberFetchesOneFullWitnessOfAPayerAheadOfTheBlocks(t *testing.T) {
-	n := startPricedNetwork(t)
-	require.Equal(t, 2*protocol.MaxPayees, n.countProofsUntilBusy(slices.Repeat([]*protocol.SigningKey{n.findAccount(0)}, 20)))
+// A member reserves 1.3 MB for each requested witness, and these turn out to be smaller.
+func TestMemberHoldsABoundedSizeOfHeavyWitnessesAheadOfTheBlocks(t *testing.T) {
+	const fullWitnessBytes = protocol.MaxPayees * 5 << 10
+	for payerCount, maxByteCount := range map[int]int{1: fullWitnessBytes * 2 / 3, 20: 2 * fullWitnessBytes} {
+		n := startPricedNetwork(t)
+		var payers []*protocol.SigningKey
+		for index := range 60 {
+			payers = append(payers, ledgertest.FindAccount(n.root.Slots.SlotTable, 0, index%payerCount))
+		}
+		_, byteCount := n.submitUntilBusy(payers, protocol.MaxPayees, 1)
+		require.InDelta(t, maxByteCount/2, byteCount, float64(maxByteCount/2))
+		require.Positive(t, byteCount)
+	}
 }
 
-// countProofsUntilBusy submits a transfer to MaxPayees new accounts for each of payers, and requires that the last one is refused.
-// No transfer reaches the leader, so the member keeps each witness.
-func (n *network) countProofsUntilBusy(payers []*protocol.SigningKey) (proofCount int) {
-	member := n.getFollower()
+// submitUntilBusy submits a transfer to payeeCount new accounts for each of payers, groupSize at a time, and requires that the last
+// one is refused. No transfer reaches the leader, so the member keeps each witness. It returns the number of requested proofs,
+// and the size of the forwarded witnesses.
+func (n *network) submitUntilBusy(payers []*protocol.SigningKey, payeeCount, groupSize int) (proofCount, byteCount int) {
+	member, isForwarded := n.getFollower(), make(map[protocol.TransferKey]bool)
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var request query.Request
 		if packet.Kind == request.Kind() && codec.Decode(packet.Payload, &request) == nil {
@@ -300,20 +313,26 @@ func (n *network) countProofsUntilBusy(payers []*protocol.SigningKey) (proofCoun
 		}
 		if forward := new(ingress.Forward); packet.Kind == forward.Kind() && codec.Decode(packet.Payload, forward) == nil { // The send buffer must not fill.
 			n.world.After(0, func() { n.world.SendMessage(packet.To, member, &ingress.Acknowledgement{IDs: []uint64{forward.ID}}) })
+			for _, transfer := range forward.Transfers {
+				if !isForwarded[transfer.Key()] {
+					isForwarded[transfer.Key()], byteCount = true, byteCount+transfer.Witness.GetSize()
+				}
+			}
 		}
 		if packet.Kind == ingress.KindForward || packet.Kind == ingress.KindRelay || packet.Kind == ingress.KindSubmit {
 			return hosttest.BlockedLink()
 		}
 		return hosttest.DefaultLink()
 	})
-	payments := n.listNewPayments(protocol.MaxPayees)
+	payments := n.listNewPayments(payeeCount)
 	var result *receipt.Result
-	for _, payer := range payers {
-		result = n.submitTransfer(member, n.signPayments(payer, protocol.MaxAmount, payments...))
-		n.world.RunFor(25 * time.Millisecond)
+	for index, payer := range payers {
+		if result = n.submitTransfer(member, n.signPayments(payer, protocol.MaxAmount, payments...)); (index+1)%groupSize == 0 {
+			n.world.RunFor(25 * time.Millisecond)
+		}
 	}
 	require.Equal(n.t, receipt.StatusBusy, result.Status)
-	return proofCount
+	return proofCount, byteCount
 }
 
 // The leader refuses the transfer, so its entry is closed before the member checks it against blocks.

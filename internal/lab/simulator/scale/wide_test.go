@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/genesis"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -50,11 +49,8 @@ func TestWideTransfersOfManyPayersDelayNoOtherPayer(t *testing.T) {
 	longtest.SkipIfShort(t)
 	t.Parallel()
 	report, takeoverCount := runWideBurst(t, 100, 40)
-	knownbug.Expect(t, "limits4-1", knownbug.Checks{
-		Fixed: func(t testing.TB) {
-			require.Less(t, report.SettleMaxMillis, 4000.0)
-			require.Zero(t, takeoverCount)
-		},
-		Bound: func(t testing.TB) { require.Greater(t, report.Settled, report.Submitted/2) },
-	})
+	require.Equal(t, report.Submitted, report.Settled)
+	require.Less(t, report.SettleMaxMillis, 4000.0)
+	require.GreaterOrEqual(t, report.Burst.Settled, 20)
+	require.Zero(t, takeoverCount)
 }
