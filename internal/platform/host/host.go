@@ -29,6 +29,12 @@ const (
 	KindBaseProbe     Kind = 0xe0
 )
 
+// PriorityCount is the number of Kind bases, which are 32 apart.
+const PriorityCount = 8
+
+// GetPriority returns the send priority of k; 0 is the highest.
+func (k Kind) GetPriority() int { return int(k) / (256 / PriorityCount) }
+
 // Message is a peer-to-peer message. Kind must not read its receiver.
 type Message interface {
 	codec.Value

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/bounded"
@@ -16,7 +17,7 @@ const (
 )
 
 // link is one direction of a machine's network interface. Its connections share the bandwidth in
-// round-robin order, and each delivers its messages in order.
+// round-robin order, and each delivers the messages of one priority in order.
 type link struct {
 	world       *hosttest.World
 	mbps        float64 // 0 means unlimited.
@@ -33,14 +34,20 @@ type flow struct {
 
 type transmission struct {
 	remainingSize int
+	priority      int // 0 is the highest.
 	onDone        func()
 }
 
-// addMessage drops the message if the backlog is full.
-func (f *flow) addMessage(size int, onDone func()) {
-	if f.queuedBytes < maxQueuedBytes {
-		f.queue, f.queuedBytes = append(f.queue, transmission{size, onDone}), f.queuedBytes+size
+// addMessage queues message ahead of those with a lower priority, as package transport does. It drops message if the backlog is full.
+func (f *flow) addMessage(message transmission) {
+	if f.queuedBytes >= maxQueuedBytes {
+		return
 	}
+	index := len(f.queue)
+	for index > 0 && f.queue[index-1].priority > message.priority {
+		index--
+	}
+	f.queue, f.queuedBytes = slices.Insert(f.queue, index, message), f.queuedBytes+message.remainingSize
 }
 
 // takeSegment removes one segment from the backlog, and returns the callbacks of the messages that end in it.
@@ -60,18 +67,18 @@ func newLink(world *hosttest.World, mbps float64) *link {
 	return &link{world: world, mbps: mbps, flows: map[protocol.ValidatorID]*flow{}}
 }
 
-// transmitMessage calls onDone once the connection with peer has carried size more bytes.
-func (l *link) transmitMessage(peer protocol.ValidatorID, size int, onDone func()) {
+// transmitMessage calls message.onDone once the connection with peer has carried message.
+func (l *link) transmitMessage(peer protocol.ValidatorID, message transmission) {
 	if l.mbps == 0 {
-		onDone()
+		message.onDone()
 		return
 	}
 	if f := l.flows[peer]; f != nil {
-		f.addMessage(size, onDone)
+		f.addMessage(message)
 		return
 	}
 	f := &flow{peer: peer}
-	f.addMessage(size, onDone)
+	f.addMessage(message)
 	if l.flows[peer], l.activeFlows = f, append(l.activeFlows, f); len(l.activeFlows) == 1 {
 		l.transmitSegment()
 	}

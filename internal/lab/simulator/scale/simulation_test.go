@@ -91,9 +91,9 @@ func TestConnectionsShareTheBandwidthOfALink(t *testing.T) {
 	world := hosttest.NewWorld(1)
 	l, endTimes := newLink(world, 8*segmentSize), map[string]int64{} // One segment in each microsecond.
 	recordEnd := func(name string) func() { return func() { endTimes[name] = world.Elapsed().Microseconds() } }
-	l.transmitMessage(1, 10*segmentSize, recordEnd("large"))
-	l.transmitMessage(1, segmentSize, recordEnd("same peer"))
-	l.transmitMessage(2, segmentSize, recordEnd("other peer"))
+	l.transmitMessage(1, transmission{10 * segmentSize, 1, recordEnd("large")})
+	l.transmitMessage(1, transmission{segmentSize, 1, recordEnd("same peer")})
+	l.transmitMessage(2, transmission{segmentSize, 1, recordEnd("other peer")})
 	world.RunFor(time.Second)
 	require.Equal(t, map[string]int64{"other peer": 2, "large": 11, "same peer": 12}, endTimes)
 }
@@ -119,7 +119,7 @@ func TestIdleConnectionRepeatsSlowStart(t *testing.T) {
 	measureMessage := func(idleTime time.Duration) time.Duration {
 		world.RunFor(idleTime)
 		start, isSent := world.Elapsed(), false
-		sender.sendMessage((1+2+4)*initialWindow*segmentSize, func() { isSent = true })
+		sender.sendMessage(transmission{(1 + 2 + 4) * initialWindow * segmentSize, 0, func() { isSent = true }})
 		world.RunUntil(func() bool { return isSent }, time.Minute)
 		return world.Elapsed() - start
 	}
@@ -134,11 +134,11 @@ func TestLossLimitsThroughputAndKeepsOrder(t *testing.T) {
 	const messageSize, backlogLength = 12_500, 100
 	var sendMessage func(index int)
 	sendMessage = func(index int) {
-		sender.sendMessage(messageSize, func() {
+		sender.sendMessage(transmission{messageSize, 0, func() {
 			require.Equal(t, sentCount, index)
 			sentCount++
 			world.After(0, func() { sendMessage(index + backlogLength) })
-		})
+		}})
 	}
 	for index := range backlogLength {
 		sendMessage(index)

@@ -54,13 +54,13 @@ func newTCPSender(uplink *link, peer protocol.ValidatorID, roundTrip time.Durati
 	}
 }
 
-// sendMessage calls onSent half a round trip before the receiver can read the whole message.
-func (c *tcpSender) sendMessage(size int, onSent func()) {
+// sendMessage calls message.onDone half a round trip before the receiver can read all of message.
+func (c *tcpSender) sendMessage(message transmission) {
 	if timeoutCount := (c.uplink.world.Elapsed() - c.sendTime) / c.getTimeout(); timeoutCount > 0 && c.inFlightCount == 0 {
 		c.slowStartThreshold = max(c.slowStartThreshold, c.window*3/4)
 		c.window = max(math.Ldexp(c.window, -int(timeoutCount)), min(c.window, initialWindow))
 	}
-	c.addMessage(size, onSent)
+	c.addMessage(message)
 	c.sendSegments()
 }
 
@@ -81,7 +81,7 @@ func (c *tcpSender) sendSegments() {
 func (c *tcpSender) transmitSegment(s *segment) {
 	world := c.uplink.world
 	s.sendTime, c.sendTime = world.Elapsed(), world.Elapsed()
-	c.uplink.transmitMessage(c.peer, s.size, func() {
+	c.uplink.transmitMessage(c.peer, transmission{remainingSize: s.size, onDone: func() {
 		if world.Random().Float64() < c.lossShare {
 			c.loseSegment(s)
 			return
@@ -97,7 +97,7 @@ func (c *tcpSender) transmitSegment(s *segment) {
 				onSent()
 			}
 		}
-	})
+	}})
 }
 
 func (c *tcpSender) loseSegment(s *segment) {
