@@ -10,6 +10,7 @@ import (
 
 // OrderLeaders implements rootchain.Schedule. The candidates take turns in one uniform order for each epoch. That order
 // starts at a member of the previous committee, which receives the closing block and can build on it before it is final.
+// Since version 5, findFallbackLeader selects its second member.
 func (Rules) OrderLeaders(s *rootchain.State, shard protocol.ShardID, previous *rootchain.Term) []protocol.ValidatorID {
 	committee, current := s.Assignment.Shards[shard], &s.Shards[shard].Term
 	order := assignment.ShuffleMembers(s.Assignment.Seed.Derive(rootchain.LabelTerms).Derive(uint64(shard)), committee.Members)
@@ -21,7 +22,27 @@ func (Rules) OrderLeaders(s *rootchain.State, shard protocol.ShardID, previous *
 	if start < 0 {
 		start = max(slices.Index(order, current.Leader), 0)
 	}
-	return rotateLeft(order, start)
+	if order = rotateLeft(order, start); s.ProtocolVersion >= protocol.Version5 {
+		if index := findFallbackLeader(s, shard, order[1:]) + 1; index > 0 {
+			fallback := order[index]
+			order = slices.Insert(slices.Delete(order, index, index+1), 1, fallback)
+		}
+	}
+	return order
+}
+
+// findFallbackLeader returns the index in ids of the leader that takes over if an epoch's first one fails, or -1. It is the
+// outgoing leader, or else one that has completed a term and failed none, so that faulty leaders seldom follow each other.
+func findFallbackLeader(s *rootchain.State, shard protocol.ShardID, ids []protocol.ValidatorID) int {
+	record, committee := s.Shards[shard], s.Assignment.Shards[shard]
+	if index := slices.Index(ids, record.Term.Leader); index >= 0 && record.Head.Height > 0 && record.Head.Term == record.Term.Number {
+		return index
+	}
+	counts := s.CountTerms(committee)
+	return slices.IndexFunc(ids, func(id protocol.ValidatorID) bool {
+		seat, _ := committee.FindSeat(id)
+		return counts[seat].LedTerms > 0 && counts[seat].FailedTerms == 0
+	})
 }
 
 func rotateLeft(ids []protocol.ValidatorID, count int) []protocol.ValidatorID {

@@ -262,3 +262,22 @@ func TestLongTermEndsAndReplacesItsAbsentSuccessors(t *testing.T) {
 	d.runFor(12 * d.State.Parameters.TermDuration)
 	require.Equal(t, successor, d.State.Shards[0].Term)
 }
+
+func TestL2ProvenLeaderTakesOverFromTheFirstLeaderOfAnEpoch(t *testing.T) {
+	d := newDriver(t, newNetwork(40, 2))
+	stayCount := 0
+	for epoch := protocol.Epoch(1); epoch <= 8; epoch++ {
+		d.runEpochs(1)
+		outgoing, committee := d.State.Shards[0].Term.Leader, d.State.Assignment.Shards[0]
+		d.runUntil(func() bool { return d.State.Shards[0].Term.Epoch == epoch })
+		first, fallback := d.State.Shards[0].Term.Leader, d.State.Shards[0].Successors[0].Leader
+		require.NotEqual(t, first, fallback)
+		if seat, _ := committee.FindSeat(fallback); committee.HasMember(outgoing) {
+			require.Equal(t, outgoing, fallback, "epoch %d", epoch)
+			stayCount++
+		} else {
+			require.Positive(t, d.State.CountTerms(committee)[seat].LedTerms, "epoch %d", epoch)
+		}
+	}
+	require.Positive(t, stayCount)
+}
