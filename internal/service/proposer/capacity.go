@@ -13,19 +13,21 @@ import (
 const paymentsPerKilobyte = 6
 
 // EstimateQuorumRate returns the payments per second that the measured capacities of the fastest quorum of committee
-// suggest. A fifth of the seats cannot raise it above the capacity of an honest member.
-func EstimateQuorumRate(root *rootchain.State, committee *protocol.Committee) int {
+// suggest, without absentIDs. A fifth of the seats cannot raise it above the capacity of an honest member.
+func EstimateQuorumRate(root *rootchain.State, committee *protocol.Committee, absentIDs ...protocol.ValidatorID) int {
 	capacities := make([]reputation.Capacity, committee.Size())
 	for seat, id := range committee.Members {
-		capacities[seat] = root.Validators[id].Capacity
+		if !slices.Contains(absentIDs, id) {
+			capacities[seat] = root.Validators[id].Capacity
+		}
 	}
 	slices.Sort(capacities)
 	return int(capacities[len(capacities)-protocol.ShardQuorum(len(capacities))]) * paymentsPerKilobyte
 }
 
 // EstimateRate is EstimateQuorumRate, limited by the capacity of the leader of term.
-func EstimateRate(root *rootchain.State, term *rootchain.Term) int {
-	return min(EstimateQuorumRate(root, term.Committee), int(root.Validators[term.Leader].Capacity)*paymentsPerKilobyte)
+func EstimateRate(root *rootchain.State, term *rootchain.Term, absentIDs []protocol.ValidatorID) int {
+	return min(EstimateQuorumRate(root, term.Committee, absentIDs...), int(root.Validators[term.Leader].Capacity)*paymentsPerKilobyte)
 }
 
 // LimitTakeoverRate returns the part of capacity, a result of EstimateRate, that a leader uses after a takeover. A backlog then fills
