@@ -93,6 +93,9 @@ func (f *forwarder) observeBlock(block ProposedBlock) {
 		f.monitor.addBlock(block)
 		f.releaseProposedProofs(block.Block)
 	}
+	if header.Term.GetIndex() < f.term.GetIndex() {
+		f.monitor.observePredecessor(block.ArrivalTime)
+	}
 	if block.Block == nil || header.Term.GetIndex() != f.term.GetIndex() || f.term.Leader == f.Self {
 		return
 	}

@@ -37,24 +37,26 @@ type ProposedBlock struct {
 	ArrivalTime time.Duration // Before the execution, so that a slow member does not blame the leader.
 	// BlockedTime is when the leader may last have waited for the root. No wait before that is its fault.
 	BlockedTime time.Duration
+	// IsSaturated is true while blocks arrive faster than this node executes them.
+	IsSaturated bool
 }
 
 // inclusionMonitor decides whether blocks serve a member's forwards late (L3). It believes only blocks, so a refusal
-// is no exemption. An overloaded shard is late under every leader. So blocks near the committee's measured capacity
-// raise the limit and exempt refusals. The limit also doubles with each consecutive late term after the first, and falls
-// again while service is faster.
+// is no exemption. An overloaded shard is late under every leader. So blocks that saturate this member, or are near the
+// committee's measured capacity, raise the limit and exempt refusals. The limit also doubles with each consecutive late term
+// after the first, and falls again while service is faster.
 type inclusionMonitor struct {
 	*environment
 	shard  protocol.ShardID
 	recent []*checkedBlock // Oldest first.
 
 	termStart time.Duration
-	// Both rates are in payments per second. The first is that before the term.
-	earlierRate, capacity int
+	// Both rates are in payments per second. The first is the highest since the start of the term.
+	peakRate, capacity int
 	// saturationEnd is in the future while blocks are near capacity or drain the backlog of a root stall, and for the start of the next term.
 	saturationEnd         time.Duration
 	lateCount             int           // Of consecutive terms.
-	blockedTime, drainEnd time.Duration // Of the latest wait for the root; see ProposedBlock.
+	blockedTime, drainEnd time.Duration // Of the latest wait for the root or a predecessor; see ProposedBlock.
 	// peakDelay is the longest wait since periodStart, and lastPeakDelay that in the period before.
 	peakDelay, lastPeakDelay, periodStart time.Duration
 }
@@ -88,8 +90,17 @@ func (m *inclusionMonitor) startTerm(committee *protocol.Committee, isTakeover b
 	if m.isSaturated() {
 		m.saturationEnd = m.Loop.Elapsed() + 2*m.Parameters.LeaderTimeout
 	}
-	m.earlierRate, m.capacity = int(m.getRoot().GetShardRate(m.shard)/rootchain.RateScale), proposer.EstimateQuorumRate(m.getRoot(), committee)
+	m.peakRate, m.capacity = m.getShardRate(), proposer.EstimateQuorumRate(m.getRoot(), committee)
 	m.termStart, m.periodStart, m.peakDelay, m.lastPeakDelay = m.Loop.Elapsed(), m.Loop.Elapsed(), 0, 0
+}
+
+func (m *inclusionMonitor) getShardRate() int {
+	return int(m.getRoot().GetShardRate(m.shard) / rootchain.RateScale)
+}
+
+// observePredecessor takes the arrival of a predecessor's block or Takeover. No wait before that is the leader's fault.
+func (m *inclusionMonitor) observePredecessor(arrivalTime time.Duration) {
+	m.blockedTime = max(m.blockedTime, arrivalTime)
 }
 
 func (m *inclusionMonitor) addBlock(block ProposedBlock) {
@@ -107,7 +118,7 @@ func (m *inclusionMonitor) addBlock(block ProposedBlock) {
 		m.blockedTime, m.drainEnd = block.BlockedTime, max(m.drainEnd, m.Loop.Elapsed()+3*gap)
 	}
 	isDraining := m.Loop.Elapsed() < m.drainEnd
-	if m.isNearCapacity() || isDraining && m.recent[len(m.recent)-1].paymentCount >= proposer.FullBlockPayments {
+	if block.IsSaturated || m.isNearCapacity() || isDraining && m.recent[len(m.recent)-1].paymentCount >= proposer.FullBlockPayments {
 		m.saturationEnd = max(m.saturationEnd, m.Loop.Elapsed()+m.Parameters.LeaderTimeout/2)
 	}
 	if m.Loop.Elapsed()-m.periodStart < m.Parameters.LeaderTimeout {
@@ -118,7 +129,7 @@ func (m *inclusionMonitor) addBlock(block ProposedBlock) {
 	} else if m.lateCount > 1 && 4*m.peakDelay < m.getBaseLimit()<<(m.lateCount-1) {
 		m.lateCount--
 	}
-	m.periodStart, m.peakDelay, m.lastPeakDelay = m.Loop.Elapsed(), 0, m.peakDelay
+	m.periodStart, m.peakDelay, m.lastPeakDelay, m.peakRate = m.Loop.Elapsed(), 0, m.peakDelay, max(m.peakRate, m.getShardRate())
 }
 
 // isLate takes the delay after which the latest block has passed over a transfer.
@@ -157,10 +168,10 @@ func (m *inclusionMonitor) isNearCapacity() bool {
 	return size >= maxRecentBlocks*proposer.FullBlockPayments/2 && 3*time.Duration(size)*time.Second >= 2*time.Duration(m.capacity)*span
 }
 
-// isServed reports whether a recent block has a transfer of payer, and keeps up two thirds of the earlier rate. The
+// isServed reports whether a recent block has a transfer of payer, and keeps up two thirds of peakRate. The
 // leader's queue limits the share of such a payer.
 func (m *inclusionMonitor) isServed(payer protocol.Address) bool {
-	minCount := max(int(time.Duration(m.earlierRate)*proposer.GetShortInterval(&m.Parameters)/time.Second)*2/3, proposer.FullBlockPayments/2)
+	minCount := max(int(time.Duration(m.peakRate)*proposer.GetShortInterval(&m.Parameters)/time.Second)*2/3, proposer.FullBlockPayments/2)
 	return slices.ContainsFunc(m.recent[max(len(m.recent)-servedBlockCount, 0):], func(b *checkedBlock) bool { return b.paymentCount >= minCount && b.hasPayer(payer) })
 }
 

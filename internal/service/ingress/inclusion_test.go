@@ -154,3 +154,14 @@ func TestL3FullPipelineExemptsOnlyTheBacklogOfAGap(t *testing.T) {
 		require.Equal(t, isLate, f.isLate(f.getBaseLimit()), "gap %v", gap)
 	}
 }
+
+func TestL3SuccessorIsNotLateByTheWaitForItsPredecessor(t *testing.T) {
+	f := newMonitorFixture()
+	f.world.RunFor(2 * time.Second)
+	f.observePredecessor(f.Loop.Elapsed())
+	f.addPayments(0)
+	require.False(t, f.isLate(2*time.Second))
+	f.world.RunFor(f.getBaseLimit())
+	f.addPayments(0)
+	require.True(t, f.isLate(2*time.Second))
+}

@@ -119,6 +119,10 @@ func (p *pipeline) findEntry(hash protocol.Hash) *entry {
 	return nil
 }
 
+func (p *pipeline) hasChild(parent protocol.Hash) bool {
+	return slices.ContainsFunc(p.entries, func(e *entry) bool { return e.signed.Block.Header.Parent == parent })
+}
+
 // submitCertificate sends the root a valid certificate of e.
 func (p *pipeline) submitCertificate(e *entry, certificate *protocol.Certificate) {
 	e.certified = e.signed.Block.Certify(certificate)

@@ -86,8 +86,9 @@ func (m *progressMonitor) getBlockLimit() int {
 }
 
 // observeRoot judges a final header whose proposal has not arrived. Otherwise a leader could send its blocks to
-// only a quorum, whose honest members are too few for a timeout. Finality may take another input limit.
-func (m *progressMonitor) observeRoot() (cause string) {
+// only a quorum, whose honest members are too few for a timeout. Finality may take another input limit. hasChild is true if
+// a proposal extends the head.
+func (m *progressMonitor) observeRoot(hasChild bool) (cause string) {
 	head := m.root.GetHead(m.shard)
 	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height <= head.Height })
 	if m.firstHeight == 0 && head.Term.GetIndex() == m.term {
@@ -98,6 +99,8 @@ func (m *progressMonitor) observeRoot() (cause string) {
 		m.headHeight, m.headTime = head.Height, m.now
 	}
 	switch {
+	case isNew && head.Term.GetIndex() < m.term && hasChild:
+		return ""
 	case isNew && head.Term.GetIndex() < m.term: // The leader may have to build on this block.
 		for index := range m.pending {
 			m.pending[index].deadline = max(m.pending[index].deadline, m.now+m.limit)

@@ -137,5 +137,44 @@ func TestL3FullPipelineIsNoGapBetweenBlocks(t *testing.T) {
 		require.Zero(t, m.observeTick())
 	}
 	m.environment.observeRoot(c.CommitHeaders(headers...))
-	require.Zero(t, cmp.Or(m.observeRoot(), m.observeTick()))
+	require.Zero(t, cmp.Or(m.observeRoot(false), m.observeTick()))
+}
+
+func TestL5LongTermReturnsToTheBaseLimits(t *testing.T) {
+	m, _, world := newTestMonitor()
+	m.limit, m.firstHeight = maxBackoffFactor*progressTicks, 1
+	w := &watchdog{pipeline: &pipeline{environment: m.environment, voter: &voter{sharedCount: backupCount}}, progress: m, backoffEndTime: m.parameters.TermDuration}
+	w.silence = silenceTimer{limit: 2 * responseTicks, isDoubled: true}
+	w.endBackoff()
+	require.Equal(t, maxBackoffFactor*progressTicks, m.limit)
+	world.RunFor(m.parameters.TermDuration)
+	w.endBackoff()
+	require.Equal(t, progressTicks, m.limit)
+	require.Equal(t, silenceTimer{limit: responseTicks}, w.silence)
+	require.Zero(t, w.voter.sharedCount)
+}
+
+// A leader that sends its blocks in bursts leaves idle time between them.
+func TestL3OnlyABacklogDuringMostTicksAccumulates(t *testing.T) {
+	for busyTicks, expectedTime := range map[int]time.Duration{5: 5 * time.Second, 6: 6 * time.Second, 8: 44 * time.Second} {
+		var m saturationMeter
+		for tick := range 10 * 10 {
+			m.observeTick(time.Duration(tick+1)*time.Second, tick%10 >= 10-busyTicks, time.Hour)
+		}
+		require.Equal(t, expectedTime, m.backlogTime, "%d of 10 ticks", busyTicks)
+	}
+}
+
+func TestL3PredecessorsFinalBlockExtendsDeadlinesOnlyIfNoProposalExtendsIt(t *testing.T) {
+	for hasChild, expectedCause := range map[bool]string{true: "a block has no certificate", false: ""} {
+		m, c, _ := newTestMonitor()
+		previous := c.NewHeader(c.State.GetHead(0))
+		m.term++
+		for height := range protocol.Height(progressTicks - 1) {
+			header := protocol.ShardHeader{Term: protocol.NewTermNumber(m.term, 0), Height: 2 + height/responseTicks}
+			require.Zero(t, cmp.Or(m.observeProposal(&protocol.ShardBlock{Header: header}), m.observeTick()))
+		}
+		m.environment.observeRoot(c.CommitHeaders(previous))
+		require.Equal(t, expectedCause, cmp.Or(m.observeRoot(hasChild), m.observeTick()))
+	}
 }

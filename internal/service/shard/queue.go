@@ -49,7 +49,7 @@ func (r *replica) reportProposed() {
 		if r.proposed != nil && block.Block != nil {
 			r.pushToSubscribers(r.proposed.Header(), block.State)
 		}
-		r.proposed, block.BlockedTime = block.State, r.blockedTime
+		r.proposed, block.BlockedTime, block.IsSaturated = block.State, r.blockedTime, r.watchdog.isSaturated()
 		r.OnProposed(block)
 	}
 }

@@ -33,14 +33,16 @@ func (e *environment) convertTicks(count int) time.Duration {
 // to a progressMonitor, and the inclusion of transfers to package ingress.
 type watchdog struct {
 	*pipeline
-	term      *rootchain.Term // The one that is being judged.
-	silence   silenceTimer
-	rootMeter rootIntervalMeter
-	progress  *progressMonitor
+	term       *rootchain.Term // The one that is being judged.
+	silence    silenceTimer
+	rootMeter  rootIntervalMeter
+	progress   *progressMonitor
+	saturation saturationMeter
 
 	// shortTermCount counts the consecutive terms before term that a timeout ended soon. A slow committee may get a few blocks in each.
 	shortTermCount int
 	nextVoteTime   time.Duration // 0 before the first vote in term.
+	backoffEndTime time.Duration // When the limits of term next return to their base values.
 }
 
 // silenceTimer counts the ticks since the leader's latest heartbeat or proposal.
@@ -112,23 +114,37 @@ func (w *watchdog) followTerm() bool {
 	} else {
 		w.progress.expectBlock()
 	}
-	w.term, w.nextVoteTime = term, 0
+	w.term, w.nextVoteTime, w.backoffEndTime = term, 0, w.Loop.Elapsed()+w.parameters.TermDuration
 	return true
 }
 
-// observeTick judges nothing while the member is catching up: after a restart or a partition of many members,
+// endBackoff keeps a long term from retaining the limits that its start or one false suspicion needed, or the copies of votes
+// that one overdue header caused.
+func (w *watchdog) endBackoff() {
+	if now := w.Loop.Elapsed(); now >= w.backoffEndTime && w.progress.firstHeight > 0 {
+		w.backoffEndTime, w.silence.limit, w.silence.isDoubled = now+w.parameters.TermDuration, responseTicks, false
+		w.progress.limit, w.progress.savedTicks, w.voter.sharedCount = progressTicks, pullTicks, 0
+	}
+}
+
+// observeTick judges only silence while the member lacks a recent state: after a restart or a partition of many members,
 // the leader is catching up too, and another one would be no faster.
 func (w *watchdog) observeTick() {
 	w.rootMeter.observeTick(w.root.Height)
-	if !w.hasRecentState() || !w.barrier.IsSynced() {
+	w.saturation.observeTick(w.Loop.Elapsed(), w.findExecutable() != nil, 2*w.parameters.LeaderTimeout)
+	if !w.barrier.IsSynced() {
 		return
 	}
+	w.endBackoff()
 	limit := max(w.silence.limit, w.rootMeter.intervalTicks)
 	if w.HasConnection != nil && w.term.Leader != w.self && !w.HasConnection(w.term.Leader) {
 		limit = w.silence.limit - responseTicks // No message can be on its way.
 	}
 	if w.silence.tickCount++; w.silence.tickCount > limit {
 		w.castVotes("the leader is silent", w.term.GetIndex())
+	}
+	if !w.hasRecentState() {
+		return
 	}
 	w.progress.isReceiving = w.proposals.IsReceiving(uint16(w.shard))
 	// A successor must first execute the blocks of its predecessor, as this member does.
@@ -142,7 +158,7 @@ func (w *watchdog) observeTick() {
 	if slices.ContainsFunc(w.entries, func(e *entry) bool {
 		return e.term.GetIndex() == w.term.GetIndex() && !w.barrier.IsFreshBlock(w.shard, e.term, e.reference.Height)
 	}) {
-		w.voteIfLate("this member has restarted and abstains")
+		w.castVotes("this member has restarted and abstains", w.getActiveTerm(w.shard).GetIndex())
 	}
 }
 
@@ -162,9 +178,17 @@ func (w *watchdog) observeProposal(e *entry) {
 	w.voteIfLate(w.progress.observeProposal(e.signed.Block))
 }
 
-// voteIfLate does nothing without a cause. Until the root has the closing block of the previous term, it blames only that
-// term, whose leader may have proposed a block that no successor can extend.
-func (w *watchdog) voteIfLate(cause string) { w.castVotes(cause, w.getActiveTerm(w.shard).GetIndex()) }
+// voteIfLate does nothing without a cause, or on a saturated member. Until the root has the closing block of the previous term,
+// it blames only that term, whose leader may have proposed a block that no successor can extend.
+func (w *watchdog) voteIfLate(cause string) {
+	if !w.isSaturated() {
+		w.castVotes(cause, w.getActiveTerm(w.shard).GetIndex())
+	}
+}
+
+// isSaturated reports whether blocks arrive faster than this member executes them. If the quorum needs such members, no
+// leader can be faster, and the other members are too few to end the term.
+func (w *watchdog) isSaturated() bool { return w.saturation.backlogTime > w.parameters.RootInterval }
 
 // castVotes votes on every term up to last that the root has not ended, for the members that are still in an earlier
 // one. So does the current leader, whose vote they may need.

@@ -148,3 +148,26 @@ func TestL3MembersJudgeTheFinalBlocksThatALeaderWithholds(t *testing.T) {
 		})
 	}
 }
+
+// All members outside a bare quorum get no blocks, and one inside it casts no timeout vote.
+func TestL3LaggingMembersVoteAgainstASilentLeader(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, isSilent := n.getTerm(), false
+	followers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })
+	lagging, hasTakeover := followers[protocol.ShardQuorum(term.Committee.Size())-1:], false
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		hasTakeover = hasTakeover || packet.Kind == shard.KindTakeover
+		hasBlock := packet.Kind == shard.KindProposal || packet.Kind.GetPriority() == host.KindBaseStateSync.GetPriority()
+		if hasBlock && slices.Contains(lagging, packet.To) || packet.Kind == shard.KindTimeoutVote && packet.From == followers[0] ||
+			isSilent && packet.From == term.Leader && (packet.Kind == shard.KindHeartbeat || packet.Kind == shard.KindProposal) {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+	for height := n.root.GetHead(0).Height; n.root.GetHead(0).Height <= height+2*protocol.MaxPipelineDepth; n.world.RunFor(100 * time.Millisecond) {
+		require.False(t, hasTakeover)
+		n.forwardTransfer(n.newTransfer())
+	}
+	isSilent = true
+	n.runUntil(func() bool { return hasTakeover }, time.Second)
+}
