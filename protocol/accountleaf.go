@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,7 +27,7 @@ type AccountLeaf struct {
 	encoding     []byte // Of a leafContents.
 }
 
-// leafContents codes the integers of each record in their shortest form.
+// leafContents codes the integers of each record in their shortest form, and the first bytes of its key as a difference.
 type leafContents trie.LeafProof
 
 // leafBuffers recycles the buffers of AccountLeaf.ComputeRunHash. It carries no state from one use to the next.
@@ -42,16 +43,24 @@ func (l *leafContents) Code(c *codec.Codec) {
 	if codec.Enum(c, &recordCount, layout.LeafCapacity); c.IsDecoding() {
 		l.Records = l.Records[:0]
 	}
+	var prefix uint32 // The first bytes of the previous key.
 	for index := 0; index < recordCount && c.IsValid(); index++ {
 		var key AccountKey
 		var account Account
 		if !c.IsDecoding() {
 			key, account = ParseAccountRecord(l.Records[index*layout.RecordSize:])
 		}
-		c.Fixed(key[:])
+		difference, countAndFlag := binary.BigEndian.Uint32(key[:])-prefix, uint64(account.DebitCount)<<1
+		if account.HasHolds {
+			countAndFlag++
+		}
+		codec.Uint(c, &difference)
+		c.Fixed(key[4:])
 		codec.Uint(c, &account.Balance)
-		codec.Uint(c, &account.DebitCount)
-		if c.Bool(&account.HasHolds); c.IsDecoding() {
+		codec.Uint(c, &countAndFlag)
+		if prefix += difference; c.IsDecoding() {
+			binary.BigEndian.PutUint32(key[:], prefix)
+			account.DebitCount, account.HasHolds = DebitIndex(countAndFlag>>1), countAndFlag&1 == 1
 			l.Records = AppendAccountRecord(l.Records, key, account)
 		}
 	}

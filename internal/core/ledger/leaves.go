@@ -4,24 +4,43 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
 // From protocol.Version5 on, a shard remembers each run of an accounts table in which a witness has shown a payee. Any other
-// account of that run then needs only a protocol.AccountLeaf, which voters check and no block stores.
+// account of that run and owner then needs only a protocol.AccountLeaf, which voters check and no block stores.
+
+// leafTarget is an account that a leaf must prove.
+type leafTarget struct {
+	key protocol.AccountKey
+	// ownedSlots has a bit for each slot in the partition of key that has the same owner. A run proves nothing about other
+	// slots: a faulty leader can import false records for a move, which then fails.
+	ownedSlots [16]byte
+}
 
 // assumedPayee is a payee that a block treats as existing, without a proof in its body.
 type assumedPayee struct {
+	leafTarget
 	transferIndex, paymentIndex int
-	key                         protocol.AccountKey
 }
 
-// runRecords are the keys of a run in protocol.TablePayees. Together they hold its whole hash: with only one, 2^80 steps would
-// find an invented run that collides with the key of a payee. They share a partition, so they are forgotten together.
-type runRecords [2]protocol.AccountKey
+func (s *State) newLeafTarget(key protocol.AccountKey) leafTarget {
+	target, slot := leafTarget{key: key}, key.Slot()
+	slotCount := protocol.Slot(protocol.SlotCount >> protocol.TableAccounts.GetLayout().PartitionBits)
+	for offset, owner := range s.owners[slot-slot%slotCount:][:slotCount] {
+		if owner == s.owners[slot] {
+			target.ownedSlots[offset/8] |= 1 << (offset % 8)
+		}
+	}
+	return target
+}
 
-func newRunRecords(runHash protocol.Hash) (records runRecords) {
-	records[0], records[1] = protocol.AccountKey(runHash[:]), protocol.AccountKey(runHash[len(runHash)-len(records[1]):])
+// deriveRecords returns the keys in protocol.TablePayees for a run that has t. Together they hold a whole hash: with only one,
+// 2^80 steps would find an invented run that collides with the key of a payee. They share a partition, so they are forgotten together.
+func (t *leafTarget) deriveRecords(runHash protocol.Hash) (records [2]protocol.AccountKey) {
+	hash := crypto.Sum(crypto.DomainRememberedRun, runHash[:], t.ownedSlots[:])
+	records[0], records[1] = protocol.AccountKey(hash[:]), protocol.AccountKey(hash[len(hash)-len(records[1]):])
 	records[1][0] = records[0][0]
 	return records
 }
@@ -31,8 +50,8 @@ func (s *State) hasPayeeRecord(key protocol.AccountKey) bool {
 	return found
 }
 
-func (s *State) remembersRun(runHash protocol.Hash) bool {
-	records := newRunRecords(runHash)
+func (s *State) remembersRun(runHash protocol.Hash, target leafTarget) bool {
+	records := target.deriveRecords(runHash)
 	return s.hasPayeeRecord(records[0]) && s.hasPayeeRecord(records[1])
 }
 
@@ -45,8 +64,12 @@ func (s *State) appendRunRecords(records []byte, transfers []*protocol.Transfer)
 	for _, transfer := range transfers {
 		for _, proof := range transfer.Witness.GetProofs() {
 			_, runHash, found := proof.FindLeaf()
-			for _, record := range newRunRecords(runHash) {
-				if found && !isAppended[record] && !s.hasPayeeRecord(record) {
+			if !found {
+				continue
+			}
+			target := s.newLeafTarget(proof.Payee.AccountKey())
+			for _, record := range target.deriveRecords(runHash) {
+				if !isAppended[record] && !s.hasPayeeRecord(record) {
 					isAppended[record], records = true, append(records, record[:]...)
 				}
 			}
@@ -61,7 +84,7 @@ func (s *State) AttachProofs(transfer *protocol.Transfer, proofs []*protocol.Pay
 	var leaves []protocol.AccountLeaf
 	var remainingProofs []*protocol.PayeeProof
 	for _, proof := range proofs {
-		if leaf, runHash, found := proof.FindLeaf(); found && s.remembersRun(runHash) {
+		if leaf, runHash, found := proof.FindLeaf(); found && s.remembersRun(runHash, s.newLeafTarget(proof.Payee.AccountKey())) {
 			index := slices.IndexFunc(transfer.Payments, func(payment protocol.Payment) bool { return payment.Payee == proof.Payee })
 			leaves = append(leaves, protocol.NewAccountLeaf(index, leaf))
 		} else {
@@ -76,27 +99,27 @@ func (t *transferSet) requireLeaf(view RootView, transfer *loadedTransfer, payee
 	paymentIndex, allowsLeaves := slices.Index(transfer.payees, payee), t.parent.config.GetRuleSet().AllowsLeaves()
 	switch {
 	case allowsLeaves && view == nil:
-		t.assumed = append(t.assumed, assumedPayee{len(t.outcomes), paymentIndex, payee.key})
-	case !allowsLeaves || !t.parent.hasValidLeaf(transfer.Transfer, paymentIndex, payee.key):
-		return fmt.Errorf("%w: %s in shard %d", ErrPayeeUnproved, payee.address, payee.owner)
+		t.assumed = append(t.assumed, assumedPayee{t.parent.newLeafTarget(payee.key), len(t.outcomes), paymentIndex})
+	case !allowsLeaves || !t.parent.hasValidLeaf(transfer.Transfer, paymentIndex, t.parent.newLeafTarget(payee.key)):
+		return ErrPayeeUnproved // Each first admission gets it, and formatting an address would cost more than its proof.
 	}
 	return nil
 }
 
-func (s *State) hasValidLeaf(transfer *protocol.Transfer, paymentIndex int, key protocol.AccountKey) bool {
+func (s *State) hasValidLeaf(transfer *protocol.Transfer, paymentIndex int, target leafTarget) bool {
 	leaf := transfer.Witness.FindLeaf(paymentIndex)
 	if leaf == nil {
 		return false
 	}
-	runHash, err := leaf.ComputeRunHash(key)
-	return err == nil && s.remembersRun(runHash)
+	runHash, err := leaf.ComputeRunHash(target.key)
+	return err == nil && s.remembersRun(runHash, target)
 }
 
 // ValidateLeaves checks that the leaves of a proposed block prove each payee that it treats as existing. execution is the
 // result of Execute for that block after s. A final block has no leaves, and needs none.
 func (s *State) ValidateLeaves(block *protocol.ShardBlock, execution *Execution) error {
 	for _, payee := range execution.assumed {
-		if transfer := block.Body.Transfers[payee.transferIndex]; !s.hasValidLeaf(transfer, payee.paymentIndex, payee.key) {
+		if transfer := block.Body.Transfers[payee.transferIndex]; !s.hasValidLeaf(transfer, payee.paymentIndex, payee.leafTarget) {
 			return wrapTransferError(block, transfer, fmt.Errorf("%w: %s", ErrPayeeUnproved, transfer.Payments[payee.paymentIndex].Payee))
 		}
 	}

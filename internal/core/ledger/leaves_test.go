@@ -125,3 +125,34 @@ func TestS23BlockHoldsATransferWhoseProofsExceedItsWeightLimit(t *testing.T) {
 		require.NoError(t, verifyBlock(n.States[0], n.Root, codec.Clone(execution.Block)))
 	}
 }
+
+// A faulty leader of shard 1 imports an invented account, which joins the run of a true one. That move fails, and a later one
+// gives shard 1 the slot.
+func TestS23ImportedRecordInARememberedRunProvesNoPayee(t *testing.T) {
+	n := ledgertest.NewNetwork(3, 2, pricedFee)
+	n.Genesis.Parameters.AccountPrice = accountPrice
+	n.BindGenesis()
+	payer, existing, payments := n.Accounts[0][0], n.Accounts[1][0].Address, newPayments(n, 2, 500, 5)
+	invented := payments[slices.IndexFunc(payments, func(payment protocol.Payment) bool { return getPartition(payment.Payee) == getPartition(existing) })].Payee
+	slots := []protocol.Slot{invented.Slot()}
+	n.Root.Slots.Moves = []protocol.SlotMove{{Source: 2, Destination: 1, Slots: slots, StartHeight: 1}}
+	block := n.BuildBlock(1).Block
+	block.Body.SlotImport = &protocol.SlotImport{StartHeight: 1, Stage: protocol.ImportStaged, Slots: slots}
+	block.Body.SlotImport.Records[protocol.TableAccounts] = protocol.AppendAccountRecord(nil, invented.AccountKey(), protocol.Account{})
+	require.NoError(t, verifyBlock(n.States[1], n.Root, n.States[1].CompleteUnchecked(block)))
+	execution, _ := n.States[1].Execute(block)
+	n.FinalizeBlock(execution)
+
+	proved := n.CommitBlock(0, n.NewTransfer(payer, existing, 5)).Block.Body.Transfers[0]
+	leaf, _, _ := proved.Witness.GetProofs()[0].FindLeaf()
+	transfer := n.NewTransfer(payer, invented, 5).WithLeaves([]protocol.AccountLeaf{protocol.NewAccountLeaf(0, leaf)})
+	_, err := transfer.Witness.FindLeaf(0).ComputeRunHash(invented.AccountKey())
+	require.NoError(t, err)
+	requireInadmissible(t, n, transfer, ledger.ErrPayeeUnproved)
+	for _, owner := range []protocol.ShardID{2, 1} {
+		(&moveFixture{Network: n, move: &protocol.SlotMove{Slots: slots}}).endMove(owner)
+		requireInadmissible(t, n, transfer, ledger.ErrPayeeUnproved)
+		n.CommitBlock(0)
+	}
+	require.EqualValues(t, 1, n.Root.Slots.GetOwner(invented))
+}

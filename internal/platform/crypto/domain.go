@@ -48,4 +48,5 @@ const (
 	DomainHold
 	DomainVoucher
 	DomainAccountLeaves
+	DomainRememberedRun
 )
