@@ -23,6 +23,8 @@ type Options struct {
 	AccountCount   uint64
 	Parameters     protocol.Parameters // Development is set regardless
 	Timestamp      protocol.Timestamp
+	// ProtocolVersion is Specification.ProtocolVersion.
+	ProtocolVersion protocol.Version
 	// GetAddresses returns a validator's registered addresses. If nil, FormatSimulatedAddress gives the peer address.
 	GetAddresses func(id protocol.ValidatorID) (peerAddress, apiURL string)
 	// OnProgress, if set, is called from any goroutine with the approximate number of derived accounts.
@@ -54,6 +56,7 @@ func NewDevelopmentContext(ctx context.Context, options Options) (*Network, erro
 		Validators:              make([]protocol.ValidatorInfo, options.ValidatorCount),
 		Accounts:                make([]protocol.Payment, options.AccountCount),
 		DevelopmentAccountCount: options.AccountCount,
+		ProtocolVersion:         options.ProtocolVersion,
 	}
 	specification.Parameters.Development = true
 	secrets := make([]*keys.Validator, options.ValidatorCount)

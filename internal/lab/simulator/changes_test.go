@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/lab/nextrules"
+	"github.com/salvora/salvora/protocol"
 )
 
 var (
@@ -94,4 +95,14 @@ func TestS28KeysChangeUnderFaults(t *testing.T) {
 			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.isHonest() && m.nextKeys != nil && s.genesis.Keys[m.id] != m.nextKeys })
 		})
 	})
+}
+
+func TestS26NetworkOfTheFirstVersionActivatesTheLatestOne(t *testing.T) {
+	longtest.SkipIfShort(t)
+	t.Parallel()
+	const seed = oldVersionSeedRatio - 1
+	s := newSimulation(seed, nil)
+	require.NoError(t, s.runPhases(seed).Violation)
+	require.Equal(t, protocol.FirstProtocolVersion, s.genesis.Genesis.ProtocolVersion)
+	requireEventually(t, s, func() bool { return s.chain.GetLatest().ProtocolVersion == protocol.Release{}.GetLatestVersion() })
 }

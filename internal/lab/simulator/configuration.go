@@ -26,6 +26,8 @@ const (
 	pricedSeedRatio, accountPrice = 4, 900
 	// One seed in holdSeedRatio also sends holds.
 	holdSeedRatio = 5
+	// One seed in oldVersionSeedRatio starts at the first protocol version, and activates the next one during its faults.
+	oldVersionSeedRatio = 7
 	// longFaultDuration outlasts the evidence window and the retention of replay entries.
 	longFaultDuration = 150 * time.Second
 )
@@ -123,8 +125,14 @@ func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 	parameters := genesis.Shape{
 		CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize, CommitteeSize: c.committeeSize, MaxCommitteeCount: c.maxShardCount,
 	}.GetParameters(c.validatorCount)
+	var version protocol.Version
+	if !c.hasUpgrade && seed%oldVersionSeedRatio == oldVersionSeedRatio-1 {
+		version = protocol.FirstProtocolVersion
+	}
 	if c.hasUpgrade {
 		parameters.UpgradeNotice = c.epochDuration
+	} else if version != 0 {
+		parameters.UpgradeNotice = c.epochDuration / 2
 	}
 	parameters.Fee, parameters.MaxCreditBacklog = c.fee, c.creditBacklog
 	parameters.Bond, parameters.AccountPrice = 1000*c.fee, c.accountPrice
@@ -136,7 +144,7 @@ func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = protocol.MaxConcurrentMoves, 0, c.loadWindow
 	}
 	return genesis.NewDevelopment(genesis.Options{
-		Seed: seed, ValidatorCount: c.validatorCount, AccountCount: accountCount, Parameters: parameters, Timestamp: hosttest.StartTime,
+		Seed: seed, ValidatorCount: c.validatorCount, AccountCount: accountCount, Parameters: parameters, Timestamp: hosttest.StartTime, ProtocolVersion: version,
 		GetAddresses: func(id protocol.ValidatorID) (peerAddress, apiURL string) {
 			if slices.Contains(c.outboundOnly, id) {
 				return "", ""
