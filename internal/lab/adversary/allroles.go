@@ -63,7 +63,7 @@ func listEmptyMessages() []host.Message {
 }
 
 func listEmptyBroadcastMessages[M host.Message]() []host.Message {
-	return []host.Message{&broadcast.Fragment[M]{}, &broadcast.Reminder[M]{}, &broadcast.Request[M]{}, &broadcast.Receipt[M]{}, &broadcast.Pause[M]{}}
+	return []host.Message{&broadcast.Fragment[M]{}, &broadcast.Reminder[M]{}, &broadcast.Request[M]{}, &broadcast.Receipt[M]{}, &broadcast.Pause[M]{}, &broadcast.Resume[M]{}}
 }
 
 // sampleStore holds what a validator's loops know about each message kind.

@@ -30,8 +30,10 @@ const (
 	explorationBurst    = 3 * explorationInterval
 	// invalidDataPenalty is added to the failure time of a peer that has sent invalid data.
 	invalidDataPenalty = 10 * time.Minute
-	// minBytesPerSecond converts the expected size of the pending responses into a timeout.
+	// The expected size of the pending responses adds to a timeout. They should arrive at minBytesPerSecond, or at one
+	// receive window in maxWindowDuration if that is faster.
 	minBytesPerSecond = 512 << 10
+	maxWindowDuration = 2 * time.Second
 	// maxLostPeers bounds Requester.LostPeers.
 	maxLostPeers = 12
 )
@@ -123,7 +125,8 @@ func (r *Requester[P]) GetTimeout() time.Duration {
 }
 
 func (r *Requester[P]) getBaseTimeout() time.Duration {
-	return min(r.MinTimeout+time.Duration(r.pendingSize)*time.Second/minBytesPerSecond, r.MaxTimeout)
+	bytesPerSecond := max(minBytesPerSecond, time.Duration(r.window.getSize())*time.Second/maxWindowDuration)
+	return min(r.MinTimeout+time.Duration(r.pendingSize)*time.Second/bytesPerSecond, r.MaxTimeout)
 }
 
 // DemotePeer moves peer behind the others, as a refusal does.

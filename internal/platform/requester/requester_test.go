@@ -35,6 +35,21 @@ var faultyBehaviors = map[string]behavior{
 	},
 }
 
+func TestPendingBytesAddLittleToTheTimeoutOfAFastLink(t *testing.T) {
+	const responseSize, callCount = 1 << 20, 8
+	f := newFixture(1, nil)
+	for range 3 {
+		for peer := range callCount {
+			call := &Call[int]{Size: responseSize, Send: func(int) {}}
+			f.requester.StartAt(call, peer)
+			f.loop.After(honestLatency, func() { call.Complete(peer, responseSize) })
+		}
+		f.world.RunFor(honestLatency)
+	}
+	f.requester.StartAt(&Call[int]{Size: callCount * responseSize, Send: func(int) {}}, 0)
+	require.Less(t, f.requester.GetTimeout(), testTimeout+maxWindowDuration)
+}
+
 type fixture struct {
 	world           *hosttest.World
 	loop            host.Host

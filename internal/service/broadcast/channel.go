@@ -70,6 +70,7 @@ func NewChannel[M host.Message](config Config[M]) *Channel[M] {
 	host.Handle(config.Loop, c.receiver.handleReminder)
 	host.Handle(config.Loop, c.sender.handleReceipt)
 	host.Handle(config.Loop, c.sender.handlePause)
+	host.Handle(config.Loop, c.sender.handleResume)
 	host.Handle(config.Loop, func(from protocol.ValidatorID, request *Request[M]) error {
 		c.sender.handleRequest(from, request)
 		c.receiver.handleRequest(from, request)
@@ -103,6 +104,9 @@ func (c *Channel[M]) ObserveQuorum(committee *protocol.Committee, signers protoc
 
 // Pause asks origin to omit this validator for a while, like Participants.IsLagging but before any fragment is sent.
 func (c *Channel[M]) Pause(origin protocol.ValidatorID) { c.receiver.pauser.sendPause(origin) }
+
+// CancelPause asks origin to end a Pause before it expires. It sends nothing if there is none.
+func (c *Channel[M]) CancelPause(origin protocol.ValidatorID) { c.receiver.pauser.sendResume(origin) }
 
 // Omit acts as if recipient had sent a Pause.
 func (c *Channel[M]) Omit(recipient protocol.ValidatorID) {

@@ -373,6 +373,29 @@ func TestLaggingRecipientIsOmittedUntilItRecovers(t *testing.T) {
 	require.NotEmpty(t, c.deliveries[19][1])
 }
 
+func TestRecipientThatHasCaughtUpGetsTheNextMessage(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.channels[1].Pause(origin)
+	c.sendBlocks(3, 5000)
+	require.Empty(t, c.deliveries[2][1])
+	for range 2 {
+		c.channels[1].CancelPause(origin)
+	}
+	c.sendBlocks(3, 5000)
+	require.NotEmpty(t, c.deliveries[4][1])
+	require.Equal(t, 1, c.GetTraffic(1, new(broadcast.Resume[*block]).Kind()).SentMessages)
+}
+
+func TestResumeKeepsThePauseOfASlowLink(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.hasTimelyQuorum = true
+	c.sendBlocksWithGrowingDelay()
+	c.channels[1].Pause(origin)
+	c.channels[1].CancelPause(origin)
+	c.sendBlocks(4, 5000)
+	require.Empty(t, c.deliveries[22][1])
+}
+
 func (c *committee) sendBlocksWithGrowingDelay() {
 	for range 20 {
 		c.sendBlocks(1, 5000)

@@ -17,6 +17,7 @@ const (
 	offsetRequest
 	offsetReceipt
 	offsetPause
+	offsetResume
 )
 
 func getKind[M host.Message]() host.Kind {
@@ -118,3 +119,12 @@ func (*Pause[M]) Kind() host.Kind { return getKind[M]() + offsetPause }
 
 // Code implements codec.Value.
 func (p *Pause[M]) Code(c *codec.Codec) { codec.Uint(c, &p.LateSendTime) }
+
+// Resume ends the Pause of a sender that has caught up.
+type Resume[M host.Message] struct{}
+
+// Kind implements host.Message.
+func (*Resume[M]) Kind() host.Kind { return getKind[M]() + offsetResume }
+
+// Code implements codec.Value.
+func (*Resume[M]) Code(*codec.Codec) {}

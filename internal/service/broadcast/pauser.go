@@ -66,3 +66,11 @@ func (p *pauser[M]) sendPause(origin protocol.ValidatorID) {
 		p.loop.Send(&Pause[M]{}, origin)
 	}
 }
+
+// sendResume ends the effect of sendPause, if that can still last.
+func (p *pauser[M]) sendResume(origin protocol.ValidatorID) {
+	if nextTime, hasPaused := p.nextTimes[origin]; hasPaused && p.loop.Elapsed() < nextTime+lagPauseDuration/2 {
+		p.loop.Send(&Resume[M]{}, origin)
+	}
+	delete(p.nextTimes, origin)
+}

@@ -175,6 +175,14 @@ func (s *sender[M]) handlePause(from protocol.ValidatorID, pause *Pause[M]) erro
 	return nil
 }
 
+// handleResume keeps the longer pause of a link that is too slow.
+func (s *sender[M]) handleResume(from protocol.ValidatorID, _ *Resume[M]) error {
+	if s.pausedUntil[from] <= s.Loop.Elapsed()+lagPauseDuration {
+		delete(s.pausedUntil, from)
+	}
+	return nil
+}
+
 func (s *sender[M]) handleRequest(from protocol.ValidatorID, request *Request[M]) {
 	t := s.findTransmission(request.Slot)
 	if t == nil || !slices.Contains(t.reminded, from) {

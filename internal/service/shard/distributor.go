@@ -88,8 +88,11 @@ func (m *Manager) pauseUnusableProposals() {
 		for _, leader := range r.listLeaders(r.shard) {
 			if !r.pipeline.hasRecentState() || leader == r.getRecord().Term.Leader && r.voter.isTooSlow(r.getRecord()) {
 				m.env.proposals.Pause(leader)
+			} else if !r.wasRecent {
+				m.env.proposals.CancelPause(leader)
 			}
 		}
+		r.wasRecent = r.pipeline.hasRecentState()
 	}
 }
 

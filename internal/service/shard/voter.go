@@ -24,6 +24,8 @@ type voter struct {
 	reported    []protocol.BlockReference // The open samples that reportOmittedVotes has handled.
 	missedCount int                       // Of consecutive blocks of missedTerm that became final before this member's vote.
 	missedTerm  protocol.TermIndex
+	// catchUpHeight is the head at the latest block that was over MaxPipelineDepth behind it. The member could not have voted up to it.
+	catchUpHeight protocol.Height
 	// The votes of the terms up to sharedTerm also go to its first sharedCount backups.
 	sharedTerm  protocol.TermIndex
 	sharedCount int
@@ -58,8 +60,11 @@ func (v *voter) observeFinalBlock(record *rootchain.ShardRecord, header *protoco
 	if header.Term.GetIndex() != v.missedTerm {
 		v.missedTerm, v.missedCount = header.Term.GetIndex(), 0
 	}
+	if header.Height+protocol.MaxPipelineDepth < record.Head.Height {
+		v.catchUpHeight = record.Head.Height
+	}
 	v.missedCount++
-	if _, hasVoted := v.FindVote(header.Reference()); hasVoted || header.Epoch != record.Term.Epoch || !record.Term.Committee.HasMember(v.self) {
+	if _, hasVoted := v.FindVote(header.Reference()); hasVoted || header.Height < v.catchUpHeight || header.Epoch != record.Term.Epoch || !record.Term.Committee.HasMember(v.self) {
 		v.missedCount = 0
 	}
 }

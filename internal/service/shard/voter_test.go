@@ -39,6 +39,18 @@ func TestL4StarvedMemberDeclinesNoProposalOfTheNextLeader(t *testing.T) {
 	require.False(t, v.isTooSlow(record))
 }
 
+func TestBlocksOfACatchUpAreNoMissedVotes(t *testing.T) {
+	root := newRootWithSlowMember()
+	record := root.Shards[0]
+	record.Head = &protocol.ShardHeader{Height: 3 * trialBlockCount}
+	v := &voter{environment: &environment{self: slowMember, root: root}, Voter: new(shardvote.Voter)}
+	for height := range record.Head.Height + trialBlockCount {
+		require.False(t, v.isTooSlow(record), "before height %d", height)
+		v.observeFinalBlock(record, &protocol.ShardHeader{Epoch: record.Term.Epoch, Term: record.Term.Number, Height: height})
+	}
+	require.True(t, v.isTooSlow(record))
+}
+
 func TestOnlyASlowNonCandidateDeclinesProposalsAndRetries(t *testing.T) {
 	root := newRootWithSlowMember()
 	record := root.Shards[0]

@@ -215,7 +215,7 @@ func (c *Chain) continueDownload() {
 
 func (c *Chain) startDownload(checkpoint *protocol.ShardHeader) {
 	started := &download{header: checkpoint, file: &c.store.partial, sources: &c.sources, requester: c.requester, calls: map[int]*peerCall{}}
-	started.isStalled = c.download != nil && c.download.isStalled
+	started.isStalled, started.isProvisional = c.download != nil && c.download.isStalled, c.service.isRootCatchingUp && !c.service.isRootSlow
 	c.hasStartedDownload = true
 	c.replaceDownload(started)
 	c.store.partial.openCheckpoint(c.service.config, checkpoint, func(importer *ledger.Importer) {

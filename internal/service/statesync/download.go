@@ -18,11 +18,11 @@ const (
 	minWindowChunks = 3
 	// estimateWindows is the number of windows from which the remaining time is estimated.
 	estimateWindows = 3
-	// A download asks maxChunkSources peers at once. It keeps one more request pending at each fast one for every
-	// chunksPerDepth chunks, up to maxPeerDepth, so that round trips do not limit the rate of a large one.
-	maxChunkSources = 6
-	chunksPerDepth  = 256
-	maxPeerDepth    = 6
+	// A download asks up to maxChunkSources peers at once. It keeps one more request pending at each fast one for every
+	// chunksPerDepth chunks, up to maxPeerPendingSize bytes, so that round trips do not limit the rate of a large one.
+	maxChunkSources    = 12
+	chunksPerDepth     = 48
+	maxPeerPendingSize = 600 << 10
 )
 
 // download rebuilds the state of one checkpoint from chunks, each verified on arrival.
@@ -38,6 +38,8 @@ type download struct {
 	invalidCount     int
 	firstMissing     int
 	largestChunkSize int
+	// isProvisional is set if header is from a root state that was catching up, so a newer checkpoint may exist.
+	isProvisional bool
 
 	windowEnd        time.Duration
 	windowChunkCount int
@@ -82,7 +84,8 @@ func (d *download) estimateDuration() time.Duration {
 
 func (d *download) requestChunks() {
 	_, chunkCount := d.importer.CountChunks()
-	dueCount, depth := d.pace.countDueChunks(d.file.store.loop.Elapsed(), max(chunkCount, 1)), min(1+chunkCount/chunksPerDepth, maxPeerDepth)
+	dueCount, chunkSize := d.pace.countDueChunks(d.file.store.loop.Elapsed(), max(chunkCount, 1)), cmp.Or(d.largestChunkSize, typicalChunkSize)
+	depth := 1 + min(chunkCount/chunksPerDepth, maxPeerPendingSize/chunkSize)
 	for d.importer.Has(d.firstMissing) {
 		d.firstMissing++
 	}
@@ -90,7 +93,7 @@ func (d *download) requestChunks() {
 		if d.importer.Has(index) || d.calls[index] != nil {
 			continue
 		}
-		call := d.sources.newCall(&ChunkRequest{Shard: d.header.Shard, Height: d.header.Height, Index: index}, cmp.Or(d.largestChunkSize, typicalChunkSize))
+		call := d.sources.newCall(&ChunkRequest{Shard: d.header.Shard, Height: d.header.Height, Index: index}, chunkSize)
 		if chunkCount > 0 && index >= chunkCount-len(d.header.Sent) { // A stream's chunk can reach several MiB.
 			call.OnRetry = func() { call.Size = min(2*call.Size, protocol.MaxMessageSize) }
 		}

@@ -77,7 +77,7 @@ func (p *syncPolicy) selectCheckpoint(now time.Duration, root *rootchain.State, 
 	isNew := newest.Height > p.newestHeight
 	p.newestHeight = newest.Height
 	switch {
-	case current == nil, isNew && !current.hasChunks():
+	case current == nil, isNew && (current.isProvisional || !current.hasChunks()):
 		return newest
 	case !current.detectUnavailability(now), current.header.Height >= newest.Height && current.hasChunks() && !current.isAbandoned():
 		return current.header

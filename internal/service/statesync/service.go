@@ -29,8 +29,8 @@ type Service struct {
 	root        *rootchain.State // nil until ObserveRoot
 	replicas    []*replica       // by shard
 	suspension  suspension       // the latest of any chain
-	// isRootSlow is Update.IsSlow, and isRootLagging adds Update.IsCatchingUp.
-	isRootSlow, isRootLagging bool
+	// These are Update.IsSlow and Update.IsCatchingUp.
+	isRootSlow, isRootCatchingUp bool
 }
 
 // replica is the validator's copy of one shard, which is empty for most shards.

@@ -114,7 +114,7 @@ func startPartialDownload(t *testing.T, memberCount int) (n *testNetwork, member
 }
 
 func TestDownloadIsParallelWithoutDuplicates(t *testing.T) {
-	n, members, joiner := startPartialDownload(t, 8)
+	n, members, joiner := startPartialDownload(t, maxChunkSources+2)
 	n.requireSynced(time.Second, joiner)
 	require.Equal(t, joiner.final.ChunkCount(), joiner.countSent(KindChunkRequest))
 	sourceCount := 0
