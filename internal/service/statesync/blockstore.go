@@ -85,6 +85,11 @@ func (s *blockStore) findEntry(height protocol.Height, hash protocol.Hash) *bloc
 	return nil
 }
 
+// hasBlockAt reports whether any block at height is stored, final or not.
+func (s *blockStore) hasBlockAt(height protocol.Height) bool {
+	return slices.ContainsFunc(s.entries[height], func(entry *blockEntry) bool { return entry.isStored })
+}
+
 func (s *blockStore) findFinalEntry(height protocol.Height) *blockEntry {
 	if entries := s.entries[height]; len(entries) > 0 && entries[0].isFinal {
 		return entries[0]

@@ -34,10 +34,11 @@ func (c *Chain) startCatchUp() {
 	if next != nil && !c.hasBackgroundTask && c.loop.Elapsed() >= c.nextReplayTime {
 		c.executeStoredBlock(next)
 	}
-	if d := c.download; d != nil && d.isStarted() && !d.hasChunks() && finalHeight >= getNewestServedHeader(c.service.root, c.store.shard).Height {
+	if d := c.download; d != nil && !c.isDownloadRecent() && d.isStarted() && !d.hasChunks() && finalHeight >= getNewestServedHeader(c.service.root, c.store.shard).Height {
 		c.discardDownload() // It was of the head of a shard that has resumed.
 	}
-	if c.download != nil || c.policy.needsSnapshot(c.loop.Elapsed(), c.service.root, c.store.shard, finalHeight, next != nil) {
+	prefersRecent := c.policy.prefersRecent(c.service.root, c.state.Header(), c.findRecentHeader()) && !c.store.blocks.hasBlockAt((finalHeight+record.Head.Height)/2)
+	if c.download != nil || prefersRecent || c.policy.needsSnapshot(c.loop.Elapsed(), c.service.root, c.store.shard, finalHeight, next != nil) {
 		c.continueDownload()
 	}
 	if isWithinReach && c.imported == nil && (c.download == nil || c.download.isStalled) {
@@ -197,7 +198,14 @@ func (c *Chain) continueDownload() {
 	if c.suspendIfTooSlow() {
 		return
 	}
-	checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), c.service.root, c.store.shard, current, c.getNextHeight())
+	if current != nil {
+		current.observeRootOrigin(c.getRootOrigin())
+	}
+	checkpoint := c.policy.selectHeader(c.loop.Elapsed(), c.service.root, c.store.shard, current, c.getNextHeight(), c.findRecentHeader())
+	if checkpoint == nil {
+		c.discardDownload()
+		return
+	}
 	if resumable := c.store.partial.findResumable(c.getRecord()); resumable != nil && resumable.Height >= c.getNextHeight() {
 		checkpoint = resumable // Its sources still hold their leases.
 	}
@@ -213,11 +221,30 @@ func (c *Chain) continueDownload() {
 	}
 }
 
+func (c *Chain) getRootOrigin() protocol.Timestamp {
+	return c.service.root.Timestamp.Add(-c.loop.Elapsed())
+}
+
+func (c *Chain) isDownloadRecent() bool {
+	return c.download != nil && c.download.header == c.policy.recent
+}
+
+// findRecentHeader returns that of the state which members serve from memory, or nil. A paced download would outlast it.
+func (c *Chain) findRecentHeader() *protocol.ShardHeader {
+	if !isDownloadUrgent(c.service.root, c.service.self, c.store.shard) {
+		return nil
+	}
+	return c.store.recent.header
+}
+
 func (c *Chain) startDownload(checkpoint *protocol.ShardHeader) {
 	started := &download{header: checkpoint, file: &c.store.partial, sources: &c.sources, requester: c.requester, calls: map[int]*peerCall{}}
-	started.isStalled, started.isProvisional = c.download != nil && c.download.isStalled, c.service.isRootCatchingUp && !c.service.isRootSlow
+	started.isStalled, started.rootOrigin = c.download != nil && c.download.isStalled, c.getRootOrigin()
 	c.hasStartedDownload = true
 	c.replaceDownload(started)
+	if c.isDownloadRecent() {
+		c.requester.ForgetFailures() // They concern other states, or a time in which this validator was cut off.
+	}
 	c.store.partial.openCheckpoint(c.service.config, checkpoint, func(importer *ledger.Importer) {
 		if c.download == started {
 			storedCount, _ := importer.CountChunks()

@@ -128,6 +128,7 @@ func (c *Chain) Close() {
 		c.fetcher.cancelRequests(math.MaxUint64)
 		c.replica.chain, c.replica.isRebuilding = nil, false
 		c.store.writer.removePace() // A closed shard keeps no state in memory.
+		c.store.recent.states = nil
 	}
 }
 
@@ -155,6 +156,7 @@ func (c *Chain) observeHead() {
 	if c.state != nil && (c.store.isDamaged || needsHeadSnapshot(c.service.root, c.store, c.state)) {
 		c.store.writer.saveSnapshot(c.state, 0)
 	}
+	c.keepRecentState()
 	if root := c.service.root; root.Epoch != c.epoch {
 		if c.state == nil && !c.isLight && c.epoch > 0 && root.Assignment.Shards[c.store.shard].HasMember(c.service.self) {
 			c.loop.Logger().Warn(LogLateMover, "shard", c.store.shard, "epoch", root.Epoch)
@@ -173,6 +175,13 @@ func (c *Chain) observeHead() {
 		c.fetchHeight = headHeight
 	}
 	c.advanceState()
+}
+
+func (c *Chain) keepRecentState() {
+	if recent := &c.store.recent; c.state != nil && recent.header != nil && c.state.Header().Height == recent.header.Height &&
+		!isExemptSource(c.service.root, c.service.self, c.store.shard) {
+		recent.addState(c.loop.Elapsed(), c.state)
+	}
 }
 
 func (c *Chain) handleBlocks(from protocol.ValidatorID, response *BlockResponse) error {
@@ -233,12 +242,13 @@ func (c *Chain) reportFinal(execution *ledger.Execution) {
 		c.store.writer.saveSnapshot(execution.State, drawWriteDuration(c.loop, c.service.root))
 	}
 	c.state = execution.State
+	c.keepRecentState()
 	c.fetcher.cancelRequests(header.Height)
 	c.store.blocks.markFinal(header.Height, c.state.HeaderHash())
 	c.staged = slices.DeleteFunc(c.staged, func(staged *ledger.Execution) bool {
 		return staged.Block.Header.Height <= header.Height
 	})
-	if c.download != nil && c.download.header.Height <= header.Height || getNewestCheckpoint(c.getRecord()).Height <= header.Height {
+	if c.download != nil && c.download.header.Height <= header.Height || getNewestCheckpoint(c.getRecord()).Height <= header.Height && !c.isDownloadRecent() {
 		c.discardDownload()
 	}
 	if c.isNearHead(header) {

@@ -25,7 +25,7 @@
 // and the others from memory. One write per shard runs at a time, and only the newest checkpoint waits for it. Both
 // stay paced, and a late step is at most 1.5 times as large. A snapshot with a chunk that does not verify is discarded.
 //
-// The root chain records a shard's last three checkpoints. Every member holds one of them, and these members write
+// The root chain records a shard's last three checkpoints. Every member holds one of them or a later state, and these members write
 // the newest:
 //
 //   - The strongest tenth, and at least 4: Always.
@@ -76,12 +76,18 @@
 // parallel. A voter waits one to two rounds before it fetches the newest blocks, because their proposals are
 // normally in transit.
 //
-// A validator downloads the newest checkpoint when:
+// A validator downloads a state when:
 //
 //   - it has no state (at height 0 it first tries its local genesis state);
+//   - executing its missing blocks would take longer than downloading a recent state;
 //   - it lacks blocks below the previous checkpoint, which peers have pruned; or
 //   - it has been below the newest checkpoint (or a stalled shard's head) for 8 s, or for as long as its latest
 //     download took, and has not cut its lag by 1/32.
+//
+// The members of a loaded shard keep in memory its final state at each 16th root block: the last two, and up to four more while
+// peers request them. A member or a late mover downloads the newest of those, which leaves it seconds of blocks to execute. A paced
+// mover downloads the newest checkpoint, as does any validator once that state is refused, or if it has over 256 MiB.
+// A download that began on an old root state starts again when the root's time has gained 3 s on the local clock.
 //
 // A download stays on its checkpoint while chunks arrive. After 3 s with a refusal and fewer than 3 chunks, it tries
 // the checkpoints in turn, newest first. A partial download of the newest one is given up only after 9 s without a
@@ -91,8 +97,8 @@
 // the stored chunks are verified again and only the missing ones are requested, if the root chain still records
 // that checkpoint.
 //
-// Sources. A shard sends its first six chunk requests, or twelve block requests, to different peers. A download adds
-// six more for every 256 chunks of the snapshot, up to 36. Package requester chooses the peers, and tries new ones in this order:
+// Sources. A shard sends its first twelve chunk or block requests to different peers. A download adds one at each
+// peer for every 48 chunks of the snapshot, up to 600 KiB. Package requester chooses the peers, and tries new ones in this order:
 //
 //  1. The term's committee by capacity: the snapshot writers of its stronger half, the rest of that half, and the
 //     others. In the first two groups, the strongest fifth goes first.
@@ -101,7 +107,7 @@
 //
 // Once all of them have failed, half of the attempts go to any validator. Invalid data counts as misbehavior of its sender.
 //
-// Serving is limited to 8 MiB/s for one peer and 32 MiB/s in total, shared equally between the active peers. A peer
+// Serving is limited to 16 MiB/s for one peer and 64 MiB/s in total, shared equally between the active peers. A peer
 // over its share gets a Busy response. These messages have the lowest send priority.
 //
 // # Slow machines

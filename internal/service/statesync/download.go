@@ -38,7 +38,9 @@ type download struct {
 	invalidCount     int
 	firstMissing     int
 	largestChunkSize int
-	// isProvisional is set if header is from a root state that was catching up, so a newer checkpoint may exist.
+	// rootOrigin is the root's time minus the monotonic time, when header was chosen. isProvisional is set while that
+	// root state proves to have been old, so that a newer header may exist.
+	rootOrigin    protocol.Timestamp
 	isProvisional bool
 
 	windowEnd        time.Duration
@@ -53,6 +55,13 @@ type download struct {
 func (d *download) startImport(importer *ledger.Importer, pace chunkPace) {
 	d.importer, d.pace, d.startTime = importer, pace, d.file.store.loop.Elapsed()
 	d.windowEnd = d.startTime + downloadWindow
+}
+
+// observeRootOrigin precedes each choice of a header. The root's time outruns the local one only while this validator catches up.
+func (d *download) observeRootOrigin(origin protocol.Timestamp) {
+	if d.isProvisional = origin.Sub(d.rootOrigin) > downloadWindow; d.isProvisional {
+		d.rootOrigin = origin
+	}
 }
 
 func (d *download) isStarted() bool { return d.importer != nil }

@@ -59,6 +59,11 @@ func drawDownloadPace(loop host.Host, root *rootchain.State, self protocol.Valid
 	}
 }
 
+// isDownloadUrgent reports whether drawDownloadPace sets no limit.
+func isDownloadUrgent(root *rootchain.State, self protocol.ValidatorID, shard protocol.ShardID) bool {
+	return root.IsSeated(self, shard) || root.Timestamp.Sub(root.EpochStart) >= max(getSpreadDuration(root), rootchain.GetEpochDuration(root)/4)
+}
+
 // shortenDownload follows the root, which shortens an epoch in which a committee is stalled or slow.
 func (p *chunkPace) shortenDownload(root *rootchain.State) {
 	p.duration, p.maxDuration = min(p.duration, getSpreadDuration(root)), min(p.maxDuration, rootchain.GetEpochDuration(root)/4)

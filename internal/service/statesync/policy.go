@@ -13,6 +13,10 @@ const (
 	// or in the duration of its latest download if that is longer: another one would leave at least that lag again.
 	lagWindow              = 8 * time.Second
 	minLagReductionDivisor = 32
+	// Fetching and executing a transfer takes as long as downloading bytesPerReplayedTransfer of a state. The round trips
+	// that start a download take as long as minSkippedTransfers.
+	bytesPerReplayedTransfer = 500
+	minSkippedTransfers      = 1 << 16
 )
 
 // syncPolicy decides when a chain downloads a snapshot instead of fetching blocks, and of which checkpoint.
@@ -31,6 +35,9 @@ type syncPolicy struct {
 	// These fields restart whenever the chain reaches the head.
 	downloadCount    int
 	downloadDuration time.Duration // Of the latest download.
+	// recent is the latest recent state that selectHeader has chosen, until that is found unavailable.
+	recent          *protocol.ShardHeader
+	hasRecentFailed bool
 }
 
 // needsSnapshot reports whether a chain at finalHeight should give up on blocks. Measuring the lag covers
@@ -61,8 +68,35 @@ func (p *syncPolicy) recordDownload(duration time.Duration) {
 // recordCatchUp notes that the chain is at the head, and reports whether that took a download.
 func (p *syncPolicy) recordCatchUp() (hasDownloaded bool) {
 	hasDownloaded = p.downloadDuration > 0
-	p.downloadCount, p.downloadDuration = 0, 0
+	p.downloadCount, p.downloadDuration, p.hasRecentFailed = 0, 0, false
 	return hasDownloaded
+}
+
+// prefersRecent reports whether the state of recent, which may be nil, is reached sooner by a download than by the blocks
+// after final. It holds for at most one download until the chain is at the head.
+func (p *syncPolicy) prefersRecent(root *rootchain.State, final, recent *protocol.ShardHeader) bool {
+	if recent == nil || p.hasRecentFailed || p.downloadCount > 0 {
+		return false
+	}
+	transferCount := int64(root.GetShardRate(recent.Shard)/rootchain.RateScale) * int64(recent.Timestamp.Sub(final.Timestamp)/time.Second)
+	return transferCount >= max(minSkippedTransfers, int64(recent.Slots.SizeKiB)<<10/bytesPerReplayedTransfer)
+}
+
+// selectHeader returns the state to download, given the current download or nil. That is recent, unless it is nil, a download
+// is under way, or peers have refused such a state since the chain was last at the head. It returns nil once, after that refusal.
+func (p *syncPolicy) selectHeader(
+	now time.Duration, root *rootchain.State, shard protocol.ShardID, current *download, minHeight protocol.Height, recent *protocol.ShardHeader,
+) *protocol.ShardHeader {
+	switch {
+	case recent != nil && recent.Height >= minHeight && !p.hasRecentFailed && (current == nil || current.isProvisional):
+		p.recent = recent
+	case current == nil || current.header != p.recent:
+		p.recent = nil
+		return p.selectCheckpoint(now, root, shard, current, minHeight)
+	case current.detectUnavailability(now):
+		p.recent, p.hasRecentFailed = nil, true
+	}
+	return p.recent
 }
 
 // selectCheckpoint returns the checkpoint to download, given the current download or nil. A download

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -33,11 +32,12 @@ func TestLargeDownloadTakesFewRoundTrips(t *testing.T) {
 
 func TestDownloadFromALaggingRootStateMovesToTheNewestCheckpoint(t *testing.T) {
 	n, members, joiner := startDistantJoiner(t, largeAccountCount)
-	joiner.service.ObserveRootSpeed(&rootchain.Update{IsCatchingUp: true})
 	joiner.openChain()
 	require.True(t, n.world.RunUntil(func() bool { return joiner.countSent(KindChunkRequest) > 1 }, time.Second))
-	joiner.service.ObserveRootSpeed(new(rootchain.Update))
-	n.runEpochs(1, 1, members...)
+	n.startEpoch(members...)
+	n.stageBlock()
+	n.root.Timestamp = n.root.Timestamp.Add(time.Minute)
+	n.finalizeBlocks()
 	n.requireSynced(10*time.Second, joiner)
 	require.Equal(t, []protocol.Height{getNewestCheckpoint(n.getRecord()).Height}, joiner.snapshotLoads)
 }

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	peerBytesPerSecond = 8 << 20
+	peerBytesPerSecond = 16 << 20
 	// totalBytesPerSecond is shared equally by the active peers, so no group of them can starve another.
-	totalBytesPerSecond = 32 << 20
+	totalBytesPerSecond = 64 << 20
 	// burstDuration is how far a peer may run ahead of its rate.
 	burstDuration = 125 * time.Millisecond
 	// requestCost is charged in bytes for each response on top of its contents, which bounds the request rate.
@@ -91,6 +91,12 @@ func fillBlockResponse(source *store, request *BlockRequest, response *BlockResp
 // readRequestedChunk returns data that is valid until its next call.
 func (s *server) readRequestedChunk(source *store, request *ChunkRequest) []byte {
 	requested := source.findSnapshot(request.Height)
+	if recent := source.recent.findState(request.Height); recent != nil && requested == nil {
+		if base := source.findBaseSnapshot(request.Height); base != nil {
+			source.renewLease(base) // It keeps the following blocks.
+		}
+		return recent.readChunk(s.loop.Elapsed(), request.Index, s.chunkBuffer)
+	}
 	if requested == nil {
 		return source.readQuarantinedChunk(request, s.chunkBuffer)
 	}

@@ -29,8 +29,8 @@ type Service struct {
 	root        *rootchain.State // nil until ObserveRoot
 	replicas    []*replica       // by shard
 	suspension  suspension       // the latest of any chain
-	// These are Update.IsSlow and Update.IsCatchingUp.
-	isRootSlow, isRootCatchingUp bool
+	// isRootSlow is Update.IsSlow, and isRootLagging adds Update.IsCatchingUp.
+	isRootSlow, isRootLagging bool
 }
 
 // replica is the validator's copy of one shard, which is empty for most shards.
@@ -120,6 +120,7 @@ func (s *Service) ObserveRoot(root *rootchain.State) {
 		current.recordCertifier(&record.Term, record.Head)
 		current.store.blocks.markFinal(record.Head.Height, record.HeadHash)
 		current.store.restoreBlocks(record)
+		current.store.recent.observeRoot(s.loop.Elapsed(), root, current.store.shard)
 		if !current.store.isEmpty() {
 			current.store.pruneData(root)
 		}

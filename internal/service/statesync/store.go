@@ -40,6 +40,7 @@ type store struct {
 	snapshots   []*snapshot // by ascending height; at most two are not durable
 	quarantined []*quarantinedSnapshot
 	salvaged    []salvagedBlock // by descending height
+	recent      recentStates
 	writer      snapshotWriter
 	partial     partialFile
 	// onDurable runs after each snapshot write.

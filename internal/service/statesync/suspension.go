@@ -70,8 +70,7 @@ func (c *Chain) updateSuspension() bool {
 	}
 	c.suspension.isMachineSlow = c.suspension.isMachineSlow && root.HasWeakCapacity(c.service.self)
 	isFutile := c.isMachineSlow() || c.suspension.isActive(c.loop.Elapsed(), root.GetShardRate(shard))
-	isRootLagging := c.service.isRootSlow && c.service.isRootCatchingUp
-	if !isFutile || c.state != nil && c.isNearHead(c.state.Header()) && !isRootLagging || !c.canSuspend() {
+	if !isFutile || c.state != nil && c.isNearHead(c.state.Header()) && !c.service.isRootLagging || !c.canSuspend() {
 		return false
 	}
 	if !c.isLight {
@@ -128,5 +127,5 @@ func (c *Chain) endSuspension() {
 
 // ObserveRootSpeed precedes ObserveRoot with the same update's state.
 func (s *Service) ObserveRootSpeed(update *rootchain.Update) {
-	s.isRootSlow, s.isRootCatchingUp = update.IsSlow, update.IsCatchingUp
+	s.isRootSlow, s.isRootLagging = update.IsSlow, update.IsSlow && update.IsCatchingUp
 }
