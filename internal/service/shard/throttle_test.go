@@ -21,7 +21,8 @@ func TestThrottledLeaderLimitsItsRateAndKeepsItsTerm(t *testing.T) {
 	longtest.SkipIfShort(t)
 	t.Parallel()
 	const epochDuration, loadDuration, stepDuration = 12 * time.Second, 6 * time.Second, 250 * time.Millisecond
-	n := startNetwork(t, epochDuration)
+	// With all members reshuffled in each epoch, most draws leave shard 0 without a quorum of holders.
+	n := startNetwork(t, epochDuration, func(parameters *protocol.Parameters) { parameters.CohortCount = 1 })
 	voteCount := 0
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var request statesync.ChunkRequest
