@@ -16,6 +16,7 @@ Before its first row, a payout commits a *marker*: 1 unit from the payer to itse
 | | 5 bytes that identify its *lineage*: a file and its corrections | A name has one lineage. Each unrelated file without a name has its own. |
 | | The number of committed rows that finishes the payout | Any machine sees whether it is finished |
 | | Whether it replaces an unfinished version | Its block time starts the wait |
+| | In such a marker, the number of committed rows that its signer had read, instead of the final number | A later payment that the correction lacks stays a conflict, also one just before the marker |
 
 Each row is an order with `CanceledBy` set to the next marker's id. A payer signs only with an anchor before which it knows every debit. So a run that
 has not seen the next marker has an anchor of at most that marker's block time, however long it was suspended, whatever its clock and its node.
@@ -83,6 +84,14 @@ Measured on 4 shared cores that also ran 8 validators in 2 committees, alternati
 | The same again, all paid | 1.5, 1.9, 2.5 s | 2.5, 2.6, 2.5 s |
 
 A payout takes one more commit and one more fee. A repetition also rewrites the earlier outcomes before it starts.
+
+Measured again with lineages and a file without a name, on 4 shared cores that also ran 4 validators in 1 committee. The parentheses have the command's CPU time.
+
+| Command | d197c9fd | With lineages |
+|---|---|---|
+| A named payment, median of 10 | 0.25, 0.25, 0.25 s | 0.28, 0.26, 0.25 s |
+| 100,000 rows to 200 payees, with `--outcomes` | 13.8, 13.1, 12.5 s (8.0, 8.3, 7.7 s) | 14.7, 14.6, 13.7 s (8.6, 7.9, 8.5 s) |
+| The same again, all paid | 2.4, 3.0, 2.6 s (1.8, 1.9, 1.8 s) | 3.4, 4.7, 3.1 s (2.6, 2.4, 2.4 s) |
 
 ## Checks
 

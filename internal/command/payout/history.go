@@ -55,8 +55,8 @@ func (h *history) addMarker(m *marker) {
 		l = &lineage{id: m.lineageID, hasUnmarkedRows: m.lineageID != computeLineageID(m.debit.Transfer.ID)}
 		h.lineages[l.id] = l
 	}
-	if l.replacementIndex = cmp.Or(l.replacementIndex, m.debit.Index); !m.isReplacement {
-		h.signer, l.replacementIndex = l, 0
+	if l.replacement = cmp.Or(l.replacement, m); !m.isReplacement {
+		h.signer, l.replacement = l, nil
 	}
 	h.markers, l.latest = append(h.markers, m), m
 	h.countDebit(l, m.debit)
@@ -85,6 +85,16 @@ func (h *history) getOwner(index protocol.DebitIndex) *lineage {
 // ownsRow reports whether the row with index may be of l. The files of a release without markers cannot be told apart.
 func (h *history) ownsRow(l *lineage, index protocol.DebitIndex) bool {
 	return h.getOwner(index) == l || l.hasUnmarkedRows && h.getOwner(index) == h.initial
+}
+
+// findPaidIndex returns the index of the last of the first paidCount committed rows, or 0.
+func (h *history) findPaidIndex(paidCount int) (index protocol.DebitIndex) {
+	for _, debit := range h.rowDebits {
+		if debit.Result == protocol.ResultCommitted && paidCount > 0 {
+			index, paidCount = debit.Index, paidCount-1
+		}
+	}
+	return index
 }
 
 // findLineage returns the lineage of the latest marker for rows, or nil.

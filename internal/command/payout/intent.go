@@ -35,15 +35,15 @@ func (r *run) isCorrection() bool {
 	return r.canReplace && (l.latest == nil || l.isCurrent(r.rowsTag) || l.latest.debit.Index <= r.start.lastIndex)
 }
 
-// checkLatePayments refuses a correction that lacks a row which the replaced version has paid after it. The user has corrected that row
+// checkLatePayments refuses a correction that lacks a row which the replaced version has paid since it read the ledger. The user has corrected that row
 // as an unpaid one, and a repetition of the command says nothing new, so only the row in the file lets the payout continue.
 func (r *run) checkLatePayments() error {
 	h, l, acceptedIndex := r.history, r.lineage, r.start.lastIndex
 	if len(r.plan.openRows) == 0 || !l.isCurrent(r.rowsTag) && !r.isCorrection() {
 		return nil
 	}
-	if l.replacementIndex > 0 {
-		acceptedIndex = min(acceptedIndex, l.replacementIndex)
+	if l.replacement != nil {
+		acceptedIndex = min(acceptedIndex, h.findPaidIndex(l.replacement.seenCount))
 	} else if l.isCurrent(r.rowsTag) { // The run that signed its marker has made this check.
 		acceptedIndex = max(acceptedIndex, l.latest.debit.Index)
 	}

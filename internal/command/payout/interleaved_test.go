@@ -269,8 +269,15 @@ func runInterleavedPayouts(t *testing.T, seed uint64, totals map[error]int) {
 		}
 	})
 
+	for _, debit := range f.debits {
+		if m, _ := decodeMarker(debit); m != nil {
+			t.Logf("%s: marker of %x, lineage %x, count %d, replacement %t", debit.Timestamp.Time().Format(time.TimeOnly), m.rows, m.lineageID, m.paidCount, m.isReplacement)
+		} else {
+			t.Logf("%s: payee %x, result %v", debit.Timestamp.Time().Format(time.TimeOnly), debit.Transfer.Payments[0].Payee[1:5], debit.Result)
+		}
+	}
+
 	// The user finishes each payout on a new machine. Only one with a restored row needs IsResume.
-	var expected []Row
 	f.setFault(faultNone)
 	for _, p := range payouts {
 		s := p.readState(f.debits)
@@ -281,7 +288,7 @@ func runInterleavedPayouts(t *testing.T, seed uint64, totals map[error]int) {
 		selectPayout(&f.options, p)
 		f.options.IsResume, f.options.JournalDirectories = !hasEqualOrders(rows, s.latestFile), nil
 		f.requirePaid(rows...)
-		expected = append(expected, rows...)
+		s = p.readState(f.debits)
+		require.Equal(t, []int{len(rows), len(rows)}, []int{s.countPaidRows(rows), len(s.paid)}, "paid rows and payments of payout %d", p.index)
 	}
-	f.requireReceived(expected...)
 }

@@ -22,9 +22,10 @@ type lineage struct {
 	isUnfinished bool
 	// hasUnmarkedRows tells that it continues a file without a name that a release without markers has begun.
 	hasUnmarkedRows bool
-	// lastPaidIndex is that of its latest committed row. replacementIndex is that of the first replacement marker since its latest
-	// marker that permits rows. Both may be 0.
-	lastPaidIndex, replacementIndex protocol.DebitIndex
+	// replacement is the first replacement marker since the latest one that permits rows, or nil.
+	replacement *marker
+	// lastPaidIndex is that of its latest committed row, or 0.
+	lastPaidIndex protocol.DebitIndex
 	// charge bounds what its transfers have cost since format 4, the rejected ones too.
 	charge protocol.Amount
 }

@@ -16,9 +16,11 @@ import (
 // latest marker, and is canceled by the next. A rejected marker counts too, because its debit has the same contents.
 const (
 	markerAmount = 1
-	// markerPrefix starts a marker's reference. The rest is base64 of the rowsTag, the lineageID, and 4 bytes with paidCount and the flag.
+	// markerPrefix starts a marker's reference. The rest is base64 of the rowsTag, the lineageID, and 4 bytes with the flags and a count.
+	// That is seenCount under provisionalFlag, and paidCount otherwise.
 	markerPrefix    = "payout "
 	replacementFlag = 1 << 31
+	provisionalFlag = 1 << 30
 )
 
 var markerTag = payoutTag([]byte("payout"))
@@ -40,6 +42,8 @@ type marker struct {
 	// paidCount is the number of the payout's committed rows, of all versions, once this one is finished. It is 0 if transfers of
 	// the replaced version can still change that number.
 	paidCount int
+	// seenCount is the number of committed rows that the signer of a replacement had read. It is 0 in any other marker.
+	seenCount int
 	// isReplacement tells that the previous version is unfinished. No row is signed under such a marker, and the next marker
 	// permits rows only after that version's transfers have expired.
 	isReplacement bool
@@ -53,6 +57,9 @@ func computeMarkerID(tag payoutTag, number uint32) protocol.TransferID {
 
 func (m *marker) encodeReference() []byte {
 	count := uint32(m.paidCount)
+	if m.paidCount == 0 {
+		count = provisionalFlag | uint32(m.seenCount)
+	}
 	if m.isReplacement {
 		count |= replacementFlag
 	}
@@ -71,7 +78,12 @@ func decodeMarker(debit client.Debit) (*marker, payoutTag) {
 		return nil, payoutTag{}
 	}
 	count := binary.BigEndian.Uint32(data[countOffset:])
-	return &marker{
-		rows: rowsTag(data), lineageID: lineageID(data[len(rowsTag{}):]), paidCount: int(count &^ replacementFlag), isReplacement: count&replacementFlag != 0, debit: debit,
-	}, payoutTag(id)
+	m := &marker{rows: rowsTag(data), lineageID: lineageID(data[len(rowsTag{}):]), isReplacement: count&replacementFlag != 0, debit: debit}
+	if count &^= replacementFlag; m.isReplacement {
+		m.seenCount = int(count &^ provisionalFlag)
+	}
+	if count&provisionalFlag == 0 {
+		m.paidCount = int(count)
+	}
+	return m, payoutTag(id)
 }

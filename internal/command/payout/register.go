@@ -31,7 +31,7 @@ func (r *run) selectMarker() *marker {
 			return nil
 		}
 		if next.isReplacement {
-			next.paidCount = 0
+			next.paidCount, next.seenCount = 0, h.paidCount
 		}
 		return next
 	}
