@@ -150,7 +150,7 @@ func (i *instance) updateView() {
 	if i.votes.notarizeVote == nil {
 		i.omissions.reportOmission(i.chain.NotarizedView, i.chain.GetNotarizedHash())
 	}
-	i.votes.notarizeVote, i.votes.nullifyVote = nil, nil
+	i.votes.enterView()
 	block := i.chain.FindBlock(i.chain.GetNotarizedHash())
 	if block == nil || block.Header.View < previousView {
 		return

@@ -127,3 +127,38 @@ func TestMemberThatVotesAgainEndsASilentLeadersRunInTime(t *testing.T) {
 	height := c.getHeight()
 	require.True(t, c.RunUntil(func() bool { return c.getHeight() > height+2 }, 4*time.Second))
 }
+
+// Each wait for the leader lengthens a view, and the slowest views set the timeout. So a wait that followed the timeout would grow.
+func TestL5AbsentCollectorsCostAViewOneRoundInEveryRun(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c := startCluster(t, clusterOptions{memberCount: largeRootSize})
+	c.setLink(hosttest.Link{Delay: 50 * time.Millisecond})
+	for _, v := range c.validators {
+		v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+			if vote, isVote := message.(*simplex.Vote); isVote && vote.Statement.Kind == protocol.RootNotarize && vote.Statement.View%protocol.RootRunLength == 8 {
+				peers = slices.DeleteFunc(slices.Clone(peers), func(id protocol.ValidatorID) bool { return id != v.engine.instance.getLeader() })
+			}
+			v.Host.Send(message, peers...)
+		}
+	}
+	const runCount = sampleCount
+	c.requireProgress(runCount*protocol.RootRunLength, 2*runCount*runDuration)
+	height := c.getHeight()
+	c.requireProgress(protocol.RootRunLength, 2*runDuration)
+	require.Zero(t, c.countSkippedViews(height))
+	require.LessOrEqual(t, c.getLongestGap(height), 2*testInterval+time.Millisecond)
+}
+
+// In a large root a successor collects nothing, so its heartbeat is its only message to most members.
+func TestL4SuccessorThatSkipsAViewKeepsItsRun(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c := startCluster(t, clusterOptions{memberCount: largeRootSize})
+	leader, successor, height := c.getLeader(0), c.getLeader(1), c.getHeight()
+	runEnd := simplex.GetRunEnd(leader.engine.instance.chain.GetView())
+	require.True(t, c.RunUntil(func() bool { return successor.getSignedView(protocol.RootNotarize) == runEnd-2 }, runDuration))
+	c.isBlocked = func(packet hosttest.Packet) bool {
+		return packet.To == successor.id && leader.engine.instance.chain.GetView() < runEnd
+	}
+	c.requireProgress(6, runDuration)
+	require.Positive(t, c.countBlocksBy(successor, height))
+}

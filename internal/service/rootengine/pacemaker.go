@@ -78,8 +78,8 @@ func (p *pacemaker) enterView() {
 		// Half of the least timeout is a round. The leader could have proposed from the start of the previous
 		// view. Earlier delays do not count against it, because they may be those of a busy quorum.
 		p.dueTime = max(previous.dueTime, previous.entryTime) + time.Duration(p.view-previous.view)*p.timeout.current/2
-		p.dueTime = min(p.dueTime, startTime) // Timely views earn no time for a later one.
-		if p.view+1 == simplex.GetRunEnd(p.view) {
+		p.dueTime = min(p.dueTime, startTime)                                                                         // Timely views earn no time for a later one.
+		if heartbeatView := simplex.GetRunEnd(p.view) - 1; previous.view < heartbeatView && heartbeatView <= p.view { // A member can skip views.
 			p.heartbeats.exchangeHeartbeats()
 		}
 	} else {

@@ -14,6 +14,9 @@ type voteSender struct {
 	*epochState
 	// notarizeVote and nullifyVote are the votes in the current view, or nil.
 	notarizeVote, nullifyVote *simplex.Vote
+	notarizeVoteTime          time.Duration
+	// notarizationDelays holds the times from this member's latest notarize votes to their certificates.
+	notarizationDelays durationWindow
 	// finalizeVotes are the latest ones, oldest first.
 	finalizeVotes  []pendingVote
 	nextStatusTime time.Duration
@@ -30,16 +33,30 @@ func (s *voteSender) sendNotarizeVote(vote *simplex.Vote) {
 	if view == simplex.GetRunEnd(view) { // The next leader waits for this notarization.
 		recipients = appendDistinct(recipients, s.listLeaders(view.GetRun()+1, 1)...)
 	}
-	s.notarizeVote = vote
+	s.notarizeVote, s.notarizeVoteTime = vote, s.loop.Elapsed()
 	s.loop.Send(vote, recipients...)
 	s.recordStep(view, viewtrace.Voted)
 	if leader := s.chain.GetLeader(view.GetRun()); !slices.Contains(recipients, leader) {
-		s.startTimer(s.timeout.current/2, func() {
+		s.startTimer(s.getBackupDelay(), func() {
 			if !s.chain.HasCertificate(view) {
 				s.loop.Send(vote, leader)
 			}
 		})
 	}
+}
+
+// getBackupDelay returns the wait for the collectors' notarization. It does not follow the timeout, because each such
+// wait lengthens a view, and the slowest views set the timeout.
+func (s *voteSender) getBackupDelay() time.Duration {
+	return min(max(2*s.notarizationDelays.getTypical(), s.timeout.minimum/2), s.timeout.current/2)
+}
+
+// enterView forgets the votes of the previous view.
+func (s *voteSender) enterView() {
+	if s.notarizeVote != nil && s.notarizeVote.Statement.View == s.chain.NotarizedView {
+		s.notarizationDelays.addSample(s.loop.Elapsed() - s.notarizeVoteTime)
+	}
+	s.notarizeVote, s.nullifyVote = nil, nil
 }
 
 func (s *voteSender) sendFinalizeVotes() {
