@@ -46,8 +46,6 @@ type Config[M host.Message] struct {
 	Signer       *voting.Signer
 	Network      protocol.NetworkID
 	FragmentSize int
-	// OmitsReceipts suits origins that change before receipts could improve their choice of relays.
-	OmitsReceipts bool
 	// MaxOriginBytes bounds the compressed size of one origin's current messages, unless it is 0. Further ones are dropped.
 	MaxOriginBytes int
 	GetSlot        func(M) Slot

@@ -127,7 +127,7 @@ func (r *receiver[M]) handleFragment(from protocol.ValidatorID, fragment *Fragme
 		if !e.isReminded || e.relayed != 0 { // The delay of a retransmission says nothing about the link.
 			r.pauser.recordCompletion(e)
 		}
-		if !r.OmitsReceipts && isSampled(&e.Commitment, r.Signer.ID()) {
+		if isSampled(&e.Commitment, r.Signer.ID()) {
 			r.Loop.Send(&Receipt[M]{Inventory{e.Slot, e.relayed}}, e.Origin)
 		}
 		r.deliverMessage(e)

@@ -122,9 +122,7 @@ func (s *sender[M]) sendFragments(slot Slot, payload []byte, peers []protocol.Va
 		}
 	}
 	for _, section := range sections {
-		if !s.OmitsReceipts {
-			s.ranking.awaitReceipts(&t.Commitment, section)
-		}
+		s.ranking.awaitReceipts(&t.Commitment, section)
 	}
 	return true
 }

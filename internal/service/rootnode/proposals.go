@@ -17,8 +17,8 @@ func (n *Node) newProposalChannel(config *Config) *broadcast.Channel[*simplex.Pr
 	return broadcast.NewChannel(broadcast.Config[*simplex.Proposal]{
 		Loop: config.Loop, Signer: config.Signer, Network: config.Genesis.Network,
 		// A relay uploads its fragment about 50 times before all can vote, and all payments wait for that.
-		FragmentSize:  (config.Genesis.Parameters.FragmentSize + 1) / 2,
-		OmitsReceipts: true, MaxOriginBytes: maxLeaderProposalBytes,
+		FragmentSize:   (config.Genesis.Parameters.FragmentSize + 1) / 2,
+		MaxOriginBytes: maxLeaderProposalBytes,
 		GetSlot: func(proposal *simplex.Proposal) broadcast.Slot {
 			return broadcast.Slot{Term: uint64(proposal.Block.Header.Epoch), Sequence: uint64(proposal.Block.Header.View)}
 		},
