@@ -18,8 +18,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// verificationsPerRound bounds the batches in which a leader checks arriving items.
-const verificationsPerRound = 4
+// verificationsPerRound bounds the batches in which a leader checks arriving items. A proposal waits for the check of the last batch.
+const verificationsPerRound = 12
 
 // maxUnsyncedBlocks bounds the blocks that each validator fetches again after a power loss. Validators fsync at different heights.
 const maxUnsyncedBlocks = 32
