@@ -218,6 +218,16 @@ func TestOriginAddsSpareFragmentsIfItCannotReplaceSilentRelays(t *testing.T) {
 	require.Equal(t, len(c.recipients), c.countDeliveries(1, 2*hopDelay))
 }
 
+func TestLargeMessageNeedsOnlyHalfOfTheRelaysOfEachGroup(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.relays = voting.NewRelayGroups(c.recipients[:2*voting.RelaysPerGroup])
+	c.isDropped = func(packet hosttest.Packet, _ *fragment) bool {
+		return slices.Contains(c.relays[0][:voting.RelaysPerGroup/2], packet.From)
+	}
+	c.sendBlocks(1, 8*fragmentSize)
+	require.Equal(t, len(c.recipients), c.countDeliveries(0, 2*hopDelay))
+}
+
 func TestOriginReplacesRelaysThatNoReceiptNames(t *testing.T) {
 	c := newCommittee(t, 1)
 	silent := map[protocol.ValidatorID]bool{}

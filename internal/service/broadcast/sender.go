@@ -109,7 +109,8 @@ func (s *sender[M]) sendFragments(slot Slot, payload []byte, peers []protocol.Va
 	}
 	recipients, shape := s.selectAvailable(peers), selectShape(len(payload), s.FragmentSize, relayCount)
 	// A small committee needs all of its relays, so it cannot replace the silent ones. They can be 40% of the candidates (L2).
-	if failed := s.failedSlot; failed != nil && failed.Stream == slot.Stream && failed.Term == slot.Term {
+	// Nor can a group, and a quorum that lacks a quarter of the seats needs every group.
+	if failed := s.failedSlot; len(groups) > 1 || failed != nil && failed.Stream == slot.Stream && failed.Term == slot.Term {
 		shape.RequiredCount = min(shape.RequiredCount, relayCount/2)
 	}
 	t := s.addTransmission(slot, payload, shape)
