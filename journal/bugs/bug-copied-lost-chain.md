@@ -28,10 +28,16 @@ It then moves its stores to `data/lost-chains/N`, and starts again in the same p
 
 The chains can have different committees after the epoch of their fork, so the live head may not verify. Each header names the block that opened its epoch, so the validator asks for earlier closing blocks until one has its own opening.
 
+## A validator that never restarts
+
+One that was cut off from before the fork had no origin, and became a holder if a peer gave it the lost blocks. A block that arrives over 8 s late now makes the head before it the origin,
+as a start does, until a block from after that arrival follows. My first version ended the origin with any block under 8 s old, but the last lost block can be younger.
+The cost is one synced file for each such delay, at most every 8 s. `TestRunningValidatorThatCopiesALostChainLeavesIt` and `TestRunningHolderThatCopiesMoreOfALostChainKeepsItsData` show both sides.
+
 ## What remains
 
 - Each cheater that wins the race for the first blocks costs one copy. After 8, the validator waits for its operator, as before.
-- A validator that runs throughout, cut off from before the fork, has no origin. If a peer gives it the lost blocks, it becomes a holder.
+- A running validator that gets the first lost block within 8 s has taken part in that chain, and is a holder.
 - With reverted clocks, a copy is recognized only once the live chain's time has passed it. Until then a cheater can also make a validator with an origin before the fork leave its copy of the live chain.
 
 ## Tests

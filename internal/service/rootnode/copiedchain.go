@@ -6,12 +6,20 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"time"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
+)
+
+// A block that arrives later than both of these shows that the validator has lost contact with its chain.
+const (
+	minCopyAge    = 8 * time.Second
+	minCopyRounds = 32
 )
 
 // CopiedChainError stops a validator that has copied a lost chain from a peer. From any block before a fork, both chains verify.
@@ -29,7 +37,7 @@ func (e *CopiedChainError) Error() string {
 // AncestorRequester is ancestry.Service.RequestAncestor. It calls done on Config.Loop.
 type AncestorRequester func(header *protocol.RootHeader, height protocol.RootHeight, peer protocol.ValidatorID, done func(protocol.Hash))
 
-// copyOrigin is the head with which a validator has started. Until it takes part in its chain again, all later blocks are copies.
+// copyOrigin is the head with which a validator has started or lost contact. Until it takes part in its chain again, all later blocks are copies.
 type copyOrigin struct {
 	epoch  protocol.Epoch
 	height protocol.RootHeight
@@ -50,14 +58,14 @@ func (o *copyOrigin) Code(c *codec.Codec) {
 type copyTracker struct {
 	loop            host.Host
 	store           *store
-	origin          *copyOrigin // Durable in originFile. Nil once the validator takes part.
+	origin          *copyOrigin        // Durable in originFile. Nil once the validator takes part.
+	contactTime     protocol.Timestamp // When the first block after a loss of contact arrived. Only a later block ends that origin.
 	requestAncestor AncestorRequester
 	isMovable       bool // Config.IsCopyMovable.
 	excluded        []protocol.ValidatorID
 }
 
 func newCopyTracker(config *Config, store *store) (*copyTracker, error) {
-	head := store.head.state
 	t := &copyTracker{
 		loop: config.Loop, store: store, origin: new(copyOrigin),
 		requestAncestor: config.RequestAncestor, isMovable: config.IsCopyMovable, excluded: config.ExcludedSources,
@@ -68,8 +76,23 @@ func newCopyTracker(config *Config, store *store) (*copyTracker, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, storage.ErrCorrupt) {
 		return nil, err
 	}
+	return t, t.saveOrigin()
+}
+
+func (t *copyTracker) saveOrigin() error {
+	head := t.store.head.state
 	t.origin = &copyOrigin{head.Epoch, head.Height, head.BlockHash}
-	return t, storage.WriteFile(store.fs, originFile, codec.Encode(diskRecord{t.origin}))
+	return storage.WriteFile(t.store.fs, originFile, codec.Encode(diskRecord{t.origin}))
+}
+
+// observeArrival must precede the replacement of the head by next. It returns false after Host.Fail.
+func (t *copyTracker) observeArrival(next *rootchain.State) bool {
+	now := t.loop.Now()
+	if t.origin != nil || now.Sub(next.Timestamp) <= max(minCopyAge, minCopyRounds*next.Parameters.RootInterval) {
+		return true
+	}
+	t.contactTime = now
+	return checkDisk(t.loop, t.saveOrigin())
 }
 
 // confirmChain must follow each sign that the head is the network's.

@@ -132,7 +132,7 @@ func TestValidatorWithTheMaximumOfCopiesLeavesALostChain(t *testing.T) {
 	c.expectCopyToStay(t, v)
 }
 
-// The validator is cut off from before the fork, and has no origin because it never restarts.
+// The validator is cut off from before the fork, and never restarts.
 func TestRunningValidatorThatCopiesALostChainLeavesIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, rootchaintest.NewNetwork(1, 9, protocol.DefaultParameters(9, 1, time.Hour)))
@@ -148,7 +148,34 @@ func TestRunningValidatorThatCopiesALostChainLeavesIt(t *testing.T) {
 	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == v.id && packet.From != holder.id })
 	c.waitUntil("the lost chain is copied", time.Minute, func() bool { return v.node.store.head.state.BlockHash == holder.node.store.head.state.BlockHash })
 	c.world.SetLinkHook(nil)
-	c.expectCopyToStay(t, v)
+	c.validators = append(c.validators, v)
+	c.moveCopyAside(v, holder)
+	c.waitUntilOnLiveChain(v, 20*time.Second)
+	require.NoError(t, holder.process.Err())
+}
+
+// The validator has taken part in the first lost blocks, is cut off, and copies the others without a restart.
+func TestRunningHolderThatCopiesMoreOfALostChainKeepsItsData(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, rootchaintest.NewNetwork(1, 9, protocol.DefaultParameters(9, 1, time.Hour)))
+	c.hasAncestry = true
+	c.startValidators(c.validators...)
+	c.waitUntilSynced(10 * time.Second)
+	v := c.validators[8]
+	c.validators, v.isOnLostChain = c.validators[:8], true
+	holder := c.revertAllButHolder(0, func(c *cluster) {
+		c.world.RunFor(3 * time.Second)
+		c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == v.id || packet.From == v.id })
+		c.world.RunFor(10 * time.Second)
+	})
+	c.restartHolder(holder)
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == v.id && packet.From != holder.id })
+	c.waitUntil("the lost chain is copied", time.Minute, func() bool { return v.node.store.head.state.BlockHash == holder.node.store.head.state.BlockHash })
+	c.world.SetLinkHook(nil)
+	c.world.RunFor(time.Minute)
+	require.NoError(t, v.process.Err())
+	require.NotNil(t, v.node.proofs.copies.origin)
+	require.Contains(t, v.wait, "is of another chain")
 }
 
 // The validator has taken part in the first lost blocks, and copies the others.

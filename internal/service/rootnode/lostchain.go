@@ -156,12 +156,13 @@ func (t *proofTracker) reportLaterChain(header *protocol.RootHeader, from protoc
 	}
 }
 
-// confirmCopy ends the status of a copy once the head poll lets the validator vote on it, or a block from after the start extends it.
+// confirmCopy ends the status of a copy once the head poll lets the validator vote on it, or a block from after the start or
+// the return extends it.
 // An older block can end the catch-up too, if it is of a lost chain that is longer than the live one. It returns false after Host.Fail.
 func (t *proofTracker) confirmCopy() bool {
 	isConfirmed := t.guard.GetPermission() == simplex.SignAll
 	if t.engine.IsCaughtUp() {
-		isConfirmed = t.store.head.state.Timestamp >= t.engine.GetEarliestTimestamp()
+		isConfirmed = t.store.head.state.Timestamp >= max(t.engine.GetEarliestTimestamp(), t.copies.contactTime)
 	}
 	return !isConfirmed || checkDisk(t.loop, t.copies.confirmChain())
 }

@@ -235,7 +235,7 @@ func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submissio
 // commitBlock announces a block before it is durable here, since a quorum's votes already are (S5).
 // A member of either epoch must fsync a closing block, because the next instance prunes the vote log.
 func (n *Node) commitBlock(next finalState) bool {
-	if !n.importer.checkVersion(next.state.ProtocolVersion) {
+	if !n.importer.checkVersion(next.state.ProtocolVersion) || !n.proofs.copies.observeArrival(next.state) {
 		return false
 	}
 	next.block = n.descendants.internDescendants(next.block)
@@ -258,6 +258,9 @@ func (n *Node) commitBlock(next finalState) bool {
 }
 
 func (n *Node) commitCheckpoint(next finalState) {
+	if !n.proofs.copies.observeArrival(next.state) {
+		return
+	}
 	isNewEpoch := next.state.Epoch != n.store.head.state.Epoch
 	n.store.replaceHead(next)
 	if !checkDisk(n.loop, n.checkpointer.saveNow()) || !checkDisk(n.loop, n.store.discardBlocks()) {
