@@ -25,3 +25,9 @@ the running validators accept connections (L8). `TestS13SilentFifthBlocksNoExitA
 | Count a heartbeat that the root records within a few blocks | It excludes members-21. But a validator that dies after it counts for an epoch, so it trades a delayed exit for a halt. |
 | A deadline for the wait | If the root needs the leaver, nothing can restore its quorum. A leaver that stops its machine exits without a check, and can start it again if the root halts. |
 | Record the signers of root certificates | It is the real evidence, for the root's members only, at a signature check in each sample interval. |
+
+## Signers of root certificates, examined for version 5
+
+A `VoteReport` could carry a root certificate without a new encoding, and an exit could be permitted if its signers, less the leaver, are a quorum of the smaller root. I did not build it, because it adds nothing to
+the second option above. A certificate ends at its quorum, and a fast leaver is in it. So the test passes exactly when the exit lowers the quorum, and at 19 seats the next exit waits as before.
+Counting later votes too would count the slow validators, which is members-21. The only exact evidence that the root runs without a validator is that it has done so, and a leaver that stops its machine already exits without a check.

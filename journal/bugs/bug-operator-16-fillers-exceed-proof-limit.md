@@ -36,3 +36,8 @@ Seconds until every honest member has new final blocks, simulated, one run each:
 
 It helps only after long halts. The rest is probably the restarted members' fetch of 500-1,100 unfinalized blocks, one by one. Fewer blocks need longer waits, unless a member's return ends the wait.
 Every sign of a return that I found can be faked, or needs a budget for each member on which a quorum agrees.
+
+## Tried and rejected: a faster fetch
+
+That guess was wrong, at least after 6 minutes. Without any limit on block responses, the two cases of the test resumed after 14.5 s and 12.1 s, exactly as with it. With the patch above too, they took 10.0 s and 12.1 s (simulated, one run each).
+The waits themselves remain. A doubling has 32 runs, so each wait is about 1/32 of the halt (computed). Shorter waits need more unfinalized blocks in proportion, and a proof holds at most 16,384.

@@ -5,7 +5,7 @@ Independent testers (models) of d197c9fd left these. None has a script. "Read" m
 | Part | Lead | Evidence |
 |---|---|---|
 | Root | A faulty source that is first with a valid body under its own commitment makes the honest sources count as missing (`assembler.go`, `isDeliveredBy`) | Read |
-| Root | A stopped validator's signal counts, so new rules can halt a network in which 25% are outdated and 10% are down. `CheckUpgradeQuorums` covers neither the beacon's holders nor a shard that starts in the same block. | Read |
+| Root | `CheckUpgradeQuorums` covers neither the beacon's holders nor a shard that starts in the same block. | Read |
 | Shard | A faulty successor can keep timeout votes for longer than 1.5 s, because `handleTakeover` checks no age | Read |
 | Shard | `blocksCaptures` ignores an overload of the payer's own shard, so a hold may be released while its capture is `busy` | [Fixed](bug-hold-released-in-an-overload.md) |
 | Shard | A faulty member can fill a leader's queue with transfers whose witnesses are of a future root height | Read |

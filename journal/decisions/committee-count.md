@@ -123,7 +123,7 @@ inactive head as the proof that no later block matters. The search of an exporte
 | A slot above 6 MiB cannot move, so its shard cannot retire, and exits then wait at 75% of the size | See below |
 | Growth needs no load, and a retirement checks none | Delay a retirement while the mean rate exceeds what the other shards have sustained |
 
-One payer can make such a slot (computed): with about 73,000 open holds, whose deposits return, or with the replay records of roughly 1,000 lasting transfers/s. These designs were considered, and none is built:
+One payer can make such a slot (computed): with about 73,000 open holds, whose deposits return, or with the replay records of roughly 1,000 lasting transfers/s. A throttle was [built and rejected](../bugs/bug-oversized-slot.md). These designs were only considered:
 
 | Design | Obstacle |
 |---|---|
