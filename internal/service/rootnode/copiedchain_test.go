@@ -132,13 +132,18 @@ func TestValidatorWithTheMaximumOfCopiesLeavesALostChain(t *testing.T) {
 	c.expectCopyToStay(t, v)
 }
 
-// The validator is cut off from before the fork, and never restarts.
-func TestRunningValidatorThatCopiesALostChainLeavesIt(t *testing.T) {
-	t.Parallel()
+func startClusterWithAncestry(t *testing.T) *cluster {
 	c := newCluster(t, 1, rootchaintest.NewNetwork(1, 9, protocol.DefaultParameters(9, 1, time.Hour)))
 	c.hasAncestry = true
 	c.startValidators(c.validators...)
 	c.waitUntilSynced(10 * time.Second)
+	return c
+}
+
+// The validator is cut off from before the fork, and never restarts.
+func TestRunningValidatorThatCopiesALostChainLeavesIt(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithAncestry(t)
 	v := c.validators[8]
 	c.world.RunFor(3 * time.Second)
 	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == v.id || packet.From == v.id })
@@ -157,10 +162,7 @@ func TestRunningValidatorThatCopiesALostChainLeavesIt(t *testing.T) {
 // The validator has taken part in the first lost blocks, is cut off, and copies the others without a restart.
 func TestRunningHolderThatCopiesMoreOfALostChainKeepsItsData(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, rootchaintest.NewNetwork(1, 9, protocol.DefaultParameters(9, 1, time.Hour)))
-	c.hasAncestry = true
-	c.startValidators(c.validators...)
-	c.waitUntilSynced(10 * time.Second)
+	c := startClusterWithAncestry(t)
 	v := c.validators[8]
 	c.validators, v.isOnLostChain = c.validators[:8], true
 	holder := c.revertAllButHolder(0, func(c *cluster) {
