@@ -34,6 +34,9 @@ One that was cut off from before the fork had no origin, and became a holder if 
 as a start does, until a block from after that arrival follows. My first version ended the origin with any block under 8 s old, but the last lost block can be younger.
 The cost is one synced file for each such delay, at most every 8 s. `TestRunningValidatorThatCopiesALostChainLeavesIt` and `TestRunningHolderThatCopiesMoreOfALostChainKeepsItsData` show both sides.
 
+A simulator seed found a bug in that change. After a failed write of the origin, the engine finalized the next block in the same event, and the validator announced it without its parent.
+`commitBlock` now takes only the head's child (`TestBlockAfterAFailedCommitIsNotStored`).
+
 ## What remains
 
 - Each cheater that wins the race for the first blocks costs one copy. After 8, the validator waits for its operator, as before.

@@ -3,6 +3,7 @@ package rootnode
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -157,6 +158,34 @@ func TestRunningValidatorThatCopiesALostChainLeavesIt(t *testing.T) {
 	c.moveCopyAside(v, holder)
 	c.waitUntilOnLiveChain(v, 20*time.Second)
 	require.NoError(t, holder.process.Err())
+}
+
+func TestBlockAfterAFailedCommitIsNotStored(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithAncestry(t)
+	v, source := c.validators[8], c.validators[0].node.store
+	c.world.RunFor(3 * time.Second)
+	c.waitUntil("equal heads", time.Minute, func() bool { return v.node.store.head.state.Height == source.head.state.Height })
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == v.id || packet.From == v.id })
+	c.validators = c.validators[:8]
+	var blocks []finalState
+	for range 3 {
+		height := source.head.state.Height
+		c.waitUntil("a block", time.Minute, func() bool { return source.head.state.Height > height })
+		blocks = append(blocks, source.head)
+	}
+	c.world.RunFor(2 * minCopyAge)
+	head := v.node.store.head.state
+	blocks = slices.DeleteFunc(blocks, func(block finalState) bool { return block.state.Height <= head.Height })
+	require.GreaterOrEqual(t, len(blocks), 2)
+	v.node.loop.Post(func() {
+		v.fs.FailOperation(1)
+		v.node.commitBlock(blocks[0])
+		v.node.commitBlock(blocks[1])
+	})
+	c.world.RunFor(time.Second)
+	require.Error(t, v.process.Err())
+	require.Equal(t, head.Height, v.node.store.head.state.Height)
 }
 
 // The validator has taken part in the first lost blocks, is cut off, and copies the others without a restart.

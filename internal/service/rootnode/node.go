@@ -235,7 +235,9 @@ func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submissio
 // commitBlock announces a block before it is durable here, since a quorum's votes already are (S5).
 // A member of either epoch must fsync a closing block, because the next instance prunes the vote log.
 func (n *Node) commitBlock(next finalState) bool {
-	if !n.importer.checkVersion(next.state.ProtocolVersion) || !n.proofs.copies.observeArrival(next.state) {
+	// The engine finalizes several blocks in one event, also after the commit of the first has failed.
+	isChild := next.state.Height == n.store.head.state.Height+1
+	if !isChild || !n.importer.checkVersion(next.state.ProtocolVersion) || !n.proofs.copies.observeArrival(next.state) {
 		return false
 	}
 	next.block = n.descendants.internDescendants(next.block)
