@@ -32,6 +32,9 @@ type fixture struct {
 	maxProofDelay time.Duration // Differs by node.
 	certifyMillis uint32
 	validUntil    protocol.Timestamp // Of the transfers of addLoad. With 0, their backlog is about to expire.
+	// validity, if set, replaces validUntil by that time after the submission, and makes the headers carry the time.
+	validity      time.Duration
+	isQueueHidden bool // From the load reports.
 	// getBusyReason is the committee's admission rule, and intercept lets a node answer a batch in its own way.
 	getBusyReason func(*Transfer) salvorav1.BusyReason
 	intercept     func(NodeID, []*Transfer) bool
@@ -95,7 +98,9 @@ func (f *fixture) addLoad(label string, rate int, start, duration time.Duration)
 		f.addedCount++
 		transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1)}, Owner: label}
 		copy(transfer.Payer[:], label)
-		transfer.ValidUntil = f.validUntil
+		if transfer.ValidUntil = f.validUntil; f.validity > 0 {
+			transfer.ValidUntil = protocol.Timestamp(0).Add(start + offset + f.validity)
+		}
 		binary.BigEndian.PutUint64(transfer.BodyHash[:], uint64(f.addedCount))
 		f.After(start+offset, func() { f.AddTransfer(transfer, f.Elapsed()) })
 	}
@@ -117,6 +122,10 @@ func (f *fixture) sendClaim(node NodeID, transfer *Transfer, status receipt.Stat
 func (f *fixture) sendProof(node NodeID, transfer *Transfer) {
 	final := new(protocol.HeaderProof)
 	final.Root.Header.Height, final.Header.Term, final.Header.Load = f.height, f.term, f.load
+	if f.validity > 0 {
+		final.Header.Height, final.Header.Timestamp = protocol.Height(f.height), protocol.Timestamp(0).Add(f.Elapsed()-f.finalityDelay)
+	}
+	final.Root.Header.Timestamp = final.Header.Timestamp.Add(f.finalityDelay)
 	proof := &receipt.TransferProof{Outcome: protocol.Outcome{BodyHash: transfer.BodyHash, Result: protocol.ResultCommitted}}
 	require.NoError(f.t, f.HandleReport(node, final, []Event{{BodyHash: transfer.BodyHash, Proof: proof, IsPathVerified: true}}, f.Elapsed()))
 }
@@ -149,6 +158,9 @@ func (f *fixture) buildBlock() {
 	f.queue = f.queue[len(block):]
 	queueAge := time.Duration(len(f.queue)) * round / time.Duration(max(f.blockLimit, 1))
 	load := protocol.ShardLoad{QueuedPayments: uint32(len(f.queue)), QueueAgeMillis: uint32(queueAge.Milliseconds()), CertifyMillis: f.certifyMillis}
+	if f.isQueueHidden {
+		load = protocol.ShardLoad{CertifyMillis: f.certifyMillis}
+	}
 	f.After(f.finalityDelay, func() {
 		f.height, f.load = f.height+1, load
 		for _, transfer := range block {

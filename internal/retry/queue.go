@@ -2,6 +2,13 @@ package retry
 
 import "container/heap"
 
+// transferSource is a queue or a backlog. Only Len may be called on an empty one.
+type transferSource interface {
+	Len() int
+	getNext() *Transfer
+	popTransfer() *Transfer
+}
+
 // queue is a min-heap of transfers. One that is decided or canceled stays until it reaches the top.
 type queue []queueItem
 
@@ -14,6 +21,8 @@ func (q *queue) pushTransfer(key int64, transfer *Transfer) {
 	*q = append(*q, queueItem{key, transfer})
 	heap.Fix(q, len(*q)-1) // heap.Push would allocate the item.
 }
+
+func (q *queue) getNext() *Transfer { return (*q)[0].transfer }
 
 func (q *queue) popTransfer() *Transfer { return heap.Pop(q).(*Transfer) }
 

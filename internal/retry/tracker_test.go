@@ -226,7 +226,7 @@ func TestTransferThatNeedsItsOwnProofHidesNoExpiredBacklog(t *testing.T) {
 		f.AddTransfer(transfer, 0)
 	}
 	for height := range 2 {
-		s.recordHead(&protocol.ShardHeader{Height: protocol.Height(1 + height), Timestamp: protocol.Timestamp(1 + height)})
+		s.expired.recordHead(&protocol.ShardHeader{Height: protocol.Height(1 + height), Timestamp: protocol.Timestamp(1 + height)})
 		f.RunFor(3 * collectionTime)
 	}
 	require.Equal(t, minLookupTransfers, lookupCount)
@@ -308,7 +308,7 @@ func TestBacklogIsNotSpentOnTransfersThatAreAboutToExpire(t *testing.T) {
 		}
 		return false
 	}
-	s.recordHead(&protocol.ShardHeader{Height: 1})
+	s.expired.recordHead(&protocol.ShardHeader{Height: 1})
 	s.flows[0].window.size, f.blockLimit = minWindow, 0
 	soon, late := protocol.Timestamp(0).Add(time.Second), protocol.Timestamp(0).Add(time.Minute)
 	for index, validUntil := range slices.Concat(slices.Repeat([]protocol.Timestamp{soon}, minWindow), slices.Repeat([]protocol.Timestamp{late}, minWindow)) {
@@ -375,7 +375,10 @@ func TestSlowRootDoesNotProlongAnOverload(t *testing.T) {
 	f.addLoad("payer", 3000, 0, 30*time.Second)
 	f.RunFor(25 * time.Second)
 	for _, flow := range f.shards[0].flows {
-		require.Zero(t, flow.getWaitDuration(f.Elapsed())/time.Second, "the leader's queue has long been empty")
+		require.Zero(t, flow.backlog.Len()+len(flow.expiring), "the leader's queue has long been empty")
+		for _, item := range flow.recent {
+			require.Less(t, f.Elapsed()-item.transfer.startTime, time.Second)
+		}
 	}
 	f.runUntilDone()
 }
@@ -483,7 +486,7 @@ func TestLargePayerDoesNotWaitForItsBacklogAfterAnOverloadByMany(t *testing.T) {
 	f.RunFor(overloadDuration + 5*time.Second)
 	transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1)}, Owner: "later"}
 	copy(transfer.Payer[:], "large")
-	require.NotEmpty(t, f.shards[0].payerFlows[transfer.Payer].backlog)
+	require.Positive(t, f.shards[0].payerFlows[transfer.Payer].backlog.Len())
 	f.AddTransfer(transfer, f.Elapsed())
 	require.True(t, f.RunUntil(func() bool { return transfer.IsDone }, 3*time.Second))
 }
