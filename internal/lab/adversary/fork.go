@@ -55,7 +55,7 @@ func (f *shardFork) sendVote(block protocol.BlockReference, leader protocol.Vali
 
 func (f *shardFork) sendProposal(original *shard.Proposal, peers []protocol.ValidatorID) {
 	term, isOwn := f.findOwnTerm(&original.Block.Header)
-	if !isOwn {
+	if !isOwn || codec.Decode(codec.Encode(original), new(shard.Proposal)) != nil { // An earlier behavior can make it malformed.
 		f.transmitMessage(original, peers...)
 		return
 	}
