@@ -236,6 +236,7 @@ func (r *fetcher) handleResponse(response *Response) {
 	case ResultBusy:
 		delete(r.attempts, response.Envelope)
 		a.asked[a.candidate] = false
+		r.addOtherRelays(a)
 		if len(r.fetches) > 1 { // Several callers compete for the holders' upload, so all fetches ask at one rate.
 			a.call.Postpone(a.candidate)
 		} else {
@@ -248,6 +249,19 @@ func (r *fetcher) handleResponse(response *Response) {
 		}
 		a.referrals = append(a.referrals, r.listCandidates(response.Holders))
 		a.call.Refuse(a.candidate)
+	}
+}
+
+// addOtherRelays gives a relay of a busy holder as many paths, and so as large a share of the upload, as any other requester.
+func (r *fetcher) addOtherRelays(a *attempt) {
+	holder := a.candidate.holder
+	if a.candidate.firstHop != holder || isReachable(r.root, holder) {
+		return
+	}
+	for _, relay := range selectRelays(r.root, holder) {
+		if other := (candidate{holder, relay}); relay != r.Self && !slices.Contains(a.holders[0], other) {
+			a.holders[0] = append(a.holders[0], other)
+		}
 	}
 }
 

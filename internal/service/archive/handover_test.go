@@ -221,11 +221,10 @@ func TestFetchPassesRelaysThatAFifthFloods(t *testing.T) {
 	f.runRounds(200)
 	holders := f.listValidatorsWithFile(query)
 	holder := holders[slices.IndexFunc(holders, func(id protocol.ValidatorID) bool { return !isReachable(f.chain.State, id) })]
-	for _, id := range slices.DeleteFunc(holders, func(id protocol.ValidatorID) bool { return id == holder }) {
-		f.nodes[id].editMessage = func(message host.Message) {
-			if response, isResponse := message.(*Response); isResponse && response.Envelope.Holder == id {
-				*response = Response{Envelope: response.Envelope}
-			}
+	// The other holders lack the height, so they deny it without charging an upload to the requester.
+	f.nodes[0].editMessage = func(message host.Message) {
+		if request, isRequest := message.(*Request); isRequest && request.Envelope.Holder != holder {
+			request.Query.Height = 1 << 30
 		}
 	}
 	for _, cheater := range []protocol.ValidatorID{4, 8, 12, 16} {
@@ -235,4 +234,15 @@ func TestFetchPassesRelaysThatAFifthFloods(t *testing.T) {
 		_, err := f.fetchOnce(query)
 		require.NoError(t, err)
 	}
+}
+
+func TestRelayThatAFifthFloodsKeepsAShareForItsOwnRequests(t *testing.T) {
+	const relay, segmentSize = 0, 400_000
+	f := newFixture(t, 10)
+	f.runRounds(1)
+	holder := f.nodes[1].service.server
+	for _, cheater := range []protocol.ValidatorID{2, 4} {
+		require.True(t, holder.reserveUpload(relay, cheater, segmentSize))
+	}
+	require.True(t, holder.reserveUpload(relay, relay, segmentSize))
 }

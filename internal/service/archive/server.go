@@ -140,21 +140,23 @@ func (s *server) relayResponse(response *Response) {
 	s.Loop.Send(response, requester)
 }
 
-// reserveUpload charges size bytes to peer, which is requester or its relay.
+// reserveUpload charges size bytes to peer, which is requester or its relay. A relay's own requests count as those of one
+// requester behind it, or the others would leave it nothing.
 func (s *server) reserveUpload(peer, requester protocol.ValidatorID, size int) bool {
 	now, cost := s.Loop.Elapsed(), time.Duration(size)*bounded.ByteCost
 	isExceeded := s.uploadLimiter.IsExceeded(peer, now)
-	if peer != requester {
-		if s.requesterLimiters[peer] == nil {
-			s.requesterLimiters[peer] = &peerLimiter{BurstCost: maxBurst}
-		}
-		isExceeded = s.requesterLimiters[peer].IsExceeded(requester, now) || s.uploadLimiter.GetRetryDelay(peer, now) > relayBurst
+	if peer != requester && s.requesterLimiters[peer] == nil {
+		s.requesterLimiters[peer] = &peerLimiter{BurstCost: maxBurst}
+	}
+	requesterLimiter := s.requesterLimiters[peer]
+	if requesterLimiter != nil {
+		isExceeded = requesterLimiter.IsExceeded(requester, now) || s.uploadLimiter.GetRetryDelay(peer, now) > relayBurst
 	}
 	if isExceeded || !s.totalLimiter.TryAddCost(struct{}{}, cost, now) {
 		return false
 	}
-	if peerCost := s.uploadLimiter.AddSharedCost(peer, 2*cost, 0, now); peer != requester {
-		s.requesterLimiters[peer].AddSharedCost(requester, 2*peerCost, 0, now)
+	if peerCost := s.uploadLimiter.AddSharedCost(peer, 2*cost, 0, now); requesterLimiter != nil {
+		requesterLimiter.AddSharedCost(requester, 2*peerCost, 0, now)
 	}
 	return true
 }
