@@ -133,6 +133,7 @@ Seed 700185 did not recover within 60 s. It waits twice for one silent root memb
 
 Logging the poll's results in a temporary build showed this. `hasTimedOut` could also count the collectors of the epoch in which the poll opened.
 That was not tried: it changes a rule that prevents forks, and saves 30 s in one seed of 10,000.
-The seed is the expected-failure test `TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator`. A change of an encoding can redraw its schedule, so a pass alone proves no fix.
+Protocol version 5 redrew the seed. The second wait needs a restart while the epoch's closing block is notarized but not final, so the expected-failure test
+`TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator` now restarts three members in that interval. It shows the bug on 16 of 16 draws (simulated).
 
 Seeds 701491 and 704784 passed, but took 63.5 s and 61.25 s: they needed `validator resume`, which the simulator runs after 60 s.

@@ -543,3 +543,16 @@ Each verdict is that of an independent tester (a model) who had not written the 
 | `TestGatewayForwardsAStreamMessageThatExceedsOneBatch` | If its second stream reaches the liar again, it repeats that stream at the honest node. That happened once, and in none of 32 loaded runs. By reading, the honest node counted as slow. | Not checked. It no longer requires that the second stream avoids the liar. |
 | `TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce` | Its last run adds `--new` if it is refused as an ambiguous correction | Not checked |
 | `TestCreationTimeHidesNoMarkerAndNoRowWithoutAName`, `TestMarkersAreStable` | The first has its old assertion for missing debits, and expects the changed file's error otherwise. The second has the new marker. | Not checked |
+
+## Tests that depended on one draw
+
+Protocol version 5 redrew committees and leaders. Each test below now holds on 16 draws of the genesis.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestL3DeadLeaderIsReplacedWithinOneSecond` | The dead leader's votes are lost too. They had made the successor wait for a block in transit, so that the second ended within 1 ms of a root block. That case is now `TestL3LeaderThatOnlyVotesIsReplacedWithinOneSecondOfRootBlocks`, with four root blocks. | Not checked |
+| `TestL3BackupsSubmitTheCertificatesThatALeaderWithholds` | It measures from the first header that a backup submits. A shard leader that also led the root had withheld nothing during the unmeasured payment. | Not checked |
+| `TestMemberThatIsFastAgainVotesWithinTheEpoch` | The slow member leads no term of epoch 0. Otherwise the upper of two measurements, from before its slowdown, was its capacity. | Not checked |
+| `TestFetchPassesRelaysThatAFifthFloods` | The other holders are asked for a height that they lack. They had charged the requester for segments that the test then erased. The main cause was [a bug](../bugs/bug-relay-starves-itself.md). | Not checked |
+| `TestRootKeepsAdvancingWhileItsQuorumNeedsWeakMembers` | It waits until all weak members have stopped voting. It no longer counts a new epoch's root, which needs a member that was spare, as a member that stops. | Not checked |
+| `TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator` | Directed restarts replace seed 700185. The limits are 40 s for a fix and 70 s for the bound; they were 60 s and 65 s from the healing. | Not checked |

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/lab/longtest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/restart"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -50,24 +51,49 @@ func TestEveryShardResumesAfterAllValidatorsAreKilledBesideASilentValidator(t *t
 	})
 }
 
-// Three root members restart beside a silent one. The next block ends the epoch, and one of the collectors that have timed out on it leaves the root.
+// Three root members restart beside a silent one, while the block that ends the epoch is notarized but not final. One of the
+// collectors that have timed out on the silent member then leaves the root. The restarts sweep the time before that block's finality.
 func TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator(t *testing.T) {
 	longtest.SkipIfShort(t)
 	t.Parallel()
-	const seed = 700185
-	s := newSimulation(seed, nil)
-	violation := s.runPhases(seed).Violation
-	height := s.chain.GetLatest().Height
-	s.violation = nil
-	s.runUntil(func() bool { return s.chain.GetLatest().Height > height }, killAllResumeLimit)
-	require.NoError(t, s.violation)
+	const linkDelay, oneWaitLimit = 50 * time.Millisecond, restart.AnswerTimeout + 2*killAllResumeLimit
+	startSimulation := func() *simulation {
+		return startWithoutFaults(t, 1, configuration{shape: shape{9, 3, 7}, epochDuration: 4 * time.Second, linkDelay: linkDelay})
+	}
+	reference := startSimulation()
+	var staying, leaving []protocol.ValidatorID
+	for len(leaving) == 0 {
+		previous := reference.chain.GetLatest()
+		require.True(t, reference.world.RunUntil(func() bool { return reference.chain.GetLatest().Epoch > previous.Epoch }, recoveryTimeout))
+		isStaying := reference.chain.GetLatest().Assignment.Root.HasMember
+		staying = slices.DeleteFunc(slices.Clone(previous.Assignment.Root.Members), func(id protocol.ValidatorID) bool { return !isStaying(id) })
+		leaving = slices.DeleteFunc(slices.Clone(previous.Assignment.Root.Members), isStaying)
+	}
+	var maxResumeTime time.Duration
+	for lead := linkDelay; lead <= 6*linkDelay; lead += linkDelay / 2 {
+		s := startSimulation()
+		s.world.RunFor(reference.world.Elapsed() - lead)
+		s.machines[staying[0]].pauseProcess()
+		for _, id := range []protocol.ValidatorID{staying[1], staying[2], leaving[0]} {
+			injectPowerLoss(s.machines[id])()
+		}
+		startTime := s.world.Elapsed()
+		s.runUntil(func() bool { return s.chain.GetLatest().Height > reference.chain.GetLatest().Height+1 }, 2*recoveryTimeout)
+		require.NoError(t, s.violation)
+		maxResumeTime = max(maxResumeTime, s.world.Elapsed()-startTime)
+	}
 	knownbug.Expect(t, "K30", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.NoError(t, violation) },
-		Bound: func(t testing.TB) {
-			require.ErrorContains(t, violation, "no recovery within")
-			require.Greater(t, s.chain.GetLatest().Height, height)
-		},
+		Fixed: func(t testing.TB) { require.Less(t, maxResumeTime, oneWaitLimit) },
+		Bound: func(t testing.TB) { require.Less(t, maxResumeTime, oneWaitLimit+restart.AnswerTimeout) },
 	})
+}
+
+func startWithoutFaults(t *testing.T, seed uint64, c configuration) *simulation {
+	world := hosttest.NewWorld(seed)
+	c.creditBacklog = 2
+	s := &simulation{configuration: c, world: world, random: world.Random(), logger: newLogger(world, nil), isHealing: true}
+	require.NoError(t, s.startNetwork(seed))
+	return s
 }
 
 const killAllResumeLimit = 5 * time.Second
@@ -75,12 +101,8 @@ const killAllResumeLimit = 5 * time.Second
 // measureResumeTime kills and restarts all validators, and returns the time from the last start until every shard has a new final block.
 func measureResumeTime(t *testing.T, seed uint64, linkDelay time.Duration, stopMachine func(*machine) (restart func()), pausedIDs ...protocol.ValidatorID) time.Duration {
 	const epochDuration = 6 * time.Second
-	world := hosttest.NewWorld(seed)
-	s := &simulation{
-		configuration: configuration{shape: shape{21, 3, 13}, epochDuration: epochDuration, creditBacklog: 2, linkDelay: linkDelay},
-		world:         world, random: world.Random(), logger: newLogger(world, nil), isHealing: true,
-	}
-	require.NoError(t, s.startNetwork(seed))
+	s := startWithoutFaults(t, seed, configuration{shape: shape{21, 3, 13}, epochDuration: epochDuration, linkDelay: linkDelay})
+	world := s.world
 	runFor := func(duration time.Duration) { s.runUntil(func() bool { return false }, duration) }
 	runFor(drawDuration(s.random, epochDuration, 2*epochDuration))
 	s.workload.submitCanaries()

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -19,9 +20,12 @@ func TestMemberThatIsFastAgainVotesWithinTheEpoch(t *testing.T) {
 	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	n.runUntil(func() bool { return n.root.NextAssignment != nil }, 10*time.Second)
+	// The first leader may have probed member before the hook is set. The other two of epoch 0 outweigh it, unless member is one of them.
+	record := n.root.Shards[0]
+	leaders := []protocol.ValidatorID{record.Term.Leader, record.Successors[0].Leader, record.Successors[1].Leader}
 	var member protocol.ValidatorID
-	for _, id := range n.getTerm().Committee.Members {
-		if n.root.NextAssignment.Shards[0].HasMember(id) {
+	for _, id := range record.Term.Committee.Members {
+		if n.root.NextAssignment.Shards[0].HasMember(id) && !slices.Contains(leaders, id) {
 			member = id
 		}
 	}

@@ -106,9 +106,16 @@ func TestL4LateCertificateDisplacesNoBlockOfTheSuccessor(t *testing.T) {
 
 func TestL3BackupsSubmitTheCertificatesThatALeaderWithholds(t *testing.T) {
 	n := startNetwork(t, longEpoch)
-	term, normal := n.getTerm(), n.measureSettlement()
-	filterMessages(n, func(packet hosttest.Packet, _ *rootnode.Submission) bool { return packet.From == term.Leader })
-	n.measureSettlement()
+	term, normal, hasBackupSubmitted := n.getTerm(), n.measureSettlement(), false
+	filterMessages(n, func(packet hosttest.Packet, submission *rootnode.Submission) bool {
+		hasHeader := slices.ContainsFunc(submission.Items.Headers, func(h *protocol.CertifiedHeader) bool { return h.Header.Shard == 0 })
+		hasBackupSubmitted = hasBackupSubmitted || hasHeader && packet.From != term.Leader
+		return packet.From == term.Leader
+	})
+	// The filter withholds nothing while term.Leader also leads the root. Only the first overdue header may be slow.
+	for !hasBackupSubmitted {
+		n.measureSettlement()
+	}
 	for range 5 {
 		require.LessOrEqual(t, n.measureSettlement(), normal+n.root.Parameters.RootInterval)
 	}

@@ -17,20 +17,37 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// silenceLeader blocks the messages of kinds from the leader of shard 0, once its term has a final block. It blocks no root message,
+// so that the root needs no new leader too.
+func (n *network) silenceLeader(kinds ...host.Kind) (isReplaced func() bool) {
+	n.runUntil(func() bool { return n.root.GetHead(0).Term == n.getTerm().Number }, time.Second)
+	term := n.getTerm()
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.From == term.Leader && slices.Contains(kinds, packet.Kind) {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+	return func() bool { return n.getTerm().Number > term.Number }
+}
+
 func TestL3DeadLeaderIsReplacedWithinOneSecond(t *testing.T) {
 	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
 	for range 4 {
-		n.runUntil(func() bool { return n.root.GetHead(0).Term == n.getTerm().Number }, time.Second)
-		term := n.getTerm()
-		// Only its shard messages are lost, so that the root needs no new leader too.
-		n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-			if packet.From == term.Leader && (packet.Kind == shard.KindHeartbeat || packet.Kind == shard.KindProposal) {
-				return hosttest.BlockedLink()
-			}
-			return hosttest.DefaultLink()
-		})
-		n.runUntil(func() bool { return n.getTerm().Number > term.Number }, time.Second)
+		n.runUntil(n.silenceLeader(shard.KindHeartbeat, shard.KindProposal, shard.KindVote), time.Second)
+	}
+}
+
+// The leader's vote makes its successor wait for a block in transit. The second then ends with a root block, so jitter would decide a timeout.
+func TestL3LeaderThatOnlyVotesIsReplacedWithinOneSecondOfRootBlocks(t *testing.T) {
+	longtest.SkipIfShort(t)
+	n := startNetwork(t, longEpoch)
+	for range 4 {
+		isReplaced := n.silenceLeader(shard.KindHeartbeat, shard.KindProposal)
+		lastHeight := n.root.Height + protocol.RootHeight(time.Second/n.root.Parameters.RootInterval)
+		n.runUntil(isReplaced, time.Second+n.root.Parameters.RootInterval)
+		require.LessOrEqual(t, n.root.Height, lastHeight)
 	}
 }
 

@@ -29,21 +29,32 @@ func TestRootKeepsAdvancingWhileItsQuorumNeedsWeakMembers(t *testing.T) {
 				require.NoError(t, limits.SetClass("weak"))
 			}
 		})
-		for _, m := range n.machines[:weakCount] {
-			require.True(t, m.root.IsSlow)
+		areAllSlow := func() bool {
+			return !slices.ContainsFunc(n.machines[:weakCount], func(m *machine) bool { return !m.root.IsSlow })
 		}
+		require.NoError(t, n.runUntil(t.Context(), areAllSlow, options.WarmUp))
+		require.True(t, areAllSlow(), "seed %d", options.Seed)
 		for _, m := range n.machines[validatorCount-silentCount:] {
 			m.isSilent = true
 		}
 		require.NoError(t, n.runFor(t.Context(), 10*time.Second))
-		lacksQuorum := func() bool {
+		countSpareVoters := func() int {
 			members := n.getNewestRoot().State.Assignment.Root.Members
 			voters := slices.DeleteFunc(slices.Clone(members), func(id protocol.ValidatorID) bool { return n.machines[id].isSilent || n.machines[id].root.IsSlow })
-			return len(voters) < protocol.RootQuorum(len(members))
+			return len(voters) - protocol.RootQuorum(len(members))
 		}
+		require.GreaterOrEqual(t, countSpareVoters(), 0, "seed %d: too few members vote again", options.Seed)
+		// A new epoch's root may need a member that stopped voting while it was spare. That member resumes only after a stall.
+		epoch, spareCount := n.getNewestRoot().State.Epoch, countSpareVoters()
+		hasLostNeededVoter := func() bool {
+			previousEpoch, previousCount := epoch, spareCount
+			epoch, spareCount = n.getNewestRoot().State.Epoch, countSpareVoters()
+			return epoch == previousEpoch && spareCount < min(previousCount, 0)
+		}
+		isLost := false
 		startHeight := n.getNewestRoot().State.Height
-		require.NoError(t, n.runUntil(t.Context(), lacksQuorum, 25*time.Second))
-		require.False(t, lacksQuorum(), "seed %d: a member that the quorum needs has stopped voting", options.Seed)
+		require.NoError(t, n.runUntil(t.Context(), func() bool { isLost = isLost || hasLostNeededVoter(); return isLost }, 25*time.Second))
+		require.False(t, isLost, "seed %d: a member that the quorum needs has stopped voting", options.Seed)
 		require.GreaterOrEqual(t, n.getNewestRoot().State.Height-startHeight, protocol.RootHeight(25), "seed %d", options.Seed)
 	}
 }
