@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"syscall"
 
 	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/platform/realtime"
@@ -14,9 +15,13 @@ import (
 // evicted their handshakes would spend all its CPU time on their retries.
 const maxPendingHandshakes = 512
 
-// Listen opens a listener for Config.Listener.
+// Listen opens a listener for Config.Listener, or for clients. Its connections inherit the peers' congestion control.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAlive: -1}
+	config := net.ListenConfig{KeepAlive: -1, Control: func(_, _ string, rawConn syscall.RawConn) error {
+		return rawConn.Control(func(descriptor uintptr) {
+			_ = requestCongestionControl(int(descriptor), getCongestionControl()) // See CheckCongestionControl.
+		})
+	}}
 	config.SetMultipathTCP(false) // Go's default for listeners; such sockets refuse TCP_USER_TIMEOUT.
 	return config.Listen(ctx, "tcp", address)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"syscall"
 	"testing"
 	"time"
@@ -33,13 +34,31 @@ func TestConnectionsUseTheRequestedCongestionControl(t *testing.T) {
 	nodes := startNodes(t, 2, nil)
 	nodes[0].Send(&testMessage{}, 1)
 	nodes[1].receiveMessage(t)
-	rawConn, err := nodes[0].listConnections(1)[0].socket.Conn.(syscall.Conn).SyscallConn()
+	require.Equal(t, "reno", readCongestionControl(t, nodes[0].listConnections(1)[0].socket.Conn))
+}
+
+func readCongestionControl(t *testing.T, conn net.Conn) (algorithm string) {
+	rawConn, err := conn.(syscall.Conn).SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, rawConn.Control(func(descriptor uintptr) {
-		algorithm, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-		require.NoError(t, err)
-		require.Equal(t, "reno", algorithm)
+		algorithm, err = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	}))
+	require.NoError(t, err)
+	return algorithm
+}
+
+func TestClientConnectionsUseTheRequestedCongestionControl(t *testing.T) {
+	t.Setenv(congestionControlVariable, "reno")
+	listener, err := Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer client.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	require.Equal(t, "reno", readCongestionControl(t, accepted))
 }
 
 func TestRefusedCongestionControlIsReportedAndKeepsConnections(t *testing.T) {

@@ -22,6 +22,7 @@ func (c *Chain) startCatchUp() {
 	}
 	if c.state == nil {
 		c.acquireFirstState(record)
+		c.prefetchBlocks()
 		return
 	}
 	finalHeight := c.state.Header().Height
@@ -46,14 +47,34 @@ func (c *Chain) startCatchUp() {
 			// A peer that refuses the snapshot may be the only one with the blocks, so it must not lose its rank for them.
 			c.fetcher.requester = newRequester(c.loop)
 		}
-		window := protocol.Height(fetchWindow)
-		if getReplayTime(c.service.root, c.service.self, c.state.Header()) > 0 {
-			window = maxBlockRequests
-		}
-		c.fetcher.requestBlocks(finalHeight, c.fetchHeight, window)
+		c.fetcher.requestBlocks(finalHeight, c.fetchHeight)
 	} else {
-		c.fetcher.cancelRequests(math.MaxUint64)
+		c.prefetchBlocks()
 	}
+}
+
+// findIncomingHeader returns that of a state which is being downloaded or written, or nil.
+func (c *Chain) findIncomingHeader() *protocol.ShardHeader {
+	switch d := c.download; {
+	case c.imported != nil:
+		return c.imported.Header()
+	case d != nil && d.isStarted() && d.hasChunks() && !d.isStalled:
+		return d.header
+	}
+	return nil
+}
+
+// prefetchBlocks requests only the blocks after the incoming state, from the sources that its chunks leave idle. On lossy
+// links, a mover that fetched them afterwards would gain too little on the head to be ready for its epoch.
+func (c *Chain) prefetchBlocks() {
+	header, record := c.findIncomingHeader(), c.getRecord()
+	if header == nil {
+		c.fetcher.cancelRequests(math.MaxUint64)
+		return
+	}
+	c.store.blocks.addFinalHeader(record.Head, record.HeadHash)
+	c.fetcher.cancelRequests(header.Height)
+	c.fetcher.requestBlocks(header.Height, record.Head.Height)
 }
 
 // schedulePoll lets a chain that is behind check its deadlines after a round, which ends the grace period of headHeight.
@@ -75,7 +96,10 @@ func (c *Chain) schedulePoll(headHeight protocol.Height) {
 func (c *Chain) acquireFirstState(record *rootchain.ShardRecord) {
 	local := c.store.getNewestSnapshot()
 	// Just after an epoch change a checkpoint is imminent, which saves replaying a whole epoch.
-	awaitsCheckpoint := !record.Head.IsInactive() && record.Head.Epoch < c.service.root.Epoch && c.loop.Elapsed() < c.checkpointDeadline
+	// A mover waits for as long as the previous epoch's last term makes progress, because no vote needs it yet.
+	root := c.service.root
+	canWait := c.loop.Elapsed() < c.checkpointDeadline || !isDownloadUrgent(root, c.service.self, c.store.shard) && isUnderLoad(root, c.store.shard)
+	awaitsCheckpoint := !record.Head.IsInactive() && record.Head.Epoch < root.Epoch && canWait
 	switch {
 	case c.hasBackgroundTask:
 	case local == nil:

@@ -185,11 +185,15 @@ func (c *Chain) keepRecentState() {
 }
 
 func (c *Chain) handleBlocks(from protocol.ValidatorID, response *BlockResponse) error {
-	if c.state == nil {
+	base := c.findIncomingHeader()
+	if c.state != nil {
+		base = c.state.Header()
+	}
+	if base == nil {
 		return nil
 	}
 	defer c.advanceState()
-	return c.fetcher.handleResponse(from, response, c.state.Header().Height)
+	return c.fetcher.handleResponse(from, response, base.Height)
 }
 
 func (c *Chain) handleChunk(from protocol.ValidatorID, response *ChunkResponse) error {

@@ -133,10 +133,10 @@
 //
 // # Handover
 //
-//  1. A mover opens its next shard when the next assignment is known. Just after an epoch change it waits up to one
-//     leader timeout for that epoch's checkpoint, so that it need not replay the previous epoch.
-//  2. It downloads the snapshot, writes it, and follows the final blocks with about one request and one fsync per
-//     root block. Its requests are paced, at no less than 4 chunks per second, to end in the second half of the
+//  1. A mover opens its next shard when the next assignment is known. Just after an epoch change it waits for that epoch's
+//     checkpoint, so that it need not replay the previous epoch: up to one leader timeout, or while the shard commits transfers.
+//  2. It downloads the snapshot and fetches the later blocks meanwhile. It then follows the final blocks with about one request
+//     and one fsync per root block. Its chunk requests are paced, at no less than 4 chunks per second, to end in the second half of the
 //     epoch's spread. A large state gets 3 MB/s instead, for up to a quarter of the epoch. A late mover and a current member download at full speed.
 //  3. During the first three quarters of the epoch, the members of each next committee connect to each other.
 //  4. From two leader timeouts before the end of the epoch, the relays of the committee send each proposal

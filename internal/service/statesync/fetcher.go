@@ -34,9 +34,9 @@ type rangeRequest struct {
 func (r *rangeRequest) countBlocks() int { return int(min(r.last-r.first+1, maxResponseHeaders)) }
 
 // requestBlocks requests the missing blocks in (finalHeight, targetHeight], lowest first. No request
-// starts more than window above finalHeight.
-func (f *fetcher) requestBlocks(finalHeight, targetHeight, window protocol.Height) {
-	for first := finalHeight + 1; first <= min(targetHeight, finalHeight+window); first++ {
+// starts more than fetchWindow above finalHeight.
+func (f *fetcher) requestBlocks(finalHeight, targetHeight protocol.Height) {
+	for first := finalHeight + 1; first <= min(targetHeight, finalHeight+fetchWindow); first++ {
 		if !f.needsRequest(first) {
 			continue
 		}

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/longtest"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -40,4 +42,29 @@ func TestDownloadFromALaggingRootStateMovesToTheNewestCheckpoint(t *testing.T) {
 	n.finalizeBlocks()
 	n.requireSynced(10*time.Second, joiner)
 	require.Equal(t, []protocol.Height{getNewestCheckpoint(n.getRecord()).Height}, joiner.snapshotLoads)
+}
+
+func TestMoverFetchesBlocksDuringItsDownload(t *testing.T) {
+	n, members, mover := startDistantJoiner(t, largeAccountCount)
+	n.enablePacing()
+	mover.openChain()
+	n.runRounds(4)
+	n.world.RunFor(4 * oneWayDelay)
+	require.Nil(t, mover.final)
+	for _, member := range members {
+		member.alterMessage = func(message host.Message) (time.Duration, bool) { return 0, message.Kind() != KindBlockResponse }
+	}
+	n.requireSynced(maxSpreadDuration, mover)
+}
+
+func TestMoverAwaitsTheCheckpointWhileTheLastTermOfAnEpochContinues(t *testing.T) {
+	n, members, mover := startDistantJoiner(t, 0)
+	n.enableLoadPolicy(time.Minute)
+	n.publishRoot(func(root *rootchain.State, _ *rootchain.ShardRecord) { root.Epoch++ })
+	mover.openChain()
+	n.runRounds(int(3 * n.root.Parameters.LeaderTimeout / roundDuration))
+	n.startTerm()
+	n.runRounds(1)
+	n.requireSynced(time.Minute, append(members, mover)...)
+	require.Equal(t, []protocol.Height{n.getRecord().Head.Height}, mover.snapshotLoads)
 }
