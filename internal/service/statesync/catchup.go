@@ -3,6 +3,7 @@ package statesync
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -17,7 +18,7 @@ func (c *Chain) startCatchUp() {
 		return
 	}
 	c.schedulePoll(record.Head.Height)
-	if c.isYielding || c.imported != nil || c.updateSuspension() {
+	if c.isYielding || c.imported != nil || c.isBehindUrgentDownload() || c.updateSuspension() {
 		return
 	}
 	if c.state == nil {
@@ -251,6 +252,15 @@ func (c *Chain) getRootOrigin() protocol.Timestamp {
 
 func (c *Chain) isDownloadRecent() bool {
 	return c.download != nil && c.download.header == c.policy.recent
+}
+
+// isBehindUrgentDownload reports whether this is the validator's next shard, and its current one needs the link and the
+// processor. Such a download ends or stalls within maxRecentAge.
+func (c *Chain) isBehindUrgentDownload() bool {
+	root, self := c.service.root, c.service.self
+	return !root.IsSeated(self, c.store.shard) && slices.ContainsFunc(c.service.replicas, func(other *replica) bool {
+		return other.chain != nil && other.chain.isDownloadRecent() && !other.chain.download.isStalled && root.IsSeated(self, other.store.shard)
+	})
 }
 
 // findRecentHeader returns that of the state which members serve from memory, or nil. A paced download would outlast it.

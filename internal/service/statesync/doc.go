@@ -87,7 +87,8 @@
 // The members of a loaded shard keep in memory its final state at each 16th root block: the last two, and up to four more while
 // peers request them. A member or a late mover downloads the newest of those, which leaves it seconds of blocks to execute. A paced
 // mover downloads the newest checkpoint, as does any validator once that state is refused, or if it has over 256 MiB.
-// A download that began on an old root state starts again when the root's time has gained 3 s on the local clock.
+// A download that began on an old root state starts again when the root's time has gained 3 s on the local clock, or 10 s
+// if it has chunks. While a member downloads a recent state, the sync of its next shard waits.
 //
 // A download stays on its checkpoint while chunks arrive. After 3 s with a refusal and fewer than 3 chunks, it tries
 // the checkpoints in turn, newest first. A partial download of the newest one is given up only after 9 s without a

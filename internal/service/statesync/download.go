@@ -16,6 +16,8 @@ const (
 	// A download is stalled after a downloadWindow with fewer than minWindowChunks new chunks.
 	downloadWindow  = 3 * time.Second
 	minWindowChunks = 3
+	// maxReplayedLag is the age of a state whose later blocks cost about as much as the start of another download.
+	maxReplayedLag = 10 * time.Second
 	// estimateWindows is the number of windows from which the remaining time is estimated.
 	estimateWindows = 3
 	// A download asks up to maxChunkSources peers at once. It keeps one more request pending at each fast one for every
@@ -59,7 +61,11 @@ func (d *download) startImport(importer *ledger.Importer, pace chunkPace) {
 
 // observeRootOrigin precedes each choice of a header. The root's time outruns the local one only while this validator catches up.
 func (d *download) observeRootOrigin(origin protocol.Timestamp) {
-	if d.isProvisional = origin.Sub(d.rootOrigin) > downloadWindow; d.isProvisional {
+	maxGain := downloadWindow
+	if d.hasChunks() {
+		maxGain = maxReplayedLag
+	}
+	if d.isProvisional = origin.Sub(d.rootOrigin) > maxGain; d.isProvisional {
 		d.rootOrigin = origin
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
@@ -131,4 +132,14 @@ func TestS16OnlyHolderOfARecentStateHandsItsShardOver(t *testing.T) {
 		n.world.RunFor(time.Second)
 	}
 	n.requireSynced(0, successor)
+}
+
+func TestNextShardWaitsForTheDownloadOfTheCurrentOne(t *testing.T) {
+	n, sources, returner := startLoadedShard(t)
+	sourceBehavior{delay: roundDuration}.applyTo(sources...)
+	returner.openChain()
+	next := returner.service.Open(1, func(*ledger.Execution) {})
+	require.True(t, n.world.RunUntil(func() bool { return returner.final != nil || next.hasTriedGenesis && returner.chain.download != nil }, time.Minute))
+	require.NotNil(t, returner.final)
+	require.True(t, n.world.RunUntil(func() bool { return next.hasTriedGenesis }, time.Second))
 }
