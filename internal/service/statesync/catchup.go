@@ -65,7 +65,7 @@ func (c *Chain) findIncomingHeader() *protocol.ShardHeader {
 	return nil
 }
 
-// prefetchBlocks requests only the blocks after the incoming state, from the sources that its chunks leave idle. On lossy
+// prefetchBlocks requests only the blocks after the incoming state, while no chunk waits and the shard is under load. On lossy
 // links, a mover that fetched them afterwards would gain too little on the head to be ready for its epoch.
 func (c *Chain) prefetchBlocks() {
 	header, record := c.findIncomingHeader(), c.getRecord()
@@ -73,9 +73,11 @@ func (c *Chain) prefetchBlocks() {
 		c.fetcher.cancelRequests(math.MaxUint64)
 		return
 	}
-	c.store.blocks.addFinalHeader(record.Head, record.HeadHash)
 	c.fetcher.cancelRequests(header.Height)
-	c.fetcher.requestBlocks(header.Height, record.Head.Height)
+	if isUnderLoad(c.service.root, c.store.shard) && (c.download == nil || !c.download.isWindowFull) {
+		c.store.blocks.addFinalHeader(record.Head, record.HeadHash)
+		c.fetcher.requestBlocks(header.Height, record.Head.Height)
+	}
 }
 
 // schedulePoll lets a chain that is behind check its deadlines after a round, which ends the grace period of headHeight.

@@ -40,6 +40,7 @@ type download struct {
 	invalidCount     int
 	firstMissing     int
 	largestChunkSize int
+	isWindowFull     bool // A chunk is due, but waits for the requester.
 	// rootOrigin is the root's time minus the monotonic time, when header was chosen. isProvisional is set while that
 	// root state proves to have been old, so that a newer header may exist.
 	rootOrigin    protocol.Timestamp
@@ -104,6 +105,7 @@ func (d *download) requestChunks() {
 	for d.importer.Has(d.firstMissing) {
 		d.firstMissing++
 	}
+	d.isWindowFull = false
 	for index := d.firstMissing; index < dueCount && len(d.file.queue) < maxQueuedOperations; index++ {
 		if d.importer.Has(index) || d.calls[index] != nil {
 			continue
@@ -112,7 +114,7 @@ func (d *download) requestChunks() {
 		if chunkCount > 0 && index >= chunkCount-len(d.header.Sent) { // A stream's chunk can reach several MiB.
 			call.OnRetry = func() { call.Size = min(2*call.Size, protocol.MaxMessageSize) }
 		}
-		if !d.requester.TryStart(call, maxChunkSources*depth, depth) {
+		if d.isWindowFull = !d.requester.TryStart(call, maxChunkSources*depth, depth); d.isWindowFull {
 			return
 		}
 		d.calls[index] = call

@@ -46,6 +46,7 @@ func TestDownloadFromALaggingRootStateMovesToTheNewestCheckpoint(t *testing.T) {
 
 func TestMoverFetchesBlocksDuringItsDownload(t *testing.T) {
 	n, members, mover := startDistantJoiner(t, largeAccountCount)
+	n.enableLoadPolicy(time.Minute)
 	n.enablePacing()
 	mover.openChain()
 	n.runRounds(4)
