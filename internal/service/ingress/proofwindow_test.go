@@ -20,7 +20,7 @@ func (f *windowFixture) reserveProofs(payer byte, payeeCount int) bool {
 }
 
 func newWindowFixture() *windowFixture {
-	return &windowFixture{proofWindow: proofWindow{payerCounts: make(map[protocol.Address]int)}}
+	return &windowFixture{proofWindow: proofWindow{flowCounts: make(map[proofFlow]int)}}
 }
 
 func TestWindowExcludesNeitherAWideTransferBehindSmallerOnesNorSinglePayments(t *testing.T) {
@@ -42,4 +42,16 @@ func TestWindowExcludesNeitherAWideTransferBehindSmallerOnesNorSinglePayments(t 
 		f.setBytes(e, 0)
 	}
 	require.Equal(t, newWindowFixture().proofWindow, f.proofWindow)
+}
+
+func TestLightTransfersOfOnePayerFillOnlyTheirOwnWindow(t *testing.T) {
+	f := newWindowFixture()
+	for range protocol.MaxPayees / 8 {
+		require.True(t, f.reserveProofs(1, 8))
+	}
+	require.False(t, f.reserveProofs(1, 8))
+	require.True(t, f.reserveProofs(1, 1))
+	require.True(t, f.reserveProofs(1, protocol.MaxPayees))
+	require.True(t, f.reserveProofs(2, protocol.MaxPayees))
+	require.True(t, f.reserveProofs(3, 8), "heavy transfers exclude no light one")
 }

@@ -187,10 +187,10 @@ func (t *table) checkWitnessSize(e *entry, proofCount int) BusyReason {
 	switch {
 	case e.transfer.GetWeight() > protocol.MaxTransferWeight: // The bucket empties within a few blocks.
 		return BusyDestination
-	case size > maxLightProofBytes && size <= 2*proofCount*requestedProofBytes:
-		t.proofWindow.setBytes(e, size)
-	case !t.proofWindow.reserveBytes(e, size):
+	case size > 2*proofCount*requestedProofBytes && !t.proofWindow.isOpen(e, size):
 		return BusyPayerOverShare
+	case proofCount > 1 || size > maxLightProofBytes:
+		t.proofWindow.setBytes(e, size)
 	}
 	return NotBusy
 }

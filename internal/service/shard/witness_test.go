@@ -281,7 +281,7 @@ func TestMemberBoundsTheProofsThatItHoldsForOneClient(t *testing.T) {
 	}
 	n.requireSettled(n.getFollower(), n.signPayments(n.findAccount(0), protocol.MaxAmount, funding...))
 	n.world.RunFor(time.Second)
-	const lightPayeeCount = 12 // Such transfers need no window.
+	const lightPayeeCount = 12 // Such transfers of many payers share no window.
 	proofCount, _ := n.submitUntilBusy(slices.Repeat(payers, 20), lightPayeeCount, 20)
 	require.InDelta(t, 2<<14, proofCount, 8*protocol.MaxPayees) // An absence is proved twice.
 }
