@@ -556,3 +556,10 @@ Protocol version 5 redrew committees and leaders. Each test below now holds on 1
 | `TestFetchPassesRelaysThatAFifthFloods` | The other holders are asked for a height that they lack. They had charged the requester for segments that the test then erased. The main cause was [a bug](../bugs/bug-relay-starves-itself.md). | Not checked |
 | `TestRootKeepsAdvancingWhileItsQuorumNeedsWeakMembers` | It waits until all weak members have stopped voting. It no longer counts a new epoch's root, which needs a member that was spare, as a member that stops. | Not checked |
 | `TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator` | Directed restarts replace seed 700185. The limits are 40 s for a fix and 70 s for the bound; they were 60 s and 65 s from the healing. | Not checked |
+
+## Tests that depended on a race
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestClusterFindsItsValidatorsAfterARename` | It pauses the validator first, and kills it through the new name. In one loaded run, the validator had created the old directory again. | Not checked |
+| `TestFloodingClientIsRefusedAndOthersPay` | Unchanged, but its network verifies each repeated forgery once. That work had stalled the simulation's only thread. With four copies on two busy cores, 2 of 16 runs had failed, and 12 runs now took under 2 s each. | Not checked |

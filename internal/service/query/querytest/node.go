@@ -69,7 +69,7 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 		Loop:      editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, ReadFinalBlocks: n.readFinalBlocks,
 	})
 	n.Ingress = ingress.New(ingress.Config{
-		Loop: editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, View: n.Service,
+		Loop: forgeryCache{Host: editingHost{n.Loop, n}, isKnown: map[forgery]bool{}}, Self: id, Network: root.Network, Parameters: root.Parameters, View: n.Service,
 		OnLateService: func(protocol.Timeout) {},
 	})
 	n.FS = storagetest.NewMemoryFS()
