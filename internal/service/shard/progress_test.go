@@ -151,7 +151,7 @@ func TestL5LongTermReturnsToTheBaseLimits(t *testing.T) {
 	w.endBackoff()
 	require.Equal(t, progressTicks, m.limit)
 	require.Equal(t, silenceTimer{limit: responseTicks}, w.silence)
-	require.Zero(t, w.voter.sharedCount)
+	require.Equal(t, 1, w.voter.sharedCount)
 }
 
 // A leader that sends its blocks in bursts leaves idle time between them.

@@ -118,12 +118,12 @@ func (w *watchdog) followTerm() bool {
 	return true
 }
 
-// endBackoff keeps a long term from retaining the limits that its start or one false suspicion needed, or the copies of votes
-// that one overdue header caused.
+// endBackoff keeps a long term from retaining the limits that its start or one false suspicion needed, or all copies of votes
+// that one overdue header caused. The first backup keeps its copies, because the leader may still withhold certificates.
 func (w *watchdog) endBackoff() {
 	if now := w.Loop.Elapsed(); now >= w.backoffEndTime && w.progress.firstHeight > 0 {
 		w.backoffEndTime, w.silence.limit, w.silence.isDoubled = now+w.parameters.TermDuration, responseTicks, false
-		w.progress.limit, w.progress.savedTicks, w.voter.sharedCount = progressTicks, pullTicks, 0
+		w.progress.limit, w.progress.savedTicks, w.voter.sharedCount = progressTicks, pullTicks, min(w.voter.sharedCount, 1)
 	}
 }
 
