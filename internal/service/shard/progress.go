@@ -171,6 +171,7 @@ func (m *progressMonitor) observeTick() (cause string) {
 	} else {
 		m.lateStagingTicks = max(m.lateStagingTicks-1, 0)
 	}
+	hasUncertified := slices.ContainsFunc(m.pending, func(block pendingBlock) bool { return block.shown == nil || m.hasFalseCertificate })
 	switch {
 	case m.lateStagingTicks >= m.limit+responseTicks: // That lets the leader turn to a source's backup.
 		return "credits take a second root pass"
@@ -178,13 +179,9 @@ func (m *progressMonitor) observeTick() (cause string) {
 		return "the leader pushes its credits late"
 	case m.now-m.headTime >= finalityFactor*m.limit:
 		return "no block becomes final"
-	case slices.ContainsFunc(m.pending, func(block pendingBlock) bool { return block.shown == nil || m.hasFalseCertificate }):
-		if m.now >= m.pending[0].deadline {
-			return "a block has no certificate"
-		}
-		if len(m.pending) < proposer.MaxUncertifiedBlocks && m.now-m.newestTime >= m.limit {
-			return "no block follows a large one"
-		}
+	case hasUncertified && m.now >= m.pending[0].deadline:
+		return "a block has no certificate"
+	case hasUncertified && len(m.pending) >= proposer.MaxUncertifiedBlocks: // The leader may be unable to propose.
 	case m.now-m.newestTime >= m.getBlockLimit() && (!m.isReceiving || m.now-m.newestTime >= m.limit+responseTicks):
 		return "the leader proposes no block"
 	}
