@@ -53,7 +53,7 @@ type inclusionMonitor struct {
 	termStart time.Duration
 	// Both rates are in payments per second. The first is the highest since the start of the term.
 	peakRate, capacity int
-	// saturationEnd is in the future while blocks are near capacity or drain the backlog of a root stall, and for the start of the next term.
+	// saturationEnd is in the future while blocks are near capacity or drain the backlog of a root stall or a failed term, and for the start of the next term.
 	saturationEnd         time.Duration
 	lateCount             int           // Of consecutive terms.
 	blockedTime, drainEnd time.Duration // Of the latest wait for the root or a predecessor; see ProposedBlock.
@@ -98,9 +98,14 @@ func (m *inclusionMonitor) getShardRate() int {
 	return int(m.getRoot().GetShardRate(m.shard) / rootchain.RateScale)
 }
 
-// observePredecessor takes the arrival of a predecessor's block or Takeover. No wait before that is the leader's fault.
+// observePredecessor takes the arrival of a predecessor's block. No wait before that is the leader's fault.
 func (m *inclusionMonitor) observePredecessor(arrivalTime time.Duration) {
 	m.blockedTime = max(m.blockedTime, arrivalTime)
+}
+
+// observeTakeover lets the successor drain the backlog of the failed term, like that of a root stall.
+func (m *inclusionMonitor) observeTakeover() {
+	m.blockedTime, m.drainEnd = m.Loop.Elapsed(), max(m.drainEnd, m.Loop.Elapsed()+2*m.Parameters.LeaderTimeout)
 }
 
 func (m *inclusionMonitor) addBlock(block ProposedBlock) {

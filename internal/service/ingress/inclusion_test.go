@@ -165,3 +165,14 @@ func TestL3SuccessorIsNotLateByTheWaitForItsPredecessor(t *testing.T) {
 	f.addPayments(0)
 	require.True(t, f.isLate(2*time.Second))
 }
+
+func TestL5FullBlocksAfterATakeoverRaiseTheLimitForTwoLeaderTimeouts(t *testing.T) {
+	f := newMonitorFixture()
+	f.capacity = 100_000
+	f.observeTakeover()
+	for _, isLate := range []bool{false, true} {
+		f.world.RunFor(3 * f.Parameters.LeaderTimeout / 2)
+		f.addPayments(proposer.FullBlockPayments)
+		require.Equal(t, isLate, f.isLate(3*f.getBaseLimit()))
+	}
+}

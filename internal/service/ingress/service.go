@@ -97,7 +97,7 @@ func (s *Service) ObserveTakeover(timeout protocol.Timeout) {
 	s.admitter.timedOutTerms[timeout.Shard] = timeout.Term
 	if f := s.admitter.forwarders[timeout.Shard]; f != nil {
 		f.followTerm()
-		f.monitor.observePredecessor(s.Loop.Elapsed())
+		f.monitor.observeTakeover()
 	}
 }
 

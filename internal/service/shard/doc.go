@@ -43,12 +43,14 @@
 //
 // A refusal is no exemption. Root stalls and their backlog, inadmissible transfers, and the backlog of a payer that large
 // blocks serve do not count. A member that cannot execute blocks as fast as they arrive (saturation.go) votes
-// only against silence.
+// only against silence and late staging or pushes.
 //
 // The timeouts grow, up to four times, from the second consecutive term without a block. Those for blocks also grow
 // after three short terms. The limit for a transfer doubles from the second consecutive late term, and falls again with
 // faster service. It is six times as long, and refusals do not count, while blocks carry two thirds of the committee's
-// measured capacity. After a false suspicion, a member doubles its silence timeout for that term. That timeout is also
+// measured capacity, or are full within 4 s of a takeover.
+//
+// After a false suspicion, a member doubles its silence timeout for that term. That timeout is also
 // at least the last interval between root blocks, up to 2 s. The root's own deadline for a header ends no term in its
 // first 16 root blocks. A term with a final block returns to the base timeouts after each TermDuration.
 //

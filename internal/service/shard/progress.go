@@ -18,6 +18,12 @@ const pullTicks = 3
 // finalityFactor, times a progressMonitor's limit, is the time without a final block after which certificates are no exemption.
 const finalityFactor = 4
 
+// These causes follow from final root states alone, so they hold at any speed of the member that finds them.
+const (
+	causeLateStaging = "credits take a second root pass"
+	causeLatePush    = "the leader pushes its credits late"
+)
+
 // progressMonitor checks, for one term, that the leader proposes, has its blocks certified, follows the root
 // and applies credits (L3). Its clock stops while the root is stalled, because no leader can progress then.
 type progressMonitor struct {
@@ -174,9 +180,9 @@ func (m *progressMonitor) observeTick() (cause string) {
 	hasUncertified := slices.ContainsFunc(m.pending, func(block pendingBlock) bool { return block.shown == nil || m.hasFalseCertificate })
 	switch {
 	case m.lateStagingTicks >= m.limit+responseTicks: // That lets the leader turn to a source's backup.
-		return "credits take a second root pass"
+		return causeLateStaging
 	case canStage && m.isPushLate():
-		return "the leader pushes its credits late"
+		return causeLatePush
 	case m.now-m.headTime >= finalityFactor*m.limit:
 		return "no block becomes final"
 	case hasUncertified && m.now >= m.pending[0].deadline:

@@ -127,8 +127,8 @@ func (w *watchdog) endBackoff() {
 	}
 }
 
-// observeTick judges only silence while the member lacks a recent state: after a restart or a partition of many members,
-// the leader is catching up too, and another one would be no faster.
+// observeTick sets no deadline for a block while the member lacks a recent state: after a restart or a partition of many
+// members, the leader is catching up too, and another one would be no faster.
 func (w *watchdog) observeTick() {
 	w.rootMeter.observeTick(w.root.Height)
 	w.saturation.observeTick(w.Loop.Elapsed(), w.findExecutable() != nil, 2*w.parameters.LeaderTimeout)
@@ -143,13 +143,14 @@ func (w *watchdog) observeTick() {
 	if w.silence.tickCount++; w.silence.tickCount > limit {
 		w.castVotes("the leader is silent", w.term.GetIndex())
 	}
-	if !w.hasRecentState() {
-		return
-	}
 	w.progress.isReceiving = w.proposals.IsReceiving(uint16(w.shard))
 	// A successor must first execute the blocks of its predecessor, as this member does.
 	if w.progress.newest.Term.GetIndex() != w.term.GetIndex() && w.findExecutable() != nil {
 		w.progress.expectBlock()
+	}
+	if !w.hasRecentState() {
+		w.progress.expectBlock()
+		w.progress.headTime = w.progress.now
 	}
 	if w.barrier.CountSyncedBlocks(w.root.Height) >= startupRootBlocks { // The leader may have started too.
 		w.voteIfLate(w.progress.observeTick())
@@ -178,10 +179,10 @@ func (w *watchdog) observeProposal(e *entry) {
 	w.voteIfLate(w.progress.observeProposal(e.signed.Block))
 }
 
-// voteIfLate does nothing without a cause, or on a saturated member. Until the root has the closing block of the previous term,
-// it blames only that term, whose leader may have proposed a block that no successor can extend.
+// voteIfLate does nothing without a cause, and a saturated member blames no leader for its pace. Until the root has the closing
+// block of the previous term, it blames only that term, whose leader may have proposed a block that no successor can extend.
 func (w *watchdog) voteIfLate(cause string) {
-	if !w.isSaturated() {
+	if !w.isSaturated() || cause == causeLateStaging || cause == causeLatePush {
 		w.castVotes(cause, w.getActiveTerm(w.shard).GetIndex())
 	}
 }

@@ -167,24 +167,42 @@ func TestL3MembersJudgeTheFinalBlocksThatALeaderWithholds(t *testing.T) {
 }
 
 // All members outside a bare quorum get no blocks, and one inside it casts no timeout vote.
-func TestL3LaggingMembersVoteAgainstASilentLeader(t *testing.T) {
-	n := startNetwork(t, longEpoch)
-	term, isSilent := n.getTerm(), false
-	followers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })
-	lagging, hasTakeover := followers[protocol.ShardQuorum(term.Committee.Size())-1:], false
-	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-		hasTakeover = hasTakeover || packet.Kind == shard.KindTakeover
-		hasBlock := packet.Kind == shard.KindProposal || packet.Kind.GetPriority() == host.KindBaseStateSync.GetPriority()
-		if hasBlock && slices.Contains(lagging, packet.To) || packet.Kind == shard.KindTimeoutVote && packet.From == followers[0] ||
-			isSilent && packet.From == term.Leader && (packet.Kind == shard.KindHeartbeat || packet.Kind == shard.KindProposal) {
-			return hosttest.BlockedLink()
-		}
-		return hosttest.DefaultLink()
-	})
-	for height := n.root.GetHead(0).Height; n.root.GetHead(0).Height <= height+2*protocol.MaxPipelineDepth; n.world.RunFor(100 * time.Millisecond) {
-		require.False(t, hasTakeover)
-		n.forwardTransfer(n.newTransfer())
+func TestL3LaggingMembersVoteAgainstSilenceAndLateStaging(t *testing.T) {
+	for name, fault := range map[string]struct {
+		delayedKinds   []host.Kind // To or from the leader.
+		delay, timeout time.Duration
+	}{
+		"silence":      {[]host.Kind{shard.KindHeartbeat, shard.KindProposal}, time.Minute, time.Second},
+		"late staging": {[]host.Kind{shard.KindCreditPush}, 600 * time.Millisecond, 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, longEpoch)
+			term, isFaulty, hasTakeover := n.root.Shards[1].Term, false, false
+			followers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })
+			lagging := followers[protocol.ShardQuorum(term.Committee.Size())-1:]
+			n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+				hasTakeover = hasTakeover || packet.Kind == shard.KindTakeover && term.Committee.HasMember(packet.From)
+				hasBlock := packet.Kind == shard.KindProposal || packet.Kind.GetPriority() == host.KindBaseStateSync.GetPriority()
+				switch {
+				case hasBlock && slices.Contains(lagging, packet.To) || packet.Kind == shard.KindTimeoutVote && packet.From == followers[0]:
+					return hosttest.BlockedLink()
+				case isFaulty && slices.Contains(fault.delayedKinds, packet.Kind) && (packet.From == term.Leader || packet.To == term.Leader):
+					return hosttest.Link{Delay: fault.delay}
+				}
+				return hosttest.DefaultLink()
+			})
+			runPayments := func(duration time.Duration) {
+				for endTime := n.world.Elapsed() + duration; n.world.Elapsed() < endTime && !hasTakeover; n.world.RunFor(50 * time.Millisecond) {
+					n.forwardTransfer(n.newTransfer())
+				}
+			}
+			height := n.root.GetHead(1).Height
+			runPayments(4 * time.Second)
+			require.Greater(t, n.root.GetHead(1).Height, height+2*protocol.MaxPipelineDepth)
+			require.False(t, hasTakeover)
+			isFaulty = true
+			runPayments(fault.timeout)
+			require.True(t, hasTakeover)
+		})
 	}
-	isSilent = true
-	n.runUntil(func() bool { return hasTakeover }, time.Second)
 }
