@@ -124,6 +124,7 @@ The simulator has no TCP reconnection after a partition, no intake gate, and fre
    about 18 fast seats in a hot committee, so that 13 survive a cut of a quarter. The second is a rule change, and lets load steer the draw, so it needs the security analysis. Not tried.
 2. **Judge saturation by the member's own CPU, and delete the exemption by measured capacity** (`isNearCapacity` in `ingress/inclusion.go`). If a quorum needs a saturated member, the others are no quorum and cannot end the term.
    `busy_abstains` gave 6-45% more goodput in `slow`, and a third of the takeovers. It is not in the product: it lowered no latency clearly, and a leader can fake that wait by sending blocks out of order. Count CPU time instead.
+   [A later version](../decisions/saturated-members.md) is in the product, and the exemption stayed.
 3. **Keep a working leader for the epoch** (`stable_leader`, a rule change; it deletes the rotation by time). It removes the restart of the controller in every term: the neighbors' median was 1.9-2.3 s against 2.0-4.6 s.
    The gain is largest with the short terms of these networks, 10 s, against 20 s in production.
 4. **Shorten the return of a member.** It takes 7-20 s, because a member that is 60 s behind downloads a whole snapshot and then replays the blocks since it. Sending only the changed chunks would help. Not tried.

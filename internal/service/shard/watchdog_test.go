@@ -181,10 +181,11 @@ func TestL3LaggingMembersVoteAgainstSilenceAndLateStaging(t *testing.T) {
 			followers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })
 			lagging := followers[protocol.ShardQuorum(term.Committee.Size())-1:]
 			n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-				hasTakeover = hasTakeover || packet.Kind == shard.KindTakeover && term.Committee.HasMember(packet.From)
+				hasTakeover = hasTakeover || packet.Kind == shard.KindTakeover && slices.Contains(followers[1:], packet.From)
+				isTimeout := packet.Kind == shard.KindTimeoutVote || packet.Kind == shard.KindTakeover
 				hasBlock := packet.Kind == shard.KindProposal || packet.Kind.GetPriority() == host.KindBaseStateSync.GetPriority()
 				switch {
-				case hasBlock && slices.Contains(lagging, packet.To) || packet.Kind == shard.KindTimeoutVote && packet.From == followers[0]:
+				case hasBlock && slices.Contains(lagging, packet.To) || isTimeout && packet.From == followers[0]:
 					return hosttest.BlockedLink()
 				case isFaulty && slices.Contains(fault.delayedKinds, packet.Kind) && (packet.From == term.Leader || packet.To == term.Leader):
 					return hosttest.Link{Delay: fault.delay}
