@@ -44,7 +44,7 @@ Simulated. The fix adds rules, and deletes none.
 - 3,000 small payments/s from many payers have a p99 of 1.3 s instead of 3.6 s.
 - A faulty leader that fills blocks with 512 kB can be two to three times as slow before it loses its term. One that includes heavy transfers of its own can pass over those of others for its term.
 
-## What remains
+## What remained after the first fix
 
 - **Many payers** with wide transfers each have a window. With 20, the others waited up to 6.3 s, and three terms ended (simulated; 20.8 s and seven before). With 100 such payers in the same client as the others, 33 of 900 ordinary payments were still open 4 s after the load (`TestWideTransfersOfManyPayersDelayNoOtherPayer`, expected to fail).
 - **A slow successor** can fall behind on such blocks, and lose its term: once in a run on `mixed`, with a wait of 4.8 s (simulated).
@@ -53,3 +53,36 @@ Simulated. The fix adds rules, and deletes none.
 
 **Tests.** `TestWideTransfersOfOnePayerEndNoTerm` fails on d197c9fd. For the parts: `TestMemberFetchesOneFullWitnessOfAPayerAheadOfTheBlocks`, `TestHeavyTransferWaitsForTheCertificateOfThePreviousOne`,
 `TestOnlyHeavyTransfersMayWaitBehindAHeavyOne`, `TestSlowBlocksAtMostDoubleADeadline` and `TestRetransmissionWithoutRelaysRepeatsNoPayload`.
+
+## Second fix: many payers, other shapes, and oversized transfers
+
+| Problem | Fix | Test |
+|---|---|---|
+| Many payers each had a window | A member has one window for all heavy witnesses, of which one payer can take only a part. That deletes the width classes and the pause by weight. | `TestWideTransfersOfManyPayersDelayNoOtherPayer`, no longer expected to fail |
+| Transfers with 12 new payees stayed below the window's threshold | A payer's lighter transfers with several proofs have a window of their own | `TestLightTransfersOfOnePayerFillOnlyTheirOwnWindow` |
+| Inflated proofs passed the window as small ones | A witness of over twice the requested size must pass it again | `TestInflatedProofsOfOnePayerStayWithinItsWindow` |
+| A transfer above the weight of 8,192 was `busy` until it expired | Under version 5, it may take its block to 12,288: 12 kB for each of 256 payees. Larger ones need a filled inbox bucket (computed), and are `busy` until it empties. Not run on processes. | `TestS23BlockHoldsATransferWhoseProofsExceedItsWeightLimit` |
+
+Simulated, with CPU costs times 2.4. Each cell is one run: the other payers' longest wait, and the takeovers under load. All but the first row charged 14 ns for a received byte instead of 48.
+
+| Load | Before | After |
+|---|---|---|
+| 2 x 20, 40 payers, 20 transfers/s with 256 new payees, seeds 1; 2 | 12.9 s, 4; 8.9 s, 3 | 4.8 s, 1; 6.8 s, 2 |
+| 2 x 25, the same, on desktops and racks; on `mixed` | Not run | 1.6 s, 0; 1.8 s, 0 |
+| 2 x 25, one payer, 300/s with 12 new payees | 6.5 s, 1; 279,000 proofs fetched | 3.3 s, 1; 78,000 proofs |
+| The same with 600/s and 6 payees | 3.0 s, 0 | Not run |
+| The same with 1,800/s and 2 payees | Not run | 4.6 s, 0 |
+| The same with 3,600/s and 1 payee, two seeds | Not run | 3.1 and 3.3 s, 0 |
+
+A lone payer of wide transfers was slower for others in one run at 48 ns (4.7 s and a takeover, against 3.0 s and none), because smaller witnesses now share its window. At 14 ns, five such runs had 1.3-2.9 s.
+
+**Still open.** A payer that floods a committee of desktops with narrow payments to new accounts can delay others by 4.6 s, or end a term. Members fetch each proof of absence twice, because the first is from before the request's arrival.
+
+**Tried and rejected** (simulated, unless marked):
+
+- A window for single proofs too: others waited 1.6-2.5 s, but one payer's 800 payments/s through one node waited up to 29 s (measured). That is limits6-2 again.
+- Counting light witnesses only once they have arrived: 2.8-3.6 s, but almost as many proofs were fetched.
+- Answering `pending` before the second fetch, so that clients send fewer copies: 5.0-5.6 s.
+- Not counting the proofs of a transfer that the leader refuses against its client: no change in two runs.
+
+Without the longer deadlines after a block of 512 kB, seven of eight pairs of runs had the same longest wait and takeovers, and none had more takeovers. They remain, because that was not run on processes.

@@ -63,6 +63,8 @@ The remaining cost is size: a member received about 1.7 kB for each transfer of 
 path about 430. Sharing the summary and the upper path within a block would save about a quarter (calculated; not built). A load of mostly distinct small payees
 across shards is where the runner-up would win.
 
+From version 5 on, [most proofs of existing payees are shorter, and no part of the block](leaves-outside-blocks.md).
+
 ## Wrong guesses
 
 - The anchor seemed to make a deferral unnecessary by itself. But a transfer that is valid for 30 s has an anchor 30 s ago, so an honest member with an old root block would
