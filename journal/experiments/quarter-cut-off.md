@@ -105,7 +105,7 @@ So takeovers cost goodput, but are not why the latency stays high after an overl
 ## The root at full size (`full`, one seed)
 
 Only 3 of the 400 members were weak and not voting, and the quorum never needed them. The root still fell from 4 to 2.8-3.4 blocks/s during the cut, with `home` machines at up to their whole quota.
-**It made only 1 block/s from 5 to 10 s after the healing**, while 96 members caught up; two runs of leaders timed out. The cause was not isolated, and the run ended there.
+**It made only 1 block/s from 5 to 10 s after the healing**, while 96 members caught up; two runs of leaders timed out. The run ended there. [Two causes of such stalls](../bugs/bug-k15-root-stalls-in-a-cut.md) were found later.
 The real run with the slowest root began on a network that had never had load, where weak machines may have kept their seats; its logs do not show that.
 
 ## What failed
