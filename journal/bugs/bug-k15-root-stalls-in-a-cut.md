@@ -27,4 +27,8 @@ whose loop was 0.7 s behind, and that lag was not isolated.
 
 **What remains.** The moment of the cut still costs a timeout, and a nullification for each absent leader.
 
+**On real processes the root is still slow after the healing.** One run of 1,000 at 30f427c1, with both fixes, made 2-3 blocks/s in a cut of 70 s, and **1.1-2.5 blocks/s for 50 s after it** (measured).
+Only two leaders lost their runs then, so most views were slow without a timeout, which had grown to 1.8 s. About 900 snapshot downloads began in the first 25 s, and 42 validators share each host.
+That points to catch-up work, but the run has no trace of the views. The simulator has small states and no shared hosts, and does not show it.
+
 **Tests.** `TestL5AbsentCollectorsCostAViewOneRoundInEveryRun` fails without the first fix, and `TestLargeMessageNeedsOnlyHalfOfTheRelaysOfEachGroup` without the second.

@@ -12,8 +12,8 @@ With 1,000 validators and 15,000/s at a weight of 4, d197c9fd's root gives a p50
 
 ## The slow root with a quarter cut off
 
-Two feedback loops caused it, and [both are fixed](../bugs/bug-k15-root-stalls-in-a-cut.md). The first guesses were leaders that return behind the chain, and their catch-up traffic.
-In two runs with returning leaders, each of them kept its run.
+Two feedback loops caused it in simulation, and [both are fixed](../bugs/bug-k15-root-stalls-in-a-cut.md). On real processes it is still slow after the healing. The first guesses were leaders that return behind the chain, and their catch-up traffic.
+In two simulations with returning leaders, each of them kept its run.
 
 ## The typical payment
 
