@@ -408,7 +408,7 @@ export class Client {
 
   /** No block admits a transfer that does not allow its fees. After an upgrade, it may have executed at earlier prices. */
   private checkCharge(transfer: Transfer): void {
-    if (this.getPrices().limits.version > FIRST_PROTOCOL_VERSION) return;
+    if (this.getPrices().limits.version > (this.initialCheckpoint.genesis_protocol_version ?? FIRST_PROTOCOL_VERSION)) return;
     const fees = this.computeFees(countFees(transfer));
     if (transfer.maxCharge < fees) throw new ChargeError(fees, transfer.maxCharge);
   }
