@@ -60,8 +60,6 @@ Rows without a benchmark's name are parts of the profiles above, so their builds
 | | 2,000 with AVX-512 | 5.93, 5.96, 6.07 | 5.25, 5.47, 5.50 |
 | Interpolation skips the four zero bits of a replay key, which had sent its lookups to a binary search | `BenchmarkMember/hot-payer`, edited to 1,500 transfers and 375 credits for each block | 3.68, 3.77, 3.89 | 3.65, 3.70, 3.80 |
 | A decoded list grows eightfold, and a one-byte integer skips the loop | The same | 3.65, 3.70, 3.80 | 3.55, 3.58, 3.76 |
-| The archive waits for 4 MB of blocks instead of 0.5 | A holder at 4,400/s | 0.64, 0.58, 0.69 | 0.56, 0.52, 0.44 |
-| | At 12,000/s: **no gain** | 0.67, 0.66, 0.53 | 0.58, 0.70, 0.54 |
 
 - A hint of a `Forward` serves only if the leader takes both of its transfers. The leader checks each coordinate and caches only what it has checked, so a faulty member's false hints cost
   the leader the old square roots, and reach no voter. The hints add 16 bytes to each forwarded transfer, which the route's window does not count.
@@ -80,6 +78,7 @@ Rows without a benchmark's name are parts of the profiles above, so their builds
 
 | Option | Gain | Why not |
 |---|---|---|
+| The archive waits for 4 MB of blocks instead of 0.5; the new build had this | A holder took 0.56, 0.52 and 0.44 µs instead of 0.64, 0.58 and 0.69 at 4,400/s, and no less at 12,000/s | Reverted: the gain is 0.5% at best, and the next holders would fetch larger segments at each reshuffle |
 | Batches of 3,000 signatures instead of two of 1,500 | None, measured | |
 | No copy of the running sum to its bucket | At most 4% of a verification, measured by omitting every copy | A third to two thirds of the steps need it |
 | Coefficients with 13 of 32 digits set, instead of 16 of 16 | 1% of a voter, computed | It needs a new argument for soundness |

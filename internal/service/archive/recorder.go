@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	// A write starts at half of a segment's blocks, so that those of one more root block still fit.
+	// A write starts at half of a segment's limits, so that the blocks of one more root block still fit.
 	writeBlocks = protocol.MaxSegmentBlocks / 2
-	// writeBytes lets large blocks fill whole segments, because a file costs more CPU time than its bytes.
-	writeBytes = 4 * protocol.MaxSegmentPayload
+	writeBytes  = protocol.MaxSegmentPayload / 2
 	// overlapBlocks is the number of blocks before a handover that the next holders repeat. It exceeds what the
 	// previous holders can have left unwritten.
 	overlapBlocks = writeBlocks + protocol.MaxPipelineDepth

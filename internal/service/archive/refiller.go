@@ -244,7 +244,7 @@ func (r *refiller) rebuildSegment(target gap, done func(*protocol.Segment)) {
 // readSegment calls done with the stored blocks that end target with lastHash, or with nil.
 func (r *refiller) readSegment(target gap, lastHash protocol.Hash, proveBlock func(*protocol.ShardHeader) protocol.BlockProof, done func(*protocol.Segment)) {
 	child := &protocol.ShardHeader{Shard: target.shard, Height: target.last + 1, Parent: lastHash}
-	r.ReadAncestors(child, int(min(target.countBlocks(), protocol.MaxSegmentBlocks)), protocol.MaxSegmentPayload/2, func(parent *protocol.ShardHeader, blocks []*protocol.ShardBlock) {
+	r.ReadAncestors(child, int(min(target.countBlocks(), protocol.MaxSegmentBlocks)), writeBytes, func(parent *protocol.ShardHeader, blocks []*protocol.ShardBlock) {
 		var segment *protocol.Segment
 		if len(blocks) > 0 {
 			segment = &protocol.Segment{Parent: parent, Blocks: blocks, Proof: proveBlock(&blocks[len(blocks)-1].Header)}
