@@ -34,6 +34,20 @@ before each deadline. The rule instead asks whether the lag shrinks, which cover
 At 5 Mbit/s the snapshot takes 50 s (extrapolated), and with 30 s epochs a checkpoint lives for 60 s at most. A weak
 mover could restart forever, so requests lease the old snapshot. The price is that a peer can pin 8 epochs of data.
 
+## Recent states
+
+A checkpoint is up to an epoch old, and only some members write it. A member that returned to a loaded shard therefore waited for a few uplinks, and then replayed
+for seconds ([member-return.md](../experiments/member-return.md)). States are immutable and share their memory, so every member now keeps the one at each 16th root block.
+
+| Which state | Verdict |
+|---|---|
+| Any head that a peer names | Not built: each peer could pin another one |
+| Each 32nd shard height | Not built: the downloader needs a round trip for the header |
+| The head at each 16th root height | Chosen. Both sides know it from final root states, so it is verified like a checkpoint, and no message changes. |
+
+The costs: a loaded member keeps two states of up to 8 s, and peers can pin four more for a minute. That memory was not measured. A validator of d197c9fd refuses these states, so
+a download among them starts 3 s later. Until the next checkpoint, the downloader holds no snapshot that the root records. If it is the last holder, the shard stalls and it serves the head, as after damage.
+
 ## Choosing sources
 
 Simulated, committee of 100, round trips of 20-200 ms, unlimited bandwidth, 9 runs, 34.77 MB needed:
