@@ -50,7 +50,7 @@ func TestClusterFindsItsValidatorsAfterARename(t *testing.T) {
 	c, renamed := createCluster(t, 1), newClusterDirectory(t)
 	clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory)
 	pid := c.Validators[0].FindPID()
-	require.NoError(t, c.Signal(syscall.SIGSTOP, 0)) // Its next new file would create the old directory again, or end it.
+	pauseValidators(t, c, 0) // Its next new file would create the old directory again, or end it.
 	require.NoError(t, os.Rename(c.Directory, renamed))
 	require.EqualValues(t, pid, getClusterStatus(t, renamed).Validators[0].PID)
 }

@@ -173,8 +173,7 @@ func TestS6QuorumRevertedToRetiredKeysResumesTheChainOfAHolder(t *testing.T) {
 			n.awaitEpoch(func(state *rootchain.State) bool { return state.Epoch > 0 })
 			var operators []*keyOperator
 			var reverts, restores []func()
-			require.NoError(t, n.Signal(syscall.SIGSTOP, quorum...))
-			time.Sleep(100 * time.Millisecond) // The running system calls return.
+			pauseValidators(t, n.Cluster, quorum...)
 			for _, index := range quorum {
 				operators = append(operators, n.newKeyOperator(filepath.Join(n.Validators[index].Directory, "config.toml")))
 				reverts = append(reverts, takeDiskSnapshot(t, n.Validators[index].Directory))
@@ -229,8 +228,7 @@ func TestS6RunningChainShowsItsProofToARetiredKey(t *testing.T) {
 	n := startOpenNetwork(t, 4, "--committees", "1")
 	validator := &n.Validators[0]
 	o := n.newKeyOperator(filepath.Join(validator.Directory, "config.toml"))
-	require.NoError(t, n.Signal(syscall.SIGSTOP, 0))
-	time.Sleep(100 * time.Millisecond) // The running system calls return.
+	pauseValidators(t, n.Cluster, 0)
 	revert := takeDiskSnapshot(t, validator.Directory)
 	require.NoError(t, n.Signal(syscall.SIGCONT, 0))
 	o.submitReplacement(o.prepareNextKeys())
@@ -248,8 +246,7 @@ func TestValidatorThatMissedItsKeyReplacementNeedsNoAPI(t *testing.T) {
 	validator := &n.Validators[0]
 	o := n.newKeyOperator(filepath.Join(validator.Directory, "config.toml"))
 	identities := o.prepareNextKeys()
-	require.NoError(t, n.Signal(syscall.SIGSTOP, 0))
-	time.Sleep(100 * time.Millisecond) // The running system calls return.
+	pauseValidators(t, n.Cluster, 0)
 	revert := takeDiskSnapshot(t, validator.Directory)
 	require.NoError(t, n.Signal(syscall.SIGCONT, 0))
 	o.submitReplacement(identities)

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +21,22 @@ import (
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/protocol"
 )
+
+// pauseValidators returns once no thread of the validators at indices is in a system call, which could still change a file.
+func pauseValidators(t *testing.T, c *cluster.Cluster, indices ...int) {
+	require.NoError(t, c.Signal(syscall.SIGSTOP, indices...))
+	isRunning := func(statusPath string) bool {
+		status, err := os.ReadFile(statusPath)
+		return err == nil && !strings.Contains(string(status), "(stopped)")
+	}
+	for _, index := range indices {
+		pattern := fmt.Sprintf("/proc/%d/task/*/status", c.Validators[index].FindPID())
+		require.Eventually(t, func() bool {
+			paths, _ := filepath.Glob(pattern) // The pattern is valid.
+			return !slices.ContainsFunc(paths, isRunning)
+		}, time.Minute, 20*time.Millisecond)
+	}
+}
 
 // takeDiskSnapshot returns a function that reverts directory as a disk snapshot does. A hard link keeps each file's
 // inode and creation time, so no validator can tell the result from the original.
@@ -65,8 +83,7 @@ func TestS6RevertedValidatorsContinueTheChainOfOneHolder(t *testing.T) {
 				return state.Epoch > 0 && (mode == "joiner" || !state.Assignment.Root.HasMember(protocol.ValidatorID(holder)))
 			})
 
-			require.NoError(t, c.Signal(syscall.SIGSTOP, reverted...))
-			time.Sleep(100 * time.Millisecond) // The running system calls return.
+			pauseValidators(t, c, reverted...)
 			var reverts []func()
 			for _, index := range reverted {
 				reverts = append(reverts, takeDiskSnapshot(t, c.Validators[index].Directory))
