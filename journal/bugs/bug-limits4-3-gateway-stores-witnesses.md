@@ -5,7 +5,7 @@
 **Cause.** A block held the proof of each payee, and a gateway must keep whole blocks to serve segments.
 
 **Fix.** Under version 5, [the proof of an existing payee is no part of the block](../decisions/leaves-outside-blocks.md), except for the first one in each run of the accounts table.
-The tester's script now measures 319 bytes, against 297 for payments that need no proof. The validators' files are 5-7% larger than without an account price, and were 2.6 times as large (measured).
+The tester's script now measures 319 and 353 bytes in two runs, against 297 for payments that need no proof. The validators' files are 5-7% larger than without an account price, and were 2.6 times as large (measured).
 
 **Not chosen.** Dropping repeated nodes in the store leaves about 800 bytes (computed). Dropping whole witnesses makes segments invalid.
 
