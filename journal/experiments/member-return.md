@@ -89,3 +89,8 @@ The 18-19% of [cpu-in-wide.md](cpu-in-wide.md) were sampled during the movers' r
 
 `home` members of the hot committee still download again and again: five of them twice in 70 s, or most of the 5-9 MB/s of chunks (simulated). Chunks and fetched blocks together take about 8% of
 the fast members' uplinks (computed). Suspending them at their first lag was not built: when a quarter is cut off they are the quorum, and a suspended one needs 20 s to download.
+
+## On 1,000 processes
+
+One run of `wide` had recent states, on hosts that were 10-35% idle (measured, 30f427c1). In the one committee whose log was read, three returning validators reached the root's head only 9, 12 and 14 s
+after the healing. The first then downloaded in 7.9 s, and had caught up after 21 s; the other two missed the next epoch. So at full size **the return still misses 10 s**, and the root's catch-up is its largest part.
