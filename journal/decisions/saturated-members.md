@@ -32,6 +32,18 @@ Unproven members get no more turns than before. A successor with full blocks can
 `slow-hot-committee`, reduced to 3 x 30 at costs x1: 5,780 and 24,092 payments were unsettled at d197c9fd, and 630 and 0 at fd99c0b1, which has other changes too.
 On real processes (measured, 4 cores, once each), `slow-service-fifth-small` passed with 2.18 s and `pause-leaders` with 1.38 s.
 
+## On 1,000 processes
+
+Measured once at 30f427c1, with `wide` at 60,000/s on hosts that were 10-35% idle.
+
+- **A `home` machine led for 54 s** while a quarter was cut off, and carried 860 of 1,500/s; 25,717 payments expired. Too few fast members were left, so it was a candidate. At most 5 members
+  voted against its pace, and the term was a long one. A leader below half of its committee's median capacity now gets only one `TermDuration` (version 5). That has a test, but no large run yet.
+- With a tenth killed, six leaders were replaced, each within 0.5 s of the first vote. All committees still had a p99 of 5-6.4 s for 20 s; the cause was not isolated.
+- Without a fault, 15 leaders were replaced in 95 s, most within 4 s of a reshuffle. The six whose summaries were read had builds of 250-950 ms, and fast and slow members voted alike.
+  Once the outgoing leader was voted out, and then got the epoch's second term too, which cost another 0.3 s.
+- `slow-service-fifth-small` on 4 cores, with the later rules: one run **failed** with 5.24 s while the machine's load average was near 200, and the next passed with 1.93 s. The cause was not isolated.
+  Over 12 simulated seeds its p99 was 1.5-3.1 s, against 1.8-3.4 s at d197c9fd.
+
 ## Rejected
 
 | Trial | Result |

@@ -107,7 +107,7 @@ func isFreezeTimely(s *State, move *protocol.SlotMove) bool {
 func hasStableLeader(s *State, record *ShardRecord) bool {
 	duration := s.Parameters.TermDuration
 	return !record.IsHandoverDue &&
-		s.getElapsed(record.termStarted) >= min(duration/8, s.Parameters.LeaderTimeout) && s.getElapsed(record.termStarted) <= getMaxTermDuration(s)-(duration-duration*3/4)
+		s.getElapsed(record.termStarted) >= min(duration/8, s.Parameters.LeaderTimeout) && s.getElapsed(record.termStarted) <= getMaxTermDuration(s, &record.Term)-(duration-duration*3/4)
 }
 
 func freezeSlots(s *State, move *protocol.SlotMove) {

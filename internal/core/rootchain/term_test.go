@@ -263,6 +263,19 @@ func TestLongTermEndsAndReplacesItsAbsentSuccessors(t *testing.T) {
 	require.Equal(t, successor, d.State.Shards[0].Term)
 }
 
+func TestSlowMemberLeadsOnlyAShortTerm(t *testing.T) {
+	d := newDriver(t, newNetwork(20, 1))
+	d.runUntil(func() bool { return d.State.Shards[0].Term.Epoch == 2 })
+	d.State.Parameters.EpochDuration, d.State.Parameters.ShortEpochDuration = time.Hour, time.Hour
+	term := d.State.Shards[0].Term
+	for id := range d.State.Validators {
+		d.State.Validators[id].Capacity = 1400
+	}
+	d.State.Validators[term.Leader].Capacity = 500
+	d.runFor(4 * d.State.Parameters.TermDuration)
+	require.Equal(t, term.GetIndex()+1, d.State.Shards[0].Term.GetIndex())
+}
+
 func TestL2ProvenLeaderTakesOverFromTheFirstLeaderOfAnEpoch(t *testing.T) {
 	d := newDriver(t, newNetwork(40, 2))
 	stayCount := 0
