@@ -5,7 +5,7 @@
 With an account price, about half of `retail`'s transfers need a proof of their payee, of about 1.7 kB, where the transfer has 170 bytes. With 30 million accounts in 40 shards it is about 65% (computed).
 Every voter received and checked it, and every archive, log and gateway stored it. The goal was a goodput within 90% of that without an account price, and with no change of an encoding.
 **That goal is not met.** The stored bytes are back to those of other traffic, but a member still needs 20-30% more CPU time and three times the bytes.
-Under overload, goodput was 40-50% of that without an account price on processes with committees of 5, and about 75% in a simulation with committees of 25.
+Under overload, goodput was 40-55% of that without an account price on processes with committees of 5, and about 75% in a simulation with committees of 25.
 
 ## Design (version 5)
 
@@ -62,11 +62,11 @@ Under overload:
 | Set-up | No account price | Before | With leaves |
 |---|---|---|---|
 | Measured once: 4 x 5 validators of 0.14 cores, 14,000/s for 25 s; settled of 350,000 | 239,446 | 98,627 | 123,604 |
-| The same once more, with later changes to ingress, signatures and takeovers | 349,999 | Not run | 161,057 |
+| The same twice more, with later changes to ingress, signatures and takeovers. 48 idle validators shared the cores in the first. | 349,999; 350,000 | Not run | 161,057; 194,078 |
 | Simulated: 2 x 25, `mixed`, `uniform`, 14,000/s; settled in each second | All | Not run | About 10,500 |
 
-Committees of 5 overstate the admitting member's share. The first measured runs had 2, 7 and 15 takeovers, and the later ones 1 and 2.
-In the later ones, about 13,000 and 5,000 transfers settled in each second, and a settled transfer took 35 and 81 µs at each member. That is far above the 30% of a load below the capacity.
+Committees of 5 overstate the admitting member's share. The first measured runs had 2, 7 and 15 takeovers, and the later ones 1-2 without an account price and 2-9 with one.
+In the later ones, about 13,500 and 5,000-6,000 transfers settled in each second, and a settled transfer took 35-36 and 81-88 µs at each member. That is far above the 30% of a load below the capacity.
 The likely cause is proofs that members fetch for copies and for refused transfers: the simulation fetched about 1.5 for each one that a block needed. The processes were not profiled under overload.
 The simulation charged 14 ns for each received byte instead of 48; a profile gave about 9.
 
