@@ -49,12 +49,14 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [The leader's queue: choose at block time, and look up nothing](decisions/leader-queue.md)
 - [Recovery from faulty leaders](decisions/leader-recovery.md)
 - [Takeover inside the committee](decisions/leader-takeover.md)
+- [An existing payee's proof stays outside the block](decisions/leaves-outside-blocks.md)
 - [Ledger state](decisions/ledger-state.md)
 - [The CPU budget of a light validator](decisions/light-validator-budget.md)
 - [One quota and one rate limiter](decisions/limiters.md)
 - [Live upgrades](decisions/live-upgrades.md)
 - [Load generator](decisions/load-generator.md)
 - [Halts of over a day](decisions/long-halts.md)
+- [A working shard leader stays](decisions/long-terms.md)
 - [Migration between formats](decisions/migration.md)
 - [Proofs of misbehavior](decisions/misbehavior-proofs.md)
 - [A move after a fork or a lost shard](decisions/move-after-a-fork.md)
@@ -84,6 +86,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [The root's cost and pace on ordinary CPUs](decisions/root-pace.md)
 - [Restarting a validator](decisions/root-restart.md)
 - [Root views with 40 shards](decisions/root-views.md)
+- [Saturated members, and who follows a failed leader](decisions/saturated-members.md)
 - [Shard certification](decisions/shard-certification.md)
 - [Certification latency under load](decisions/shard-latency.md)
 - [Signature verification](decisions/signature-verification.md)
@@ -128,13 +131,16 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [The cost of a handover](experiments/handover-cost.md)
 - [Episodes of the hottest committee](experiments/hot-committee.md)
 - [The hottest payer's committee](experiments/hot-payer.md)
+- [The CPU time of a hot committee](experiments/hot-voter.md)
 - [Independent check of format 4](experiments/independent-check-of-format-4.md)
 - [Independent check of restarts and check groups](experiments/independent-check-of-restarts-and-check-groups.md)
 - [Independent check of takeovers, holds and restarts](experiments/independent-check-of-takeovers-and-holds.md)
 - [Checking the promises independently](experiments/independent-checking.md)
 - [The second design on 1,000 processes](experiments/large-runs.md)
 - [Room for 300 million accounts](experiments/large-states.md)
+- [Version 5 at its limits, on 1,000 processes](experiments/limits-of-version-5.md)
 - [A member's cost for each transfer](experiments/member-cost.md)
+- [How soon a member returns, and a hot committee under packet loss](experiments/member-return.md)
 - [Memory and disk of a validator](experiments/memory-and-disk.md)
 - [The reproduction scripts of earlier testers, on format 4](experiments/old-reproductions.md)
 - [Payments and payouts under faults](experiments/payer-faults.md)
@@ -149,6 +155,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Roofline of a committee member](experiments/roofline.md)
 - [The hops of a root view on busy hosts](experiments/root-hops.md)
 - [The root under load](experiments/root-overload.md)
+- [The root's path: what could be removed, and what could not](experiments/root-path.md)
 - [Disabling each safety check](experiments/safety-mutations.md)
 - [Review against the safety rules](experiments/safety-review.md)
 - [Scenarios that failed on the second design](experiments/scenario-failures.md)
@@ -171,6 +178,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 ## Bugs
 
 - [U26: a buyer failed after its clock went back or a fee rose, and ignored its signal](bugs/bug-U26-buyer-clock-fee-and-signal.md)
+- [TypeScript sent a transfer without its fees to a network that began at version 5](bugs/bug-charge-check-of-a-new-network.md)
 - [Two peers made every validator refuse every payment](bugs/bug-cheaters-1-peers-exhaust-quotas.md)
 - [cheaters-10: fast blocks make honest validators suspend themselves](bugs/bug-cheaters-10-fast-blocks-suspend-validators.md)
 - [cheaters-11: one faulty leader still suspends validators if rounds are long](bugs/bug-cheaters-11-one-paced-leader.md)
@@ -238,6 +246,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A restored root waited minutes for outbound-only validators](bugs/bug-history-7-restore-waits-for-outbound-only.md)
 - [A missing blob file crashes a gateway at every start](bugs/bug-history-8-missing-blob-file.md)
 - [history-9: Hot slots moved into a shard that was about to pause](bugs/bug-history-9-slots-move-into-throttled-shard.md)
+- [A hold was released while its capture was `busy`](bugs/bug-hold-released-in-an-overload.md)
 - [A joiner ran with another voting key, and joiners were told a false reason to wait](bugs/bug-joiner-voting-key.md)
 - [K1: a large network waited only 2 s for the holder of a later block](bugs/bug-k1-answer-timeout-by-size.md)
 - [K1: a rolled-back root quorum forks](bugs/bug-k1-rollback-forks.md)
@@ -247,6 +256,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [K13: `overload` exceeds its limit on growth (partly fixed)](bugs/bug-k13-overload-growth.md)
 - [K14: `kill-all` resumed after 7.7 s (open)](bugs/bug-k14-kill-all-resumes-late.md)
 - [K15: Payments expire when a committee falls behind (open)](bugs/bug-k15-committee-falls-behind.md)
+- [K15, the root: 1 block/s while a quarter of the machines are absent](bugs/bug-k15-root-stalls-in-a-cut.md)
 - [K16: A slot move waits for every shard (open)](bugs/bug-k16-slot-move-freeze.md)
 - [K17: one invalid vote silenced a validator until the collector restarted](bugs/bug-k17-invalid-vote-silences.md)
 - [K18: the transition log has no bound (open)](bugs/bug-k18-transition-log-grows.md)
@@ -296,6 +306,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A record reported a payment that the move had lost](bugs/bug-limits-5-lost-payment-still-reported.md)
 - [limits4-1: one payer's transfers with 256 small payments stalled its committee](bugs/bug-limits4-1-wide-transfers-stall-committee.md)
 - [limits4-2: look-ups of many pruned transfers make almost no progress](bugs/bug-limits4-2-late-lookups.md)
+- [limits4-3: a gateway stored 1,260 bytes for each small payment](bugs/bug-limits4-3-gateway-stores-witnesses.md)
 - [limits4-4, U28: a validator that was fast again stayed light for the rest of the epoch](bugs/bug-limits4-4-fast-validator-stays-light.md)
 - [limits6: what a check of the fixes at the limits found](bugs/bug-limits6-check-of-the-load-fixes.md)
 - [load-1: Short epochs passed a shard to a committee without a quorum](bugs/bug-load-1-unready-stayers.md)
@@ -358,6 +369,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [`ledger history --genesis` took stale copies for the end of the network](bugs/bug-move-5-history-from-stale-copies.md)
 - [An old network had no archived proofs after a move](bugs/bug-move-6-proof-of-an-old-network.md)
 - [A truncated transitions file blocked the next move](bugs/bug-move-7-truncated-transitions.md)
+- [A move continued the genesis of a network that had lost every block](bugs/bug-move-after-a-short-run.md)
 - [A move seated released validators that it did not need](bugs/bug-move-seats-released-validators.md)
 - [N1: one invalid header crashes the monitors of a root leader](bugs/bug-n1-monitor-panics.md)
 - [N10: an interrupted payment of v0.1.0 was paid again](bugs/bug-n10-default-record-of-first-release.md)
@@ -462,10 +474,15 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [operator4-4, operator4-5 and public4-4: only the command finished a key replacement](bugs/bug-operator4-4-unfinished-key-replacement.md)
 - [operator4-6: `migrate` drops added validators and those with replaced keys](bugs/bug-operator4-6-migrate-drops-validators.md)
 - [operator4-7 and operator4-9: the rollback fails with an inactive shard, and with the documented command](bugs/bug-operator4-7-rollback-with-an-inactive-shard.md)
+- [operator4-8: a move held back a pending exit](bugs/bug-operator4-8-move-holds-back-exit.md)
+- [operator5-1: new rules activated after half of the validators had rolled back](bugs/bug-operator5-1-withdrawn-signal-activates.md)
 - [operator5-2 and operator5-6: a long halt ages history that it should not](bugs/bug-operator5-2-gateway-prunes-after-a-halt.md)
+- [operator5-4: a used approval of new keys took the seat again](bugs/bug-operator5-4-replayed-key-approval.md)
 - [operator5-7: after a rollback, `pay` reported lost payments for a journal that had none](bugs/bug-operator5-7-rollback-blocks-unaffected-payer.md)
 - [operator5-8: a rollback undoes payments whose blocks are in the archives](bugs/bug-operator5-8-rollback-ignores-archives.md)
 - [A repeated order read the archive through one node, one segment at a time](bugs/bug-order-scan-through-one-node.md)
+- [Another name paid a payout's rows again without the journal (other-payout-name, created-at-other-name)](bugs/bug-other-payout-name-without-a-journal.md)
+- [oversized-slot: a busy or large slot blocks a retirement (open)](bugs/bug-oversized-slot.md)
 - [A payout's search stopped at a gateway's first gap](bugs/bug-payer-1-history-search-gap.md)
 - [payer-10: an interrupted payout paid twice after a move was repeated](bugs/bug-payer-10-expiry-from-a-discarded-move.md)
 - [payer-11: the advice for a lost payout was refused](bugs/bug-payer-11-lost-payout-advice.md)
@@ -497,6 +514,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Exit code 1 for a payment that was pending](bugs/bug-payer4-7-exit-code-1-while-pending.md)
 - [A wrong charge during an upgrade's notice](bugs/bug-payer4-8-charge-during-notice.md)
 - [An idempotency key that equaled a file could not pay after a move](bugs/bug-payer4-9-name-equals-a-file.md)
+- [A payment just before a correction's marker lost its conflict](bugs/bug-payment-before-a-corrections-marker.md)
 - [Markers let rows be paid twice under another name (payouts6-1 to -5)](bugs/bug-payouts6-1-ledger-overrides-journal.md)
 - [`--outcomes` kept the `paid` rows of another payer](bugs/bug-payouts6-10-outcomes-of-another-payer.md)
 - [A run that stopped after its marker blocked later payouts](bugs/bug-payouts6-6-stopped-run-blocks-payouts.md)
@@ -511,6 +529,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [record4-2: after a slot move, every TypeScript `payOrder` waits for any stalled committee](bugs/bug-record4-2-order-waits-for-stalled-shard.md)
 - [record4-3: a restart at a shard's last block removes its last blocks from the archive](bugs/bug-record4-3-retired-shard-loses-last-blocks.md)
 - [record4-4: the scan for the debits of a moved payer waits for a stalled shard that never owned it](bugs/bug-record4-4-scan-waits-for-unrelated-shard.md)
+- [A flooded relay could fetch nothing from its own holder](bugs/bug-relay-starves-itself.md)
 - [repros-1: at a lost segment, a block scan's cursor skipped to the present](bugs/bug-repros-1-block-scan-skips-to-the-present.md)
 - [repros-1: a feed reported `pruned` for blocks that its gateway had](bugs/bug-repros-1-feed-scan-ignores-gateway.md)
 - [repros-2: a repeated `validator join` deposited a second bond](bugs/bug-repros-2-second-bond-within-max-age.md)
@@ -524,9 +543,11 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A reverted root forked past an outbound-only holder with a slow uplink](bugs/bug-root-6-slow-outbound-only-holder.md)
 - [root-7: blocks that become final at once take quadratic memory](bugs/bug-root-7-quadratic-proof-memory.md)
 - [A header without a certificate halted the root](bugs/bug-root-8-uncertified-header-halts-root.md)
+- [An honest root leader lost its run for a missing heartbeat](bugs/bug-root-successor-skips-its-heartbeat.md)
 - [operator4-8 (the move), operator5-1 and operator5-4: open, because each fix changes a rule](bugs/bug-rules-that-need-version-5.md)
 - [scale4-1, the client: a hot payer's neighbors expire although the committee could serve them](bugs/bug-scale4-1-neighbors-yield-to-a-payer.md)
 - [scale4-1, the root: it nearly stops while its quorum needs weak members](bugs/bug-scale4-1-root-needs-weak-members.md)
+- [scale4-1, the return: a member that was cut off votes again only after 13-24 s](bugs/bug-scale4-1-slow-return.md)
 - [scale4-2: a committee is `healthy` while its payments wait 20-40 s](bugs/bug-scale4-2-healthy-while-payments-wait.md)
 - [scale4-3: the shipped service silently ran without BBR](bugs/bug-scale4-3-refused-congestion-control.md)
 - [scale4-4: a leader whose blocks a backup certified stopped proposing](bugs/bug-scale4-4-leaked-pipeline-slots.md)
@@ -534,10 +555,13 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [simulator5-2: honest relays were blamed for the fragments of a leader that replaced its keys](bugs/bug-simulator5-2-manifest-of-a-replaced-key.md)
 - [simulator5-3: a chunk request crashed a joiner that was still catching up](bugs/bug-simulator5-3-chunk-request-crashes-a-joiner.md)
 - [simulator5-4: the lost head of a closed shard hides the blocks before it (open)](bugs/bug-simulator5-4-lost-head-hides-earlier-blocks.md)
+- [stalled-destination: a moved account cannot be read while its new owner is stalled (open)](bugs/bug-stalled-destination.md)
 - [U1: an unfinished payout whose journal entry was lost paid again under another name](bugs/bug-u1-lost-unfinished-payout.md)
 - [U16: a gateway served only a few hundred feeds](bugs/bug-u16-few-feeds.md)
 - [U2 and U3: what remains of the detection of a revert](bugs/bug-u2-u3-limits-of-revert-detection.md)
 - [U7: no outcome after a move for a transfer that expired while a shard retired](bugs/bug-u7-expiry-across-a-retirement.md)
+- [A correction without a name finished every other file](bugs/bug-unnamed-correction-finishes-other-files.md)
+- [voided-conflicts: a fifth escaped its penalty by reporting restarts](bugs/bug-voided-conflicts.md)
 - [Paid requests reported an unknown outcome as a loss](bugs/bug-x402-unknown-capture-reported-as-loss.md)
 - [x4026-1: a Go handler without a status was free after a disconnect](bugs/bug-x4026-1-free-after-disconnect.md)
 - [x4026-2: a body that was delayed until the last capture made its work free](bugs/bug-x4026-2-delayed-body-is-free.md)
