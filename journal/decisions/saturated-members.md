@@ -38,7 +38,7 @@ Measured once at 30f427c1, with `wide` at 60,000/s on hosts that were 10-35% idl
 
 - **A `home` machine led for 54 s** while a quarter was cut off, and carried 860 of 1,500/s; 25,717 payments expired. Too few fast members were left, so it was a candidate. At most 5 members
   voted against its pace, and the term was a long one. A leader below half of its committee's median capacity now gets only one `TermDuration` (version 5). That has a test, but no large run yet.
-- With a tenth killed, six leaders were replaced, each within 0.5 s of the first vote. All committees still had a p99 of 5-6.4 s for 20 s; the cause was not isolated.
+- With a tenth killed, the logs cover only the first 4 s. They show five takeovers, each within 0.5 s of the first vote, and two more terms with votes. All committees still had a p99 of 5-6.4 s for 20 s; the cause was not isolated.
 - Without a fault, 15 leaders were replaced in 95 s, most within 4 s of a reshuffle. The six whose summaries were read had builds of 250-950 ms, and fast and slow members voted alike.
   Once the outgoing leader was voted out, and then got the epoch's second term too, which cost another 0.3 s.
 - `slow-service-fifth-small` on 4 cores, with the later rules: one run **failed** with 5.24 s while the machine's load average was near 200, and the next passed with 1.93 s. The cause was not isolated.
