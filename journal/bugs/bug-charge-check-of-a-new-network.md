@@ -6,4 +6,7 @@
 
 **Cause.** The client skips that check after an upgrade, because the transfer may have executed at earlier prices. It took every version above 4 for an upgrade.
 
-**Fix.** A checkpoint has `genesis_protocol_version`, and the client compares with that. A checkpoint of a genesis without a version is unchanged.
+**Fix.** Version 5 changes no price, so the client checks up to that version.
+
+**A first fix caused upgrade8-1.** It added the genesis' version to the checkpoint. An independent tester (a model) found that the CLI of d197c9fd then refused every checkpoint of a new network,
+because it rejects unknown fields. `TestCheckpointHasOnlyFieldsThatFormat4Accepts` fails with that field.

@@ -45,8 +45,6 @@ type Checkpoint struct {
 	ProtocolVersion protocol.Version `json:"protocol_version,omitzero"`
 	Fee             protocol.Amount  `json:"fee"`
 	AccountPrice    protocol.Amount  `json:"account_price"`
-	// GenesisProtocolVersion is Genesis.ProtocolVersion, from which such a client knows whether other prices have applied.
-	GenesisProtocolVersion protocol.Version `json:"genesis_protocol_version,omitzero"`
 	// GenesisStateRoots, by shard, prove opening balances to such a client.
 	GenesisStateRoots []protocol.Hash `json:"genesis_state_roots"`
 	InitialShardCount int             `json:"initial_shard_count,omitzero"` // As in protocol.Parameters.
@@ -65,7 +63,6 @@ func NewGenesisCheckpoint(genesis *protocol.Genesis) Checkpoint {
 // SetGenesisFields sets the fields that repeat parts of genesis.
 func (c *Checkpoint) SetGenesisFields(genesis *protocol.Genesis) {
 	c.SetRules(new(genesis.GetRules()).GetRuleSet())
-	c.GenesisProtocolVersion = genesis.ProtocolVersion
 	c.GenesisStateRoots, c.InitialShardCount = genesis.ListStateRoots(), genesis.Parameters.InitialShardCount
 	c.GenesisTime, c.KeyedSince = genesis.Timestamp, genesis.GetKeyedSince()
 }

@@ -17,6 +17,8 @@ export class ChargeError extends RangeError {
 
 /** The version of a checkpoint that names none. */
 export const FIRST_PROTOCOL_VERSION = 4;
+/** No upgrade up to this version changes a price. */
+export const LAST_VERSION_WITH_GENESIS_PRICES = 5;
 
 export interface Prices {
   version: number;

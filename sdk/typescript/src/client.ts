@@ -9,7 +9,7 @@ import { checkBigint, checkKeys, copyBytes } from "./arguments.js";
 import { verifyBalance, type Balance } from "./balance.js";
 import { assertCurrent } from "./behind.js";
 import { checkCallOptions, DEFAULT_TIMEOUT_MS, getSignal, type CallOptions } from "./cancellation.js";
-import { ChargeError, computeCharge, derivePrices, FIRST_PROTOCOL_VERSION, listSmallPayees, type Prices } from "./charge.js";
+import { ChargeError, computeCharge, derivePrices, FIRST_PROTOCOL_VERSION, LAST_VERSION_WITH_GENESIS_PRICES, listSmallPayees, type Prices } from "./charge.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
@@ -406,9 +406,9 @@ export class Client {
     }
   }
 
-  /** No block admits a transfer that does not allow its fees. After an upgrade, it may have executed at earlier prices. */
+  /** No block admits a transfer that does not allow its fees. After a change of prices, it may have executed at earlier prices. */
   private checkCharge(transfer: Transfer): void {
-    if (this.getPrices().limits.version > (this.initialCheckpoint.genesis_protocol_version ?? FIRST_PROTOCOL_VERSION)) return;
+    if (this.getPrices().limits.version > LAST_VERSION_WITH_GENESIS_PRICES) return;
     const fees = this.computeFees(countFees(transfer));
     if (transfer.maxCharge < fees) throw new ChargeError(fees, transfer.maxCharge);
   }

@@ -35,8 +35,6 @@ export interface Checkpoint {
   /** The hash of the root committee of epoch 0, from which a client proves a fork that began in an earlier epoch. */
   genesis_committee?: string;
   /** Unset for version 4. */
-  genesis_protocol_version?: number;
-  /** Unset for version 4. */
   protocol_version?: number;
   /** The prices of that version, as decimal integers. */
   fee: string;
