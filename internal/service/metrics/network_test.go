@@ -72,3 +72,26 @@ func TestCommitteeIsOverloadedUntilItsClientsCanHaveNoBacklog(t *testing.T) {
 		requireCondition(protocol.ShardLoad{}, 3*time.Second, rootchain.ConditionHealthy)
 	}
 }
+
+// A client that keeps its excess back causes no refusal, and only a short queue at times.
+func TestCommitteeIsOverloadedWhileClientsKeepTheirExcessBack(t *testing.T) {
+	network := querytest.NewNetwork(t, querytest.Options{Round: 250 * time.Millisecond})
+	requireCondition := func(expected rootchain.Condition) {
+		t.Helper()
+		text := scrapeNetwork(t, network.GetMembers(0)[0].Service.GetHealth)
+		require.Contains(t, text, fmt.Sprintf("\nsalvora_committee_condition{committee=\"1\"} %d\n", expected))
+	}
+	for cycle := range 9 {
+		network.Shards[1].Load = protocol.ShardLoad{QueueAgeMillis: 400, CommitP99Millis: 1500}
+		network.World.RunFor(1500 * time.Millisecond)
+		network.Shards[1].Load = protocol.ShardLoad{}
+		network.World.RunFor(2500 * time.Millisecond)
+		if cycle > 0 {
+			requireCondition(rootchain.ConditionOverloaded)
+		}
+	}
+	network.World.RunFor(25 * time.Second)
+	requireCondition(rootchain.ConditionOverloaded)
+	network.World.RunFor(5 * time.Second)
+	requireCondition(rootchain.ConditionHealthy)
+}
