@@ -21,3 +21,18 @@ The fence took 3-4 root blocks and the whole freeze 6-10, against a deadline of 
 **In the main job**, the hottest payer's slot has 68% of its shard, so the root moved its neighbors. A move of 1 MiB holds two slots, which is 0.6% of that shard's load.
 On 1,000 processes that shard had two spikes of 4-5 s without any gap of its leaders, as payer and as payee; no log names the moves, so they are the inferred cause. Eight moves in
 an epoch of 45 s delay about 0.3% of its payers' payments and 0.7% of its payees' (computed). Such minor moves now wait for the cooldown of 256 s. With epochs of 30 minutes that is seven instead of eight.
+
+## Where the time goes
+
+One simulated batch of three moves with the load of `hot-shard`, on 4 committees of 100 `mixed` machines at the measured CPU costs, with long terms. The slowest payment took 3.93 s against a median
+of about 1.05 s. With committees of 15, the extra wait was 2.0-2.2 s in three seeds. Nothing was changed.
+
+| Step | Time | Can it go? |
+|---|---|---|
+| The payment misses the last block before the freeze | 0.1-0.3 s | No |
+| The fence: one final block of every shard | 4 root blocks, 1.0 s | Only with a rule for a split balance |
+| The source applies the last credits | 3 root blocks, 0.75 s | The same |
+| The destination's seal, from that block's copy | 1-2 root blocks, 0.25-0.5 s | It already overlaps the previous step |
+| A payer's entry node routes the payment to the new owner | 0.3-0.5 s more than a payee's payment needs | By routing it at the fence, and back after an abort. Not tried. |
+
+So the wait is two rounds of finality and one hop, and leaves 0.1 s of the limit for a slow host. `hot-shard` and `shifting-hot-spot` need 40 cores, and were not rerun here.

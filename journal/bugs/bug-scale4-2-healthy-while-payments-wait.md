@@ -33,3 +33,11 @@ of an empty queue stays invisible. A validator that has just started knows no ea
 **Cost.** `overloaded` lasts up to 15 s longer than its cause, also after a single refusal.
 
 **Test.** `TestCommitteeIsOverloadedUntilItsClientsCanHaveNoBacklog` fails without the fix.
+
+## With the client's new window
+
+[That window](../decisions/client-window.md) closes at a queue of one round, before any refusal, and drains an expiring backlog without a queue. So a total of 2 s with such a queue
+also starts the condition, and an overload of 30 s or more ends only after 30 s without one. `TestCommitteeIsOverloadedWhileClientsKeepTheirExcessBack` fails without these.
+
+We polled `/ready` twice a second on 10 real validators, and compared it with the client's history (measured, once each). While over 100 payments had waited 3 s, it said `healthy` in 0 of 129
+samples of an overload by many payers, and in 3 of 120 of one payer's flood. Those three were its first 2 s, before a final header showed a queue. `status`, the metrics and the dashboard read the same ranking, and were not polled.

@@ -1,5 +1,7 @@
 # Flow control under overload
 
+The client's window has since been [replaced](client-window.md).
+
 ## Problem
 
 The aim is 90% of the peak goodput at four times the capacity. One committee of 9 machines with 0.15 cores and `wan` got 2,000/s of `retail`,
