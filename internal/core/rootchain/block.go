@@ -150,6 +150,8 @@ type transition struct {
 	operationCount      int
 	isRegistryCopied    bool
 	areHeartbeatsCopied bool
+	// activatedVersion, unless 0, takes effect after the last rule of the block, which the previous release also applies.
+	activatedVersion protocol.Version
 }
 
 func newTransition(parent *State, view protocol.View, timestamp protocol.Timestamp) *transition {
@@ -211,6 +213,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	}
 	recordHeads(t)
 	recordRootID(t)
+	s.ProtocolVersion = cmp.Or(t.activatedVersion, s.ProtocolVersion)
 	header.HeadersRoot = newHeaderTree(s).tree.Root()
 	if header.Kind == protocol.RootClosing {
 		header.NextCommittee = s.Assignment.Root.Hash()

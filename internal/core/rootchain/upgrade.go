@@ -134,23 +134,26 @@ func CheckUpgradeQuorums(s *State) error {
 }
 
 // advanceUpgrade runs in a closing block before the next epoch opens, on a copy of the registry.
-func advanceUpgrade(s *State) {
+func advanceUpgrade(t *transition) {
+	s := t.state
 	switch u, support := &s.Upgrade, CountSignals(s); {
 	case support.SignalCount < support.RequiredCount:
 		u.Scheduled, u.ActivationTime = protocol.RuleSet{}, 0
 	case support.Rules != u.Scheduled:
 		u.Scheduled, u.ActivationTime = support.Rules, s.Timestamp.Add(s.Parameters.UpgradeNotice)
 	case s.Timestamp >= u.ActivationTime && CheckUpgradeQuorums(s) == nil:
-		activateRules(s, u.Scheduled)
+		activateRules(t, u.Scheduled)
 	}
 }
 
-func activateRules(s *State, rules protocol.RuleSet) {
+func activateRules(t *transition, rules protocol.RuleSet) {
+	s := t.state
 	for id := range s.Validators {
 		m := &s.Validators[id].Membership
 		m.Signal, m.IsOutdated = protocol.RuleSet{}, m.Signal.Version != rules.Version
 	}
 	s.Upgrade = Upgrade{previous: s.GetRuleSet(), activationHeight: s.Height}
+	t.activatedVersion, rules.Version = rules.Version, s.ProtocolVersion
 	s.SetRuleSet(rules)
 }
 
