@@ -564,3 +564,4 @@ Protocol version 5 redrew committees and leaders. Each test below now holds on 1
 | `TestClusterFindsItsValidatorsAfterARename` | It pauses the validator first, and kills it through the new name. In one loaded run, the validator had created the old directory again. | Not checked |
 | `TestFloodingClientIsRefusedAndOthersPay` | Unchanged, but its network verifies each repeated forgery once. That work had stalled the simulation's only thread. With four copies on two busy cores, 2 of 16 runs had failed, and 12 runs now took under 2 s each. | Not checked |
 | `TestS6RevertedValidatorsContinueTheChainOfOneHolder` and three tests in `nextkeys_test.go` | Before a disk snapshot, they wait until every thread has stopped, instead of 100 ms. No failure was seen. | Not checked |
+| `TestParallelSendsBounceThroughReshufflesAndFailures` | Unchanged, but `apitest` pauses for at most one round after a slow step. Its steps had grown to 20 s, with one block each. With the race detector on a sixth of a core, 4 of 8 runs failed before, and none of 8 after. | Not checked |

@@ -96,7 +96,8 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	ctx := t.Context()
 	clock.Go(func() {
 		for ctx.Err() == nil {
-			time.Sleep(max(n.advanceClock(startTime, options.Round), stepInterval))
+			// The pause lets the servers run. A longer one would collect more work for the next step, so that the steps keep growing.
+			time.Sleep(max(min(n.advanceClock(startTime, options.Round), options.Round), stepInterval))
 		}
 	})
 	t.Cleanup(clock.Wait)
