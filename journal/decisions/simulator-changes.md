@@ -30,6 +30,9 @@ Each fix was undone alone with `go build -overlay`. All figures are simulated. T
 Earlier drafts and builds found consensus4-1 at seed 11, consensus4-3 at 75, 16 and 7, and record4-3 at 36, 188 and 40, so expect a hundred seeds for each. The second chain showed in 2 of 300 seeds, and in none of 320 on another draw.
 A change of the protocol redraws the four seeds in the tests. `safety-mutations.go` then relies on the fixes' own tests.
 
+Protocol version 5 redrew them. The tests now have 43, 24, 31 and 37, in the table's order. Each shows the table's violation with its fix undone alone, and passes with it.
+Seeds 94, 70, 75 and 51 do the same. Searching only configurations with at least four key changes, or with a retirement, found all in two minutes on 12 cores.
+
 ## What failed
 
 - With a fault phase of fixed length, 1 of 150 seeds had a fault at the close of a shard: a retirement needs 16 moves, and faults abort them. The phase now waits for the

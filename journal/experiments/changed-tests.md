@@ -556,6 +556,7 @@ Protocol version 5 redrew committees and leaders. Each test below now holds on 1
 | `TestFetchPassesRelaysThatAFifthFloods` | The other holders are asked for a height that they lack. They had charged the requester for segments that the test then erased. The main cause was [a bug](../bugs/bug-relay-starves-itself.md). | Not checked |
 | `TestRootKeepsAdvancingWhileItsQuorumNeedsWeakMembers` | It waits until all weak members have stopped voting. It no longer counts a new epoch's root, which needs a member that was spare, as a member that stops. | Not checked |
 | `TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator` | Directed restarts replace seed 700185. The limits are 40 s for a fix and 70 s for the bound; they were 60 s and 65 s from the healing. | Not checked |
+| The four seeds in `combined_test.go` | [New seeds](../decisions/simulator-changes.md) that fail without each fix. The old ones pass on version 5. | Not checked |
 
 ## Tests that depended on a race
 

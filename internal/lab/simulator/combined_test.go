@@ -16,15 +16,15 @@ func requireChangeSeed(t *testing.T, seed uint64) {
 	require.NoError(t, RunChangeSeed(seed, nil).Violation)
 }
 
-func TestS6RevertedQuorumWithReplacedKeysStartsNoSecondChain(t *testing.T) { requireChangeSeed(t, 82) }
+func TestS6RevertedQuorumWithReplacedKeysStartsNoSecondChain(t *testing.T) { requireChangeSeed(t, 43) }
 
-func TestS3HonestLeaderProposesNoReportOfAReplacedKey(t *testing.T) { requireChangeSeed(t, 81) }
+func TestS3HonestLeaderProposesNoReportOfAReplacedKey(t *testing.T) { requireChangeSeed(t, 24) }
 
 func TestS18StagedCreditOfARetiringShardKeepsSnapshotsLoadable(t *testing.T) {
-	requireChangeSeed(t, 98)
+	requireChangeSeed(t, 31)
 }
 
-func TestS16RestartAtTheCloseOfAShardLosesNoBlock(t *testing.T) { requireChangeSeed(t, 44) }
+func TestS16RestartAtTheCloseOfAShardLosesNoBlock(t *testing.T) { requireChangeSeed(t, 37) }
 
 func TestOneChangeSeedGivesOneTrace(t *testing.T) {
 	longtest.SkipIfShort(t)
