@@ -62,9 +62,15 @@ func (f fixture) migrateToFreePorts(t *testing.T) *cluster.Cluster {
 	return c
 }
 
+// auditBalances returns the balances at a root block that is newer than the call, because an audit's node may lag.
 func auditBalances(t *testing.T, directory string) string {
-	path := filepath.Join(t.TempDir(), "balances.csv")
-	clitest.RunCommand(t, "audit", "--genesis", getGenesisPath(directory), "--balances", path)
+	path, start := filepath.Join(t.TempDir(), "balances.csv"), time.Now()
+	type report struct {
+		AsOf time.Time `json:"as_of"`
+	}
+	for clitest.RunJSONCommand[report](t, "audit", "--genesis", getGenesisPath(directory), "--balances", path).AsOf.Before(start) {
+		require.Less(t, time.Since(start), time.Minute, "no audit has reached a newer root block")
+	}
 	balances, err := os.ReadFile(path)
 	require.NoError(t, err)
 	return string(balances)

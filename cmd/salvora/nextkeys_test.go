@@ -233,6 +233,12 @@ func TestS6RunningChainShowsItsProofToARetiredKey(t *testing.T) {
 	require.NoError(t, n.Signal(syscall.SIGCONT, 0))
 	o.submitReplacement(o.prepareNextKeys())
 	o.waitUntilKeysMove()
+	state := n.awaitEpoch(func(state *rootchain.State) bool {
+		return state.Validators[0].Identity != n.Genesis.Validators[0].Identity
+	})
+	for _, peer := range n.Validators[1:] { // One that lags would still serve blocks to the retired key.
+		n.waitForEpoch(peer.APIURL, state.Epoch)
+	}
 	require.NoError(t, n.Kill(0))
 	revert()
 	o.useOnlyOwnAPI(validator.APIURL)

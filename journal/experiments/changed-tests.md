@@ -566,3 +566,7 @@ Protocol version 5 redrew committees and leaders. Each test below now holds on 1
 | `TestFloodingClientIsRefusedAndOthersPay` | Unchanged, but its network verifies each repeated forgery once. That work had stalled the simulation's only thread. With four copies on two busy cores, 2 of 16 runs had failed, and 12 runs now took under 2 s each. | Not checked |
 | `TestS6RevertedValidatorsContinueTheChainOfOneHolder` and three tests in `nextkeys_test.go` | Before a disk snapshot, they wait until every thread has stopped, instead of 100 ms. No failure was seen. | Not checked |
 | `TestParallelSendsBounceThroughReshufflesAndFailures` | Unchanged, but `apitest` pauses for at most one round after a slow step. Its steps had grown to 20 s, with one block each. With the race detector on a sixth of a core, 4 of 8 runs failed before, and none of 8 after. | Not checked |
+| `TestUnfairScoreDisconnectedCommitteeLosesOnlyItsLeadersWorkShare`, `TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay` | Each failed on 3-4 of 8 other draws at version 4. The first now disconnects after the first term, which never counts as failed. The second waits for the absence, which takes up to two runs, and bounds that wait. Both hold on 16 draws. | Not checked |
+| `TestClusterThatStoppedBeforeItsFirstBlockMigrates` | Its started validator now has a data directory, and the case without one is refused | Not checked |
+| `auditBalances`, `TestS6RunningChainShowsItsProofToARetiredKey` | Each failed once at a load average above 100. An audit must now be newer than its call, and the second test waits until every peer has retired the key. A lagging node is the inferred cause of both. | Not checked |
+| The published vectors, the pinned assignment hashes, and four scenarios | The first two stay at version 4. The scenarios' rehearsed upgrade is now to version 6. | Not checked |
