@@ -547,3 +547,25 @@ func TestReferralsFitInAResponseAfterManyExits(t *testing.T) {
 	require.Len(t, referrals, maxReferrals)
 	require.Subset(t, referrals, d.sets[0][exitCount].holders)
 }
+
+func TestArchiveIsIncompleteWhileStateSyncMaySkipBlocks(t *testing.T) {
+	for name, isLight := range map[string]bool{"caught up": false, "light": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			f.runRounds(100)
+			f.isReported = func(*protocol.ShardHeader) bool { return false }
+			f.replaceDisk(0)
+			f.runRounds(100)
+			require.False(t, f.nodes[0].service.isComplete)
+			if isLight {
+				for shard := range protocol.ShardID(shardCount) {
+					f.nodes[0].service.ObserveLight(shard, true)
+				}
+			} else {
+				f.isReported = nil
+			}
+			f.requireCompletion(0)
+			require.Empty(t, f.nodes[0].service.refiller.listGaps())
+		})
+	}
+}

@@ -34,6 +34,7 @@ type blockBuffer struct {
 	parent  *protocol.ShardHeader  // Of the next block to write, or nil.
 	blocks  []*protocol.ShardBlock // Consecutive.
 	writing []*protocol.Segment
+	isLight bool // No block will arrive.
 }
 
 func (b *blockBuffer) dropBlocks(count int) {
@@ -59,6 +60,28 @@ func (r *recorder) observeFinal(header *protocol.ShardHeader, block *protocol.Sh
 	if buffer.blocks = append(buffer.blocks, block); len(buffer.blocks) > maxBufferedBlocks {
 		buffer.dropBlocks(1)
 	}
+}
+
+// getLastHeight returns that of the latest final state of shard, or 0.
+func (r *recorder) getLastHeight(shard protocol.ShardID) protocol.Height {
+	switch buffer := &r.buffers[shard]; {
+	case len(buffer.blocks) > 0:
+		return buffer.blocks[len(buffer.blocks)-1].Header.Height
+	case buffer.parent != nil:
+		return buffer.parent.Height
+	}
+	return 0
+}
+
+// isCatchingUp reports whether state sync may still skip blocks that this validator must hold, by a download of a later state.
+func (r *recorder) isCatchingUp() bool {
+	for index := range r.buffers {
+		shard := protocol.ShardID(index)
+		if !r.root.Shards[shard].IsClosed && r.root.IsSeated(r.Self, shard) && !r.buffers[shard].isLight && r.getLastHeight(shard)+protocol.MaxPipelineDepth < r.root.GetHead(shard).Height {
+			return true
+		}
+	}
+	return false
 }
 
 // findFirstHeight returns the lowest height of shard that is buffered or being written.

@@ -65,8 +65,8 @@ func (r *refiller) listGaps() (gaps []gap) {
 		for _, heights := range slices.Backward(inventory.missing) {
 			if first, isRecording := r.recorder.findFirstHeight(shard); isRecording {
 				heights.last = min(heights.last, first-1)
-			} else if heights.last == unboundedHeight { // State sync brings the blocks after the checkpoint.
-				heights.last = inventory.checkpointHeight
+			} else if heights.last == unboundedHeight { // State sync brings the later blocks.
+				heights.last = max(inventory.checkpointHeight, r.recorder.getLastHeight(shard))
 			}
 			if heights.first <= heights.last {
 				gaps = append(gaps, gap{shard, heights})

@@ -147,7 +147,7 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 	if !s.directorySync.isProgressing() {
 		s.refiller.startNextAttempt()
 	}
-	if s.isComplete || update.SyncedHeight == 0 || !s.directorySync.isFinished() {
+	if s.isComplete || update.SyncedHeight == 0 || !s.directorySync.isFinished() || s.recorder.isCatchingUp() {
 		return
 	}
 	if blockCount, areAllDenied := s.refiller.countDeniedBlocks(); areAllDenied && !s.refiller.isActive {
@@ -159,6 +159,11 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 // ObserveFinal takes the headers of the final states of the open shards, in order. block is nil after a snapshot.
 func (s *Service) ObserveFinal(header *protocol.ShardHeader, block *protocol.ShardBlock) {
 	s.recorder.observeFinal(header, block)
+}
+
+// ObserveLight takes each start and end of the light role in shard.
+func (s *Service) ObserveLight(shard protocol.ShardID, isLight bool) {
+	s.recorder.buffers[shard].isLight = isLight
 }
 
 // FetchSegment calls done once, unless caller has left, with an encoded protocol.Segment,

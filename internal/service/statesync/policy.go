@@ -38,6 +38,8 @@ type syncPolicy struct {
 	// recent is the latest recent state that selectHeader has chosen, until that is found unavailable.
 	recent          *protocol.ShardHeader
 	hasRecentFailed bool
+	// lacksCheckpoints is set when peers have refused every checkpoint, as they do after each has downloaded a recent state.
+	lacksCheckpoints bool
 }
 
 // needsSnapshot reports whether a chain at finalHeight should give up on blocks. Measuring the lag covers
@@ -68,28 +70,34 @@ func (p *syncPolicy) recordDownload(duration time.Duration) {
 // recordCatchUp notes that the chain is at the head, and reports whether that took a download.
 func (p *syncPolicy) recordCatchUp() (hasDownloaded bool) {
 	hasDownloaded = p.downloadDuration > 0
-	p.downloadCount, p.downloadDuration, p.hasRecentFailed = 0, 0, false
+	p.downloadCount, p.downloadDuration, p.hasRecentFailed, p.lacksCheckpoints = 0, 0, false, false
 	return hasDownloaded
+}
+
+// canStartWithRecent reports whether recent, which may be nil, is of a loaded shard, and no peer has refused such a state since
+// the chain was last at the head.
+func (p *syncPolicy) canStartWithRecent(root *rootchain.State, recent *protocol.ShardHeader) bool {
+	return recent != nil && !p.hasRecentFailed && root.GetShardRate(recent.Shard) >= rootchain.MinLoadRate
 }
 
 // prefersRecent reports whether the state of recent, which may be nil, is reached sooner by a download than by the blocks
 // after final. It holds for at most one download until the chain is at the head.
 func (p *syncPolicy) prefersRecent(root *rootchain.State, final, recent *protocol.ShardHeader) bool {
-	if recent == nil || p.hasRecentFailed || p.downloadCount > 0 {
+	if !p.canStartWithRecent(root, recent) || p.downloadCount > 0 {
 		return false
 	}
 	transferCount := int64(root.GetShardRate(recent.Shard)/rootchain.RateScale) * int64(recent.Timestamp.Sub(final.Timestamp)/time.Second)
 	return transferCount >= max(minSkippedTransfers, int64(recent.Slots.SizeKiB)<<10/bytesPerReplayedTransfer)
 }
 
-// selectHeader returns the state to download, given the current download or nil. That is recent, unless it is nil, a download
-// is under way, or peers have refused such a state since the chain was last at the head. It returns nil once, after that refusal.
+// selectHeader returns the state to download, given the current download or nil. That is recent, which may be nil, at the start
+// under load, and after each refusal of every checkpoint. It returns nil once after a refusal of recent.
 func (p *syncPolicy) selectHeader(
 	now time.Duration, root *rootchain.State, shard protocol.ShardID, current *download, minHeight protocol.Height, recent *protocol.ShardHeader,
 ) *protocol.ShardHeader {
 	switch {
-	case recent != nil && recent.Height >= minHeight && !p.hasRecentFailed && (current == nil || current.isProvisional):
-		p.recent = recent
+	case recent != nil && recent.Height >= minHeight && (p.lacksCheckpoints || p.canStartWithRecent(root, recent) && (current == nil || current.isProvisional)):
+		p.recent, p.lacksCheckpoints = recent, false
 	case current == nil || current.header != p.recent:
 		p.recent = nil
 		return p.selectCheckpoint(now, root, shard, current, minHeight)
@@ -128,5 +136,6 @@ func (p *syncPolicy) selectCheckpoint(now time.Duration, root *rootchain.State, 
 			return older
 		}
 	}
+	p.lacksCheckpoints = !isHeadOverdue(root, shard)
 	return getNewestServedHeader(root, shard)
 }

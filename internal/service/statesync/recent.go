@@ -21,7 +21,7 @@ const (
 	maxRecentSizeKiB = 256 << 10
 )
 
-// recentStates holds the final states of a loaded shard that peers can download instead of a checkpoint. Every member has
+// recentStates holds the final states that peers can download instead of a checkpoint. Every member has
 // them, whereas few write a checkpoint, and they leave only seconds of blocks to replay. They share most of their memory.
 type recentStates struct {
 	// header is the head at the latest multiple of recentRootBlocks, or nil if that state is not served.
@@ -39,7 +39,7 @@ func (r *recentStates) observeRoot(now time.Duration, root *rootchain.State, sha
 	head, period := root.GetHead(shard), root.Height/recentRootBlocks
 	if period != r.period {
 		r.header, r.period = nil, period
-		if root.Height%recentRootBlocks == 0 && root.GetShardRate(shard) >= rootchain.MinLoadRate && !root.IsStalled(shard) && head.Slots.SizeKiB <= maxRecentSizeKiB {
+		if root.Height%recentRootBlocks == 0 && !root.IsStalled(shard) && head.Slots.SizeKiB <= maxRecentSizeKiB {
 			r.header = head
 		}
 	}

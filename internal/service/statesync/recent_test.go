@@ -143,3 +143,21 @@ func TestNextShardWaitsForTheDownloadOfTheCurrentOne(t *testing.T) {
 	require.NotNil(t, returner.final)
 	require.True(t, n.world.RunUntil(func() bool { return next.hasTriedGenesis }, time.Second))
 }
+
+func TestIdleShardWhoseOnlyHolderHasNoCheckpointIsDownloaded(t *testing.T) {
+	n, sources, returner := startLoadedShard(t)
+	returner.openChain()
+	n.requireSynced(time.Second, returner)
+	n.publishRoot(func(_ *rootchain.State, record *rootchain.ShardRecord) {
+		*record = rootchain.ShardRecord{Head: record.Head, HeadHash: record.HeadHash, Term: record.Term, Checkpoints: record.Checkpoints}
+	})
+	require.Zero(t, n.root.GetShardRate(0))
+	for _, source := range sources {
+		source.cutPower()
+		source.fs = storagetest.NewMemoryFS()
+		source.startService(n.root)
+	}
+	sources[0].openChain()
+	n.runRootBlocks(int(20 * downloadWindow / roundDuration))
+	n.requireSynced(0, sources[0])
+}

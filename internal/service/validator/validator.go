@@ -219,7 +219,10 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 		},
 		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
 		OnLight: func(id protocol.ShardID, isLight bool) {
-			config.QueryLoop.Post(func() { v.Query.ObserveLight(id, isLight) })
+			config.QueryLoop.Post(func() {
+				v.Query.ObserveLight(id, isLight)
+				v.Archive.ObserveLight(id, isLight)
+			})
 		},
 		FetchProbeDelays: func(committee *protocol.Committee, done func([]uint16)) {
 			config.RootLoop.Post(func() {
