@@ -82,3 +82,21 @@ func TestPayersDoNotYieldToTheFloodOfAnotherClient(t *testing.T) {
 		require.Less(t, f.maxLatencies["late "+strconv.Itoa(payer)], 4*time.Second)
 	}
 }
+
+// The refusals close the window of those transfers, which must grow from its least size at once.
+func TestL6BacklogForAStalledDestinationDrainsWithinTenSeconds(t *testing.T) {
+	const payerCount, payerRate, loadDuration, stallDuration = 100, 25, 20 * time.Second, 22 * time.Second
+	f := newFixture(t)
+	f.blockLimit, f.validity, f.finalityDelay = 3000, 30*time.Second, 3*round
+	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
+		if f.Elapsed() < stallDuration {
+			return salvorav1.BusyReason_BUSY_REASON_DESTINATION
+		}
+		return 0
+	}
+	for payer := range payerCount {
+		f.addLoad(strconv.Itoa(payer), payerRate, time.Duration(payer)*time.Millisecond, loadDuration)
+	}
+	f.RunFor(stallDuration + 10*time.Second)
+	require.Equal(t, payerCount*payerRate*int(loadDuration/time.Second), len(f.isFinal))
+}
