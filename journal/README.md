@@ -21,6 +21,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Measuring capacity, and the limiter that tests it](decisions/capacity-measurement.md)
 - [The Go client is one package for each job](decisions/client-layout.md)
 - [The client's retries](decisions/client-retries.md)
+- [The client's window: one controller](decisions/client-window.md)
 - [A changing number of committees](decisions/committee-count.md)
 - [Complete histories: two account proofs and the events between them](decisions/complete-histories.md)
 - [Confirm, then sign](decisions/confirm-then-sign.md)
@@ -222,6 +223,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [core5-3: one fragment keeps a committee's movers from syncing](bugs/bug-core5-3-abandoned-fragment-blocks-movers.md)
 - [core5-4: invented credits evicted the archives](bugs/bug-core5-4-invented-credits-evict-archives.md)
 - [core5-5: no backup helped while most leaders withheld their headers](bugs/bug-core5-5-every-leader-withholds.md)
+- [core8-1 and core8-2: a rolling restore lost history, and left no state to download](bugs/bug-core8-recent-states.md)
 - [dashboard4-1: the dashboard called a network with payments idle](bugs/bug-dashboard4-1-sparse-load-shown-as-idle.md)
 - [dashboard4-2: a gateway with chosen accounts denied a committed transfer](bugs/bug-dashboard4-2-transfer-of-another-account.md)
 - [dashboard4-3: a hold's open and void had no amount and no payee](bugs/bug-dashboard4-3-hold-without-amount.md)
@@ -255,6 +257,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [K12: A leader queued more than 16,384 payments](bugs/bug-k12-leader-queue.md)
 - [K13: `overload` exceeds its limit on growth (partly fixed)](bugs/bug-k13-overload-growth.md)
 - [K14: `kill-all` resumed after 7.7 s (open)](bugs/bug-k14-kill-all-resumes-late.md)
+- [K15, the client: its backlog and its window delay recent payments (partly fixed)](bugs/bug-k15-client-backlog.md)
 - [K15: Payments expire when a committee falls behind (open)](bugs/bug-k15-committee-falls-behind.md)
 - [K15, the root: 1 block/s while a quarter of the machines are absent](bugs/bug-k15-root-stalls-in-a-cut.md)
 - [K16: A slot move waits for every shard (open)](bugs/bug-k16-slot-move-freeze.md)
@@ -514,6 +517,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Exit code 1 for a payment that was pending](bugs/bug-payer4-7-exit-code-1-while-pending.md)
 - [A wrong charge during an upgrade's notice](bugs/bug-payer4-8-charge-during-notice.md)
 - [An idempotency key that equaled a file could not pay after a move](bugs/bug-payer4-9-name-equals-a-file.md)
+- [payers8-3: a payee's stall expired transfers that d197c9fd settled](bugs/bug-payers8-3-blocked-backlog.md)
 - [A payment just before a correction's marker lost its conflict](bugs/bug-payment-before-a-corrections-marker.md)
 - [Markers let rows be paid twice under another name (payouts6-1 to -5)](bugs/bug-payouts6-1-ledger-overrides-journal.md)
 - [`--outcomes` kept the `paid` rows of another payer](bugs/bug-payouts6-10-outcomes-of-another-payer.md)
@@ -561,6 +565,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [U2 and U3: what remains of the detection of a revert](bugs/bug-u2-u3-limits-of-revert-detection.md)
 - [U7: no outcome after a move for a transfer that expired while a shard retired](bugs/bug-u7-expiry-across-a-retirement.md)
 - [A correction without a name finished every other file](bugs/bug-unnamed-correction-finishes-other-files.md)
+- [upgrade8-2: the two releases computed different states for the block that activates version 5](bugs/bug-upgrade8-2-activating-block.md)
 - [voided-conflicts: a fifth escaped its penalty by reporting restarts](bugs/bug-voided-conflicts.md)
 - [Paid requests reported an unknown outcome as a loss](bugs/bug-x402-unknown-capture-reported-as-loss.md)
 - [x4026-1: a Go handler without a status was free after a disconnect](bugs/bug-x4026-1-free-after-disconnect.md)
