@@ -12,9 +12,9 @@ Before its first row, a payout commits a *marker*: 1 unit from the payer to itse
 | Field | Contents | Purpose |
 |---|---|---|
 | Id | `payout`, the payout's tag, a number from 0 | The ledger admits one successor of each marker, so concurrent runs agree on the current file |
-| Reference | 9 bytes of the rows' hash | Any machine sees whether its file is current |
+| Reference | 7 bytes of the rows' hash | Any machine sees whether its file is current |
 | | 5 bytes that identify its *lineage*: a file and its corrections | A name has one lineage. Each unrelated file without a name has its own. |
-| | The number of committed rows that finishes the payout | Any machine sees whether it is finished |
+| | The number of committed rows that finishes the payout, and 2 bytes of their checksum | Any machine sees whether it is finished. A row of d197c9fd, which obeys no marker, changes the checksum. |
 | | Whether it replaces an unfinished version | Its block time starts the wait |
 | | In such a marker, the number of committed rows that its signer had read, instead of the final number | A later payment that the correction lacks stays a conflict, also one just before the marker |
 
@@ -25,10 +25,11 @@ After 60 s of block time, no row of the old file can execute. The correction the
 ## Invariants
 
 1. **One file signs.** All files without a name count as one name here. A row is signed only under the name's latest marker, and no marker permits rows while those of another file can execute.
-2. **A row has one owner:** the lineage of the last marker before it that permits rows.
+2. **A row has one owner:** the lineage of the last marker before it that permits rows, unless that file was already finished.
 3. **A marker changes only the lineage that it states.** The current file, the progress, the charge and the late payments of a lineage follow from its own markers and rows.
 4. **A file joins a lineage that has paid rows only by evidence:** its own marker, or `--resume` with a common row or that lineage's path. [An ambiguous correction](../../docs/payers.md#files-without-a-name) is refused.
-5. **Missing evidence finishes nothing.** The journal only adds reasons to stop.
+5. **Missing evidence finishes nothing.** The journal only adds reasons to stop. An entry replaces the wait for another payout only while it has that payout's rows.
+6. **A conflict is durable.** A correction that sees a late payment commits its marker before it reports that. Until it has one, its journal entry states the last debit that it had read.
 
 A lineage's id is a hash of its first marker's id. One that continues a file of d197c9fd takes the hash of a paid row's id instead, which the replaced file has too.
 
@@ -70,6 +71,9 @@ unfinished version with other rows, and waits once. That release obeys no marker
   so no wait tells them apart. Only a debit can cancel it, and the refused command may not or cannot pay for one. A limit on signing again would break long timeouts, and add to the 62 s.
 - Without a journal, a payout that signs again after 60 s without a debit equals an abandoned one, and 32 bytes cannot list its unpaid rows. Another name can pay those too.
   Waiting for every unfinished payout would delay all later ones for good, and still miss a run that outlasts the wait.
+- A row of d197c9fd without a name, paid while another such file is unfinished, equals a row of that file in the ledger. Both releases must use the same ids, and a marker cannot list its rows.
+  Without the journal, `--resume` of the first file then replaces the second.
+- A correction that stops before its marker leaves nothing in the ledger. Without its journal, the repetition equals a first correction of a paid payee, which `--resume` permits.
 - Without a journal, `--created-at` hides an unfinished payout of another name whose debits no validator or gateway has.
 
 ## Costs
@@ -101,3 +105,5 @@ With the edits and losses on the same rows, it fails for each of the two.
 
 `TestS7InterleavedPayoutsDoNotAffectEachOther` has the same faults, and 30 runs of three payouts without a name and two with one: first files, corrections, replaced files and mistaken names.
 Its oracle knows each invoice and no lineage. It also fails for a refusal or a charge that another payout has caused. `-payout-seeds` sets the number of seeds.
+
+`TestS7PayoutsBesideUnrelatedAndUnmarkedFilesPayEachInvoiceOnce` runs that model with [the runs that it lacked](../bugs/bug-payers8-payouts-beside-other-files.md). It checks no refusals or charges, because an unrelated file may replace an unpaid one there.

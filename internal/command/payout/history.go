@@ -14,12 +14,13 @@ type history struct {
 	markers   []*marker
 	rowDebits []client.Debit
 	paidCount int
+	checksums []checksum         // By the number of committed rows, from 0.
 	lastTime  protocol.Timestamp // Of the latest debit.
 
 	lineages map[lineageID]*lineage
 	// initial has the rows before the first marker. It is the only lineage of a name, and has no marker otherwise.
 	initial *lineage
-	// signer has the latest marker that permits rows, and so owns the rows that follow.
+	// signer has the latest marker that permits rows, and so owns the rows that follow until they finish its file.
 	signer *lineage
 	// owners omits the rows of initial.
 	owners map[protocol.DebitIndex]*lineage
@@ -45,7 +46,7 @@ func readHistories(debits []client.Debit, ownTag payoutTag) map[payoutTag]*histo
 
 func newHistory(tag payoutTag) *history {
 	l := new(lineage)
-	return &history{tag: tag, lineages: map[lineageID]*lineage{l.id: l}, initial: l, signer: l, owners: make(map[protocol.DebitIndex]*lineage)}
+	return &history{tag: tag, checksums: []checksum{0}, lineages: map[lineageID]*lineage{l.id: l}, initial: l, signer: l, owners: make(map[protocol.DebitIndex]*lineage)}
 }
 
 // addMarker changes no lineage but that of m.
@@ -61,6 +62,7 @@ func (h *history) addMarker(m *marker) {
 	h.markers, l.latest = append(h.markers, m), m
 	h.countDebit(l, m.debit)
 	l.isUnfinished = h.isUnfinished()
+	h.releaseSigner()
 }
 
 func (h *history) addRowDebit(debit client.Debit) {
@@ -69,9 +71,23 @@ func (h *history) addRowDebit(debit client.Debit) {
 		h.owners[debit.Index] = l
 	}
 	if h.countDebit(l, debit); debit.Result == protocol.ResultCommitted {
+		h.checksums = append(h.checksums, h.checksums[h.paidCount]+computeChecksum(decodeRowID(debit.Transfer.ID).row, debit.Transfer.Payments[0].Amount))
 		h.paidCount++
-		l.lastPaidIndex, l.isUnfinished = debit.Index, l.isUnfinished && (l.latest.paidCount == 0 || h.paidCount < l.latest.paidCount)
+		l.lastPaidIndex, l.isUnfinished = debit.Index, l.isUnfinished && !h.isPaid(l.latest)
+		h.releaseSigner()
 	}
+}
+
+// releaseSigner ends the ownership of a finished file. Only a release without markers signs a row after it.
+func (h *history) releaseSigner() {
+	if l := h.signer; !l.isUnfinished && l.replacement == nil {
+		h.signer = h.initial
+	}
+}
+
+// isPaid reports whether the debits prove that every row of the file of m is paid.
+func (h *history) isPaid(m *marker) bool {
+	return m.paidCount > 0 && m.paidCount <= h.paidCount && h.checksums[m.paidCount] == m.checksum
 }
 
 func (h *history) countDebit(l *lineage, debit client.Debit) {
@@ -130,10 +146,10 @@ func (h *history) isCurrent(rows rowsTag) bool {
 	return len(h.markers) > 0 && h.getCurrent().rows == rows
 }
 
-// isUnfinished reports whether the current version has unpaid rows.
+// isUnfinished reports whether the current version may have unpaid rows.
 func (h *history) isUnfinished() bool {
 	current := h.getCurrent()
-	return current != nil && (current.paidCount == 0 || h.paidCount < current.paidCount)
+	return current != nil && !h.isPaid(current)
 }
 
 // permitsRows reports whether a run may sign rows of the current version.

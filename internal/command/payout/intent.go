@@ -35,12 +35,21 @@ func (r *run) isCorrection() bool {
 	return r.canReplace && (l.latest == nil || l.isCurrent(r.rowsTag) || l.latest.debit.Index <= r.start.lastIndex)
 }
 
+// isPendingCorrection reports whether the file replaces another, and has no marker for that yet.
+func (r *run) isPendingCorrection() bool { return r.isCorrection() && !r.lineage.isCurrent(r.rowsTag) }
+
 // checkLatePayments refuses a correction that lacks a row which the replaced version has paid since it read the ledger. The user has corrected that row
 // as an unpaid one, and a repetition of the command says nothing new, so only the row in the file lets the payout continue.
+// If the ledger would not show that conflict to a repetition, it sets hasLatePayment instead.
 func (r *run) checkLatePayments() error {
 	h, l, acceptedIndex := r.history, r.lineage, r.start.lastIndex
-	if len(r.plan.openRows) == 0 || !l.isCurrent(r.rowsTag) && !r.isCorrection() {
+	if r.hasLatePayment = false; len(r.plan.openRows) == 0 || !l.isCurrent(r.rowsTag) && !r.isCorrection() {
 		return nil
+	}
+	for _, v := range r.versions {
+		if r.isOwnVersion(v) && !v.IsFinished && v.SeenIndex != nil && v.Network == r.version.Network {
+			acceptedIndex = min(acceptedIndex, *v.SeenIndex)
+		}
 	}
 	if l.replacement != nil {
 		acceptedIndex = min(acceptedIndex, h.findPaidIndex(l.replacement.seenCount))
@@ -49,6 +58,9 @@ func (r *run) checkLatePayments() error {
 	}
 	for _, paid := range r.plan.unmatched {
 		if paid.index > acceptedIndex && (h.ownsRow(l, paid.index) || r.IsResume && h.getOwner(paid.index) == h.initial) {
+			if r.hasLatePayment = paid.index > r.start.lastIndex && l.replacement == nil && r.isPendingCorrection(); r.hasLatePayment {
+				return nil
+			}
 			return fmt.Errorf("%w, which the earlier file has made since the correction: %s", ErrChangedRow, paid.describeUnmatched())
 		}
 	}

@@ -84,14 +84,17 @@ type modelState struct {
 	paid       []Order
 	latestFile []Row // Of the latest marker, or nil.
 	debitCount int
+	lastTime   protocol.Timestamp // Of the latest debit, or 0 once its transfers have expired and another file signs.
 }
 
 func (p *modelPayout) readState(debits []client.Debit) (s modelState) {
 	for _, debit := range debits {
-		if m, _ := decodeMarker(debit); m != nil && p.files[m.rows] != nil {
-			s.latestFile, s.debitCount = p.files[m.rows], s.debitCount+1
+		if m, tag := decodeMarker(debit); m != nil && p.files[m.rows] != nil {
+			s.latestFile, s.debitCount, s.lastTime = p.files[m.rows], s.debitCount+1, debit.Timestamp
+		} else if m != nil && tag == computePayoutTag(p.name) && !m.isReplacement {
+			s.lastTime = 0
 		} else if order := getOrder(debit.Transfer); m == nil && order.Payee[1] == p.index {
-			if s.debitCount++; debit.Result == protocol.ResultCommitted {
+			if s.debitCount, s.lastTime = s.debitCount+1, debit.Timestamp; debit.Result == protocol.ResultCommitted {
 				s.paid = append(s.paid, order)
 			}
 		}
@@ -126,6 +129,9 @@ const (
 	runOriginal runKind = iota
 	runCorrection
 	runUnderOtherName
+	// runUnpaidRows has the unpaid rows under another name. runUnrelated has a new file without a name, at the payout's path or with IsResume.
+	runUnpaidRows
+	runUnrelated
 )
 
 var errNotIntended = errors.New("the user would not have started this run")
@@ -138,22 +144,49 @@ type modelRun struct {
 	kind       runKind
 	rows       []Row
 	firstState *modelState
+	isMixed    bool
+	// conflictFile is the payout's latest file when this correction had a conflict, if the run repeats it.
+	conflictFile []Row
+	latestState  modelState
+	blockTime    protocol.Timestamp // Of the latest balance.
+	violation    error
 }
 
 func (r *modelRun) ListDebits(ctx context.Context, createdAt time.Time) ([]client.Debit, error) {
 	debits, err := r.machine.ListDebits(ctx, createdAt)
-	if err != nil || r.firstState != nil {
+	if err != nil {
 		return debits, err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	s := r.payout.readState(debits)
+	if r.latestState = s; r.firstState != nil {
+		return debits, nil
+	}
 	r.firstState = &s
-	if paidCount := s.countPaidRows(r.rows); r.kind == runCorrection && (s.latestFile == nil && !r.payout.isUnmarked || paidCount < len(s.paid)) ||
-		r.kind == runUnderOtherName && (!hasEqualOrders(s.latestFile, r.rows) || paidCount == len(r.rows)) {
+	isRepetition := r.conflictFile != nil && hasEqualOrders(r.conflictFile, s.latestFile)
+	if paidCount := s.countPaidRows(r.rows); r.kind == runCorrection && (s.latestFile == nil && !r.payout.isUnmarked || paidCount < len(s.paid) && !isRepetition) ||
+		r.kind == runUnderOtherName && (!hasEqualOrders(s.latestFile, r.rows) || paidCount == len(r.rows) || r.isMixed && paidCount == 0) {
 		return nil, errNotIntended
 	}
 	return debits, nil
+}
+
+func (r *modelRun) GetBalance(ctx context.Context, address protocol.Address, after ...protocol.Token) (client.Balance, error) {
+	balance, err := r.machine.GetBalance(ctx, address, after...)
+	r.blockTime = balance.BlockTime
+	return balance, err
+}
+
+// PayOrder ends a run of runUnpaidRows, which may pay only if the payout has had no debit for the execution window.
+func (r *modelRun) PayOrder(ctx context.Context, order client.Order, until client.Status, after ...protocol.Token) (client.OrderResult, error) {
+	if r.kind != runUnpaidRows {
+		return r.machine.PayOrder(ctx, order, until, after...)
+	}
+	if s := r.latestState; r.blockTime <= s.lastTime.Add(protocol.ExecutionWindow) && !s.isPaid(r.rows[0]) && slices.Contains(s.latestFile, r.rows[0]) {
+		r.violation = fmt.Errorf("another name has signed while payout %d is active", r.payout.index)
+	}
+	return client.OrderResult{}, errNotIntended
 }
 
 // checkResult fails if the run was refused for anything but the history of its own payout, or has counted another's charge.
@@ -162,11 +195,14 @@ func (r *modelRun) checkResult(report *Report, err error) error {
 	defer r.mutex.Unlock()
 	s := r.payout.readState(r.debits)
 	switch {
+	case r.kind == runUnpaidRows:
+		return r.violation
 	case r.firstState == nil || errors.Is(err, errNotIntended):
 	case r.kind == runUnderOtherName:
 		if !errors.Is(err, ErrOtherPayout) {
 			return fmt.Errorf("an unfinished file under another name: %v", err) //nolint:errorlint // It may be nil.
 		}
+	case r.isMixed: // An unrelated file may have replaced it, and unmarked rows may count as its own.
 	case errors.Is(err, ErrOtherPayout), errors.Is(err, ErrOtherFile) && (len(r.payout.files) == 1 || r.kind == runCorrection),
 		errors.Is(err, ErrChangedRow) && s.countPaidRows(r.rows) == len(s.paid),
 		errors.Is(err, ErrChangedFile) && (len(r.payout.files) == 1 || r.kind == runCorrection && s.debitCount == r.firstState.debitCount),
@@ -180,27 +216,35 @@ func (r *modelRun) checkResult(report *Report, err error) error {
 
 // Three files without a name and two with one are paid, corrected and repeated at the same time. No invoice is paid twice, no report
 // contradicts the ledger, and no payout is refused because of another.
-func TestS7InterleavedPayoutsDoNotAffectEachOther(t *testing.T) {
+func TestS7InterleavedPayoutsDoNotAffectEachOther(t *testing.T) { runInterleavedSeeds(t, false) }
+
+// The same payouts stall, and half of them began under a release without markers, which still pays unrelated rows. The user also
+// reuses paths, tries the unpaid rows under another name, and repeats each correction that has had a conflict.
+func TestS7PayoutsBesideUnrelatedAndUnmarkedFilesPayEachInvoiceOnce(t *testing.T) {
+	runInterleavedSeeds(t, true)
+}
+
+func runInterleavedSeeds(t *testing.T, isMixed bool) {
 	seedCount := *interleavedSeedCount
 	if testing.Short() {
 		seedCount = 20
 	}
 	totals := make(map[error]int)
 	for seed := range seedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runInterleavedPayouts(t, seed, totals) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runInterleavedPayouts(t, seed, isMixed, totals) })
 	}
 	t.Log(totals)
 	require.Positive(t, min(totals[nil], totals[ErrOtherPayout], totals[ErrChangedFile], totals[client.ErrOutcomeUnknown]))
 }
 
-func runInterleavedPayouts(t *testing.T, seed uint64, totals map[error]int) {
+func runInterleavedPayouts(t *testing.T, seed uint64, isMixed bool, totals map[error]int) {
 	const runCount = 30
 	f, random := newFixture(t), rand.New(rand.NewPCG(seed, 3))
 	period, journals := time.Duration(2+random.IntN(20))*time.Minute, [][]string{nil, f.options.JournalDirectories, {t.TempDir()}}
 	f.options.OnWarning, f.parameters.Fee = func(error) {}, 1
 	f.selectFault = func(order client.Order) fault {
 		draw := newTransferRandom(seed+uint64(getBlockTime()), order.ID).IntN(12)
-		if order.Payments[0].Payee[3] == 1 && draw < 7 {
+		if order.Payments[0].Payee[3] == 1 && draw < 7 || isMixed && order.Payments[0].Payee[3] > 1 && draw < 8 {
 			return faultLoseRequest
 		}
 		return max(faultNone, fault(draw-8))
@@ -211,6 +255,13 @@ func runInterleavedPayouts(t *testing.T, seed uint64, totals map[error]int) {
 	var payouts []*modelPayout
 	for index, name := range []string{"", "", "", "record", "key"} {
 		p := &modelPayout{index: byte(index), name: name, isEdited: random.IntN(3) > 0, isUnmarked: index == int(seed%10), files: make(map[rowsTag][]Row)}
+		if isMixed {
+			p.isUnmarked = random.IntN(2) == 0
+			tag := p.addFile(p.listOriginalRows())
+			finished := &version{Network: f.options.Networks[0], Name: "last month", UsesMarkers: true, IsFinished: true}
+			copy(finished.RowsHash[:], tag[:])
+			require.NoError(t, versionStore{journals[2], f.options.Networks}.addVersion(finished, nil))
+		}
 		if payouts = append(payouts, p); p.isUnmarked {
 			selectPayout(&f.options, p)
 			f.now = time.Date(1999, 1, 1, 0, 0, 0, 0, time.UTC) // Before the clock of a synctest bubble.
@@ -226,7 +277,7 @@ func runInterleavedPayouts(t *testing.T, seed uint64, totals map[error]int) {
 		for index := range runCount {
 			startTime, killDelay := time.Now().Add(drawDuration(random, period)), drawDuration(random, []time.Duration{10 * time.Second, 10 * time.Minute, 10 * time.Minute}[random.IntN(3)])
 			p, options := payouts[random.IntN(len(payouts))], f.options
-			r := &modelRun{machine: newMachine(f.fakeLedger, random, startTime, 4*time.Minute), payout: p, rows: p.listOriginalRows()}
+			r := &modelRun{machine: newMachine(f.fakeLedger, random, startTime, 4*time.Minute), payout: p, rows: p.listOriginalRows(), isMixed: isMixed}
 			selectPayout(&options, p)
 			options.Ledger, options.Payer, options.JournalDirectories, options.Timeout = r, r, journals[random.IntN(len(journals))], 5*time.Minute
 			switch draw := random.IntN(6); {
@@ -235,29 +286,54 @@ func runInterleavedPayouts(t *testing.T, seed uint64, totals map[error]int) {
 			case draw < 4 && p.isEdited:
 				r.kind, r.rows, options.IsResume = runCorrection, p.drawCorrection(random), true
 			}
+			if isMixed && r.kind == runOriginal {
+				switch random.IntN(5) {
+				case 0:
+					r.kind, options.Name, options.IsIdempotencyKey = runUnpaidRows, fmt.Sprint("rest ", index), false
+				case 1:
+					r.kind, r.rows, options.Name, options.IsIdempotencyKey = runUnrelated, []Row{newRow(2, byte(10+index), 1, "unrelated")}, "", false
+					options.IsResume = index%2 == 0
+				}
+			}
 			runs.Go(func() {
 				time.Sleep(time.Until(startTime))
 				f.mutex.Lock()
+				if isMixed && seed%2 == 0 && index%3 == 0 {
+					row := newRow(2, byte(100+index), 1, "unmarked")
+					id := rowID{payout: computePayoutTag(""), row: computeRowTag(row.Order, 0)}
+					f.executeOrder(client.Order{ID: id.encode(), Payments: []protocol.Payment{row.Payment}}, protocol.ResultCommitted, getBlockTime())
+				}
 				if s := p.readState(f.debits); r.kind == runCorrection {
 					r.rows = s.restorePaidRows(r.rows)
-				} else if s.latestFile != nil && (r.kind == runUnderOtherName || index%2 == 0) { // Otherwise it may be a replaced file.
+				} else if unpaid := slices.DeleteFunc(slices.Clone(s.latestFile), s.isPaid); r.kind == runUnpaidRows && len(unpaid) > 0 {
+					r.rows = unpaid[:1]
+				} else if r.kind < runUnpaidRows && s.latestFile != nil && (r.kind == runUnderOtherName || index%2 == 0) { // Otherwise it may be a replaced file.
 					r.rows = s.latestFile
 				}
-				if tag := p.addFile(r.rows); seed%3 == 0 && !hasEqualOrders(r.rows, p.listOriginalRows()) {
-					options.FileName = fmt.Sprintf("/%x.csv", tag)
+				if r.kind < runUnpaidRows {
+					if tag := p.addFile(r.rows); seed%3 == 0 && !hasEqualOrders(r.rows, p.listOriginalRows()) {
+						options.FileName = fmt.Sprintf("/%x.csv", tag)
+					}
+				} else if options.IsResume {
+					options.FileName = "/unrelated.csv"
 				}
 				f.mutex.Unlock()
 				ctx, cancel := context.WithTimeout(t.Context(), killDelay)
 				defer cancel()
 				report, err := Run(ctx, r.rows, options)
+				if isMixed && r.kind == runCorrection && errors.Is(err, ErrChangedRow) {
+					r.conflictFile, r.firstState, options.JournalDirectories = r.latestState.latestFile, nil, nil
+					report, err = Run(ctx, r.rows, options)
+				}
 				t.Logf("%v to %v: payout %d, kind %d, journal %t: %v", startTime.Format(time.TimeOnly), time.Now().Format(time.TimeOnly), p.index, r.kind, options.JournalDirectories != nil, err)
-				if runErrs[index], violations[index] = err, r.checkResult(report, err); r.kind != runUnderOtherName {
+				if runErrs[index], violations[index] = err, r.checkResult(report, err); r.kind != runUnderOtherName && r.kind != runUnpaidRows {
 					violations[index] = errors.Join(violations[index], f.checkReport(report, err, startTime))
 				}
 			})
 		}
 		f.deliverLateTransfers(seed, period+10*time.Minute)
 		runs.Wait()
+		f.logDebits(t)
 		require.NoError(t, errors.Join(violations...))
 		for _, err := range runErrs {
 			for _, target := range []error{nil, errNotIntended, ErrOtherPayout, ErrChangedFile, ErrChangedRow, ErrAmbiguousCorrection, client.ErrOutcomeUnknown} {
@@ -269,14 +345,6 @@ func runInterleavedPayouts(t *testing.T, seed uint64, totals map[error]int) {
 		}
 	})
 
-	for _, debit := range f.debits {
-		if m, _ := decodeMarker(debit); m != nil {
-			t.Logf("%s: marker of %x, lineage %x, count %d, replacement %t", debit.Timestamp.Time().Format(time.TimeOnly), m.rows, m.lineageID, m.paidCount, m.isReplacement)
-		} else {
-			t.Logf("%s: payee %x, result %v", debit.Timestamp.Time().Format(time.TimeOnly), debit.Transfer.Payments[0].Payee[1:5], debit.Result)
-		}
-	}
-
 	// The user finishes each payout on a new machine. Only one with a restored row needs IsResume.
 	f.setFault(faultNone)
 	for _, p := range payouts {
@@ -287,8 +355,26 @@ func runInterleavedPayouts(t *testing.T, seed uint64, totals map[error]int) {
 		rows := s.restorePaidRows(s.latestFile)
 		selectPayout(&f.options, p)
 		f.options.IsResume, f.options.JournalDirectories = !hasEqualOrders(rows, s.latestFile), nil
+		if isMixed {
+			require.Equal(t, s.countPaidRows(rows), len(s.paid), "paid invoices and payments of payout %d", p.index)
+			continue
+		}
 		f.requirePaid(rows...)
 		s = p.readState(f.debits)
+		tag := computePayoutTag(p.name)
+		if l := readHistories(f.debits, tag)[tag].findLineage(p.addFile(rows)); l != nil && p.name != "" {
+			require.False(t, l.isUnfinished, "payout %d", p.index)
+		}
 		require.Equal(t, []int{len(rows), len(rows)}, []int{s.countPaidRows(rows), len(s.paid)}, "paid rows and payments of payout %d", p.index)
+	}
+}
+
+func (f *fixture) logDebits(t *testing.T) {
+	for _, debit := range f.debits {
+		if m, _ := decodeMarker(debit); m != nil {
+			t.Logf("%s: marker of %x, lineage %x, count %d, replacement %t", debit.Timestamp.Time().Format(time.TimeOnly), m.rows, m.lineageID, m.paidCount, m.isReplacement)
+		} else {
+			t.Logf("%s: payee %x, result %v", debit.Timestamp.Time().Format(time.TimeOnly), debit.Transfer.Payments[0].Payee[1:5], debit.Result)
+		}
 	}
 }

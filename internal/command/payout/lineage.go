@@ -24,13 +24,15 @@ type lineage struct {
 	hasUnmarkedRows bool
 	// replacement is the first replacement marker since the latest one that permits rows, or nil.
 	replacement *marker
-	// lastPaidIndex is that of its latest committed row, or 0.
+	// lastPaidIndex is that of its latest committed row, or 0. It omits the rows of hasUnmarkedRows.
 	lastPaidIndex protocol.DebitIndex
 	// charge bounds what its transfers have cost since format 4, the rejected ones too.
 	charge protocol.Amount
 }
 
 func (l *lineage) isCurrent(rows rowsTag) bool { return l.latest != nil && l.latest.rows == rows }
+
+func (l *lineage) hasPaidRows() bool { return l.lastPaidIndex > 0 || l.hasUnmarkedRows }
 
 // selectLineage sets the lineage of the file from the first evidence that exists: its marker, common rows, or inferLineage.
 func (r *run) selectLineage() error {
@@ -57,6 +59,9 @@ func (r *run) selectLineage() error {
 		}
 	}
 	candidates, isAmbiguous := slices.SortedFunc(maps.Keys(related), compareNewestFirst), len(related) > 1
+	// A release without markers may have paid this file while another was current, so a common row with that lineage proves nothing.
+	isAmbiguous = isAmbiguous || len(related) == 1 && !candidates[0].hasUnmarkedRows &&
+		slices.ContainsFunc(r.versions, func(v *version) bool { return r.isOwnVersion(v) && !v.UsesMarkers })
 	if len(related) == 0 && !r.lineage.hasUnmarkedRows {
 		candidates, isAmbiguous = r.inferLineage()
 		r.canReplace = r.IsResume || len(candidates) > 0
@@ -78,11 +83,11 @@ func (r *run) inferLineage() (candidates []*lineage, isAmbiguous bool) {
 			candidates = append(candidates, l)
 		}
 	}
-	if slices.SortFunc(candidates, compareNewestFirst); len(candidates) > 0 && candidates[0].isUnfinished && (r.IsResume || candidates[0].lastPaidIndex == 0) {
+	if slices.SortFunc(candidates, compareNewestFirst); len(candidates) > 0 && candidates[0].isUnfinished && (r.IsResume || !candidates[0].hasPaidRows()) {
 		return candidates, false
 	}
 	candidates = slices.DeleteFunc(slices.Collect(maps.Values(r.start.history.lineages)), func(l *lineage) bool { return !r.IsResume || !l.isUnfinished })
-	return candidates, len(candidates) > 1 || len(candidates) == 1 && candidates[0].lastPaidIndex > 0
+	return candidates, len(candidates) > 1 || len(candidates) == 1 && candidates[0].hasPaidRows()
 }
 
 func compareNewestFirst(a, b *lineage) int {

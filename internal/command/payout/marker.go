@@ -16,7 +16,7 @@ import (
 // latest marker, and is canceled by the next. A rejected marker counts too, because its debit has the same contents.
 const (
 	markerAmount = 1
-	// markerPrefix starts a marker's reference. The rest is base64 of the rowsTag, the lineageID, and 4 bytes with the flags and a count.
+	// markerPrefix starts a marker's reference. The rest is base64 of the rowsTag, the lineageID, the checksum, and 4 bytes with the flags and a count.
 	// That is seenCount under provisionalFlag, and paidCount otherwise.
 	markerPrefix    = "payout "
 	replacementFlag = 1 << 31
@@ -26,7 +26,7 @@ const (
 var markerTag = payoutTag([]byte("payout"))
 
 // rowsTag is the start of payerrecord.HashRows.
-type rowsTag [9]byte
+type rowsTag [7]byte
 
 // lineageID is zero under a name. Otherwise it is computeLineageID of the lineage's first marker, or of an unmarked row that it continues.
 type lineageID [5]byte
@@ -36,12 +36,21 @@ func computeLineageID(id protocol.TransferID) lineageID {
 	return lineageID(hash[:])
 }
 
+// checksum is the sum of computeChecksum over a set of rows. A release without markers can pay other rows under any marker, so their
+// number alone does not show that a file is finished.
+type checksum uint16
+
+func computeChecksum(row rowTag, amount protocol.Amount) checksum {
+	return checksum(binary.BigEndian.Uint16(row[:])) + checksum(amount)
+}
+
 type marker struct {
 	rows      rowsTag
 	lineageID lineageID
 	// paidCount is the number of the payout's committed rows, of all versions, once this one is finished. It is 0 if transfers of
 	// the replaced version can still change that number.
 	paidCount int
+	checksum  checksum // Of those paidCount rows.
 	// seenCount is the number of committed rows that the signer of a replacement had read. It is 0 in any other marker.
 	seenCount int
 	// isReplacement tells that the previous version is unfinished. No row is signed under such a marker, and the next marker
@@ -63,7 +72,8 @@ func (m *marker) encodeReference() []byte {
 	if m.isReplacement {
 		count |= replacementFlag
 	}
-	return base64.RawURLEncoding.AppendEncode([]byte(markerPrefix), binary.BigEndian.AppendUint32(slices.Concat(m.rows[:], m.lineageID[:]), count))
+	data := binary.BigEndian.AppendUint16(slices.Concat(m.rows[:], m.lineageID[:]), uint16(m.checksum))
+	return base64.RawURLEncoding.AppendEncode([]byte(markerPrefix), binary.BigEndian.AppendUint32(data, count))
 }
 
 // decodeMarker returns nil for any other debit.
@@ -73,12 +83,14 @@ func decodeMarker(debit client.Debit) (*marker, payoutTag) {
 		return nil, payoutTag{}
 	}
 	data, err := base64.RawURLEncoding.AppendDecode(nil, bytes.TrimPrefix(debit.Transfer.Reference, []byte(markerPrefix)))
-	const countOffset = len(rowsTag{}) + len(lineageID{})
+	const checksumOffset = len(rowsTag{}) + len(lineageID{})
+	const countOffset = checksumOffset + 2
 	if err != nil || len(data) != countOffset+4 {
 		return nil, payoutTag{}
 	}
 	count := binary.BigEndian.Uint32(data[countOffset:])
 	m := &marker{rows: rowsTag(data), lineageID: lineageID(data[len(rowsTag{}):]), isReplacement: count&replacementFlag != 0, debit: debit}
+	m.checksum = checksum(binary.BigEndian.Uint16(data[checksumOffset:]))
 	if count &^= replacementFlag; m.isReplacement {
 		m.seenCount = int(count &^ provisionalFlag)
 	}

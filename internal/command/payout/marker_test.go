@@ -16,15 +16,15 @@ import (
 
 // Markers are part of the stored format.
 func TestMarkersAreStable(t *testing.T) {
-	expected := &marker{rows: rowsTag{1, 2, 3}, lineageID: lineageID{4, 5}, paidCount: 100_000, seenCount: 100_000, isReplacement: true}
+	expected := &marker{rows: rowsTag{1, 2, 3}, lineageID: lineageID{4, 5}, checksum: 0x0607, paidCount: 100_000, seenCount: 100_000, isReplacement: true}
 	expected.debit.Transfer = &protocol.Transfer{ID: computeMarkerID(computePayoutTag("2027-03"), 2), Reference: expected.encodeReference()}
 	require.Equal(t, "7061796f75744bbbceb5a36a00000002", expected.debit.Transfer.ID.String())
-	require.Equal(t, "payout AQIDAAAAAAAABAUAAACAAYag", string(expected.debit.Transfer.Reference))
+	require.Equal(t, "payout AQIDAAAAAAQFAAAABgeAAYag", string(expected.debit.Transfer.Reference))
 	actual, tag := decodeMarker(expected.debit)
 	require.Equal(t, expected, actual)
 	require.Equal(t, computePayoutTag("2027-03"), tag)
 	expected.paidCount = 0
-	require.Equal(t, "payout AQIDAAAAAAAABAUAAADAAYag", string(expected.encodeReference()))
+	require.Equal(t, "payout AQIDAAAAAAQFAAAABgfAAYag", string(expected.encodeReference()))
 	require.Equal(t, lineageID{0x36, 0x86, 0xe0, 0xd5, 0x82}, computeLineageID(expected.debit.Transfer.ID))
 }
 

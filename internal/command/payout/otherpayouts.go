@@ -82,7 +82,7 @@ func (r *run) hasPrecedence(other *lineage) bool {
 func (r *run) isSuperseded(h *history, l *lineage) bool {
 	for _, other := range r.histories {
 		finished := other.findLineage(l.latest.rows)
-		if l.lastPaidIndex == 0 && other != h && finished != nil && finished.isCurrent(l.latest.rows) && !finished.isUnfinished &&
+		if !l.hasPaidRows() && other != h && finished != nil && finished.isCurrent(l.latest.rows) && !finished.isUnfinished &&
 			(h.hasBegunBefore(finished.lastPaidIndex) || h.tag == computePayoutTag("")) {
 			return true
 		}

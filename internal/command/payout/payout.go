@@ -99,6 +99,8 @@ type run struct {
 
 	// canReplace tells that the file may be a correction of the current one of lineage.
 	canReplace bool
+	// hasLatePayment tells that the correction has a conflict which the ledger lacks, so its next marker must be a replacement.
+	hasLatePayment bool
 	// isPlanChecked tells that the open rows are meant to be paid.
 	isPlanChecked bool
 	hasSigned     bool // A row.
@@ -117,7 +119,7 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 		orders[index] = row.Order
 	}
 	r := &run{
-		Options: options, store: versionStore{options.JournalDirectories, options.Networks}, plan: newEmptyPlan(rows), history: new(history), lineage: new(lineage), startTime: time.Now(),
+		Options: options, store: versionStore{options.JournalDirectories, options.Networks}, plan: newEmptyPlan(rows), history: newHistory(payoutTag{}), lineage: new(lineage), startTime: time.Now(),
 		version: &version{
 			Network: options.Networks[len(options.Networks)-1], Name: options.Name, FileName: options.FileName, RowsHash: payerrecord.HashRows(orders), UsesMarkers: true,
 		},
@@ -235,6 +237,9 @@ func (r *run) addEntry(ctx context.Context) error {
 		return err
 	}
 	r.hasEntry, r.isNewEntry = true, !slices.ContainsFunc(versions, r.isOwnVersion)
+	if r.isPendingCorrection() {
+		r.version.SeenIndex = &r.start.lastIndex
+	}
 	r.OnWarning(r.store.addVersion(r.version, r.plan.rows))
 	return nil
 }

@@ -19,24 +19,27 @@ func (r *run) isOwnVersion(v *version) bool { return v.Name == r.Name && !r.hasO
 func (r *run) isReplacement() bool {
 	h := r.history
 	isActive := h.permitsRows() || h.isUnfinished() && r.balance.BlockTime <= h.getExpiryTime()
-	return isActive && !h.isCurrent(r.rowsTag) || r.mayHaveUnmarkedTransfers(r.hasOtherRows) && (r.IsResume || r.balance.BlockTime <= r.start.getExpiryTime())
+	return r.hasLatePayment || isActive && !h.isCurrent(r.rowsTag) || r.mayHaveUnmarkedTransfers(r.hasOtherRows) && (r.IsResume || r.balance.BlockTime <= r.start.getExpiryTime())
 }
 
 // selectMarker returns the marker that the ledger needs before the run can go on, or nil.
 func (r *run) selectMarker() *marker {
 	h, l, openCount := r.history, r.lineage, len(r.plan.openRows)
-	next := &marker{rows: r.rowsTag, lineageID: l.id, paidCount: h.paidCount + openCount, isReplacement: r.isReplacement()}
+	next := &marker{rows: r.rowsTag, lineageID: l.id, paidCount: h.paidCount + openCount, checksum: h.checksums[h.paidCount], isReplacement: r.isReplacement()}
+	for _, index := range r.plan.openRows {
+		next.checksum += computeChecksum(r.plan.ids[index].row, r.plan.rows[index].Amount)
+	}
 	if openCount > 0 {
 		if h.isCurrent(r.rowsTag) && h.permitsRows() {
 			return nil
 		}
 		if next.isReplacement {
-			next.paidCount, next.seenCount = 0, h.paidCount
+			next.paidCount, next.checksum, next.seenCount = 0, 0, r.start.history.paidCount
 		}
 		return next
 	}
 	// A correction that only removes rows must still cancel them. A file whose rows other files have paid must be marked as finished.
-	isCorrection := r.isCorrection() && !l.isCurrent(r.rowsTag) && (h.getCurrent() != nil || r.mayHaveUnmarkedTransfers(r.hasOtherRows))
+	isCorrection := r.isPendingCorrection() && (h.getCurrent() != nil || r.mayHaveUnmarkedTransfers(r.hasOtherRows))
 	if h.paidCount > 0 && (isCorrection || l.isCurrent(r.rowsTag) && l.isUnfinished && (h.isCurrent(r.rowsTag) || !h.isUnfinished())) {
 		return next
 	}
@@ -86,15 +89,32 @@ func (r *run) isOtherFileActive() bool {
 		if !h.isUnfinished() || r.balance.BlockTime > h.lastTime.Add(protocol.ExecutionWindow) {
 			continue
 		}
-		isListed := slices.ContainsFunc(r.versions, func(v *version) bool { return v.getRowsTag() == h.getCurrent().rows })
-		if h == r.history && h.getCurrent().lineageID != r.lineage.id || h != r.history && r.checksOtherPayouts() && r.lineage.latest == nil && !isListed {
+		if h == r.history && h.getCurrent().lineageID != r.lineage.id || h != r.history && r.checksOtherPayouts() && r.lineage.latest == nil && !r.isListed(h) {
 			return true
 		}
 	}
 	return false
 }
 
+// isListed reports whether checkOtherVersions has the rows of every file of h whose transfers may be pending.
+func (r *run) isListed(h *history) bool {
+	for _, m := range slices.Backward(h.markers) {
+		isOwnEntry := func(v *version) bool {
+			return v.getRowsTag() == m.rows && computePayoutTag(v.Name) == h.tag && v.hasRows()
+		}
+		if isListed := slices.ContainsFunc(r.versions, isOwnEntry); !isListed || !m.isReplacement {
+			return isListed
+		}
+	}
+	return false // It replaces a file of a release without markers.
+}
+
 func (r *run) awaitOtherFile(ctx context.Context) error {
+	if r.isPendingCorrection() && r.lineage.latest != nil { // The replaced file can still pay during the wait, which may be interrupted.
+		if err := r.addEntry(ctx); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
 	const reason = "another file, which can have equal rows, is being paid"

@@ -39,6 +39,8 @@ type version struct {
 	UsesMarkers bool `json:"markers"`
 	IsSending   bool `json:"sending"`
 	IsFinished  bool `json:"finished"`
+	// SeenIndex is the payer's last debit when the file first ran as a correction. It counts until that correction may sign rows.
+	SeenIndex *protocol.DebitIndex `json:"seen_index,omitempty"`
 	// RawName and RawFileName keep the bytes that are not UTF-8, which a JSON string cannot.
 	RawName     []byte `json:"raw_name,omitempty"`
 	RawFileName []byte `json:"raw_file,omitempty"`
@@ -121,7 +123,7 @@ func (s versionStore) addVersion(v *version, rows []Row) (err error) {
 	for _, directory := range s.directories {
 		v.path = filepath.Join(directory, versionDirectory, fmt.Sprintf("%x%s", hash[:16], versionSuffix))
 		var stored version
-		if json.Unmarshal(readFileOrNil(v.path), &stored) == nil && (rows == nil || !stored.IsFinished) {
+		if json.Unmarshal(readFileOrNil(v.path), &stored) == nil && (rows == nil || !stored.IsFinished && (v.SeenIndex == nil || stored.SeenIndex != nil)) {
 			return v.writeRows(rows)
 		}
 		writeErr := v.writeRows(rows)
@@ -176,6 +178,12 @@ func (v *version) writeRows(rows []Row) error {
 		digests = append(digests, new(hashRow(row.Order))[:]...)
 	}
 	return storage.WritePlainFile(v.path+rowsSuffix, digests)
+}
+
+// hasRows reports whether findEqualRow knows the rows of v.
+func (v *version) hasRows() bool {
+	info, err := os.Stat(v.path + rowsSuffix)
+	return !v.IsFinished && err == nil && info.Size() > 0
 }
 
 // findEqualRow returns the first of rows that the unfinished version v has too, or nil.
