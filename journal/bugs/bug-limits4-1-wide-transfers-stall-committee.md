@@ -86,3 +86,25 @@ A lone payer of wide transfers was slower for others in one run at 48 ns (4.7 s 
 - Not counting the proofs of a transfer that the leader refuses against its client: no change in two runs.
 
 Without the longer deadlines after a block of 512 kB, seven of eight pairs of runs had the same longest wait and takeovers, and none had more takeovers. They remain, because that was not run on processes.
+
+## The narrow flood, with the client's new window
+
+**Still open.** `TestNarrowFloodToNewAccountsDelaysNoOtherPayer` is its expected-failure test. All figures are simulated, with CPU costs times 2.4 and 48 ns for a received byte.
+
+- On 2 x 25 desktops, 17 runs with 1 to 12 new payees in each transfer had no takeover. Other payers waited at most 1.7-3.9 s in 16 of them, and 4.7 s in one.
+- On 2 x 12 `home` machines, 1,500 single payments/s gave 3.8-6.0 s. Eight of nine seeds exceeded 4 s and had a takeover. Without an account price, the same flood gave 2.6 and 3.1 s, and no takeover.
+- Small payments to existing accounts do it too on those machines: 5.5 s and a takeover, in one run.
+
+Each cell has the other payers' longest waits with 3,600 single payments/s on desktops. A star marks a takeover.
+
+| Trial, not kept | Seeds | Before | After |
+|---|---|---|---|
+| For a payer with a recent proof of absence, wait for a new root block before the first fetch. That fetches 30-50% fewer proofs. | 1, 3 | 3.9; 3.7 s | 4.1*; 3.8 s |
+| The same, and check the leader's refusals again before each fetch | 1, 3 | 3.9; 3.7 s | 3.2; 5.1 s |
+| Halve the window to the leader after an acknowledgement that takes over 333 ms | 1, 3, 4 | 3.9; 3.7; 3.6 s | 2.7; 2.6; 2.8* s |
+| Halve it only after 250 ms above the path's least delay, down to 128 kB | 1, 3-7 | 3.9; 3.7; 3.6; 3.0; 4.7; 3.0 s | 3.0*; 3.7; 4.1; 3.0; 3.1; 3.1 s |
+
+So the double fetch is not the bottleneck. The third trial suggests that about a second is spent behind the flood's forwards on the way to the leader. On `home` machines it gave 3.3-4.2 s, and one takeover in four runs.
+It was not kept, because it still misses both limits, and would hold every distant or busy leader's members at the least window (by reading).
+
+The two takeovers on desktops whose logs were read for this table were in the payees' committee, at most 2 s from a reshuffle. Those of its members that move to the flooded shard may have full links then. That was not isolated.

@@ -5,7 +5,7 @@
 With an account price, about half of `retail`'s transfers need a proof of their payee, of about 1.7 kB, where the transfer has 170 bytes. With 30 million accounts in 40 shards it is about 65% (computed).
 Every voter received and checked it, and every archive, log and gateway stored it. The goal was a goodput within 90% of that without an account price, and with no change of an encoding.
 **That goal is not met.** The stored bytes are back to those of other traffic, but a member still needs 20-30% more CPU time and three times the bytes.
-Under overload, goodput was 40-55% of that without an account price on processes with committees of 5, and about 75% in a simulation with committees of 25.
+At saturation, goodput is about 55-65% of that without an account price on processes with committees of 5, and about 75% in a simulation with committees of 25. [An overload no longer lowers it](#overload-with-the-clients-new-window).
 
 ## Design (version 5)
 
@@ -67,8 +67,29 @@ Under overload:
 
 Committees of 5 overstate the admitting member's share. The first measured runs had 2, 7 and 15 takeovers, and the later ones 1-2 without an account price and 2-9 with one.
 In the later ones, about 13,500 and 5,000-6,000 transfers settled in each second, and a settled transfer took 35-36 and 81-88 µs at each member. That is far above the 30% of a load below the capacity.
-The likely cause is proofs that members fetch for copies and for refused transfers: the simulation fetched about 1.5 for each one that a block needed. The processes were not profiled under overload.
+The guess was that members fetch proofs for copies and for refused transfers: the simulation fetched about 1.5 for each one that a block needed. Those runs were not profiled.
 The simulation charged 14 ns for each received byte instead of 48; a profile gave about 9.
+
+## Overload with the client's new window
+
+The collapse did not repeat on a later build, whose client has a new window. Nothing was changed for it, and the build's other changes were not measured apart.
+Measured on 4 x 5 processes and 4 cores of a busy machine, with AVX-512 off: a million accounts, `retail` for 25 s, and a validity of 10 s unless stated. The runs at 16,000 and 32,000/s alternated.
+
+| Offered | Settled a second, from 5 to 25 s | In the first 5 s | CPU time for each settled transfer and member | Takeovers |
+|---|---|---|---|---|
+| 16,000/s, three seeds; none expired | 17,700; 17,600; 17,000 | 6,600-9,300 | 44-45 µs | 0; 0; 0 |
+| 20,000/s, once | 17,600 | 9,200 | 41 µs | 0 |
+| 32,000/s, three seeds | 17,700; 17,500; 19,100 | 1,600-3,100 | 46-49 µs | 0; 1; 0 |
+| 32,000/s with the default validity of 30 s, once; 73 of 800,000 expired | 18,100 | 3,900 | 38 µs | 1 |
+
+So goodput at twice the capacity stays at its peak. Over the whole 25 s, the worst run had 91% of the best one's. Three things remain:
+
+- **Two of the four runs at 32,000/s ended an honest term.** The cause in both was `blocks pass over forwarded transfers`, in the first term after the reshuffle.
+- **The first 5 s of a new network are slow**, and slower at a higher load. The shards then remember no run, and the processes' heaps grow. The cause was not isolated.
+- **The capacity is lower than without a price.** With 3 million accounts and 28,000/s, once each, 14,800/s settled at 51 µs, against the whole load at 25 µs.
+
+One profile of all validators at 25,000/s shows little to gain from fewer fetches. Proving took 2% of the CPU time, handling the responses 4%, and attaching them 4%, for all transfers together.
+Checking leaves took 4%, decoding fragments 6%, and clearing new memory 10%.
 
 ## What stands in the way
 
