@@ -93,7 +93,10 @@ func backUpFiles(t *testing.T, paths ...string) (restore func()) {
 func TestS28ValidatorCompletesItsKeyReplacementWithoutTheCommand(t *testing.T) {
 	t.Parallel()
 	n := startOpenNetwork(t, 4, "--committees", "1")
-	configPath, apiURL, _ := n.joinValidator()
+	configPath, apiURL, joinEpoch := n.joinValidator()
+	for _, founder := range n.Validators { // "next-keys" may read the registry from any of them.
+		n.waitForEpoch(founder.APIURL, joinEpoch)
+	}
 	o, process := n.newKeyOperator(configPath), startProcess(t, "validator", "--config", configPath)
 	require.NoError(t, os.WriteFile(o.GetNextKeyFile(), nil, 0o600)) // As a killed "next-keys" leaves it.
 	first := o.prepareNextKeys()
