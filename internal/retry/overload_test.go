@@ -100,3 +100,20 @@ func TestL6BacklogForAStalledDestinationDrainsWithinTenSeconds(t *testing.T) {
 	f.RunFor(stallDuration + 10*time.Second)
 	require.Equal(t, payerCount*payerRate*int(loadDuration/time.Second), len(f.isFinal))
 }
+
+func TestStalledDestinationDelaysNoBacklogOfOneThatHasRecovered(t *testing.T) {
+	const stallDuration = 9 * time.Second
+	f := newFixture(t)
+	endTimes := []time.Duration{40 * time.Second, 5*time.Second + stallDuration}
+	f.getBusyReason = func(transfer *Transfer) salvorav1.BusyReason {
+		if f.Elapsed() < endTimes[transfer.PayeeShard] {
+			return salvorav1.BusyReason_BUSY_REASON_DESTINATION
+		}
+		return 0
+	}
+	f.addLoad("stalled", 1000, 0, 20*time.Second)
+	f.payeeShard = 1
+	f.addLoad("recovered", 100, 5*time.Second, 15*time.Second)
+	f.runUntilDone()
+	require.Less(t, f.maxLatencies["recovered"], stallDuration+3*time.Second)
+}

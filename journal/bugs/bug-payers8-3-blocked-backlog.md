@@ -7,4 +7,4 @@ At the tester's commit, that least value was also only 256.
 
 **Fix.** The size grows from the least window. In the test's fixture, the backlog drains in 10 s instead of 12, second by second as with d197c9fd (simulated).
 
-**Test.** `TestL6BacklogForAStalledDestinationDrainsWithinTenSeconds`. Without the fix, 37,770 of its 50,000 transfers were final in time.
+**Test.** `TestL6BacklogForAStalledDestinationDrainsWithinTenSeconds`. Without the fix, 37,770 of its 50,000 transfers were final in time. The script was right once.

@@ -103,6 +103,9 @@ func (t *Submitter) Submit(ctx context.Context, transfer *protocol.Transfer, obs
 		Transfer: retry.Transfer{Subject: receipt.NewSubject(transfer), Signed: transfer, Shard: t.reader.Session.GetOwner(transfer.Payer)},
 		ctx:      ctx, observer: observer,
 	}
+	if len(transfer.Payments) == 1 {
+		s.PayeeShard = t.reader.Session.GetOwner(transfer.Payments[0].Payee)
+	}
 	t.watchTokens(s, after)
 	s.Owner = s
 	codec.WithEncoding(transfer.Code, func(encoding []byte) { s.encoding = append(s.encoding, encoding...) })
