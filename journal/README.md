@@ -518,6 +518,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A wrong charge during an upgrade's notice](bugs/bug-payer4-8-charge-during-notice.md)
 - [An idempotency key that equaled a file could not pay after a move](bugs/bug-payer4-9-name-equals-a-file.md)
 - [payers8-3: a payee's stall expired transfers that d197c9fd settled](bugs/bug-payers8-3-blocked-backlog.md)
+- [payers8-6: a stalled committee starved the transfers to one that had recovered](bugs/bug-payers8-6-destinations-share-a-flow.md)
 - [A payment just before a correction's marker lost its conflict](bugs/bug-payment-before-a-corrections-marker.md)
 - [Markers let rows be paid twice under another name (payouts6-1 to -5)](bugs/bug-payouts6-1-ledger-overrides-journal.md)
 - [`--outcomes` kept the `paid` rows of another payer](bugs/bug-payouts6-10-outcomes-of-another-payer.md)

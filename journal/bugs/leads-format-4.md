@@ -22,3 +22,13 @@ Independent testers (models) of d197c9fd left these. None has a script. "Read" m
 - Halts of 29 and 50 hours, with shifted clocks, gave right answers afterwards.
 
 Nobody has tried real systemd, a whole epoch of 30 minutes, an upgrade of the account price, a seller across a move, or a rollback during a retirement.
+
+## From the checks of version 5
+
+Independent testers (models) read these, and did not reproduce them.
+
+- The limit on staged credits (c8fb29ed) has no version, so new voters could refuse a proposal of an honest d197c9fd leader after dropped credits.
+- The adversary's documentation says that no rule reads a false load report, but one now delays the release of holds.
+- One payer near saturation had a median of 4.7 s, against 1.4 s with d197c9fd's client (one run, on different cores).
+- A payout that began over 23 hours ago and is read in part may look unfinished for good.
+- Not tried on processes: wrong leaves or hints, conflict proofs, late withdrawals of signals, terms of 5 minutes, and an overload that lasts until transfers expire.

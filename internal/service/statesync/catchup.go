@@ -40,7 +40,8 @@ func (c *Chain) startCatchUp() {
 		c.discardDownload() // It was of the head of a shard that has resumed.
 	}
 	prefersRecent := c.policy.prefersRecent(c.service.root, c.state.Header(), c.findRecentHeader()) && !c.store.blocks.hasBlockAt((finalHeight+record.Head.Height)/2)
-	if c.download != nil || prefersRecent || c.policy.needsSnapshot(c.loop.Elapsed(), c.service.root, c.store.shard, finalHeight, next != nil) {
+	if c.download != nil || prefersRecent || c.policy.needsSnapshot(c.loop.Elapsed(), c.service.root, c.store.shard, finalHeight, next != nil) ||
+		c.policy.detectMissingBlocks(c.loop.Elapsed(), finalHeight, next != nil, c.findRecentHeader()) {
 		c.continueDownload()
 	}
 	if isWithinReach && c.imported == nil && (c.download == nil || c.download.isStalled) {

@@ -40,6 +40,9 @@ type syncPolicy struct {
 	hasRecentFailed bool
 	// lacksCheckpoints is set when peers have refused every checkpoint, as they do after each has downloaded a recent state.
 	lacksCheckpoints bool
+	// The chain has lacked the block after stuckHeight since stuckTime, although a recent state was ahead of it.
+	stuckHeight protocol.Height
+	stuckTime   time.Duration
 }
 
 // needsSnapshot reports whether a chain at finalHeight should give up on blocks. Measuring the lag covers
@@ -60,6 +63,17 @@ func (p *syncPolicy) needsSnapshot(now time.Duration, root *rootchain.State, sha
 	isTooSlow := p.windowLag > 0 && lag >= p.windowLag-p.windowLag/minLagReductionDivisor
 	p.windowLag, p.windowEnd = lag, now+max(lagWindow, p.downloadDuration)
 	return isTooSlow
+}
+
+// detectMissingBlocks reports, once in each lagWindow, that no peer has supplied the block after finalHeight. Holders
+// of recent states may have none since the newest checkpoint, so the next download is of recent, which may be nil.
+func (p *syncPolicy) detectMissingBlocks(now time.Duration, finalHeight protocol.Height, hasNextBlock bool, recent *protocol.ShardHeader) bool {
+	isStuck := !hasNextBlock && recent != nil && recent.Height > finalHeight && finalHeight == p.stuckHeight && p.stuckTime > 0
+	if isStuck && now < p.stuckTime+lagWindow {
+		return false
+	}
+	p.stuckHeight, p.stuckTime, p.lacksCheckpoints = finalHeight, now, p.lacksCheckpoints || isStuck
+	return isStuck
 }
 
 func (p *syncPolicy) recordDownload(duration time.Duration) {

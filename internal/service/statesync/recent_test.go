@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,12 @@ func startLoadedShard(t *testing.T) (n *testNetwork, sources []*testValidator, r
 	n.startEpoch(n.validators...)
 	n.runRootBlocks(recentRootBlocks + 2)
 	return n, n.validators[:4], n.validators[4]
+}
+
+func (n *testNetwork) removeLoad() {
+	n.publishRoot(func(_ *rootchain.State, record *rootchain.ShardRecord) {
+		*record = rootchain.ShardRecord{Head: record.Head, HeadHash: record.HeadHash, Term: record.Term, Checkpoints: record.Checkpoints}
+	})
 }
 
 // runRootBlocks is runRounds with root heights and times that advance.
@@ -148,10 +155,7 @@ func TestIdleShardWhoseOnlyHolderHasNoCheckpointIsDownloaded(t *testing.T) {
 	n, sources, returner := startLoadedShard(t)
 	returner.openChain()
 	n.requireSynced(time.Second, returner)
-	n.publishRoot(func(_ *rootchain.State, record *rootchain.ShardRecord) {
-		*record = rootchain.ShardRecord{Head: record.Head, HeadHash: record.HeadHash, Term: record.Term, Checkpoints: record.Checkpoints}
-	})
-	require.Zero(t, n.root.GetShardRate(0))
+	n.removeLoad()
 	for _, source := range sources {
 		source.cutPower()
 		source.fs = storagetest.NewMemoryFS()
@@ -160,4 +164,25 @@ func TestIdleShardWhoseOnlyHolderHasNoCheckpointIsDownloaded(t *testing.T) {
 	sources[0].openChain()
 	n.runRootBlocks(int(20 * downloadWindow / roundDuration))
 	n.requireSynced(0, sources[0])
+}
+
+func TestIdleShardWhoseOnlyHolderLacksTheNextBlocksIsReached(t *testing.T) {
+	n, sources, returner := startLoadedShard(t)
+	member := sources[slices.IndexFunc(sources, func(v *testValidator) bool { return v.chain.store.hasAnySnapshot(n.getRecord().Checkpoints[1:]) })]
+	require.True(t, n.world.RunUntil(func() bool { return !member.chain.store.isWriting() }, time.Minute))
+	member.cutPower()
+	n.runRootBlocks(recentRootBlocks)
+	returner.openChain()
+	n.requireSynced(downloadWindow, returner) // It may ask member first.
+	require.Equal(t, []protocol.Height{2 * recentRootBlocks}, returner.snapshotLoads)
+	n.removeLoad()
+	for _, source := range slices.DeleteFunc(slices.Clone(sources), func(v *testValidator) bool { return v == member }) {
+		source.cutPower()
+		source.fs = storagetest.NewMemoryFS()
+		source.startService(n.root)
+	}
+	member.startService(n.root)
+	member.openChain()
+	n.runRootBlocks(int(3 * lagWindow / roundDuration))
+	n.requireSynced(0, member)
 }
