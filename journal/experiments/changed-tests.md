@@ -538,11 +538,11 @@ Each verdict is that of an independent tester (a model) who had not written the 
 | `TestHandlerWithoutASuccessfulResponseCostsNothing` | One case had required x4026-1 | Sound, but no case has a deadline that expires during the handler |
 | The simulator's healing | Beside an adversary, a step gets its 60 s again after a restart by new keys or by an I/O error that was armed earlier | Read by a developer (a model) who had not written it. Sound: the limit counts from the last fault. |
 | The simulator's data loss | It spares a faulty machine while more than a fifth count as faulty | Likewise. That state is outside the assumptions. |
-| The simulator's check of an outdated stop, and of leases across a change of keys | See [its design](../decisions/simulator-changes.md) | Not checked |
-| `TestFeedFromOffsetsReadsBlocksThatOnlyTheGatewayHas` | Its new last part follows every gap, and requires that the cursor advances. As the head advances, more blocks need the lost archive: 13 of 32 loaded runs had failed, and none of 32 does. | Not checked |
-| `TestGatewayForwardsAStreamMessageThatExceedsOneBatch` | If its second stream reaches the liar again, it repeats that stream at the honest node. That happened once, and in none of 32 loaded runs. By reading, the honest node counted as slow. | Not checked. It no longer requires that the second stream avoids the liar. |
-| `TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce` | Its last run adds `--new` if it is refused as an ambiguous correction | Not checked |
-| `TestCreationTimeHidesNoMarkerAndNoRowWithoutAName`, `TestMarkersAreStable` | The first has its old assertion for missing debits, and expects the changed file's error otherwise. The second has the new marker. | Not checked |
+| The simulator's check of an outdated stop, and of leases across a change of keys | See [its design](../decisions/simulator-changes.md) | The stop: as strict, because the next block's version is still checked. Leases: dropping them models a closed connection, but a lease report is exempt from a check for four link delays after a key change. |
+| `TestFeedFromOffsetsReadsBlocksThatOnlyTheGatewayHas` | Its new last part follows every gap, and requires that the cursor advances. As the head advances, more blocks need the lost archive: 13 of 32 loaded runs had failed, and none of 32 does. | Sound. It allows more than one gap, but still requires the later transfer. |
+| `TestGatewayForwardsAStreamMessageThatExceedsOneBatch` | If its second stream reaches the liar again, it repeats that stream at the honest node. That happened once, and in none of 32 loaded runs. By reading, the honest node counted as slow. | **Weaker**: it passes if the gateway never avoids the liar, and the cause of the one failure is only inferred. The batch assertions are unchanged. |
+| `TestS7EditedKilledAndOverlappingRunsPayEachInvoiceOnce` | Its last run adds `--new` if it is refused as an ambiguous correction | Slightly weaker: a needless refusal of the last run passes. The balances are checked as before. |
+| `TestCreationTimeHidesNoMarkerAndNoRowWithoutAName`, `TestMarkersAreStable` | The first has its old assertion for missing debits, and expects the changed file's error otherwise. The second has the new marker. | As strict |
 
 ## Tests that depended on one draw
 
@@ -550,25 +550,44 @@ Protocol version 5 redrew committees and leaders. Each test below now holds on 1
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestL3DeadLeaderIsReplacedWithinOneSecond` | The dead leader's votes are lost too. They had made the successor wait for a block in transit, so that the second ended within 1 ms of a root block. That case is now `TestL3LeaderThatOnlyVotesIsReplacedWithinOneSecondOfRootBlocks`, with four root blocks. | Not checked |
-| `TestL3BackupsSubmitTheCertificatesThatALeaderWithholds` | It measures from the first header that a backup submits. A shard leader that also led the root had withheld nothing during the unmeasured payment. | Not checked |
-| `TestMemberThatIsFastAgainVotesWithinTheEpoch` | The slow member leads no term of epoch 0. Otherwise the upper of two measurements, from before its slowdown, was its capacity. | Not checked |
-| `TestFetchPassesRelaysThatAFifthFloods` | The other holders are asked for a height that they lack. They had charged the requester for segments that the test then erased. The main cause was [a bug](../bugs/bug-relay-starves-itself.md). | Not checked |
-| `TestRootKeepsAdvancingWhileItsQuorumNeedsWeakMembers` | It waits until all weak members have stopped voting. It no longer counts a new epoch's root, which needs a member that was spare, as a member that stops. | Not checked |
-| `TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator` | Directed restarts replace seed 700185. The limits are 40 s for a fix and 70 s for the bound; they were 60 s and 65 s from the healing. | Not checked |
-| The four seeds in `combined_test.go` | [New seeds](../decisions/simulator-changes.md) that fail without each fix. The old ones pass on version 5. | Not checked |
+| `TestL3DeadLeaderIsReplacedWithinOneSecond` | The dead leader's votes are lost too. They had made the successor wait for a block in transit, so that the second ended within 1 ms of a root block. That case is now `TestL3LeaderThatOnlyVotesIsReplacedWithinOneSecondOfRootBlocks`, with four root blocks. | As strict together. The second test counts root blocks, and its timeout is 250 ms longer. |
+| `TestL3BackupsSubmitTheCertificatesThatALeaderWithholds` | It measures from the first header that a backup submits. A shard leader that also led the root had withheld nothing during the unmeasured payment. | As strict: the same limit on five payments, which now certainly follow a withheld header |
+| `TestMemberThatIsFastAgainVotesWithinTheEpoch` | The slow member leads no term of epoch 0. Otherwise the upper of two measurements, from before its slowdown, was its capacity. | The same assertions. A member that has led in epoch 0 is no longer covered. |
+| `TestFetchPassesRelaysThatAFifthFloods` | The other holders are asked for a height that they lack. They had charged the requester for segments that the test then erased. The main cause was [a bug](../bugs/bug-relay-starves-itself.md). | As strict. The charge for erased segments came from the test, and the bug has a test of its own. |
+| `TestRootKeepsAdvancingWhileItsQuorumNeedsWeakMembers` | It waits until all weak members have stopped voting. It no longer counts a new epoch's root, which needs a member that was spare, as a member that stops. | **Weaker.** The old test showed real behavior: a new epoch's root can lack a quorum of voters until a stall. Only the 25 blocks in 25 s now bound that, and the known issues omit it. The weak members also get twice the time to stop. |
+| `TestRestartAtTheEndOfAnEpochWaitsOnceForASilentValidator` | Directed restarts replace seed 700185. The limits are 40 s for a fix and 70 s for the bound; they were 60 s and 65 s from the healing. | Stricter for a fix, and it tries 11 restart times. The bound is 5 s looser. |
+| The four seeds in `combined_test.go` | [New seeds](../decisions/simulator-changes.md) that fail without each fix. The old ones pass on version 5. | Right: a seed that passes without its fix tests nothing. The reviewer did not repeat the runs without the fixes. |
 
 ## Tests that depended on a race
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestClusterFindsItsValidatorsAfterARename` | It pauses the validator first, and kills it through the new name. In one loaded run, the validator had created the old directory again. | Not checked |
-| `TestFloodingClientIsRefusedAndOthersPay` | Unchanged, but its network verifies each repeated forgery once. That work had stalled the simulation's only thread. With four copies on two busy cores, 2 of 16 runs had failed, and 12 runs now took under 2 s each. | Not checked |
-| `TestS6RevertedValidatorsContinueTheChainOfOneHolder` and three tests in `nextkeys_test.go` | Before a disk snapshot, they wait until every thread has stopped, instead of 100 ms. No failure was seen. | Not checked |
-| `TestParallelSendsBounceThroughReshufflesAndFailures` | Unchanged, but `apitest` pauses for at most one round after a slow step. Its steps had grown to 20 s, with one block each. With the race detector on a sixth of a core, 4 of 8 runs failed before, and none of 8 after. | Not checked |
-| `TestUnfairScoreDisconnectedCommitteeLosesOnlyItsLeadersWorkShare`, `TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay` | Each failed on 3-4 of 8 other draws at version 4. The first now disconnects after the first term, which never counts as failed. The second waits for the absence, which takes up to two runs, and bounds that wait. Both hold on 16 draws. | Not checked |
-| `TestClusterThatStoppedBeforeItsFirstBlockMigrates` | Its started validator now has a data directory, and the case without one is refused | Not checked |
-| `auditBalances`, `TestS6RunningChainShowsItsProofToARetiredKey` | Each failed once at a load average above 100. An audit must now be newer than its call, and the second test waits until every peer has retired the key. A lagging node is the inferred cause of both. | Not checked |
-| The published vectors, the pinned assignment hashes, and four scenarios | The first two stay at version 4. The scenarios' rehearsed upgrade is now to version 6. | Not checked |
-| `TestS28ValidatorCompletesItsKeyReplacementWithoutTheCommand` | It waits until every founder has the epoch that lists the joiner. In one loaded run, `next-keys` found no such validator; a lagging node is the inferred cause. | Not checked |
-| `TestS27AddedValidatorsFormAFurtherCommittee` | Each of its 13 moves has the 90 s that all had shared. They end after 40-41 epochs, about 65 s (measured). One loaded run had not finished after 54 epochs, for an unknown reason. | Not checked. **Weaker** for the total time. |
+| `TestClusterFindsItsValidatorsAfterARename` | It pauses the validator first, and kills it through the new name. In one loaded run, the validator had created the old directory again. | As strict for the lookup. It never required that a running validator survives the rename. |
+| `TestFloodingClientIsRefusedAndOthersPay` | Unchanged, but its network verifies each repeated forgery once. That work had stalled the simulation's only thread. With four copies on two busy cores, 2 of 16 runs had failed, and 12 runs now took under 2 s each. | As strict for the refusals. It no longer covers the CPU time of repeated forgeries. |
+| `TestS6RevertedValidatorsContinueTheChainOfOneHolder` and three tests in `nextkeys_test.go` | Before a disk snapshot, they wait until every thread has stopped, instead of 100 ms. No failure was seen. | As strict |
+| `TestParallelSendsBounceThroughReshufflesAndFailures` | Unchanged, but `apitest` pauses for at most one round after a slow step. Its steps had grown to 20 s, with one block each. With the race detector on a sixth of a core, 4 of 8 runs failed before, and none of 8 after. | As strict: no assertion or timeout has changed |
+| `TestUnfairScoreDisconnectedCommitteeLosesOnlyItsLeadersWorkShare`, `TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay` | Each failed on 3-4 of 8 other draws at version 4. The first now disconnects after the first term, which never counts as failed. The second waits for the absence, which takes up to two runs, and bounds that wait. Both hold on 16 draws. | The first is as strict. The second's limit for the detection is looser: 32 root blocks and one sample interval, instead of two intervals. The other draws show that the old limit was wrong. |
+| `TestClusterThatStoppedBeforeItsFirstBlockMigrates` | Its started validator now has a data directory, and the case without one is refused | Stricter |
+| `auditBalances`, `TestS6RunningChainShowsItsProofToARetiredKey` | Each failed once at a load average above 100. An audit must now be newer than its call, and the second test waits until every peer has retired the key. A lagging node is the inferred cause of both. | The audit is stricter. The second has the same assertions, but omits a lagging peer, and its cause is unproved. |
+| The published vectors, the pinned assignment hashes, and four scenarios | The first two stay at version 4. The scenarios' rehearsed upgrade is now to version 6. | As strict for version 4. **A gap:** no vector or hash pins version 5, and no scenario upgrades from 4 to 5. |
+| `TestS28ValidatorCompletesItsKeyReplacementWithoutTheCommand` | It waits until every founder has the epoch that lists the joiner. In one loaded run, `next-keys` found no such validator; a lagging node is the inferred cause. | The same assertions. The wait hides that `next-keys` can fail just after a join, which an operator can meet too. |
+| `TestS27AddedValidatorsFormAFurtherCommittee` | Each of its 13 moves has the 90 s that all had shared. They end after 40-41 epochs, about 65 s (measured). One loaded run had not finished after 54 epochs, for an unknown reason. | **Weaker**, and nothing shows that the old test was wrong: 14 times the time passes, and the slow run is unexplained. A limit in epochs would keep the bound on a loaded machine. |
+
+## Tests that changed with version 5 and its fixes
+
+An independent tester (a model) read these diffs, and ran none of the tests. It also gave the verdicts in the two sections above, and in the last five rows before them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Two tests in `incarnation_test.go`, two assertions in `divergence_test.go` | They ask whether the first incarnation is void, not whether it has changed | As strict. The first two run at both versions. |
+| The tests of operator5-4, operator5-1, operator4-8, voided-conflicts and keys6-3, `TestRunningValidatorThatCopiesALostChainLeavesIt` | No longer expected failures | Stricter. Those of voided-conflicts, operator5-1 and operator4-8 also pin version 4. |
+| `requireInadmissible`, `verifyBlock` | The faulty block is otherwise valid, and its leaves are checked | Stricter |
+| `TestMemberBoundsTheProofsThatItHoldsForOneClient` | 12 payees in a transfer, because wide ones now stop at the member's window | As strict: the same bound |
+| `TestMemberFetchesOneFullWitnessOfAPayerAheadOfTheBlocks` | Became `TestMemberHoldsABoundedSizeOfHeavyWitnessesAheadOfTheBlocks` | **Weaker** for one payer, on purpose: 0.87 MB of forwarded witnesses instead of one witness, and the requested proofs are not counted. The bound for 20 payers is new. |
+| `TestWindowExcludesNeitherAWideTransferBehindSmallerOnesNorSinglePayments` | Rewritten for the shared window | As strict for the new rule. The wide transfer now enters after one release, not into a full window. |
+| `TestWideTransfersOfManyPayersDelayNoOtherPayer` | No longer an expected failure | Stricter: every other transfer must settle |
+| `TestDownloadIsParallelWithoutDuplicates` | `maxChunkSources+2` members instead of 8 | As strict: that was 8 |
+| `TestThrottledLeaderLimitsItsRateAndKeepsItsTerm` | One cohort | The same assertions, and it still requires the throttle. The default of four cohorts is no longer covered here. |
+| The fixture of `retry`, `TestSlowRootDoesNotProlongAnOverload`, and two tests with renamed fields | Proofs have a root timestamp. The test reads the queues, with the same 1 s. | As strict |
+| `signaturecache_test.go` | It follows the cache's sets and the new `ComputeHints` | As strict, with new cases |
+| `TestMarkersAreStable`, `TestS7InterleavedPayoutsDoNotAffectEachOther` | The marker has a checksum. The second keeps its seeds. | As strict. The exemptions for mixed releases apply only to the new test beside it. |
