@@ -281,6 +281,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [K7: a gateway can omit an event](bugs/bug-k7-gateway-omits-events.md)
 - [K8: a resumed payment stayed unknown](bugs/bug-k8-resumed-payment-unknown.md)
 - [keys6: what a check of the key and clock fixes found](bugs/bug-keys6-check-of-the-key-fixes.md)
+- [A kill just after a paid Go handler charged its request twice](bugs/bug-kill-after-a-paid-handler.md)
 - [A feed reported a late payment as pruned](bugs/bug-late-event-reported-as-pruned.md)
 - [The beacon did not grow with the network](bugs/bug-lead-1-beacon-does-not-grow.md)
 - [A banned leader kept its term](bugs/bug-lead-2-banned-leader-keeps-term.md)
@@ -519,6 +520,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [An idempotency key that equaled a file could not pay after a move](bugs/bug-payer4-9-name-equals-a-file.md)
 - [payers8-3: a payee's stall expired transfers that d197c9fd settled](bugs/bug-payers8-3-blocked-backlog.md)
 - [payers8-6: a stalled committee starved the transfers to one that had recovered](bugs/bug-payers8-6-destinations-share-a-flow.md)
+- [Payouts paid twice beside unrelated files and rows of d197c9fd (payers8-1, 2, 4 and 5)](bugs/bug-payers8-payouts-beside-other-files.md)
 - [A payment just before a correction's marker lost its conflict](bugs/bug-payment-before-a-corrections-marker.md)
 - [Markers let rows be paid twice under another name (payouts6-1 to -5)](bugs/bug-payouts6-1-ledger-overrides-journal.md)
 - [`--outcomes` kept the `paid` rows of another payer](bugs/bug-payouts6-10-outcomes-of-another-payer.md)

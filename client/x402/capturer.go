@@ -50,7 +50,10 @@ func startCapturer(server *Server) *capturer {
 	repeatTask(c.planCaptures)
 	// An idle server must learn of an upgrade too. The next tick repeats a failed read.
 	repeatTask(func() { _ = server.options.Ledger.RefreshPrices(c.ctx) })
-	repeatTask(server.store.flushRecords)
+	repeatTask(func() {
+		server.queueFinished(captureTick)
+		server.store.flushRecords()
+	})
 	return c
 }
 

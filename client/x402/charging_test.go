@@ -279,3 +279,30 @@ func TestFreeRedirectOfAVoucherDoesNotLeadToASecondHold(t *testing.T) {
 	statuses := []int{f.fetchStatus(agent, listener.URL+"/"), f.fetchStatus(agent, listener.URL+"/?moved"), f.fetchStatus(agent, listener.URL+"/?moved")}
 	require.Equal(t, []int{http.StatusOK, http.StatusPaymentRequired, http.StatusOK}, statuses)
 }
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+// net/http sends a short response only after the handler has returned.
+func TestKillAfterTheHandlerLeavesTheRepetitionFree(t *testing.T) {
+	f, filesystem, isKilled := newFixture(t, x402.ServerOptions{}), storagetest.NewMemoryFS(), false
+	hold := f.openHold(client.HoldOptions{Amount: 100})
+	f.restartOnFS(filesystem)
+	f.server.Load().StopTasks()
+	agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}, Base: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		recorder := httptest.NewRecorder()
+		f.server.Load().RequirePayment(price, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(recorder, request)
+		if recorder.Code != http.StatusOK || isKilled {
+			return recorder.Result(), nil
+		}
+		require.NoError(t, f.server.Load().SyncQueuedRecords())
+		isKilled = true
+		f.restartOnFS(filesystem.Clone())
+		return nil, io.ErrUnexpectedEOF
+	})})
+	_, err := agent.Get(f.url) //nolint:bodyclose // There is no response.
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.Equal(t, http.StatusOK, f.fetchStatus(agent, f.url))
+	require.EqualValues(t, price, f.requireCaptured(hold))
+}

@@ -6,3 +6,11 @@ import "github.com/salvora/salvora/internal/platform/storage"
 func NewServerOnFS(options ServerOptions, filesystem storage.FS) (*Server, error) {
 	return newServer(options, func(storage.FS) storage.FS { return filesystem })
 }
+
+// StopTasks ends the periodic tasks of s.
+func (s *Server) StopTasks() { s.capturer.stop() }
+
+// SyncQueuedRecords returns once every record that s has queued is durable.
+func (s *Server) SyncQueuedRecords() error {
+	return s.store.updateBatch(func(next *batch) { next.needsSync = true }).waitForSync()
+}

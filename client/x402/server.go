@@ -82,6 +82,8 @@ type Server struct {
 
 	mutex    sync.Mutex
 	sessions map[string]*session // By hold id.
+	// finished has the time of the latest end of a request that the store may lack.
+	finished map[*session]time.Time
 }
 
 // NewServer loads the vouchers in options.Directory, without waiting for the ledger. The caller must Close it.
@@ -99,7 +101,7 @@ func newServer(options ServerOptions, wrapFS func(storage.FS) storage.FS) (*Serv
 	options.CaptureInterval, options.CaptureMargin = cmp.Or(options.CaptureInterval, DefaultCaptureInterval), cmp.Or(options.CaptureMargin, DefaultCaptureMargin)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	captureKey := protocol.Address(options.CaptureKey.Public())
-	s := &Server{options: options, holdReads: semaphore.NewWeighted(maxHoldReads), capacityWait: semaphore.NewWeighted(1), sessions: map[string]*session{}, offer: requirements{
+	s := &Server{options: options, holdReads: semaphore.NewWeighted(maxHoldReads), capacityWait: semaphore.NewWeighted(1), sessions: map[string]*session{}, finished: map[*session]time.Time{}, offer: requirements{
 		Scheme: scheme, Network: formatNetwork(options.Ledger.GetNetworkID()), Asset: asset, PayTo: *cmp.Or(options.PayTo, &captureKey),
 		MaxTimeoutSeconds: int(protocol.ExecutionWindow.Seconds()),
 		Extra:             extra{CaptureKey: captureKey, CaptureMarginSeconds: uint32(math.Ceil(options.CaptureMargin.Seconds()))},
@@ -141,6 +143,7 @@ func (s *Server) CaptureAll(ctx context.Context) error { return s.capturer.captu
 // the HTTP server down first.
 func (s *Server) Close() error {
 	s.capturer.stop()
+	s.queueFinished(0)
 	return s.store.close()
 }
 
@@ -377,5 +380,19 @@ func (s *Server) finishRequest(request *paidRequest, isAnswered bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	request.finishRequest(isAnswered)
-	s.store.queueRecord(&request.session.sessionRecord, false) // If it is lost, the voucher buys one repetition.
+	s.finished[request.session] = time.Now()
+}
+
+// queueFinished records the ends of the requests that finished at least minAge ago. net/http sends a short response only after its
+// handler has returned, and a kill until then must leave the voucher repeatable. If an end is lost, it buys one repetition.
+func (s *Server) queueFinished(minAge time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for session, finishTime := range s.finished {
+		if time.Since(finishTime) >= minAge {
+			if delete(s.finished, session); s.sessions[session.Hold] == session {
+				s.store.queueRecord(&session.sessionRecord, false)
+			}
+		}
+	}
 }
