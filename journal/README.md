@@ -521,6 +521,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [payers8-3: a payee's stall expired transfers that d197c9fd settled](bugs/bug-payers8-3-blocked-backlog.md)
 - [payers8-6: a stalled committee starved the transfers to one that had recovered](bugs/bug-payers8-6-destinations-share-a-flow.md)
 - [Payouts paid twice beside unrelated files and rows of d197c9fd (payers8-1, 2, 4 and 5)](bugs/bug-payers8-payouts-beside-other-files.md)
+- [A correction without a marker lost its conflict (review9-1, 2 and 3)](bugs/bug-review9-correction-loses-its-conflict.md)
 - [A payment just before a correction's marker lost its conflict](bugs/bug-payment-before-a-corrections-marker.md)
 - [Markers let rows be paid twice under another name (payouts6-1 to -5)](bugs/bug-payouts6-1-ledger-overrides-journal.md)
 - [`--outcomes` kept the `paid` rows of another payer](bugs/bug-payouts6-10-outcomes-of-another-payer.md)

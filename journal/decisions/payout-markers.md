@@ -27,9 +27,9 @@ After 60 s of block time, no row of the old file can execute. The correction the
 1. **One file signs.** All files without a name count as one name here. A row is signed only under the name's latest marker, and no marker permits rows while those of another file can execute.
 2. **A row has one owner:** the lineage of the last marker before it that permits rows, unless that file was already finished.
 3. **A marker changes only the lineage that it states.** The current file, the progress, the charge and the late payments of a lineage follow from its own markers and rows.
-4. **A file joins a lineage that has paid rows only by evidence:** its own marker, or `--resume` with a common row or that lineage's path. [An ambiguous correction](../../docs/payers.md#files-without-a-name) is refused.
+4. **A file joins a lineage that has paid rows only by evidence:** its own marker or journal entry, or `--resume` with a common row or that lineage's path. [An ambiguous correction](../../docs/payers.md#files-without-a-name) is refused.
 5. **Missing evidence finishes nothing.** The journal only adds reasons to stop. An entry replaces the wait for another payout only while it has that payout's rows.
-6. **A conflict is durable.** A correction that sees a late payment commits its marker before it reports that. Until it has one, its journal entry states the last debit that it had read.
+6. **A conflict is durable.** A correction that sees a late payment commits its marker before it reports that. Until it has one, its journal entry states its lineage and the last debit that it had read. Only a marker ends that, [and no success of another run](../bugs/bug-review9-correction-loses-its-conflict.md).
 
 A lineage's id is a hash of its first marker's id. One that continues a file of d197c9fd takes the hash of a paid row's id instead, which the replaced file has too.
 

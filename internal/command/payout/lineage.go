@@ -34,12 +34,20 @@ func (l *lineage) isCurrent(rows rowsTag) bool { return l.latest != nil && l.lat
 
 func (l *lineage) hasPaidRows() bool { return l.lastPaidIndex > 0 || l.hasUnmarkedRows }
 
-// selectLineage sets the lineage of the file from the first evidence that exists: its marker, common rows, or inferLineage.
+// selectLineage sets the lineage of the file from the first evidence that exists: its marker, its journal entry, common rows, or inferLineage.
 func (r *run) selectLineage() error {
 	h := r.history
 	if r.lineage, r.canReplace = h.findLineage(r.rowsTag), r.IsResume; r.lineage != nil || r.Name != "" {
 		r.lineage = cmp.Or(r.lineage, h.initial)
 		return nil
+	}
+	for _, v := range r.versions {
+		if r.isOwnVersion(v) && r.isPendingEntry(v) && v.LineageID != nil && h.lineages[*v.LineageID] != nil {
+			r.lineage = h.lineages[*v.LineageID]
+			// A lineage with paid rows and a newer marker may have a later correction, which only IsResume replaces.
+			r.canReplace = r.IsResume || !r.lineage.hasPaidRows() || r.lineage.latest.debit.Index <= *v.SeenIndex
+			return nil
+		}
 	}
 	r.lineage = &lineage{id: computeLineageID(h.getNextMarkerID())}
 	related := make(map[*lineage]bool)

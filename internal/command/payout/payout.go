@@ -126,8 +126,12 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 	}
 	r.rowsTag = r.version.getRowsTag()
 	err := r.payRows(ctx)
-	if r.isNewEntry && errors.Is(err, ErrOtherPayout) { // It has stopped after its marker, so nothing is left to repeat.
-		_ = r.version.removeEntry() // The journal may have refused it.
+	if r.isNewEntry && errors.Is(err, ErrOtherPayout) { // Nothing is left to repeat. The journal may have refused the entry.
+		if r.isPendingEntry(r.version) {
+			_ = r.version.markFinished()
+		} else {
+			_ = r.version.removeEntry()
+		}
 	}
 	isFileAmbiguous := errors.Is(err, ErrOtherFile) || errors.Is(err, ErrChangedFile) || errors.Is(err, ErrAmbiguousCorrection)
 	if !isFileAmbiguous {
@@ -184,6 +188,11 @@ func (r *run) payRows(ctx context.Context) (err error) {
 		if err := r.checkIntent(ctx); err != nil {
 			return err
 		}
+		if r.mayHaveLatePayments() { // Any later step can stop the run before its marker.
+			if err := r.addEntry(ctx); err != nil {
+				return err
+			}
+		}
 		if r.isPlanChecked = true; r.plan.checkOutcomes() != nil {
 			return nil
 		}
@@ -238,7 +247,9 @@ func (r *run) addEntry(ctx context.Context) error {
 	}
 	r.hasEntry, r.isNewEntry = true, !slices.ContainsFunc(versions, r.isOwnVersion)
 	if r.isPendingCorrection() {
-		r.version.SeenIndex = &r.start.lastIndex
+		if r.version.SeenIndex = new(r.findSeenIndex(versions)); r.lineage.latest != nil {
+			r.version.LineageID = &r.lineage.id
+		}
 	}
 	r.OnWarning(r.store.addVersion(r.version, r.plan.rows))
 	return nil

@@ -110,11 +110,6 @@ func (r *run) isListed(h *history) bool {
 }
 
 func (r *run) awaitOtherFile(ctx context.Context) error {
-	if r.isPendingCorrection() && r.lineage.latest != nil { // The replaced file can still pay during the wait, which may be interrupted.
-		if err := r.addEntry(ctx); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
 	const reason = "another file, which can have equal rows, is being paid"

@@ -39,8 +39,10 @@ type version struct {
 	UsesMarkers bool `json:"markers"`
 	IsSending   bool `json:"sending"`
 	IsFinished  bool `json:"finished"`
-	// SeenIndex is the payer's last debit when the file first ran as a correction. It counts until that correction may sign rows.
+	// SeenIndex is the payer's last debit when the file first ran as a correction. It counts while isPendingEntry holds.
 	SeenIndex *protocol.DebitIndex `json:"seen_index,omitempty"`
+	// LineageID is that of the file which the correction replaces, if that has a marker.
+	LineageID *lineageID `json:"lineage,omitempty"`
 	// RawName and RawFileName keep the bytes that are not UTF-8, which a JSON string cannot.
 	RawName     []byte `json:"raw_name,omitempty"`
 	RawFileName []byte `json:"raw_file,omitempty"`
@@ -123,7 +125,7 @@ func (s versionStore) addVersion(v *version, rows []Row) (err error) {
 	for _, directory := range s.directories {
 		v.path = filepath.Join(directory, versionDirectory, fmt.Sprintf("%x%s", hash[:16], versionSuffix))
 		var stored version
-		if json.Unmarshal(readFileOrNil(v.path), &stored) == nil && (rows == nil || !stored.IsFinished && (v.SeenIndex == nil || stored.SeenIndex != nil)) {
+		if json.Unmarshal(readFileOrNil(v.path), &stored) == nil && (rows == nil || !stored.IsFinished && (v.SeenIndex == nil || stored.SeenIndex != nil && *stored.SeenIndex == *v.SeenIndex)) {
 			return v.writeRows(rows)
 		}
 		writeErr := v.writeRows(rows)
