@@ -236,6 +236,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [feeds6-3: feeds took every connection of a gateway](bugs/bug-feeds6-3-feeds-take-every-connection.md)
 - [feeds6-4: `verifyPayment` could read a payee's owner from before the proof](bugs/bug-feeds6-4-owner-read-before-the-proof.md)
 - [A gateway served invalid segments for blocks with a witness](bugs/bug-gateway-drops-witnesses.md)
+- [halt-after-revert: a root of 4 stays halted after a revert (open)](bugs/bug-halt-after-revert.md)
 - [A known root block skips its certificate](bugs/bug-history-1-cached-root-skips-certificate.md)
 - [A stalled, unrelated shard left a settled payment unknown](bugs/bug-history-10-stalled-shard-blocks-late-outcome.md)
 - [history-11: `history --checkpoint` printed nothing if its page reached an older event](bugs/bug-history-11-page-reaches-the-checkpoint.md)

@@ -20,9 +20,11 @@ func TestS27AddedValidatorsFormAFurtherCommittee(t *testing.T) {
 	n := startOpenNetwork(t, 6, "--committee-size", "3")
 	clitest.RunCommand(t, "cluster", "add", "--dir", n.Directory, "--validators", "3")
 	state := n.awaitEpoch(func(s *rootchain.State) bool { return s.CountActiveShards() == 3 })
-	for state.ShardPlan.IsBalancing { // The moves are sequential, so each has its own timeout.
-		slotCount := state.Slots.CountSlots(3)[2]
-		state = n.awaitEpoch(func(s *rootchain.State) bool { return s.Slots.CountSlots(3)[2] > slotCount || !s.ShardPlan.IsBalancing })
+	lastEpoch := state.Epoch + protocol.Epoch(90*time.Second/state.Parameters.EpochDuration) // A loaded machine lengthens the epochs.
+	for state.ShardPlan.IsBalancing {
+		require.Less(t, state.Epoch, lastEpoch, "the slots are not balanced")
+		epoch := state.Epoch
+		state = n.awaitEpoch(func(s *rootchain.State) bool { return s.Epoch > epoch })
 	}
 	require.InEpsilon(t, protocol.SlotCount/3, state.Slots.CountSlots(3)[2], 0.05)
 	clitest.RunCommand(t, "bench", "--dir", n.Directory, "--workload", "uniform", "--rate", "50", "--duration", "1s", "--skip-replay")

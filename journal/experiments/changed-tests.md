@@ -571,7 +571,7 @@ Protocol version 5 redrew committees and leaders. Each test below now holds on 1
 | `auditBalances`, `TestS6RunningChainShowsItsProofToARetiredKey` | Each failed once at a load average above 100. An audit must now be newer than its call, and the second test waits until every peer has retired the key. A lagging node is the inferred cause of both. | The audit is stricter. The second has the same assertions, but omits a lagging peer, and its cause is unproved. |
 | The published vectors, the pinned assignment hashes, and four scenarios | The first two stay at version 4. The scenarios' rehearsed upgrade is now to version 6. | As strict for version 4. **A gap:** no vector or hash pins version 5, and no scenario upgrades from 4 to 5. |
 | `TestS28ValidatorCompletesItsKeyReplacementWithoutTheCommand` | It waits until every founder has the epoch that lists the joiner. In one loaded run, `next-keys` found no such validator; a lagging node is the inferred cause. | The same assertions. The wait hides that `next-keys` can fail just after a join, which an operator can meet too. |
-| `TestS27AddedValidatorsFormAFurtherCommittee` | Each of its 13 moves has the 90 s that all had shared. They end after 40-41 epochs, about 65 s (measured). One loaded run had not finished after 54 epochs, for an unknown reason. | **Weaker**, and nothing shows that the old test was wrong: 14 times the time passes, and the slow run is unexplained. A limit in epochs would keep the bound on a loaded machine. |
+| `TestS27AddedValidatorsFormAFurtherCommittee` | Each of its 13 moves has the 90 s that all had shared. They end after 40-41 epochs, about 65 s (measured). One loaded run had not finished after 54 epochs, for an unknown reason. | **Weaker**, and nothing shows that the old test was wrong: 14 times the time passes, and the slow run is unexplained. A limit in epochs would keep the bound on a loaded machine. The test now has that limit, the epochs of 90 s, which nobody has checked. |
 
 ## Tests that changed with version 5 and its fixes
 
