@@ -60,6 +60,7 @@ The others were pinned on a shared machine of 32 cores, whose load average at th
 - **`live-upgrade-faults`**: the rolling restart ended at 50-52 s in all three runs. In the failed one, the outdated validator had exited for version 6 at about that time, so the wait for the end of the notice
   never ended and the faults came after the load. All payments settled. Why the upgrade came earlier than in the other runs, whose notice ended at 60-61 s, is not established.
 - **`hot-shard`** needs about 40 cores and had 32. Without a complete control, a regression is neither shown nor excluded. On more cores, e60a89eb had a p99 of 2.2 s and an extra wait of 3.8 s.
+- **`overload-small`** had sent its whole load. 398,000 transfers were in flight 5 s after the load fell to 3,500/s, and 28,000 after 40 s, so it very probably still misses its 3 s. Its history was not checked.
 - **`flooding-payer`** had a p99 of 39 s before the flood began, so its ordinary load is still an overload on these processors. It has no control.
 
 **Not run:** `shifting-hot-spot` and `hot-payer-neighbors`, which need about 40 cores, and `handover-faults`, which has 1,000 validators.
