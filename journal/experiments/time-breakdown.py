@@ -148,8 +148,10 @@ def main() -> None:
     parser.add_argument("--timeline", required=True)
     parser.add_argument("--samples", nargs="+", required=True)
     parser.add_argument("--logs", nargs="*", default=[])
+    parser.add_argument("--skip", type=int, default=0, help="seconds of warm-up to leave out")
     arguments = parser.parse_args()
-    payments = sorted([int(field) for field in line.split(",")] for line in gzip.open(arguments.timeline, "rt"))
+    payments = sorted([int(field) for field in line.split(",")[:5]] for line in gzip.open(arguments.timeline, "rt") if line.endswith("settled,true\n"))
+    payments = [payment for payment in payments if payment[0] >= payments[0][0] + 1000 * arguments.skip]
     start, end = payments[0][0], payments[-1][0]
     validators = read_machines(arguments.samples, start, end)
     print_machines(validators)
