@@ -2,7 +2,7 @@
 
 The main job is a payment from submission to `settled` at 60,000/s. The largest network that we may run has 1,000 processes, so this is shape `wide` (40 x 25, root of 400, 30 million accounts), not the target's 40 x 100.
 
-All figures are measured unless marked, on 24 machines of 8 AMD EPYC (Zen 5) virtual cores with AVX-512 off: `mixed`, `wan`, `retail`, 30 s epochs, default settings.
+All figures are measured unless marked. The first section's are from 24 machines of 8 AMD EPYC (Zen 5) virtual cores with AVX-512 off: `mixed`, `wan`, `retail`, 30 s epochs, default settings.
 The build has [time-breakdown.patch](time-breakdown.patch) and debug logs. [time-samples.py](time-samples.py) reads each machine's counters, and [time-breakdown.py](time-breakdown.py) prints the tables.
 A step on two machines includes their clock error, which is tens of milliseconds. Every 29th payment is traced.
 
@@ -137,6 +137,38 @@ and then a second root leader lost its run for omitted headers. No fault was inj
 **At 120,000/s these hosts are saturated**: 4-30% idle, with 130 cores of validators and the rest in their tunnels and kernels. The root fell to 2.3 blocks a second. Of the traced payments, the p50 was 2.9 s,
 the median committee's p99 5.8 s, and the hottest payer's **58 s**, of which nearly all was the wait for a block. That run has no audit and no count of expiries, because a script stopped the validators too early.
 
+## At af609130, version 5
+
+One run on 28 machines of AMD's family 25, 11-45% idle, which lost 0-38% of their time to other tenants. The tables cover the last 50 s of a load of 70 s. Nothing expired, and there was no audit.
+The patch in this directory applies to this commit. [Version 5 at its limits](limits-of-version-5.md) compares it with d197c9fd on the same machines, and finds the same p50.
+
+| | Measured | Limit (computed) | Ratio |
+|---|---|---|---|
+| A typical payment | 1.59 s | 0.47 s | 3.4 |
+| The slowest 1% begin at | 2.30 s; 3.48 s in the worst committee | 0.80 s | 2.9; 4.4 |
+
+| A payment, mean ms | Until its block | Build | Certificate | Until a root block | Root finality | Proof | Credit | Sum |
+|---|---|---|---|---|---|---|---|---|
+| Typical | 178 | 33 | 275 | 230 | 649 | 67 | 162 | 1,593 |
+| Slowest 1% | 658 | 68 | 372 | 251 | 687 | 106 | 431 | 2,573 |
+
+| Phase, ms | Machines | Half | 90% | Last | The last tenth |
+|---|---|---|---|---|---|
+| A member has the shard block | 21 | 181 (312) | 240 (470) | 307 (843) | 67% `home` |
+| It has voted | 21 | 218 (372) | 335 (1,067) | 516 (1,743) | 86% `home` |
+| A member has the root block | 377 | 199 (366) | 252 (412) | 4,252 (35,135) | 47% `home` |
+| It has voted | 376 | 262 (417) | 360 (525) | 690 (15,899) | 84% `home` |
+| It has the notarization | 390 | 443 (591) | 516 (642) | 19,699 (35,242) | 51% `home`, 25% `weak` |
+| It has the finalization | 394 | 620 (762) | 698 (857) | 19,945 (35,722) | 49% `home`, 27% `weak` |
+| Any validator knows that it is final | 954 | 655 (795) | 742 (970) | 16,097 (36,236) | 55% `weak` |
+
+The root made 3.8 blocks/s. Its last member is now 4-20 s late in the median round, against under 1 s before. No payment waits for it, and the cause was not examined.
+
+**The shares of computing, sending, disk and waiting are missing**: the sampler left no usable output, for a reason that was not found. So is the CPU time for each transfer.
+
+**The last payments waited for a block.** 22% of the slowest 1% were in the hottest payer's committee, which has 7% of the load, and waited 0.9-1.1 s under a `desktop` and a `rack` leader.
+13% were under one other `desktop` leader, and waited 1.0 s. The rest came in shares of 4% or less.
+
 ## What stands in the way
 
 The aim of twice the limit is missed: 0.94 s for a typical payment.
@@ -146,5 +178,5 @@ The aim of twice the limit is missed: 0.94 s for a typical payment.
 | 13 hops instead of 8 | Root finality takes 570-660 ms against a limit of 185, and a certificate 250-270 against 135 | Direct votes are 160,000 messages for each step of a root of 400, and a `desktop` cannot upload a block 400 times. It needs a smaller root or fast leaders, and both raise the cheaters' chances. |
 | Three waits for a block | About 380 ms | Shorter rounds, for which a `home` machine lacks the CPU: it uses 52-63% of its quota now. [Aligned blocks](../decisions/block-alignment.md) saved about 130 ms in simulation. |
 | 42 validators share 8 cores | They are runnable for two to three times as long as they run | One machine for each validator. This part belongs to the test, not to the product. |
-| One payer's committee | It carries 7,700-9,900/s under its leaders, and gets 8,700/s at 120,000/s | Cheaper transfers, or spreading one payer over several shards |
-| Replacing a slow or faulty leader | It takes 1.2-4 s, which sets the worst committee's p99 | About 0.5 s for each leader ([attacks](attacks-on-1000-processes.md)). A shorter limit ended honest leaders' turns on slow hosts. |
+| One payer's committee | It gets 8,700/s at 120,000/s. At af609130 nothing expires there, but its p99 is 3-7 s | Cheaper transfers, or spreading one payer over several shards |
+| Replacing a slow or faulty leader | It takes 1.2-6 s, which sets the worst committee's p99 | About 0.5 s for each leader ([attacks](attacks-on-1000-processes.md)). A shorter limit ended honest leaders' turns on slow hosts. |
