@@ -173,6 +173,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [CPU per transfer outside the ledger](experiments/transfer-cost.md)
 - [Calls that a user waits for](experiments/user-latency.md)
 - [CPU of a validator at 40 shards](experiments/validator-cpu.md)
+- [Version 5 against d197c9fd on one machine](experiments/version-5-on-one-machine.md)
 - [Waiting for a block](experiments/waiting-for-a-block.md)
 - [The worst committee's p99](experiments/worst-committee.md)
 
