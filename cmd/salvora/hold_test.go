@@ -203,8 +203,8 @@ func (r *holdRace) raceExpiry(ctx context.Context, payer, merchant *protocol.Sig
 	}
 }
 
+// A slot moves only after three load windows above MinHotRate, so this test does not share its processors with others.
 func TestS30RacingCapturesNeverExceedTheirHolds(t *testing.T) {
-	t.Parallel()
 	r := &holdRace{gatewayFixture: newHoldFixture(t, "--epoch", "5s", "--round", *holdRaceRound), indices: map[protocol.Address]uint64{}}
 	c, err := cluster.Open(r.directory)
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
@@ -245,8 +247,27 @@ func TestS6RunningChainShowsItsProofToARetiredKey(t *testing.T) {
 	require.NoError(t, n.Kill(0))
 	revert()
 	o.useOnlyOwnAPI(validator.APIURL)
-	startProcess(t, "validator", "--config", o.configPath)
-	waitForResponse(t, validator.APIURL+"/ready", "a peer that has view")
+	// One slow peer halts this root. Halted peers also serve blocks, from which the validator learns that its keys are retired.
+	var output bytes.Buffer
+	process, exited := clitest.NewCommand(t, "validator", "--config", o.configPath), make(chan struct{})
+	process.Stderr = &output
+	require.NoError(t, process.Start())
+	go func() {
+		_ = process.Wait()
+		close(exited)
+	}()
+	t.Cleanup(func() {
+		_ = process.Process.Kill()
+		<-exited
+	})
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		select {
+		case <-exited:
+			require.Contains(t, output.String(), "its owner has replaced the keys, so restore")
+		default:
+			requireResponse(t, validator.APIURL+"/ready", "a peer that has view")
+		}
+	}, time.Minute, 100*time.Millisecond)
 }
 
 func TestValidatorThatMissedItsKeyReplacementNeedsNoAPI(t *testing.T) {

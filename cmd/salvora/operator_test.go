@@ -71,15 +71,17 @@ func (f operatorFixture) requirePayment(t *testing.T) {
 // waitForResponse polls url, like a health check that verifies no certificate, until its body matches pattern.
 func waitForResponse(t *testing.T, url, pattern string) {
 	t.Helper()
+	require.EventuallyWithT(t, func(t *assert.CollectT) { requireResponse(t, url, pattern) }, time.Minute, 100*time.Millisecond)
+}
+
+func requireResponse(t require.TestingT, url, pattern string) {
 	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		response, err := (&http.Client{Transport: transport}).Get(url)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		require.Regexp(t, pattern, string(body))
-	}, time.Minute, 100*time.Millisecond)
+	response, err := (&http.Client{Transport: transport}).Get(url)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Regexp(t, pattern, string(body))
 }
 
 // openConnections sends request on each of count connections, from addressCount loopback addresses other than 127.0.0.1.
