@@ -11,7 +11,7 @@ A shard drew a new leader every 20 s, or every 10 s with 30 s epochs. Each draw 
 - The root withdraws a published successor as soon as it is absent. Before, it checked only at a handover, which is now minutes away.
 
 An epoch of 30 minutes has six terms, and only four leaders' probes count in an epoch, so production capacities lose no evidence. With 30 s epochs, their median has 8 leaders instead of 24.
-Work share is a ratio of duties, so it does not follow the number of terms. A cheater that serves just inside the limits keeps one term 15 times as long, but so does an honest leader: its share of the time does not grow.
+A long term [counts once for each `TermDuration`](../bugs/bug-long-term-counts-once.md) in the evidence. A cheater that serves just inside the limits keeps one term 15 times as long, but so does an honest leader: its share of the time does not grow.
 The slower of two honest leaders also stays longer, which [costs a saturated committee](../experiments/hot-voter.md).
 
 ## Gain, alone

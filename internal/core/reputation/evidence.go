@@ -16,7 +16,7 @@ const maxEpochMeasurements = 4
 type Counts struct {
 	Samples     uint32 `json:"samples"`      // Sample blocks on which it could vote.
 	Votes       uint32 `json:"votes"`        // Those for which the root chain holds its vote, however late.
-	LedTerms    uint32 `json:"led_terms"`    // Terms that it led to a closing block.
+	LedTerms    uint32 `json:"led_terms"`    // Terms that it led to a closing block. A long term counts once for each TermDuration.
 	FailedTerms uint32 `json:"failed_terms"` // Terms that ended without one.
 }
 

@@ -263,6 +263,33 @@ func TestLongTermEndsAndReplacesItsAbsentSuccessors(t *testing.T) {
 	require.Equal(t, successor, d.State.Shards[0].Term)
 }
 
+func TestL2LongTermCountsAsTheShortOnesThatItReplaces(t *testing.T) {
+	d := newDriver(t, newNetwork(20, 1))
+	d.runUntil(func() bool { return d.State.Shards[0].Term.Epoch == 2 })
+	d.State.Parameters.EpochDuration, d.State.Parameters.ShortEpochDuration = time.Hour, time.Hour
+	countAddedTerms := func(endTerm func()) (ledCount, failedCount uint32) {
+		term := d.State.Shards[0].Term
+		seat, _ := term.Committee.FindSeat(term.Leader)
+		before := d.State.CountTerms(term.Committee)[seat]
+		endTerm()
+		require.Equal(t, term.GetIndex()+1, d.State.Shards[0].Term.GetIndex())
+		after := d.State.CountTerms(term.Committee)[seat]
+		return after.LedTerms - before.LedTerms, after.FailedTerms - before.FailedTerms
+	}
+	ledCount, failedCount := countAddedTerms(func() {
+		successor := d.runUntilSuccessor().GetIndex()
+		d.runUntil(func() bool { return d.State.Shards[0].Term.GetIndex() == successor })
+	})
+	require.Equal(t, []uint32{15, 0}, []uint32{ledCount, failedCount})
+	for _, durationCount := range []uint32{0, 1, 10} {
+		ledCount, failedCount = countAddedTerms(func() {
+			d.runFor(time.Duration(durationCount) * d.State.Parameters.TermDuration)
+			d.takeOver()
+		})
+		require.Equal(t, []uint32{max(durationCount, 1) - 1, 1}, []uint32{ledCount, failedCount})
+	}
+}
+
 func TestSlowMemberLeadsOnlyAShortTerm(t *testing.T) {
 	d := newDriver(t, newNetwork(20, 1))
 	d.runUntil(func() bool { return d.State.Shards[0].Term.Epoch == 2 })
