@@ -188,6 +188,33 @@ func TestL4UncertifiedClosingBlockCostsOnlyItsLeadersTerm(t *testing.T) {
 	require.Equal(t, []protocol.ValidatorID{term.Leader}, n.listFailedLeaders())
 }
 
+// Members end the closing term while its successor is late. Their votes on the closing block follow that certificate.
+func TestL4TakeoverDropsNoBlockAfterACertifiedClosingBlock(t *testing.T) {
+	longtest.SkipIfShort(t)
+	n := startNetwork(t, longEpoch)
+	n.runUntil(func() bool { return n.root.Shards[0].IsHandoverDue }, longEpoch)
+	term, successor, takeover := n.getTerm(), n.root.Shards[0].Successors[0], n.signTakeover(n.getTerm().Committee.Members)
+	attempts := map[protocol.TermNumber]bool{}
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var vote shard.Vote
+		switch {
+		case packet.Kind != shard.KindVote || codec.Decode(packet.Payload, &vote) != nil || vote.Block.Shard != 0:
+			return hosttest.DefaultLink()
+		case vote.Block.Term.GetIndex() == term.GetIndex():
+			return hosttest.Link{Delay: 150 * time.Millisecond}
+		}
+		attempts[vote.Block.Term] = true
+		return hosttest.Link{Delay: 600 * time.Millisecond}
+	})
+	n.runUntil(func() bool { return len(attempts) > 0 }, time.Second)
+	for _, member := range term.Committee.Members {
+		n.world.SendMessage(term.Leader, member, takeover)
+	}
+	n.runUntil(func() bool { return n.root.GetHead(0).Term.GetIndex() > term.GetIndex() }, 3*time.Second)
+	require.Equal(t, successor.GetIndex(), n.root.GetHead(0).Term.GetIndex())
+	require.Equal(t, map[protocol.TermNumber]bool{n.root.GetHead(0).Term: true}, attempts)
+}
+
 func TestL4TwoColludersEndNoHonestTermAfterTheLoadHasFallen(t *testing.T) {
 	longtest.SkipIfShort(t)
 	n := startNetwork(t, longEpoch)
