@@ -22,6 +22,12 @@ func (s *State) IsStalled(shard protocol.ShardID) bool {
 	return !s.Shards[shard].IsClosed && s.hasTimedOut(s.Shards[shard].progressed, stalledShardTimeouts)
 }
 
+// IsPaused reports whether shard has had no final block for half of the time that makes it stalled, which outlasts a takeover.
+// It is no rule of validity.
+func (s *State) IsPaused(shard protocol.ShardID) bool {
+	return !s.Shards[shard].IsClosed && s.getElapsed(s.Shards[shard].progressed) >= stalledShardTimeouts*s.Parameters.LeaderTimeout/2
+}
+
 // IsSeated reports whether validator id is in shard's committee of this epoch, or in that of its current term,
 // which can outlive its epoch. A closed shard has no seats.
 func (s *State) IsSeated(id protocol.ValidatorID, shard protocol.ShardID) bool {

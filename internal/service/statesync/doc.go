@@ -114,7 +114,8 @@
 // # Slow machines
 //
 // These rules apply only while the shard is not stalled and its newest block holds a transfer. A stalled or idle
-// shard gets every member's data and votes. No sync is suspended while the next committee lacks a quorum of holders.
+// shard gets every member's data and votes. No sync is suspended while the next committee lacks a quorum of holders, or after 3 s
+// without a final block.
 //
 //   - A member's capacity is below half of its committee's median: It answers chunk requests with Busy.
 //   - At its best rate of the last 9 s, a download would take longer than a rotation (4 epochs): The sync is

@@ -40,12 +40,15 @@ func (c *Chain) isMachineSlow() bool {
 	return c.suspension.isMachineSlow || c.service.root.IsTooWeak(c.service.self, c.store.shard) || c.service.isRootSlow
 }
 
-// canSuspend is false while the next committee needs more holders of the state, because the epoch waits for them. A weak
+// canSuspend is false while the shard may need this member for a quorum, or the next committee needs more holders of the state, because the epoch waits for them. A weak
 // machine needs no load to hold back, and helps only once the epoch is overdue: other movers are faster.
 func (c *Chain) canSuspend() bool {
 	root, shard := c.service.root, c.store.shard
+	if root.IsPaused(shard) {
+		return false
+	}
 	if c.isMachineSlow() {
-		return !root.IsStalled(shard) && !root.IsAwaitingMovers(shard)
+		return !root.IsAwaitingMovers(shard)
 	}
 	return isUnderLoad(root, shard) && !root.LacksNextQuorum(shard)
 }
