@@ -23,7 +23,9 @@ const (
 
 // fixture is a Tracker and a model of one committee, whose members are the nodes from 1. Node 0 is the entry node.
 type fixture struct {
-	payeeShard protocol.ShardID // Of the next load.
+	// Of the next load.
+	payeeShard protocol.ShardID
+	holdAction *protocol.HoldAction
 	*Tracker
 	*hosttest.World
 	t *testing.T
@@ -97,7 +99,7 @@ func (f *fixture) repeatCallback(interval time.Duration, callback func()) {
 func (f *fixture) addLoad(label string, rate int, start, duration time.Duration) {
 	for offset := time.Duration(0); offset < duration; offset += time.Second / time.Duration(rate) {
 		f.addedCount++
-		transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1)}, PayeeShard: f.payeeShard, Owner: label}
+		transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1), Hold: f.holdAction}, PayeeShard: f.payeeShard, Owner: label}
 		copy(transfer.Payer[:], label)
 		if transfer.ValidUntil = f.validUntil; f.validity > 0 {
 			transfer.ValidUntil = protocol.Timestamp(0).Add(start + offset + f.validity)

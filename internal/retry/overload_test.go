@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
 )
 
 // overloadDuration exceeds the validity of the transfers of newOverloadFixture.
@@ -34,6 +35,16 @@ func TestBacklogThatExpiresDelaysNoRecentTransfer(t *testing.T) {
 	require.Greater(t, len(f.isFinal)-finalCount, 12*1000*95/100)
 	require.Positive(t, f.maxLatencies["later"])
 	require.Less(t, f.maxLatencies["later"], 2*time.Second)
+}
+
+func TestS30CapturesWaitBehindNoBacklogOfTheirClient(t *testing.T) {
+	const graceDuration = 15 * time.Second
+	f := newOverloadFixture(t)
+	f.holdAction = &protocol.HoldAction{Kind: protocol.KindCapture}
+	f.addLoad("captures", 4, 10*time.Second, overloadDuration-10*time.Second)
+	f.runUntilDone()
+	require.Greater(t, f.maxLatencies["overload"], graceDuration)
+	require.Less(t, f.maxLatencies["captures"], graceDuration/3)
 }
 
 func TestPauseDoesNotPutRecentTransfersBehindTheBacklog(t *testing.T) {
