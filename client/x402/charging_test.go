@@ -306,3 +306,21 @@ func TestKillAfterTheHandlerLeavesTheRepetitionFree(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.fetchStatus(agent, f.url))
 	require.EqualValues(t, price, f.requireCaptured(hold))
 }
+
+func TestRecordsOfOtherRequestsLeaveAnUnsentResponseRepeatable(t *testing.T) {
+	f, filesystem := newFixture(t, x402.ServerOptions{}), storagetest.NewMemoryFS()
+	hold := f.openHold(client.HoldOptions{Amount: 100})
+	f.restartOnFS(filesystem)
+	f.server.Load().StopTasks()
+	sendVoucher := func(sequence uint64) map[string]any {
+		return f.sendVoucher(hold.String(), protocol.SignVoucher(f.agent, hold, sequence, protocol.Amount(sequence)*price), "5")
+	}
+	for sequence := uint64(1); sequence <= 3; sequence++ {
+		require.Equal(t, true, sendVoucher(sequence)["success"])
+	}
+	require.Equal(t, "stale_voucher", sendVoucher(1)["errorReason"], "only a kill can lose a buffered response")
+	f.restartOnFS(filesystem.Clone())
+	require.Equal(t, true, sendVoucher(1)["success"])
+	require.Equal(t, "stale_voucher", sendVoucher(1)["errorReason"])
+	require.EqualValues(t, 3*price, f.requireCaptured(hold))
+}

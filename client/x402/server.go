@@ -388,8 +388,9 @@ func (s *Server) finishRequest(request *paidRequest, isAnswered bool) {
 func (s *Server) queueFinished(minAge time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	cutoff := time.Now().Add(-minAge)
 	for session, finishTime := range s.finished {
-		if time.Since(finishTime) >= minAge {
+		if session.markServed(cutoff); !finishTime.After(cutoff) {
 			if delete(s.finished, session); s.sessions[session.Hold] == session {
 				s.store.queueRecord(&session.sessionRecord, false)
 			}

@@ -40,8 +40,18 @@ type sessionRecord struct {
 	Unknown     protocol.Amount `json:"unknown,omitempty"`
 }
 
-// maxRepeatable bounds the size of a record. The voucher of an older request buys no repetition, and is charged by the same rule.
-const maxRepeatable = 256
+const (
+	// maxRepeatable bounds the size of a record. The voucher of an older request buys no repetition, and is charged by the same rule.
+	maxRepeatable = 256
+	// maxBuffered bounds session.buffered, and so the served requests of a hold that a buyer can repeat for free after a kill.
+	maxBuffered = 16
+)
+
+// bufferedResponse belongs to a handler that returned at finishTime. net/http sends the end of a response only afterwards.
+type bufferedResponse struct {
+	sequence   uint64
+	finishTime time.Time
+}
 
 // session decides which vouchers of one hold buy a request. Server.mutex guards it.
 type session struct {
@@ -49,6 +59,8 @@ type session struct {
 	terms *protocol.Hold
 	// inFlight holds the sequences of the requests that this process serves.
 	inFlight map[uint64]bool
+	// buffered holds those of them that may not have left the process, oldest first. Each record keeps them repeatable.
+	buffered []bufferedResponse
 	// reserved is the sum of their prices that are not charged yet, and unwritten the part of Charged whose record is being written.
 	reserved, unwritten protocol.Amount
 	// isTotalFinal is set once the last capture has fixed its total. No request is charged afterwards.
@@ -108,7 +120,7 @@ func (s *session) acceptRequest(voucher *protocol.Voucher, price protocol.Amount
 }
 
 func (s *session) setRepeatable(sequence uint64, charge protocol.Amount) {
-	if _, exists := s.Repeatable[sequence]; !exists && len(s.Repeatable) >= maxRepeatable {
+	if _, exists := s.Repeatable[sequence]; !exists && len(s.Repeatable) >= maxRepeatable+len(s.buffered) {
 		delete(s.Repeatable, slices.Min(slices.Collect(maps.Keys(s.Repeatable))))
 	}
 	s.Repeatable[sequence] = charge
@@ -139,7 +151,22 @@ func (r *paidRequest) finishRequest(isAnswered bool) {
 	if !r.isCharged {
 		s.reserved -= r.price
 	}
-	if delete(s.inFlight, r.sequence); isAnswered {
-		delete(s.Repeatable, r.sequence)
+	if !isAnswered {
+		delete(s.inFlight, r.sequence)
+	} else if s.buffered = append(s.buffered, bufferedResponse{r.sequence, time.Now()}); len(s.buffered) > maxBuffered {
+		s.markOldestServed()
 	}
+}
+
+// markServed ends the repetition of each request that was answered by cutoff.
+func (s *session) markServed(cutoff time.Time) {
+	for len(s.buffered) > 0 && !s.buffered[0].finishTime.After(cutoff) {
+		s.markOldestServed()
+	}
+}
+
+func (s *session) markOldestServed() {
+	delete(s.inFlight, s.buffered[0].sequence)
+	delete(s.Repeatable, s.buffered[0].sequence)
+	s.buffered = s.buffered[1:]
 }
