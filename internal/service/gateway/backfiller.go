@@ -28,7 +28,7 @@ type backfiller struct {
 	pruner  *pruner
 	shard   protocol.ShardID
 
-	sourceIndex int // Of the latest source that answered.
+	sourceIndex atomic.Int64 // Of the latest source that answered.
 	// failures holds the gaps whose latest download failed at every source, by their last height.
 	failures atomic.Pointer[map[protocol.Height]gapFailure]
 	// retiredHead is the last header before the shard's latest retirement, or nil. No later block may ever end a gap below it.
@@ -88,46 +88,97 @@ func (b *backfiller) isUnavailable(height protocol.Height) bool {
 	return false
 }
 
-// fillGaps runs until ctx ends or the store fails. The gaps take turns.
+// gapDownload is one call of downloadSegment. Its segment and cause are set once done is closed.
+type gapDownload struct {
+	done    chan struct{}
+	segment *protocol.Segment
+	cause   error
+	// firstHeight and isRecent are those of a gapFailure, as of the start of the call.
+	firstHeight protocol.Height
+	isRecent    bool
+}
+
+func (d *gapDownload) isDone() bool {
+	select {
+	case <-d.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// fillGaps runs until ctx ends or the store fails. The gaps take turns. A download that outlasts its turn of catchUpTimeout
+// continues beside those of the other gaps.
 func (b *backfiller) fillGaps(ctx context.Context) error {
+	var routines sync.WaitGroup
+	defer routines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var downloads map[protocol.Height]*gapDownload // By the last height of the gap.
 	for interval := b.config.Genesis.Parameters.RootInterval; ctx.Err() == nil; {
 		children, _, err := b.listGapEnds()
 		if err != nil {
 			return err
 		}
-		failures := make(map[protocol.Height]gapFailure)
+		failures, running, hasAdded := make(map[protocol.Height]gapFailure), make(map[protocol.Height]*gapDownload), false
 		for _, child := range children {
-			failure := b.getFailure(child.Height - 1)
-			if time.Now().After(failure.retryTime) {
-				progress, progressErr := b.store.GetProgress()
-				firstHeight, heightErr := b.store.FindGapStart(b.shard, child.Height-1)
-				if err := cmp.Or(progressErr, heightErr); err != nil {
+			failure, download := b.getFailure(child.Height-1), downloads[child.Height-1]
+			if download == nil && time.Now().After(failure.retryTime) {
+				if download, err = b.startDownload(ctx, &routines, child); err != nil {
 					return err
 				}
-				segment, cause := b.downloadSegment(ctx, firstHeight, child)
-				if cause == nil {
-					// Pruning ends the gap once the download has passed the retention time.
-					if err := cmp.Or(b.store.AddSegment(segment), b.pruner.repeatDeletion()); err != nil {
-						return err
-					}
-					continue
+			}
+			switch {
+			case download == nil:
+			case !download.isDone():
+				running[child.Height-1] = download
+			case download.cause == nil:
+				// Pruning ends the gap once the download has passed the retention time.
+				if err := cmp.Or(b.store.AddSegment(download.segment), b.pruner.repeatDeletion()); err != nil {
+					return err
 				}
-				if failure.refusalCount++; !errors.Is(cause, nodepool.ErrPruned) {
+				failure, hasAdded = gapFailure{}, true
+			default:
+				if failure.refusalCount++; !errors.Is(download.cause, nodepool.ErrPruned) {
 					failure.refusalCount = 0
 				}
 				failure = gapFailure{
-					cause: cause, firstHeight: firstHeight, refusalCount: failure.refusalCount,
+					cause: download.cause, firstHeight: download.firstHeight, refusalCount: failure.refusalCount, isRecent: download.isRecent,
 					count: failure.count + 1, retryTime: time.Now().Add(interval << min(failure.count, maxRetryDoublings)),
-					isRecent: !b.isRetired(child) && child.Height+maxBacklogBlocks > progress.Cursor[b.shard].GetHeight(),
 				}
 			}
-			failures[child.Height-1] = failure
+			if failure.count > 0 {
+				failures[child.Height-1] = failure
+			}
 		}
-		if b.failures.Store(&failures); len(failures) == len(children) {
+		b.failures.Store(&failures)
+		if downloads = running; !hasAdded {
 			realtime.Sleep(ctx, interval)
 		}
 	}
 	return ctx.Err()
+}
+
+// startDownload downloads a segment of the gap before child in routines, and waits for it for at most catchUpTimeout.
+func (b *backfiller) startDownload(ctx context.Context, routines *sync.WaitGroup, child *protocol.ShardHeader) (*gapDownload, error) {
+	progress, progressErr := b.store.GetProgress()
+	firstHeight, heightErr := b.store.FindGapStart(b.shard, child.Height-1)
+	if err := cmp.Or(progressErr, heightErr); err != nil {
+		return nil, err
+	}
+	download := &gapDownload{
+		done: make(chan struct{}), firstHeight: firstHeight,
+		isRecent: !b.isRetired(child) && child.Height+maxBacklogBlocks > progress.Cursor[b.shard].GetHeight(),
+	}
+	routines.Go(func() {
+		defer close(download.done)
+		download.segment, download.cause = b.downloadSegment(ctx, firstHeight, child)
+	})
+	select {
+	case <-download.done:
+	case <-time.After(catchUpTimeout):
+	}
+	return download, nil
 }
 
 // downloadSegment implements blockSource for all sources together. It asks the next source when one fails, or in addition
@@ -142,9 +193,9 @@ func (b *backfiller) downloadSegment(ctx context.Context, firstHeight protocol.H
 	defer downloads.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cause, answers := nodepool.ErrPruned, make(chan answer, len(b.sources))
+	cause, answers, firstIndex := nodepool.ErrPruned, make(chan answer, len(b.sources)), int(b.sourceIndex.Load())
 	for startedCount, failedCount := 0, 0; failedCount < len(b.sources); {
-		if index := (b.sourceIndex + startedCount) % len(b.sources); startedCount < len(b.sources) {
+		if index := (firstIndex + startedCount) % len(b.sources); startedCount < len(b.sources) {
 			startedCount++
 			downloads.Go(func() {
 				sourceCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
@@ -157,7 +208,7 @@ func (b *backfiller) downloadSegment(ctx context.Context, firstHeight protocol.H
 		case <-time.After(catchUpTimeout):
 		case received := <-answers:
 			if received.err == nil || ctx.Err() != nil {
-				b.sourceIndex = received.sourceIndex
+				b.sourceIndex.Store(int64(received.sourceIndex))
 				return received.segment, ctx.Err()
 			}
 			if failedCount++; !errors.Is(received.err, nodepool.ErrPruned) {
@@ -176,7 +227,7 @@ func (b *backfiller) checkComplete(headTime protocol.Timestamp) error {
 	if isFirstOpen && headTime.Sub(children[0].Timestamp) >= protocol.HistoryDuration {
 		children = children[1:]
 	}
-	// The pruner ends the old gaps of the other shards, but a retired one has no time of its own.
+	// The pruner ends only the gaps before a stored block, and those of a retired shard only once shard 0 has blocks to delete.
 	children = slices.DeleteFunc(children, func(child *protocol.ShardHeader) bool {
 		return b.isRetired(child) && headTime.Sub(child.Timestamp) >= b.config.Retention
 	})

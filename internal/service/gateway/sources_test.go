@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
@@ -46,4 +48,46 @@ func TestGapIsPrunedOnlyIfEverySourceDeniesIt(t *testing.T) {
 		})}
 		require.ErrorIs(t, b.fillGaps(ctx), context.Canceled)
 	}
+}
+
+type sourceFunc func(ctx context.Context, child *protocol.ShardHeader) (*protocol.Segment, error)
+
+func (s sourceFunc) downloadSegment(ctx context.Context, _ protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error) {
+	return s(ctx, child)
+}
+
+func TestBlockedDownloadDelaysNoOtherGapAndKeepsItsResult(t *testing.T) {
+	config := &Config{Genesis: &protocol.Genesis{Parameters: protocol.Parameters{RootInterval: time.Millisecond}}, Logger: slog.New(slog.DiscardHandler)}
+	store, err := paymentstore.Open(paymentstore.Config{Directory: t.TempDir(), ShardCount: 1, Logger: config.Logger})
+	require.NoError(t, err)
+	defer store.Close()
+	newSegment := func(height protocol.Height) *protocol.Segment {
+		header := protocol.ShardHeader{Height: height}
+		return &protocol.Segment{Blocks: []*protocol.ShardBlock{{Header: header}}, Proof: protocol.BlockProof{Final: protocol.HeaderProof{Header: header}}}
+	}
+	require.NoError(t, errors.Join(store.AddSegment(newSegment(2)), store.AddSegment(newSegment(10))))
+	ctx, cancel := context.WithCancel(t.Context())
+	var blockedCount atomic.Int64
+	otherGapFilled := make(chan struct{})
+	b := &backfiller{config: config, store: store, pruner: &pruner{store: store}}
+	b.sources = []blockSource{sourceFunc(func(ctx context.Context, child *protocol.ShardHeader) (*protocol.Segment, error) {
+		switch child.Height {
+		case 4:
+			close(otherGapFilled)
+		case 2:
+			blockedCount.Add(1)
+			select {
+			case <-otherGapFilled:
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		return newSegment(child.Height - 1), nil
+	})}
+	result := make(chan error)
+	go func() { result <- b.fillGaps(ctx) }()
+	assert.Eventually(t, func() bool { return b.checkComplete(0) == nil }, downloadTimeout, 10*time.Millisecond)
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	require.EqualValues(t, 1, blockedCount.Load())
 }
