@@ -82,3 +82,36 @@ func TestHaltWithinAGapDeletesNoHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, height)
 }
+
+func TestRetiredShardIsPrunedWithShardZero(t *testing.T) {
+	const retentionHours, retiredShard = 24, 2
+	store, err := paymentstore.Open(paymentstore.Config{Directory: t.TempDir(), ShardCount: 3, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer store.Close()
+	startTime := protocol.NewTimestamp(time.Now().Add(-1000 * time.Hour))
+	addBlock := func(shard protocol.ShardID, height protocol.Height, offset time.Duration) protocol.Timestamp {
+		header := protocol.ShardHeader{Shard: shard, Height: height, Timestamp: startTime.Add(offset)}
+		header.Slots.InactiveCount = 1
+		require.NoError(t, store.AddSegment(&protocol.Segment{
+			Blocks: []*protocol.ShardBlock{{Header: header}}, Proof: protocol.BlockProof{Final: protocol.HeaderProof{Header: header}},
+		}))
+		return header.Timestamp
+	}
+	isStored := func(shard protocol.ShardID, height protocol.Height) bool {
+		storedHeight, err := store.FindStoredHeight(shard, height)
+		require.NoError(t, err)
+		return storedHeight == height
+	}
+	for shard := range protocol.ShardID(3) {
+		addBlock(shard, 1, 0)
+		addBlock(shard, 2, time.Hour)
+	}
+	// The network halts for 72 hours after height 2, and shard 1 remains stalled.
+	for height := protocol.Height(3); height <= 3+retentionHours; height++ {
+		restarted := &pruner{store: store, retention: retentionHours * time.Hour, startTime: time.Now()}
+		require.NoError(t, restarted.observeHead(addBlock(0, height, time.Duration(70+height)*time.Hour)))
+		require.Equal(t, height <= 1+retentionHours, isStored(retiredShard, 1), "head height %d", height)
+	}
+	require.True(t, isStored(retiredShard, 2), "the newest block ends the shard's history")
+	require.True(t, isStored(1, 1), "a stalled shard keeps its blocks")
+}

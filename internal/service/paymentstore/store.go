@@ -103,7 +103,8 @@ func (s *Store) writeBlock(contents *blockContents) error {
 	return batch.Commit(pebble.NoSync)
 }
 
-// PruneBlocks deletes the blocks of shard whose block time is before cutoff, except the newest block.
+// PruneBlocks deletes the blocks of shard whose block time is before cutoff, except the newest block. An inactive shard has no
+// block time of its own, so a deletion in shard 0 extends to it.
 func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (err error) {
 	defer func() { err = s.reportDamage(err) }()
 	s.writeMutexes[shard].Lock()
@@ -132,12 +133,21 @@ func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (
 		}
 		if oldest.first <= oldest.last {
 			if shard == 0 { // It is never inactive.
-				err = s.pruneRootBlocks(cutoff)
+				err = cmp.Or(s.pruneRootBlocks(cutoff), s.pruneInactiveShards(cutoff))
 			}
 			return cmp.Or(err, s.deleteUncovered(shard, stored))
 		}
 		stored.ranges = stored.ranges[1:]
 	}
+}
+
+func (s *Store) pruneInactiveShards(cutoff protocol.Timestamp) error {
+	for shard := max(s.ShardCount-int(s.inactiveCount.Load()), 1); shard < s.ShardCount; shard++ {
+		if err := s.PruneBlocks(protocol.ShardID(shard), cutoff); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findHeight returns the first height of heights from which all headers pass test, or else the one after them. A
