@@ -20,7 +20,7 @@ export function measureEpoch(opening: RootPosition, closing: RootPosition): bigi
   const [duration, limit] = [closing.timestampMs - opening.timestampMs, BigInt(Math.max(MAX_AGE_STEP_MS, Number(closing.height - opening.height) * 1000))];
   return duration < limit ? duration : limit;
 }
-const ROOT_CACHE_SIZE = 1024n;
+const ROOT_CACHE_SIZE = 2048;
 const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** The message type of a root vote, and the vote kind. */
 const FINALIZE_VOTE = Uint8Array.of(7, 3);
@@ -60,8 +60,8 @@ export class LightClient {
   private newest: Checkpoint;
   /** The earlier committees, oldest first, with the headers that closed their epochs. */
   private retired: { checkpoint: Checkpoint; closing: RootProof["header"]; ageMs: bigint }[] = [];
-  /** The hashes of verified root headers, by height modulo ROOT_CACHE_SIZE. The blocks of all shards share one certificate. */
-  private readonly verifiedRoots = new Map<bigint, string>();
+  /** The latest ROOT_CACHE_SIZE verified certificates. The blocks of all shards share one, but nodes can have different ones for a root block. */
+  private readonly verifiedRoots = new Set<string>();
 
   constructor(
     checkpoint: Checkpoint,
@@ -132,10 +132,11 @@ export class LightClient {
     assertValid(proof.header.timestampMs <= proof.root.header.timestampMs, `block time ${proof.header.timestampMs} is after the time of its root block`);
     verifyPath(proof.path, proof.leaf, proof.root.header.headersRoot);
     const { signature, signers } = proof.root;
-    const { message, committee, height } = this.checkRoot(proof.root);
-    const [index, certificate] = [height % ROOT_CACHE_SIZE, hex.encode(concatBytes(message, signature, signers))];
-    if (this.verifiedRoots.get(index) !== certificate) verifyCertificates([{ message, signature, key: this.sumSignerKeys(committee, signers) }]);
-    this.verifiedRoots.set(index, certificate);
+    const { message, committee } = this.checkRoot(proof.root);
+    const certificate = hex.encode(concatBytes(message, signature, signers));
+    if (!this.verifiedRoots.has(certificate)) verifyCertificates([{ message, signature, key: this.sumSignerKeys(committee, signers) }]);
+    const [oldest = ""] = this.verifiedRoots;
+    if (this.verifiedRoots.add(certificate).size > ROOT_CACHE_SIZE) this.verifiedRoots.delete(oldest);
     if (proof.header.timestampMs > (this.newestHeader?.timestampMs ?? -1n)) this.newestHeader = proof.header;
   }
 
@@ -157,7 +158,7 @@ export class LightClient {
       last = child;
     }
     const message = concatBytes(proof.header.networkId, FINALIZE_VOTE, encodeUint(last.epoch), encodeUint(last.view), last.hash);
-    return { message, committee: checkpoint.root_committee, height: last.height };
+    return { message, committee: checkpoint.root_committee };
   }
 
   private sumSignerKeys({ members, keys }: Checkpoint["root_committee"], signers: Uint8Array): KeyPoint {

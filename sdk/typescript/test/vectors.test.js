@@ -7,6 +7,7 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { fromBinary } from "@bufbuild/protobuf";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { BehindError, Client, ClockAheadError, computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer, StaleError, watchPayments } from "salvora";
 import { formatHold, formatPaymentRequest, formatVoucher, isValidVoucher, parseHold, parsePaymentRequest, parseVoucher, signVoucher, WebCryptoKey } from "salvora";
 
@@ -266,6 +267,22 @@ test("a root certificate is verified once for all of its blocks", (context) => {
   const sumSignerKeys = context.mock.method(/** @type {{ sumSignerKeys: () => unknown }} */ (/** @type {unknown} */ (light)), "sumSignerKeys");
   for (let count = 0; count < 3; count++) light.verifyHeader(decodeValue(getVector("header_proof"), readHeaderProof));
   assert.equal(sumSignerKeys.mock.callCount(), 1);
+});
+
+test("alternating certificates of one root block are each verified once", (context) => {
+  const [scheme, proof] = [bls12_381.shortSignatures, decodeValue(getVector("header_proof"), readHeaderProof)];
+  const pairs = [1, 2, 3, 4].map((seed) => scheme.keygen(new Uint8Array(48).fill(seed)));
+  const light = new LightClient({ ...createLightClient().getCheckpoint(), root_committee: { members: [0, 1, 2, 3], keys: pairs.map(({ publicKey }) => publicKey.toHex()) } });
+  const internals = /** @type {{ sumSignerKeys: () => unknown, checkRoot: (root: unknown) => { message: Uint8Array } }} */ (/** @type {unknown} */ (light));
+  const message = scheme.hash(internals.checkRoot(proof.root).message, "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_");
+  const proofs = [0b0111, 0b1110].map((bitmap) => {
+    const signatures = pairs.filter((_, seat) => (bitmap >> seat) & 1).map(({ secretKey }) => scheme.sign(message, secretKey));
+    return { ...proof, root: { ...proof.root, signers: Uint8Array.of(bitmap), signature: scheme.aggregateSignatures(signatures).toBytes() } };
+  });
+  const sumSignerKeys = context.mock.method(internals, "sumSignerKeys");
+  for (const each of [...proofs, ...proofs, ...proofs]) light.verifyHeader(each);
+  assert.equal(sumSignerKeys.mock.callCount(), 2);
+  assert.throws(() => light.verifyHeader(proof), InvalidProofError, "the certificate is of other keys");
 });
 
 test("an archive search reads the other side of a gap, and a moved slot's former shard", async () => {
