@@ -37,10 +37,33 @@ func (a *captureAttempt) runCapture(ctx context.Context) (attemptResult, error) 
 	if err != nil {
 		return resultFailed, err
 	}
-	if !state.IsOpen() {
+	switch {
+	case a.session.isUnverified && !a.verifySession(state):
+		return resultRead, nil
+	case !state.IsOpen():
 		return resultRead, a.resolveClosedHold(ctx, state)
 	}
 	return a.captureOpenHold(ctx, state)
+}
+
+// verifySession replaces what another network has proved by state. It reports whether the hold needs a capture or a resolution now.
+func (a *captureAttempt) verifySession(state client.HoldState) (isDue bool) {
+	a.updateSession(false, func(s *session) {
+		switch {
+		case state.IsOpen():
+			s.Captured, s.ChargeReserve = min(s.terms.Amount-state.Remaining, s.getCapturableTotal()), state.ChargeReserve
+			s.IsClosed, s.Uncollected, s.Unknown = false, 0, 0
+			if s.Network != "" { // The transfers of another network cannot execute.
+				s.Submitted, s.LastCaptures = s.Captured, nil
+			}
+		case s.Network != "" && !s.IsClosing && state.Payer.BlockTime < s.terms.Expiry: // A rollback may have undone its open.
+			s.Captured, s.Submitted = 0, max(s.Submitted, s.Captured)
+			a.closeSession("the network after a move lacks it")
+		}
+		s.Network, s.ProvedPayee, s.isUnverified = a.server.offer.Network, nil, false
+		isDue = !s.IsClosed && (!state.IsOpen() || s.IsClosing || s.requiredTotal > s.Captured)
+	})
+	return isDue
 }
 
 // captureOpenHold keeps the fee of the last capture in the reserve. A capture that would leave less becomes the last.

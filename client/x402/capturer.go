@@ -70,7 +70,7 @@ func (c *capturer) planCaptures() {
 	defer s.mutex.Unlock()
 	open := make([]*session, 0, len(s.sessions))
 	for _, session := range s.sessions {
-		if !session.IsClosed {
+		if !session.IsClosed || session.isUnverified {
 			s.updateClosing(session)
 			open = append(open, session)
 		} else if now.After(session.terms.Expiry.Time()) && session.Uncollected == 0 && session.Unknown == 0 && len(session.inFlight) == 0 {
@@ -129,7 +129,7 @@ func (c *capturer) captureAll(ctx context.Context) error {
 		s.mutex.Lock()
 		now := time.Now()
 		pending = slices.DeleteFunc(pending, func(r requirement) bool {
-			return r.session.IsClosed || r.session.Captured >= r.total && !c.schedule.isLastCaptureDue(r.session, now)
+			return !r.session.isUnverified && (r.session.IsClosed || r.session.Captured >= r.total && !c.schedule.isLastCaptureDue(r.session, now))
 		})
 		failure := c.failure
 		s.mutex.Unlock()

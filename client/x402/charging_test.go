@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
@@ -323,4 +324,42 @@ func TestRecordsOfOtherRequestsLeaveAnUnsentResponseRepeatable(t *testing.T) {
 	require.Equal(t, true, sendVoucher(1)["success"])
 	require.Equal(t, "stale_voucher", sendVoucher(1)["errorReason"])
 	require.EqualValues(t, 3*price, f.requireCaptured(hold))
+}
+
+func TestRepetitionOfARunningRequestReservesOnePrice(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	hold := f.openHold(client.HoldOptions{Amount: 3 * price})
+	started, repeated := make(chan struct{}), make(chan struct{})
+	var abandoned sync.WaitGroup
+	var isAbandoning bool
+	agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}, Base: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		if !isAbandoning {
+			return http.DefaultTransport.RoundTrip(request)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		abandoned.Go(func() {
+			f.server.Load().RequirePayment(price, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				close(started)
+				<-repeated
+				writer.WriteHeader(http.StatusInternalServerError)
+			})).ServeHTTP(httptest.NewRecorder(), request.WithContext(ctx))
+		})
+		<-started
+		isAbandoning = false
+		return nil, io.ErrUnexpectedEOF
+	})})
+	require.NoError(t, f.buyEcho(agent))
+	isAbandoning = true
+	require.ErrorIs(t, f.buyEcho(agent), io.ErrUnexpectedEOF)
+	require.NoError(t, f.buyEcho(agent))
+	close(repeated)
+	abandoned.Wait()
+	err := f.buyEcho(agent)
+	knownbug.Expect(t, "repeated-running-request", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.NoError(t, err) },
+		Bound: func(t testing.TB) { require.ErrorIs(t, err, x402.ErrNoHold) },
+	})
+	require.NoError(t, f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})), "a restart frees the price")
+	f.requireRevenue(3)
 }

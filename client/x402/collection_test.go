@@ -2,6 +2,7 @@ package x402_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/client/x402"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -190,4 +192,56 @@ func TestHoldThatIsClosedBeforeItsCaptureIsAnError(t *testing.T) {
 	_, err := f.ledger.VoidHold(t.Context(), f.merchant, hold)
 	require.NoError(t, err)
 	require.ErrorIs(t, f.server.Load().CaptureAll(t.Context()), x402.ErrUncollected)
+}
+
+// restartAfterMove buys one request from a hold of holdAmount. The next server's records say that an earlier network has
+// captured it, and the ledger has only what changeLedger does, which gets a copy of the original records as f.options.Directory.
+func (f *fixture) restartAfterMove(holdAmount protocol.Amount, changeLedger func(*protocol.Hold) error) {
+	hold := f.openHold(client.HoldOptions{Amount: holdAmount})
+	f.server.Load().StopTasks()
+	require.NoError(f, f.buyEcho(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})))
+	directory, copyDirectory := f.options.Directory, f.TempDir()
+	require.NoError(f, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	f.server.Load().RecordEarlierNetwork()
+	require.NoError(f, f.server.Load().Close())
+	f.options.Directory = copyDirectory
+	require.NoError(f, changeLedger(hold))
+	f.startServer(directory)
+}
+
+func TestSellerRepeatsOnlyTheCapturesThatARollbackHasUndone(t *testing.T) {
+	for _, holdAmount := range []protocol.Amount{price, 100} {
+		for _, isUndone := range []bool{false, true} {
+			t.Run(fmt.Sprintf("amount %d, undone %t", holdAmount, isUndone), func(t *testing.T) {
+				f := newFixture(t, x402.ServerOptions{})
+				f.restartAfterMove(holdAmount, func(*protocol.Hold) error {
+					if isUndone {
+						return nil
+					}
+					f.startServer(f.options.Directory)
+					return f.server.Load().CaptureAll(t.Context())
+				})
+				f.requireRevenue(1)
+			})
+		}
+	}
+}
+
+func TestRollbackOfAnOpenIsNoSuccess(t *testing.T) {
+	collectAfterRollback := func(t *testing.T, holdAmount protocol.Amount) error {
+		f := newFixture(t, x402.ServerOptions{})
+		f.restartAfterMove(holdAmount, func(hold *protocol.Hold) error {
+			_, err := f.ledger.VoidHold(t.Context(), f.merchant, hold)
+			return err
+		})
+		return f.server.Load().CaptureAll(t.Context())
+	}
+	t.Run("the hold was open", func(t *testing.T) { require.ErrorIs(t, collectAfterRollback(t, 100), x402.ErrCollectionUnknown) })
+	t.Run("the hold was closed", func(t *testing.T) {
+		err := collectAfterRollback(t, price)
+		knownbug.Expect(t, "rollback-of-a-closed-hold", knownbug.Checks{
+			Fixed: func(t testing.TB) { require.Error(t, err) },
+			Bound: func(t testing.TB) { require.NoError(t, err) },
+		})
+	})
 }

@@ -14,3 +14,15 @@ func (s *Server) StopTasks() { s.capturer.stop() }
 func (s *Server) SyncQueuedRecords() error {
 	return s.store.updateBatch(func(next *batch) { next.needsSync = true }).waitForSync()
 }
+
+// RecordEarlierNetwork makes each record that of a server which has captured all charges in another network.
+func (s *Server) RecordEarlierNetwork() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, session := range s.sessions {
+		session.Network, session.Captured, session.Submitted = "salvora:earlier", session.Charged, session.Charged
+		session.IsClosing = session.Charged == session.terms.Amount
+		session.IsClosed = session.IsClosing
+		s.store.queueRecord(&session.sessionRecord, false)
+	}
+}

@@ -42,6 +42,8 @@ const (
 type captureState struct {
 	shard                  protocol.ShardID
 	isCapturing, hasFailed bool
+	// isUnverified is set while the record's Network is not the server's. A move with a rollback can have undone its captures.
+	isUnverified bool
 	// isInBacklog is set while schedule.backlog counts the session.
 	isInBacklog bool
 	attemptTime time.Time
@@ -130,7 +132,7 @@ func (s *schedule) isPeriodicCaptureDue(session *session, fee protocol.Amount, n
 		now.Sub(session.requestTime) >= s.interval && session.ChargeReserve > session.terms.ChargeReserve/2
 }
 
-// planCaptures replaces the queue. It takes the sessions that are not closed, and reorders them.
+// planCaptures replaces the queue. It takes the sessions that are not proved closed, and reorders them.
 func (s *schedule) planCaptures(sessions []*session, fee protocol.Amount, now time.Time) {
 	slices.SortFunc(sessions, func(a, b *session) int { return cmp.Compare(a.terms.Expiry, b.terms.Expiry) })
 	isOverdue := func(session *session) bool { return now.Sub(session.terms.Expiry.Time()) > releaseDelay }
@@ -149,9 +151,9 @@ func (s *schedule) planCaptures(sessions []*session, fee protocol.Amount, now ti
 		// The pause keeps a busy hold from taking the slots of those that expire after it.
 		isUrgent := isLast || index < urgentCount && (session.hasFailed || now.Sub(session.attemptTime) >= min(s.interval, s.margin/4))
 		switch {
-		case session.isCapturing, !isOwing && !isLast:
+		case session.isCapturing, !isOwing && !isLast && !session.isUnverified:
 			continue
-		case !isOwing:
+		case !isOwing && !session.isUnverified:
 			session.priority = priorityVoid
 		case isReleased(session):
 			session.priority = priorityReleased
@@ -161,7 +163,7 @@ func (s *schedule) planCaptures(sessions []*session, fee protocol.Amount, now ti
 			session.priority = priorityOverdue
 		case isUrgent:
 			session.priority = priorityUrgent
-		case session.hasFailed, session.requiredTotal > session.Captured, s.isPeriodicCaptureDue(session, fee, now):
+		case session.hasFailed, session.isUnverified, session.requiredTotal > session.Captured, s.isPeriodicCaptureDue(session, fee, now):
 			session.priority = priorityPeriodic
 		default:
 			continue

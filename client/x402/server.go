@@ -118,7 +118,7 @@ func newServer(options ServerOptions, wrapFS func(storage.FS) storage.FS) (*Serv
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.close())
 		}
-		if s.addSession(record, terms); record.ProvedPayee != nil && *record.ProvedPayee == s.offer.PayTo {
+		if s.addSession(record, terms); cmp.Or(record.Network, s.offer.Network) == s.offer.Network && record.ProvedPayee != nil && *record.ProvedPayee == s.offer.PayTo {
 			s.hasAccount.Store(true)
 		}
 	}
@@ -131,7 +131,7 @@ func newServer(options ServerOptions, wrapFS func(storage.FS) storage.FS) (*Serv
 
 func (s *Server) addSession(record sessionRecord, terms *protocol.Hold) {
 	session := newSession(record, terms)
-	s.sessions[record.Hold], session.shard = session, s.options.Ledger.GetShard(terms.Payer)
+	s.sessions[record.Hold], session.shard, session.isUnverified = session, s.options.Ledger.GetShard(terms.Payer), record.Network != s.offer.Network
 }
 
 // CaptureAll captures what each hold owes, and waits until that is committed. A hold stays open if it can buy more requests,
@@ -347,7 +347,7 @@ func (s *Server) openSession(ctx context.Context, terms *protocol.Hold) (_ *sess
 			return nil, reasonHold, nil
 		}
 		captured := terms.Amount - state.Remaining
-		s.addSession(sessionRecord{Hold: id, Charged: captured, Captured: captured, ChargeReserve: state.ChargeReserve}, terms)
+		s.addSession(sessionRecord{Hold: id, Network: s.offer.Network, Charged: captured, Captured: captured, ChargeReserve: state.ChargeReserve}, terms)
 	}
 	return s.sessions[id], "", nil
 }

@@ -11,6 +11,8 @@ import (
 // sessionRecord is the durable state of one hold at a server. A later record replaces it. docs/paid-requests.md has the states.
 type sessionRecord struct {
 	Hold string `json:"hold"`
+	// Network is the network that has proved Captured and IsClosed. It is empty in records of format 4.
+	Network string `json:"network,omitempty"`
 	// Voucher is the last accepted one. It covers Charged and the prices of the requests in flight.
 	Voucher *protocol.Voucher `json:"voucher,omitempty"`
 	// Charged is the sum of the prices of the requests whose successful response has begun.

@@ -387,3 +387,43 @@ test("the schedule collects all that it admits from a ledger that commits 5 capt
   }
   assert(servedCount > 600 * rate, `it has served ${servedCount} requests`);
 });
+
+test("expected failure skipped-response: a handler that skips its response after a disconnect is paid", async (context) => {
+  const [shop, buyer] = [await startShop(context), new AbortController()];
+  assert.equal(await shop.fetchStatus(), 200);
+  /** @type {Promise<unknown>} */
+  const closed = new Promise((resolve) => {
+    shop.handleRequest = (_, response) => {
+      response.once("close", resolve);
+      buyer.abort();
+    };
+  });
+  await assert.rejects(shop.fetchStatus(buyer.signal));
+  await closed;
+  const revenue = await shop.collectRevenue();
+  assert.notEqual(revenue, 2n * PRICE, "bug skipped-response no longer occurs; expect this revenue, and remove the entry in docs/known-issues.md");
+  assert.equal(revenue, PRICE);
+});
+
+test("after a move, a seller repeats exactly the captures that a rollback has undone", async (context) => {
+  const cases = [
+    { name: "no rollback", ledger: {}, expectedRevenue: PRICE },
+    { name: "no rollback of a closed hold", holdAmount: PRICE, ledger: { isOpen: false }, expectedRevenue: PRICE },
+    { name: "a rollback of a capture", ledger: { revenue: 0n }, expectedRevenue: PRICE },
+    { name: "a rollback of the last capture", holdAmount: PRICE, ledger: { revenue: 0n }, expectedRevenue: PRICE },
+    { name: "a rollback of the open", ledger: { revenue: 0n, isOpen: false }, expectedRevenue: "CollectionUnknownError" },
+  ];
+  for (const { name, holdAmount = 100n, ledger, expectedRevenue } of cases) {
+    const shop = await startShop(context);
+    const fetchPaid = await shop.createBuyer({ wallet: { client: shop.client, key: shop.key, holdAmount } });
+    assert.deepEqual([(await fetchPaid(shop.url)).status, await shop.collectRevenue()], [200, PRICE], name);
+    const getHold = shop.client.getHold.bind(shop.client);
+    Object.assign(shop.state, ledger);
+    Object.assign(shop.client, {
+      getCheckpoint: () => ({ network_id: "02".repeat(16) }),
+      getHold: (/** @type {import("salvora").Hold} */ hold) => getHold({ ...hold, expiryMs: hold.expiryMs - 1n }), // It sets the block time.
+    });
+    await shop.restartSeller();
+    assert.equal(await shop.collectRevenue().catch((/** @type {Error} */ error) => error.name), expectedRevenue, name);
+  }
+});

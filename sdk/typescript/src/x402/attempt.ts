@@ -5,6 +5,7 @@ import { getCaptureLimit, type Hold } from "../hold.js";
 import type { Signer } from "../keys.js";
 import { decodeTransfer, encodeTransfer, EXECUTION_WINDOW_MS } from "../transfer.js";
 import { awaitWithSignal } from "../cancellation.js";
+import { formatNetwork } from "./messages.js";
 import type { AttemptResult, CaptureSchedule } from "./schedule.js";
 import type { VoucherSession } from "./session.js";
 import type { SessionStore } from "./store.js";
@@ -74,9 +75,27 @@ export class CaptureAttempt {
 
   async runCapture(): Promise<AttemptResult> {
     const state = await this.options.client.getHold(this.session.terms, { signal: this.signal });
+    if (this.session.isUnverified && !this.verifySession(state)) return "read";
     if (state.isOpen) return this.captureOpenHold(state);
     await this.resolveClosedHold(state);
     return "read";
+  }
+
+  /** Replaces what another network has proved by state. It reports whether the hold needs a capture or a resolution now. */
+  private verifySession(state: HoldState): boolean {
+    const [{ session }, { client, store }] = [this, this.options];
+    const hasMoved = session.network !== undefined;
+    if (state.isOpen) {
+      [session.captured, session.chargeReserve] = [getMin(session.terms.amount - state.remaining, session.charged), state.chargeReserve];
+      [session.isClosed, session.uncollected, session.unknown] = [false, 0n, 0n];
+      if (hasMoved) [session.submitted, session.lastCaptures] = [session.captured, undefined]; // The transfers of another network cannot execute.
+    } else if (hasMoved && !session.isClosing && state.payer.blockTimeMs < session.terms.expiryMs) {
+      [session.captured, session.submitted] = [0n, getMax(session.submitted, session.captured)]; // A rollback may have undone its open.
+      this.closeSession("the network after a move lacks it");
+    }
+    [session.network, session.provedPayee, session.isUnverified] = [formatNetwork(client.getCheckpoint().network_id), undefined, false];
+    store.writeRecord(session.toRecord()); // If it is lost, the next server reads the hold again.
+    return !session.isClosed && (!state.isOpen || session.isClosing || session.requiredTotal > session.captured);
   }
 
   /** Keeps the fee of the last capture in the reserve. A capture that would leave less becomes the last. */

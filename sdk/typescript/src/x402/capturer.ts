@@ -53,7 +53,7 @@ export class Capturer {
   private planCaptures(): void {
     const [open, nowMs]: [VoucherSession[], number] = [[], Date.now()];
     for (const session of this.sessions.values()) {
-      if (!session.isClosed) {
+      if (!session.isClosed || session.isUnverified) {
         updateClosing(session, this.options);
         open.push(session);
       } else if (nowMs > session.expiryMs && session.uncollected + session.unknown === 0n && session.inFlight.size === 0) {
@@ -93,7 +93,7 @@ export class Capturer {
     this.planCaptures();
     for (let progressTimeMs = Date.now(); ; await setTimeout(COMPLETION_TICK_MS)) {
       const [{ length }, nowMs] = [pending, Date.now()];
-      pending = pending.filter(({ session, total }) => !session.isClosed && (session.captured < total || this.schedule.isLastCaptureDue(session, nowMs)));
+      pending = pending.filter(({ session, total }) => session.isUnverified || (!session.isClosed && (session.captured < total || this.schedule.isLastCaptureDue(session, nowMs))));
       if (pending.length === 0) return this.reportLosses();
       if (pending.length < length) progressTimeMs = nowMs;
       if (this.shutdown.signal.aborted || (signal ? signal.aborted : nowMs - progressTimeMs > PROGRESS_TIMEOUT_MS)) {

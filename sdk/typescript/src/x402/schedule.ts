@@ -113,7 +113,7 @@ export class CaptureSchedule {
     );
   }
 
-  /** Replaces the queue. It takes the sessions that are not closed, and reorders them. */
+  /** Replaces the queue. It takes the sessions that are not proved closed, and reorders them. */
   planCaptures(sessions: VoucherSession[], fee: bigint, nowMs: number): void {
     sessions.sort((first, second) => first.expiryMs - second.expiryMs);
     const isOverdue = ({ expiryMs }: VoucherSession) => nowMs - expiryMs > RELEASE_DELAY_MS;
@@ -129,13 +129,13 @@ export class CaptureSchedule {
     const getPriority = (session: VoucherSession, index: number): Priority | undefined => {
       const [{ hasFailed }, isLast] = [session, this.isLastCaptureDue(session, nowMs)];
       if (session.isCapturing) return undefined;
-      if (session.charged <= session.captured) return isLast ? Priority.Void : undefined;
+      if (session.charged <= session.captured && !session.isUnverified) return isLast ? Priority.Void : undefined;
       if (isReleased(session)) return Priority.Released;
       // The pause keeps a busy hold from taking the slots of those that expire after it.
       if (isLast || (index < urgentCount && (hasFailed || nowMs - session.attemptTimeMs >= Math.min(this.intervalMs, this.marginMs / 4)))) {
         return hasFailed ? Priority.Repeated : isOverdue(session) ? Priority.Overdue : Priority.Urgent;
       }
-      return hasFailed || session.requiredTotal > session.captured || this.isPeriodicCaptureDue(session, fee, nowMs) ? Priority.Periodic : undefined;
+      return hasFailed || session.isUnverified || session.requiredTotal > session.captured || this.isPeriodicCaptureDue(session, fee, nowMs) ? Priority.Periodic : undefined;
     };
     const due = sessions.flatMap((session, index) => {
       const priority = getPriority(session, index);

@@ -69,7 +69,8 @@ export class PaymentServer {
     const { client, payTo, captureKey, captureMarginMs } = options;
     const extra = { captureKey: captureKey.address, captureMarginSeconds: Math.ceil(captureMarginMs / 1000) };
     this.offer = { scheme: SCHEME, network: formatNetwork(client.getCheckpoint().network_id), asset: ASSET, payTo, maxTimeoutSeconds: Number(EXECUTION_WINDOW_MS / 1000n), extra };
-    this.hasAccount = [...sessions.values()].some(({ provedPayee }) => provedPayee === payTo);
+    for (const session of sessions.values()) session.isUnverified = session.network !== this.offer.network;
+    this.hasAccount = [...sessions.values()].some(({ network = this.offer.network, provedPayee }) => network === this.offer.network && provedPayee === payTo);
     this.capturer = new Capturer(options, sessions, store);
   }
 
@@ -221,7 +222,7 @@ export class PaymentServer {
   private createSession(id: string): VoucherSession | undefined {
     try {
       const terms = parseHold(id);
-      return this.isOwnHold(terms) && !isExpiring(terms, this.options.captureMarginMs) ? new VoucherSession({ hold: formatHold(terms), charged: "0" }, terms) : undefined;
+      return this.isOwnHold(terms) && !isExpiring(terms, this.options.captureMarginMs) ? new VoucherSession({ hold: formatHold(terms), network: this.offer.network, charged: "0" }, terms) : undefined;
     } catch {
       return undefined;
     }

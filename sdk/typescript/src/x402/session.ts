@@ -11,6 +11,7 @@ const MAX_REPEATABLE = 256;
 /** The durable state of one hold at a server. A later record replaces it. docs/paid-requests.md has the states. */
 export interface SessionRecord {
   hold: string;
+  network?: string;
   voucher?: string;
   charged: string;
   repeatable?: Record<string, string>;
@@ -65,6 +66,10 @@ export class VoucherSession {
   /** Keeps the record until the hold's expiry, because a lagging node could still prove the hold open. */
   isClosed: boolean;
 
+  /** The network that has proved captured and isClosed. Records of format 4 lack it. */
+  network?: string;
+  /** Is set while that is not the server's network. A move with a rollback can have undone the captures. */
+  isUnverified = false;
   /** What the hold has left for the charges of captures. */
   chargeReserve: bigint;
   /** Is payTo, if that is proved to have an account. A restart then needs no read of it. */
@@ -97,7 +102,7 @@ export class VoucherSession {
     [this.id, this.terms, this.charged, this.isClosing, this.isClosed] = [hold, terms, BigInt(charged), record.closing ?? false, record.closed ?? false];
     [this.captured, this.submitted, this.chargeReserve, this.provedPayee] = [BigInt(captured), BigInt(submitted), BigInt(chargeReserve), record.provedPayee];
     [this.uncollected, this.unknown, this.lastCaptures, this.shard] = [BigInt(uncollected), BigInt(unknown), record.lastCaptures, record.shard ?? 0];
-    [this.expiryMs, this.captureTimeMs] = [Number(this.terms.expiryMs), Math.min(record.captureTimeMs ?? Infinity, Date.now())];
+    [this.network, this.expiryMs, this.captureTimeMs] = [record.network, Number(this.terms.expiryMs), Math.min(record.captureTimeMs ?? Infinity, Date.now())];
     const jwk = { kty: "OKP", crv: "Ed25519", x: Buffer.from(parseAddress(this.terms.voucherKey ?? "")).toString("base64url") };
     [this.hash, this.publicKey] = [Buffer.from(computeHoldHash(this.terms)), createPublicKey({ key: jwk, format: "jwk" })];
     if (voucher !== undefined) [this.voucher, this.voucherText] = [parseVoucher(voucher), voucher];
@@ -112,7 +117,7 @@ export class VoucherSession {
     const repeatable: Record<string, string> = Object.create(null) as Record<string, string>;
     for (const [sequence, charge] of this.repeatable) repeatable[String(sequence)] = String(charge);
     return {
-      hold: this.id, voucher: this.voucherText, charged: String(this.charged), repeatable, captured: String(this.captured), submitted: String(this.submitted),
+      hold: this.id, network: this.network, voucher: this.voucherText, charged: String(this.charged), repeatable, captured: String(this.captured), submitted: String(this.submitted),
       lastCaptures: this.lastCaptures, captureTimeMs: this.captureTimeMs, chargeReserve: String(this.chargeReserve), provedPayee: this.provedPayee, shard: this.shard,
       closing: this.isClosing, closed: this.isClosed, uncollected: String(this.uncollected), unknown: String(this.unknown),
     };
