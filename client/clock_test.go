@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -66,4 +67,20 @@ func TestS23TransferThatMayPayAnAccountPriceIsAnchoredAfterEverySettledCredit(t 
 	require.GreaterOrEqual(t, transfer.AnchorTime.Add(time.Millisecond), balance.Timestamp) // The estimate rounds to milliseconds.
 	_, err = c.SubmitAndWait(f.ctx, transfer, client.StatusSettled)
 	require.NoError(t, err)
+}
+
+func TestClientSignsNothingDuringAHalt(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	c, payment := f.newShortAgeClient(0), protocol.Payment{Payee: f.payee.Public(), Amount: 1}
+	f.requireBalance(c, f.payer, initialBalance)
+	f.Do(func(simulation *querytest.Network) { simulation.IsHalted = true })
+	time.Sleep(2 * shortMaxAge)
+	transfer, err := c.NewTransfer(f.payer, nil, payment)
+	knownbug.Expect(t, "signed-in-a-halt", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.ErrorIs(t, err, client.ErrStale) },
+		Bound: func(t testing.TB) {
+			require.NoError(t, err)
+			require.LessOrEqual(t, transfer.AnchorTime, protocol.NewTimestamp(time.Now()).Add(time.Second))
+		},
+	})
 }

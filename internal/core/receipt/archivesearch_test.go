@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -142,4 +144,39 @@ func TestJointArchiveSearchReadsEachSegmentOfAShardOnce(t *testing.T) {
 	archive := newMovingArchive(1, 0, 0)
 	listArchivedStatuses(t, archive, archive.queries...)
 	require.LessOrEqual(t, archive.readCount, len(archive.segments[0]))
+}
+
+// stalledArchive fails each read of stalledShard after readTimeout.
+type stalledArchive struct {
+	*movingArchive
+	stalledShard protocol.ShardID
+	readTimeout  time.Duration
+}
+
+func (a stalledArchive) ReadAfter(shard protocol.ShardID, timestamp protocol.Timestamp) (*receipt.IndexedSegment, error) {
+	if shard == a.stalledShard {
+		time.Sleep(a.readTimeout)
+		return nil, errMissingSegment
+	}
+	return a.movingArchive.ReadAfter(shard, timestamp)
+}
+
+func TestStalledShardDoesNotDelayTheSearchInAFormerOwner(t *testing.T) {
+	const stalledShard, readTimeout = 0, time.Minute
+	archive := stalledArchive{newMovingArchive(1, 0.1, 0), stalledShard, readTimeout}
+	index := slices.IndexFunc(archive.executed, func(segment *receipt.IndexedSegment) bool {
+		return segment != nil && segment.GetRange().Shard == 2
+	})
+	query := archive.queries[index]
+	query.Pruned.Header.Shard = 1 // The payer's current owner.
+	var delay time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		require.Equal(t, []receipt.Status{receipt.StatusCommitted}, listArchivedStatuses(t, archive, query))
+		delay = time.Since(startTime)
+	})
+	knownbug.Expect(t, "moved-payer-search", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Less(t, delay, readTimeout) },
+		Bound: func(t testing.TB) { require.LessOrEqual(t, delay, 2*readTimeout) },
+	})
 }
