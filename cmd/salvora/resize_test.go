@@ -15,8 +15,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// No slot freezes while a shard's head is six rounds old, so this test does not share its processors with others.
 func TestS27AddedValidatorsFormAFurtherCommittee(t *testing.T) {
-	t.Parallel()
 	n := startOpenNetwork(t, 6, "--committee-size", "3")
 	clitest.RunCommand(t, "cluster", "add", "--dir", n.Directory, "--validators", "3")
 	state := n.awaitEpoch(func(s *rootchain.State) bool { return s.CountActiveShards() == 3 })
