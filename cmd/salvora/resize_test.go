@@ -15,12 +15,14 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// No slot freezes while a shard's head is six rounds old, so this test does not share its processors with others.
 func TestS27AddedValidatorsFormAFurtherCommittee(t *testing.T) {
-	n := startOpenNetwork(t, 6, "--committee-size", "3")
+	t.Parallel()
+	// No slot freezes around a switch of epochs. On a slow machine, that would be all of a shorter epoch.
+	n := startOpenNetwork(t, 6, "--committee-size", "3", "--epoch", "5s")
 	clitest.RunCommand(t, "cluster", "add", "--dir", n.Directory, "--validators", "3")
+	n.awaitEpoch(func(s *rootchain.State) bool { return s.ShardPlan.Phase == rootchain.PhaseFilling || s.CountActiveShards() == 3 })
 	state := n.awaitEpoch(func(s *rootchain.State) bool { return s.CountActiveShards() == 3 })
-	lastEpoch := state.Epoch + protocol.Epoch(90*time.Second/state.Parameters.EpochDuration) // A loaded machine lengthens the epochs.
+	lastEpoch := state.Epoch + 60
 	for state.ShardPlan.IsBalancing {
 		require.Less(t, state.Epoch, lastEpoch, "the slots are not balanced")
 		epoch := state.Epoch
