@@ -41,7 +41,7 @@ type Parameters struct {
 	// FragmentSize is the share of one block that a connection carries. The default fits in TCP's initial
 	// window, so it needs no second round trip (journal/decisions/block-dissemination.md).
 	FragmentSize  int `json:"fragment_size"`
-	MaxEpochMoves int `json:"max_epoch_moves"` // Slot moves that may start in one epoch.
+	MaxEpochMoves int `json:"max_epoch_moves"` // Slot moves that may start in one epoch, or in 16 LoadWindows of a longer one.
 	MinHotRate    int `json:"min_hot_rate"`    // Transfers per second below which a shard keeps its slots.
 
 	EpochDuration time.Duration `json:"epoch_duration_ns"`

@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
@@ -21,6 +22,8 @@ const (
 	// retryWindows that after an aborted one.
 	cooldownWindows = 64
 	retryWindows    = 8
+	// movePeriodWindows is the number of load windows after which a long epoch allows Parameters.MaxEpochMoves again.
+	movePeriodWindows = 16
 	// backlogBlocks is the number of root blocks after a move in which the transfers that it delayed become final.
 	backlogBlocks = 8
 	// maxCooldowns follows from one batch of moves in each window.
@@ -37,7 +40,7 @@ type planner struct {
 	windowHeight   protocol.RootHeight // At which it opened.
 	moveEndHeight  protocol.RootHeight // Of the latest move.
 	epoch          protocol.Epoch
-	epochMoveCount int        // The moves that started in epoch.
+	epochMoveCount int        // The moves that started in the current period of epoch.
 	cooldowns      []cooldown // Shared and never modified.
 }
 
@@ -80,7 +83,7 @@ func closeLoadWindow(t *transition) {
 	// A move delays transfers, so a window that overlaps one would misjudge both shards.
 	isDistorted := len(s.Slots.Moves) > 0 || p.moveEndHeight > 0 && p.windowHeight < p.moveEndHeight+backlogBlocks
 	p.window, p.windowOpened, p.windowHeight = p.window+1, s.now, s.Height
-	if p.epoch != s.Epoch {
+	if p.epoch != s.Epoch || hasNewMovePeriod(s, elapsed) {
 		p.epoch, p.epochMoveCount = s.Epoch, 0
 	}
 	p.cooldowns = slices.DeleteFunc(slices.Clone(p.cooldowns), func(entry cooldown) bool { return entry.window <= p.window })
@@ -108,6 +111,12 @@ func closeLoadWindow(t *transition) {
 		moves = s.schedule.PlanSlotMoves(s, maxCount)
 	}
 	s.Slots.Moves, p.epochMoveCount = slices.Concat(s.Slots.Moves, moves), p.epochMoveCount+len(moves)
+}
+
+// hasNewMovePeriod reports whether a further period of movePeriodWindows has begun in this epoch during the last elapsed.
+func hasNewMovePeriod(s *State, elapsed time.Duration) bool {
+	period, epochAge := movePeriodWindows*s.Parameters.LoadWindow, s.getElapsed(s.epochOpened)
+	return s.ProtocolVersion >= protocol.Version5 && epochAge/period != (epochAge-elapsed)/period
 }
 
 // classifyShards runs on copies of the open records.

@@ -92,7 +92,8 @@ func (d *loadDriver) runLoadUntil(condition func() bool) {
 				}
 			}
 		}
-		require.LessOrEqual(d.t, epochMoveCount, d.State.Parameters.MaxEpochMoves)
+		periodCount := 1 + int(d.State.Timestamp.Sub(d.State.EpochStart)/(16*d.State.Parameters.LoadWindow))
+		require.LessOrEqual(d.t, epochMoveCount, periodCount*d.State.Parameters.MaxEpochMoves)
 	}
 }
 
@@ -192,5 +193,18 @@ func TestShiftingHotSpotCausesNoOscillation(t *testing.T) {
 		}
 		require.Equal(t, period > 3*d.State.Parameters.LoadWindow, len(d.moveCounts) > 0, period)
 		d.requireNoSecondMove()
+	}
+}
+
+func TestMovesContinueThroughoutALongEpoch(t *testing.T) {
+	longtest.SkipIfShort(t)
+	t.Parallel()
+	for version, expectedCount := range map[protocol.Version]uint64{protocol.FirstProtocolVersion: 1, protocol.Version5: 3} {
+		d := newLoadDriver(t, 1)
+		d.State.ProtocolVersion, d.State.Parameters.EpochDuration, d.State.Parameters.ShortEpochDuration = version, 30*time.Minute, 30*time.Minute
+		d.setLoad(0, 64, 5)
+		d.runLoadFor(44 * d.State.Parameters.LoadWindow)
+		require.Zero(t, d.State.Epoch)
+		require.Equal(t, rootchain.MoveCounts{Completed: expectedCount}, d.State.MoveCounts, "version %d", version)
 	}
 }
