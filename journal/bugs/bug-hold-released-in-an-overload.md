@@ -22,15 +22,3 @@
 ## Captures once a minute
 
 The interval is no rule of the ledger. Each capture costs a fee from the hold's charge reserve, and a seller spreads a small reserve, as `docs/paid-requests.md` says. Free captures would be free load, so that stays.
-
-## limits10-1: the capture waited in the Go client
-
-**Found by** an independent tester (a model), on real processes. One Go client overloaded a committee and also captured 40 holds, of which 8-18 were released.
-
-**Cause.** The client keeps the excess of an overload itself, so the leader reports no queue and the blocks count towards the release. The captures were part of that excess.
-
-**Fix.** Captures have their own queue and window in the client, so they wait behind no other transfer. The leader already queues them by their signer.
-
-**What remains.** A client whose captures alone exceed the committee's capacity still keeps a backlog of them (by reading).
-
-**Test.** `TestS30CapturesWaitBehindNoBacklogOfTheirClient`: the slowest capture took 57 s without the fix.

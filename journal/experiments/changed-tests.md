@@ -591,3 +591,5 @@ An independent tester (a model) read these diffs, and ran none of the tests. It 
 | The fixture of `retry`, `TestSlowRootDoesNotProlongAnOverload`, and two tests with renamed fields | Proofs have a root timestamp. The test reads the queues, with the same 1 s. | As strict |
 | `signaturecache_test.go` | It follows the cache's sets and the new `ComputeHints` | As strict, with new cases |
 | `TestMarkersAreStable`, `TestS7InterleavedPayoutsDoNotAffectEachOther` | The marker has a checksum. The second keeps its seeds. | As strict. The exemptions for mixed releases apply only to the new test beside it. |
+| `TestS6RunningChainShowsItsProofToARetiredKey`, `TestS30RacingCapturesNeverExceedTheirHolds`, `TestS27AddedValidatorsFormAFurtherCommittee` | [They needed a fast machine](../bugs/bug-three-tests-on-a-slow-machine.md) | Not checked |
+| `loadDriver.runLoadUntil` | The limit of moves applies to each 16 load windows of an epoch | Not checked |
