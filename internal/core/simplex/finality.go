@@ -44,14 +44,19 @@ func (c *Chain) ObserveFinal(proof *protocol.RootProof) {
 	if proof.Header.Height <= c.blocks.applied.Header.Height {
 		return
 	}
+	finalization := ExtractFinalization(proof)
+	c.held = slices.DeleteFunc(c.held, func(held *Certificate) bool { return held.Statement == finalization.Statement })
+	c.addCertificate(finalization)
+	c.setApplied(newTreeNode(&protocol.RootBlock{Header: proof.Header}))
+}
+
+// ExtractFinalization returns the certificate of proof, which it does not verify.
+func ExtractFinalization(proof *protocol.RootProof) *Certificate {
 	certified := &proof.Header
 	if count := len(proof.Descendants); count > 0 {
 		certified = &proof.Descendants[count-1]
 	}
-	statement := certified.GetStatement(protocol.RootFinalize)
-	c.held = slices.DeleteFunc(c.held, func(held *Certificate) bool { return held.Statement == statement })
-	c.addCertificate(&Certificate{statement, proof.Certificate})
-	c.setApplied(newTreeNode(&protocol.RootBlock{Header: proof.Header}))
+	return &Certificate{certified.GetStatement(protocol.RootFinalize), proof.Certificate}
 }
 
 func (c *Chain) setApplied(node *treeNode) {

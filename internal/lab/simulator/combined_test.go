@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/lab/longtest"
 )
 
@@ -34,15 +33,4 @@ func TestOneChangeSeedGivesOneTrace(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, RunChangeSeed(82, nil).TraceHash, summary.TraceHash)
 	require.Positive(t, summary.FaultCounts[keyChangeName])
-}
-
-// A change of the protocol redraws the seed, so a pass alone proves no fix.
-func TestRootResumesAfterEveryDiskIsRevertedBeforeAnEpochEnds(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
-	violation := RunChangeSeed(820192, nil).Violation
-	knownbug.Expect(t, "halt-after-revert", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.NoError(t, violation) },
-		Bound: func(t testing.TB) { require.ErrorContains(t, violation, "no recovery within") },
-	})
 }

@@ -133,7 +133,8 @@ func repeatLookups(m *machine) {
 	s.world.After(lookupInterval, func() {
 		if state, p := s.chain.GetLatest(), m.process; m.registry.Height == previousHeight && p.IsRunning() && state.Height > s.revertedHeight {
 			if s.isCombined && state.Epoch > m.registry.Epoch {
-				p.rootLoop.Post(func() { p.Root.ObserveLaterEpoch(state) })
+				closing := s.closingProof
+				p.rootLoop.Post(func() { p.Root.ObserveLaterEpoch(state, closing) })
 			}
 			adoptNextKeys(m, state)
 		}

@@ -56,6 +56,8 @@ type simulation struct {
 
 	// No API answers a lookup of the registry until the root has passed revertedHeight.
 	revertedHeight protocol.RootHeight
+	// closingProof has opened the latest epoch. It is nil in epoch 0.
+	closingProof *protocol.RootProof
 	// startQuorumRevert is nil unless a revert waits for a boundary.
 	startQuorumRevert func()
 
@@ -197,6 +199,9 @@ func (s *simulation) observeUpdate(update *rootchain.Update) error {
 		return err
 	}
 	s.logger.Info("root block is final", "state", rootSummary{state})
+	if state.Epoch > previous.Epoch {
+		s.closingProof = update.Proof
+	}
 	if lead := state.Timestamp.Sub(s.world.Now()); lead > maxTimestampLead {
 		return fmt.Errorf("S5: the timestamp of root height %d is %v ahead of the true time", state.Height, lead)
 	}

@@ -3,13 +3,15 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/client/reader"
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
@@ -32,8 +34,8 @@ const (
 type peerDiscovery struct {
 	genesis *protocol.Genesis
 	urls    []string
-	// onState receives verified states of increasing epochs, each later than that of head.
-	onState func(*rootchain.State)
+	// onState receives verified states of increasing epochs, each later than that of head, and the proofs of their closing blocks.
+	onState func(state *rootchain.State, closing *protocol.RootProof)
 	// onStatus, if set, receives whether a node claims that its newest root block is older than discoveryInterval.
 	onStatus func(isStalled bool)
 	// onAddressHint, if set, receives the unverified hint of each moved validator that a lookup reaches.
@@ -73,7 +75,7 @@ func (d *peerDiscovery) runStartLookup(ctx context.Context, logger *slog.Logger)
 	var group sync.WaitGroup
 	for _, url := range d.urls {
 		group.Go(func() {
-			state, err := d.fetchLaterState(ctx, url, headEpoch, startLookupTimeout)
+			state, closing, err := d.fetchLaterState(ctx, url, headEpoch, startLookupTimeout)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -81,7 +83,7 @@ func (d *peerDiscovery) runStartLookup(ctx context.Context, logger *slog.Logger)
 			} else if state != nil && state.Epoch > max(knownEpoch, d.head.Load().Epoch) {
 				logger.Info("found a newer registry", "url", url, "epoch", state.Epoch, "validator_count", len(state.Validators))
 				knownEpoch = state.Epoch
-				d.onState(state)
+				d.onState(state, closing)
 			}
 		})
 	}
@@ -108,12 +110,12 @@ func (d *peerDiscovery) runLookups(ctx context.Context, logger *slog.Logger) {
 			if hint, err := fetchAddressHint(ctx, d.urls[index]); err == nil && len(hint) > 0 && d.onAddressHint != nil {
 				d.onAddressHint(hint)
 			}
-			if state, err := d.fetchLaterState(ctx, d.urls[index], knownEpoch, timeout); err != nil {
+			if state, closing, err := d.fetchLaterState(ctx, d.urls[index], knownEpoch, timeout); err != nil {
 				logger.Debug("the registry lookup failed", "url", d.urls[index], "error", err)
 			} else if state != nil {
 				logger.Info("found a newer registry", "url", d.urls[index], "epoch", state.Epoch, "validator_count", len(state.Validators))
 				knownEpoch = state.Epoch
-				d.onState(state)
+				d.onState(state, closing)
 			}
 		}
 	}
@@ -128,7 +130,7 @@ func (d *peerDiscovery) pollStates(ctx context.Context, logger *slog.Logger) err
 		passTimeout := timeout
 		for _, index := range rand.Perm(len(d.urls)) {
 			startTime := time.Now()
-			state, err := d.fetchLaterState(ctx, d.urls[index], knownEpoch, passTimeout)
+			state, closing, err := d.fetchLaterState(ctx, d.urls[index], knownEpoch, passTimeout)
 			if err != nil {
 				logger.Debug("the registry lookup failed", "url", d.urls[index], "error", err)
 				if time.Since(startTime) >= passTimeout {
@@ -136,7 +138,7 @@ func (d *peerDiscovery) pollStates(ctx context.Context, logger *slog.Logger) err
 				}
 			} else if state != nil {
 				knownEpoch = state.Epoch
-				d.onState(state)
+				d.onState(state, closing)
 			}
 			if !realtime.Sleep(ctx, interval) {
 				return cmp.Or(err, context.Cause(ctx))
@@ -145,16 +147,16 @@ func (d *peerDiscovery) pollStates(ctx context.Context, logger *slog.Logger) err
 	}
 }
 
-// fetchLaterState returns the verified state of the epoch that url claims, or nil unless that follows knownEpoch.
-// It reads the status, because a validator of a halted network may prove no heads.
-func (d *peerDiscovery) fetchLaterState(ctx context.Context, url string, knownEpoch protocol.Epoch, timeout time.Duration) (*rootchain.State, error) {
-	options := client.Options{Genesis: d.genesis, URLs: []string{url}, DisableDirect: true, AcceptFrozen: true}
+// fetchLaterState returns the verified state of the epoch that url claims and the proof that has opened it, or nil unless that
+// follows knownEpoch. It reads the status, because a validator of a halted network may prove no heads.
+func (d *peerDiscovery) fetchLaterState(ctx context.Context, url string, knownEpoch protocol.Epoch, timeout time.Duration) (*rootchain.State, *protocol.RootProof, error) {
+	options := reader.Options{Genesis: d.genesis, URLs: []string{url}, DisableDirect: true, AcceptFrozen: true}
 	if head := d.head.Load(); head != nil {
-		options.Checkpoint = &client.Checkpoint{Network: head.Network, Epoch: head.Epoch, Committee: *head.Assignment.Root}
+		options.Checkpoint = &receipt.Checkpoint{Network: head.Network, Epoch: head.Epoch, Committee: *head.Assignment.Root}
 	}
-	ledgerClient, err := client.New(options)
+	ledgerClient, err := reader.New(options)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer ledgerClient.Close()
 	statusCtx, cancelStatus := context.WithTimeout(ctx, discoveryInterval)
@@ -164,15 +166,19 @@ func (d *peerDiscovery) fetchLaterState(ctx context.Context, url string, knownEp
 		d.onStatus(time.Since(protocol.Timestamp(status.GetRootTimestampMs()).Time()) > discoveryInterval)
 	}
 	if err != nil || protocol.Epoch(status.GetEpoch()) <= knownEpoch {
-		return nil, err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	state, err := ledgerClient.GetEpochState(ctx, protocol.Epoch(status.GetEpoch()))
-	if head := d.head.Load(); err == nil && head != nil && state.Timestamp <= head.Timestamp {
-		return nil, nil // The head has overtaken it, or it is of a lost chain.
+	if head := d.head.Load(); err != nil || head != nil && state.Timestamp <= head.Timestamp {
+		return nil, nil, err // Without an error, the head has overtaken it, or it is of a lost chain.
 	}
-	return state, err
+	transition := ledgerClient.History.FindTransition(state.Epoch - 1)
+	if transition == nil {
+		return nil, nil, fmt.Errorf("%s has replaced the transition of epoch %d during the lookup", url, state.Epoch-1)
+	}
+	return state, &transition.Proof, nil
 }
 
 // awaitStall returns true once head is unchanged for discoveryInterval, or false once ctx is canceled.

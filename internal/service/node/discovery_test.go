@@ -12,6 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -36,7 +40,7 @@ func startLookupServer(t *testing.T, mux *http.ServeMux) string {
 func TestLookupEndsIfANodeClaimsAFalseEpoch(t *testing.T) {
 	t.Parallel()
 	discovery := peerDiscovery{genesis: rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, time.Minute)).Genesis}
-	state, err := discovery.fetchLaterState(t.Context(), startLookupServer(t, http.NewServeMux()), 0, 100*time.Millisecond)
+	state, _, err := discovery.fetchLaterState(t.Context(), startLookupServer(t, http.NewServeMux()), 0, 100*time.Millisecond)
 	require.ErrorContains(t, err, "state of epoch 1000")
 	require.Nil(t, state)
 }
@@ -62,7 +66,21 @@ func TestLookupVerifiesNoTransitionBeforeTheHeadEpoch(t *testing.T) {
 	discovery, head := peerDiscovery{genesis: network.Genesis}, network.NewGenesisState()
 	head.Epoch = 999
 	discovery.head.Store(head)
-	_, err := discovery.fetchLaterState(ctx, startLookupServer(t, mux), head.Epoch, time.Minute)
+	_, _, err := discovery.fetchLaterState(ctx, startLookupServer(t, mux), head.Epoch, time.Minute)
 	require.Error(t, err)
 	require.EqualValues(t, head.Epoch, firstEpoch.Load())
+}
+
+func TestLookupReturnsTheProofThatHasOpenedTheEpoch(t *testing.T) {
+	t.Parallel()
+	network := apitest.NewNetwork(t, apitest.Options{Age: 5 * time.Second, RunPast: func(simulation *querytest.Network) {
+		simulation.IsReshuffling = true
+		require.True(t, simulation.World.RunUntil(func() bool { return simulation.Chain.State.Epoch == 1 }, 4*time.Second))
+		simulation.IsReshuffling = false
+	}})
+	discovery := peerDiscovery{genesis: network.Genesis}
+	state, closing, err := discovery.fetchLaterState(t.Context(), network.GetURL(0), 0, time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, state.Opening, closing.Header.Hash())
+	require.NoError(t, closing.Verify(crypto.NewBLS(), state.Network, schedule.NewGenesisState(network.Genesis).Assignment.Root))
 }

@@ -62,7 +62,7 @@ func startJoiner(ctx context.Context, config *Config, identity *Identity, data s
 	if stop, err = j.startLookup(identity.Keys.Identity, listener, schedule.NewGenesisState(identity.Genesis), logger); err != nil && listener != nil {
 		_ = listener.Close()
 	}
-	discovery.onState = func(state *rootchain.State) { j.loop.Post(func() { j.observeState(state) }) }
+	discovery.onState = func(state *rootchain.State, _ *protocol.RootProof) { j.loop.Post(func() { j.observeState(state) }) }
 	discovery.onStatus = func(isStalled bool) {
 		j.loop.Post(func() { j.observeStatus(isStalled, config.PeerListenAddress == "") })
 	}

@@ -35,7 +35,7 @@ func (n *node) lookUpNextKeys(ctx context.Context) {
 		}
 		j := &joiner{onState: func(state *rootchain.State) {
 			if id, isRegistered := state.FindIdentity(files.Next.Identity.Public()); isRegistered && id == n.identity.ID && state.Epoch > head.Epoch {
-				n.discovery.onState(state)
+				n.discovery.onState(state, nil)
 			}
 		}}
 		stop, err := j.startLookup(files.Next.Identity, nil, head, n.logger)

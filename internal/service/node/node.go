@@ -344,10 +344,10 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		return nil, err
 	}
 	n.discovery.genesis, n.discovery.urls = n.identity.Genesis, n.config.listBootstrapURLs(n.identity.Genesis)
-	n.discovery.onState = func(state *rootchain.State) {
+	n.discovery.onState = func(state *rootchain.State, closing *protocol.RootProof) {
 		config.RootLoop.Post(func() {
 			n.updatePeers(state)
-			cores.Root.ObserveLaterEpoch(state)
+			cores.Root.ObserveLaterEpoch(state, closing)
 		})
 	}
 	n.discovery.onAddressHint = func(encoding []byte) {

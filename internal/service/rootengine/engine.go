@@ -190,6 +190,15 @@ func (e *Engine) ObserveFinal(proof *protocol.RootProof) {
 	}
 }
 
+// ImportFinalization treats the certificate of proof, which must be of the current epoch, like one from a member. So a member
+// applies the blocks that it makes final from its vote log, or from those of the others.
+func (e *Engine) ImportFinalization(proof *protocol.RootProof) error {
+	if !e.instance.isVoting() {
+		return nil
+	}
+	return e.instance.importCertificates([]*simplex.Certificate{simplex.ExtractFinalization(proof)})
+}
+
 // GetUpcomingLeaders returns at most count distinct leaders, the current one first. A voting member omits
 // leaders that it will skip. Any other validator estimates the run from final views and elapsed time.
 func (e *Engine) GetUpcomingLeaders(count int) []protocol.ValidatorID {

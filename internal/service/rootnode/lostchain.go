@@ -73,7 +73,7 @@ func (s *store) findLaterChainProof(response *SyncResponse) *protocol.RootProof 
 func (t *proofTracker) discardLostEvidence() {
 	head := t.store.head.state
 	if t.laterTimestamp <= head.Timestamp {
-		t.follower.laterSources = sourceList{}
+		t.follower.laterSources, t.laterClosing = sourceList{}, nil
 	}
 	if t.laterProof != nil && t.laterProof.Header.Timestamp <= head.Timestamp {
 		t.laterProof = nil

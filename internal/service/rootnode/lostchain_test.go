@@ -114,7 +114,7 @@ func TestLostChainMakesNoRestartedValidatorWait(t *testing.T) {
 				require.Error(t, v.node.importer.handleResponse(holder.id, &SyncResponse{Blocks: blocks}))
 			} else {
 				require.Greater(t, lost.opening.state.Epoch, c.head.Epoch)
-				v.node.ObserveLaterEpoch(lost.opening.state)
+				v.node.ObserveLaterEpoch(lost.opening.state, lost.opening.block.Proof)
 			}
 			require.False(t, v.node.HasLostVotes())
 		}

@@ -168,6 +168,7 @@ func (n *Node) Start() {
 	}
 	host.Repeat(n.loop, time.Second, func() {
 		n.proofs.confirmCopy()
+		n.proofs.applyClosingProof()
 		n.stalls.checkProgress()
 		n.hints.runTick(n.guard.HasDuplicate())
 		n.checkpointer.saveIfDue()
@@ -204,10 +205,12 @@ func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochT
 }
 
 // ObserveLaterEpoch takes a verified final state from outside the peer network. Until the head reaches its epoch,
-// the node asks its validators for blocks, and does not resume the head after a loss of votes.
-func (n *Node) ObserveLaterEpoch(state *rootchain.State) {
-	n.follower.laterSources, n.proofs.laterTimestamp = *newSourceList(state, n.self), state.Timestamp
+// the node asks its validators for blocks, and does not resume the head after a loss of votes. closing is the verified proof of the
+// block that has opened that epoch, or nil.
+func (n *Node) ObserveLaterEpoch(state *rootchain.State, closing *protocol.RootProof) {
+	n.follower.laterSources, n.proofs.laterTimestamp, n.proofs.laterClosing = *newSourceList(state, n.self), state.Timestamp, closing
 	n.proofs.discardLostEvidence()
+	n.proofs.notifySubscribers()
 	n.follower.requester.ForgetFailures()
 }
 

@@ -33,6 +33,7 @@ type proofTracker struct {
 
 	laterProof     *protocol.RootProof // The highest that has arrived without its block, or nil.
 	laterTimestamp protocol.Timestamp  // Of the state behind follower.laterSources.
+	laterClosing   *protocol.RootProof // Of the block that has opened the epoch of that state, or nil.
 	// subscribers holds the positions of the peers that have asked during this halt, and may rely on the answer.
 	subscribers map[protocol.ValidatorID]simplex.Position
 	divergence  divergence
@@ -100,6 +101,9 @@ func (t *proofTracker) findNewestProof(epoch protocol.Epoch) (newest *protocol.R
 	if t.laterProof != nil && t.laterProof.Header.Height > t.store.head.state.Height {
 		newest = t.laterProof
 	}
+	if t.laterClosing != nil && t.laterClosing.Header.Epoch == epoch {
+		newest = t.laterClosing
+	}
 	if closing := t.store.transitions.readProof(epoch); closing != nil {
 		newest = closing
 	}
@@ -107,6 +111,22 @@ func (t *proofTracker) findNewestProof(epoch protocol.Epoch) (newest *protocol.R
 		return nil
 	}
 	return newest
+}
+
+// applyClosingProof passes a known proof of the end of the head's epoch to consensus. A block is announced before it is durable, so
+// the members may hold it only as notarized. They cannot finalize it again, because no head poll ends while a later epoch is known.
+func (t *proofTracker) applyClosingProof() {
+	if !t.guard.IsStalled() {
+		return
+	}
+	head := t.store.head.state
+	proof := t.findNewestProof(head.Epoch)
+	if proof == nil || proof.Header.Kind != protocol.RootClosing || proof.Header.Opening != head.Opening || isOfEarlierChain(&proof.Header, head) {
+		return
+	}
+	if err := t.engine.ImportFinalization(proof); err != nil {
+		t.loop.Logger().Warn("the proof of a closing block is invalid", "height", proof.Header.Height, "error", err)
+	}
 }
 
 // handleProofRequest also asks a peer of a later epoch for its proof. That peer may not know this validator's key, and then sends nothing else.
