@@ -14,8 +14,8 @@ of a term are at most two full blocks, plus as many credits as the shard really 
 - The count starts again with each term, so a faulty leader cannot limit its successor. A new attempt does not reset it.
 - A faulty source that pushes two full quotas to an honest leader stops only its own stream's staging, and only until its real credits are applied.
   Pushes from a refuted term were already ignored.
-- No hash covers the count, and `Execute` does not check it. So final blocks of d197c9fd stay valid, and no rules version is needed: a cheating fifth
-  cannot certify a block that the others refuse. A member that starts from a snapshot counts less than the leader, and so refuses less.
+- No hash covers the count, and `Execute` does not check it. So final blocks of d197c9fd stay valid. The limit
+  [applies from version 5](bug-staging-limit-without-a-version.md). A member that starts from a snapshot counts less than the leader, and so refuses less.
 
 **Not chosen.** A signature of the source's leader on each staged delivery would make a false one provable. It changes the block's encoding, and adds 39
 signature checks to every block at 40 shards. Archives cannot omit dropped credits, because the payload's hash covers them.

@@ -90,7 +90,7 @@ func (in *inbox) getStagedEnd(source protocol.ShardID) protocol.Position {
 // stageDelivery appends the batches of staged to the entries of its source. Nothing shows that the claimed header
 // exists, but if it is ever recorded, the entries are exactly what it has sent (S18). Each source has an equal
 // quota, so a faulty one displaces no other, and one block can apply a full inbox. Dropped credits pay no fee, but
-// every member downloads and archives them, so a term may stage only two quotas more than it applies.
+// every member downloads and archives them, so from version 5 a term may stage only two quotas more than it applies.
 func (in *inbox) stageDelivery(view RootView, staged *protocol.StagedDelivery) error {
 	if err := in.checkLimits(&staged.Delivery); err != nil {
 		return err
@@ -109,7 +109,7 @@ func (in *inbox) stageDelivery(view RootView, staged *protocol.StagedDelivery) e
 		return errors.New("a claim cannot cover later batches that the inbox lacks")
 	case batchCount > MaxStagedBatches || creditCount > quota:
 		return fmt.Errorf("%d batches with %d credits exceed the inbox quota of source %d", batchCount, creditCount, source)
-	case view != nil && next.unappliedCount > 2*quota:
+	case view != nil && view.GetRuleSet().Version >= protocol.Version5 && next.unappliedCount > 2*quota:
 		return fmt.Errorf("the term has staged %d credits of source %d more than it has applied, expected at most %d", next.unappliedCount, source, 2*quota)
 	case view != nil && (!view.CanRecord(claim) || claim.Height > view.GetHead(source).Height+MaxStagedBatches):
 		return fmt.Errorf("term %d and height %d are outside the pipeline of shard %d at root height %d", claim.Term, claim.Height, source, view.GetHeight())

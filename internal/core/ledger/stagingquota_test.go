@@ -76,3 +76,12 @@ func TestS18ConfirmedCreditsNeverExhaustATermsStagingLimit(t *testing.T) {
 		n.Root.AddBlock(ledgertest.RootInterval, &source)
 	}
 }
+
+// A leader of the previous release stages without the limit, and members of both releases must vote alike.
+func TestS26Version4HasNoStagingLimitForATerm(t *testing.T) {
+	n, term := ledgertest.NewNetwork(stagingShardCount, 1, 0), protocol.NewTermNumber(1, 0)
+	n.Root.Rules.Version = protocol.FirstProtocolVersion
+	for range 4 {
+		require.True(t, stageAndRefute(t, n, term, 0, stagingQuota))
+	}
+}
