@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/lab/longtest"
@@ -35,6 +36,8 @@ type fixture struct {
 	nodes  []*testNode
 	// isReported, if set, selects the stored blocks that a shard reports to the archive.
 	isReported func(*protocol.ShardHeader) bool
+	// editUpdate, if set, changes each root update before the nodes receive it.
+	editUpdate func(*rootchain.Update)
 	// isStalled keeps every shard from producing blocks.
 	isStalled bool
 	// transferCount is the number of transfers in each new block.
@@ -200,6 +203,9 @@ func (f *fixture) runRound(rootTimeStep time.Duration) {
 	}
 	update := f.chain.CommitAt(root.Timestamp.Add(rootTimeStep), &body)
 	require.Len(f.t, update.Block.Body.Headers, len(body.Headers))
+	if f.editUpdate != nil {
+		f.editUpdate(update)
+	}
 	for _, node := range f.nodes {
 		node.loop.Post(func() {
 			node.service.ObserveRoot(update)

@@ -73,11 +73,18 @@ func (r *recorder) getLastHeight(shard protocol.ShardID) protocol.Height {
 	return 0
 }
 
-// isCatchingUp reports whether state sync may still skip blocks that this validator must hold, by a download of a later state.
+// expectsBlocks reports whether state sync follows shard.
+func (r *recorder) expectsBlocks(shard protocol.ShardID) bool {
+	return r.root.IsSeated(r.Self, shard) && !r.buffers[shard].isLight
+}
+
+// isCatchingUp reports whether listGaps may still omit blocks that this validator must hold: state sync may skip them by a
+// download of a later state, or they follow blocks that are not written yet.
 func (r *recorder) isCatchingUp() bool {
 	for index := range r.buffers {
 		shard := protocol.ShardID(index)
-		if !r.root.Shards[shard].IsClosed && r.root.IsSeated(r.Self, shard) && !r.buffers[shard].isLight && r.getLastHeight(shard)+protocol.MaxPipelineDepth < r.root.GetHead(shard).Height {
+		_, isRecording := r.findFirstHeight(shard)
+		if (isRecording || r.expectsBlocks(shard)) && r.getLastHeight(shard)+protocol.MaxPipelineDepth < r.root.GetHead(shard).Height {
 			return true
 		}
 	}
@@ -115,13 +122,13 @@ func (r *recorder) flushIfDue(shard protocol.ShardID, buffer *blockBuffer) {
 	// wait for later ones. The previous root state is used because the shard reports a block after the root does.
 	checkpointHeight := getCheckpointHeight(r.updates[max(len(r.updates)-2, 0)].State, shard)
 	var count, byteCount int
-	var isLast, isUrgent bool
+	isLast, isUrgent := false, buffer.isLight || r.root.Shards[shard].IsClosed // No later block may fill the buffer.
 	for ; count < len(buffer.blocks) && buffer.blocks[count].Header.Height <= head && !isLast; count++ {
 		header := &buffer.blocks[count].Header
 		byteCount, isLast = byteCount+int(header.PayloadSize), !missing.hasHeight(header.Height+1)
 		isUrgent = isUrgent || isLast || header.Height <= checkpointHeight || header.Height == head && r.root.IsStalled(shard)
 	}
-	if count < writeBlocks && byteCount < writeBytes && !isUrgent {
+	if count == 0 || count < writeBlocks && byteCount < writeBytes && !isUrgent {
 		return
 	}
 	if buffer.writing = r.buildSegments(buffer, count); buffer.writing != nil {

@@ -51,7 +51,9 @@ type refiller struct {
 	fetcher       *fetcher
 	directorySync *directorySync
 	retries       map[gap]gapRetry
-	isActive      bool
+	// requiredHeights holds the shards' heads at the first root block after the start, so it bounds the blocks of a lost disk.
+	requiredHeights map[protocol.ShardID]protocol.Height
+	isActive        bool
 	// isPaused leaves the link and the processor to the root chain, without which this validator serves nobody.
 	isPaused bool
 	// pauseFactor is the ratio of the pause after a copy to its duration.
@@ -65,8 +67,10 @@ func (r *refiller) listGaps() (gaps []gap) {
 		for _, heights := range slices.Backward(inventory.missing) {
 			if first, isRecording := r.recorder.findFirstHeight(shard); isRecording {
 				heights.last = min(heights.last, first-1)
-			} else if heights.last == unboundedHeight { // State sync brings the later blocks.
-				heights.last = max(inventory.checkpointHeight, r.recorder.getLastHeight(shard))
+			} else if heights.last == unboundedHeight { // State sync or the next checkpoint brings the later blocks.
+				if heights.last = max(inventory.checkpointHeight, r.recorder.getLastHeight(shard)); !r.recorder.expectsBlocks(shard) {
+					heights.last = max(heights.last, r.requiredHeights[shard])
+				}
 			}
 			if heights.first <= heights.last {
 				gaps = append(gaps, gap{shard, heights})
@@ -74,6 +78,16 @@ func (r *refiller) listGaps() (gaps []gap) {
 		}
 	}
 	return gaps
+}
+
+// recordRequiredHeights has no effect after its first call.
+func (r *refiller) recordRequiredHeights() {
+	if r.requiredHeights == nil {
+		r.requiredHeights = map[protocol.ShardID]protocol.Height{}
+		for shard := range protocol.ShardID(len(r.root.Shards)) {
+			r.requiredHeights[shard] = r.root.GetHead(shard).Height
+		}
+	}
 }
 
 // isPending reports whether this validator expects to archive the block that query selects.
@@ -93,7 +107,8 @@ func (r *refiller) isPending(query protocol.SegmentQuery) bool {
 
 // countDeniedBlocks returns the size of all gaps, and whether their holders have denied all of them.
 func (r *refiller) countDeniedBlocks() (blockCount protocol.Height, areAllDenied bool) {
-	for listed, retry := range r.retries {
+	for _, listed := range r.listGaps() {
+		retry := r.retries[listed]
 		if retry.deniedCount < listed.countBlocks() || retry.failureCount <= probeCount {
 			return 0, false
 		}

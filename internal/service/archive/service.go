@@ -144,6 +144,9 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 	env.store.pruneSegments(env.retentionTime)
 	s.recorder.observeRoot(update)
 	s.handover.runRound()
+	if update.SyncedHeight > 0 {
+		s.refiller.recordRequiredHeights()
+	}
 	if !s.directorySync.isProgressing() {
 		s.refiller.startNextAttempt()
 	}
