@@ -2,9 +2,12 @@ package rootnode
 
 import (
 	"fmt"
+	"path"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -75,8 +78,9 @@ func (c *checkpointer) saveNow() error {
 func (c *checkpointer) prepareSave() (write func(), finish func() error) {
 	openings, snapshot := c.store.listOpenings(), c.store.snapshot
 	c.store.replaySize = 0
+	hasStall := hasStalledShard(c.store.head.state)
 	var err error
-	return func() { err = c.writeStates(openings, snapshot) }, func() error {
+	return func() { err = c.writeStates(openings, snapshot, hasStall) }, func() error {
 		if err != nil {
 			return err
 		}
@@ -86,16 +90,37 @@ func (c *checkpointer) prepareSave() (write func(), finish func() error) {
 	}
 }
 
-func (c *checkpointer) writeStates(openings []finalState, snapshot finalState) error {
+func (c *checkpointer) writeStates(openings []finalState, snapshot finalState, hasStall bool) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.store.transitions.syncLog(snapshot.state.Epoch); err != nil {
 		return fmt.Errorf("sync %s: %w", transitionDirectory, err)
 	}
+	if err := c.updateStallFile(openings, hasStall); err != nil {
+		return err
+	}
 	if err := c.writeFile(checkpointFile, openings); err != nil || snapshot.block.Proof.Header.Kind == protocol.RootClosing {
 		return err
 	}
 	return c.writeFile(snapshotFile, []finalState{snapshot})
+}
+
+// updateStallFile keeps the openings of the first save with a stalled shard until a save has none. Epochs continue without that
+// shard. If its last blocks are lost, only a state from before them can be exported.
+func (c *checkpointer) updateStallFile(openings []finalState, hasStall bool) error {
+	names, err := c.store.fs.List(path.Dir(stallFile))
+	switch exists := slices.Contains(names, path.Base(stallFile)); {
+	case err != nil || exists == hasStall:
+		return err
+	case hasStall:
+		return c.writeFile(stallFile, openings)
+	}
+	delete(c.fileHeights, stallFile)
+	return c.store.fs.Remove(stallFile)
+}
+
+func hasStalledShard(state *rootchain.State) bool {
+	return slices.ContainsFunc(state.ListOpenShards(), func(record *rootchain.ShardRecord) bool { return state.IsStalled(record.Head.Shard) })
 }
 
 func (c *checkpointer) writeFile(name string, states []finalState) error {

@@ -52,6 +52,8 @@ type cluster struct {
 	interceptUpdate func(*rootchain.Update)
 	// isFinalizationWithheld drops the finalize votes of all validators.
 	isFinalizationWithheld bool
+	// stalledShards submit no header.
+	stalledShards []protocol.ShardID
 	// hasAncestry runs an ancestry.Service on each validator that starts.
 	hasAncestry bool
 }
@@ -312,7 +314,7 @@ func (d *shardDriver) observeState(state *rootchain.State) {
 	chain := &rootchaintest.Chain{Network: c.Network, State: state}
 	for _, record := range state.Shards {
 		parent := protocol.BlockReference{Term: record.Term.Number, Hash: record.HeadHash}
-		if record.Term.Leader != v.id || d.proposed[parent] {
+		if record.Term.Leader != v.id || d.proposed[parent] || slices.Contains(c.stalledShards, record.Head.Shard) {
 			continue
 		}
 		d.proposed[parent] = true

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	blockDirectory      = "root/blocks"      // FinalBlock records by height.
-	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
-	checkpointFile      = "root/checkpoint"  // The Checkpoints of the latest epochs, oldest first.
-	snapshotFile        = "root/snapshot"    // One Checkpoint from within an epoch.
-	originFile          = "root/origin"      // A copyOrigin, from a start until the validator takes part in its chain.
+	blockDirectory      = "root/blocks"       // FinalBlock records by height.
+	transitionDirectory = "root/transitions"  // transitionRecord records by epoch.
+	checkpointFile      = "root/checkpoint"   // The Checkpoints of the latest epochs, oldest first.
+	snapshotFile        = "root/snapshot"     // One Checkpoint from within an epoch.
+	stallFile           = "root/before-stall" // checkpointFile from the start of a shard's stall, for a rollback.
+	originFile          = "root/origin"       // A copyOrigin, from a start until the validator takes part in its chain.
 
 	diskFormatVersion uint8 = 4
 )

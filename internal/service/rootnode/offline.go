@@ -178,7 +178,9 @@ func (c *OfflineChain) addTransition(epoch uint64, data []byte) error {
 func (c *OfflineChain) addCheckpoints(directory storage.FS) error {
 	stored := &store{fs: directory, head: finalState{state: c.genesis}}
 	_, err := stored.loadCheckpoint()
-	for _, opening := range append(stored.previous, stored.opening, stored.head) {
+	states := slices.Concat(stored.previous, []finalState{stored.opening, stored.head})
+	err = cmp.Or(err, stored.readStates(stallFile, func(opening finalState) { states = append(states, opening) }))
+	for _, opening := range states {
 		if opening.block != nil {
 			c.states[opening.state.BlockHash] = opening.state
 			c.addProvedBlock(opening.block)
