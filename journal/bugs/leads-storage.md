@@ -15,7 +15,7 @@ Independent testers (models) read these in the code, or saw them once.
 | Overlapping valid segments could inflate a refilling archive | Reproduced in a test, and [fixed](bug-load-4-overlapping-segments.md) |
 | A cheater's `pending` or `busy` prevents `the archive is complete` | Reproduced in a test; no block is lost; open |
 | A look-up omits exited copiers, so keeping them running may not help | Reproduced in a test, and fixed; peers still refuse them after the bond lock |
-| One flipped bit makes a whole archive segment unreadable | By reading: the file stays, and is copied again from another holder. Its intact blocks are not salvaged; open. A segment has one proof, of its last block, so only the blocks after the damage could be verified, and only a copy that is damaged on every holder would gain from it. |
+| One flipped bit makes a whole archive segment unreadable | [Partly fixed](bug-U4-damaged-segment.md) |
 | Malformed peer messages of the archive, on real processes; slow `fsync` on all nodes | Not tried |
 
 ## A snapshot after damage

@@ -50,6 +50,17 @@ func ReadFile(filesystem FS, name string) ([]byte, error) {
 	return data, errors.Join(err, file.Close())
 }
 
+// ReadUncheckedFile returns the size bytes that WriteFile stored, without regard to their checksum. The caller must verify them.
+func ReadUncheckedFile(filesystem FS, name string, size int) ([]byte, error) {
+	file, err := filesystem.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = file.ReadAt(data, newFileHeader(chunkFileFormat).getSize()+recordHeaderSize)
+	return data, errors.Join(err, file.Close())
+}
+
 func replaceFile(filesystem FS, name string, data []byte) error {
 	file, err := filesystem.Create(name + TemporarySuffix)
 	if err == nil {

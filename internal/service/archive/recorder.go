@@ -169,7 +169,7 @@ type segmentReader struct {
 // findSegment returns nil unless a file, or blocks that are not written yet, answer query.
 func (r *recorder) findSegment(query protocol.SegmentQuery) *segmentReader {
 	if file := r.store.findFile(query); file != nil {
-		return &segmentReader{int(file.size), func(done func([]byte)) { r.store.readFile(file, done) }}
+		return &segmentReader{int(file.size), func(done func([]byte)) { r.store.readSegment(file, query, done) }}
 	}
 	buffer := &r.buffers[query.Shard]
 	segments, count := buffer.writing, 0

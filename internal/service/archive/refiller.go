@@ -194,6 +194,10 @@ func trimSegment(segment *protocol.Segment, heights heightRange) *protocol.Segme
 	original := segment.GetRange()
 	firstIndex := int(max(heights.first, original.FirstHeight) - original.FirstHeight)
 	lastIndex := int(min(heights.last, original.LastHeight) - original.FirstHeight)
+	return sliceSegment(segment, firstIndex, lastIndex)
+}
+
+func sliceSegment(segment *protocol.Segment, firstIndex, lastIndex int) *protocol.Segment {
 	trimmed := &protocol.Segment{Parent: segment.Parent, Blocks: segment.Blocks[firstIndex : lastIndex+1], Proof: segment.ProveBlock(lastIndex)}
 	if firstIndex > 0 {
 		trimmed.Parent = &segment.Blocks[firstIndex-1].Header

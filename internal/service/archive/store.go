@@ -183,17 +183,40 @@ func (s *store) findFile(query protocol.SegmentQuery) *segmentFile {
 	return nil
 }
 
-// readFile calls done with the encoded segment, or with nil after a failure.
+// readSegment is readFile for the result of findFile. After damage, it reads what has replaced file for query.
+func (s *store) readSegment(file *segmentFile, query protocol.SegmentQuery, done func([]byte)) {
+	s.readFile(file, func(data []byte) {
+		if data == nil && file.isDamaged {
+			if replacement := s.findFile(query); replacement != nil {
+				s.readFile(replacement, done)
+				return
+			}
+		}
+		done(data)
+	})
+}
+
+// readFile calls done with the encoded segment, or with nil after a failure. It first stores the intact blocks of a damaged file again.
 func (s *store) readFile(file *segmentFile, done func([]byte)) {
 	name := file.getPath()
 	var data []byte
+	var salvaged []*protocol.Segment
 	var err error
-	s.Loop.RunBackground(func() { data, err = storage.ReadFile(s.FS, name) }, func() {
-		if err != nil {
-			s.Loop.Logger().Warn("could not read a segment", "file", name, "error", err)
-			data, file.isDamaged = nil, errors.Is(err, storage.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
-			s.onChange(file.Shard)
+	s.Loop.RunBackground(func() {
+		if data, err = storage.ReadFile(s.FS, name); errors.Is(err, storage.ErrCorrupt) {
+			salvaged = s.salvageSegments(file)
 		}
-		done(data)
+	}, func() {
+		if err == nil {
+			done(data)
+			return
+		}
+		s.Loop.Logger().Warn("could not read a segment", "file", name, "error", err)
+		file.isDamaged = errors.Is(err, storage.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+		if s.onChange(file.Shard); len(salvaged) == 0 {
+			done(nil)
+		} else {
+			s.writeSegments(salvaged, func() { done(nil) })
+		}
 	})
 }
