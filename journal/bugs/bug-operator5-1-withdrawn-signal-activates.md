@@ -12,6 +12,14 @@ counted until its release, so 25% outdated and 10% stopped seats halted a networ
 
 Omitting all of those would let a fifth veto an upgrade beside 14% of seats that are too slow to vote. So a validator still counts if it had no vote in the last epoch either, and has sent a heartbeat in this one.
 
-**What remains.** The previous release must apply the block that activates, so the step from version 4 to 5 still has the old rule. A rollback in the last seconds before the closing block is too late in any version.
+**From version 4 to 5.** The previous release must apply the block that activates, so that step has the old rule. With the real releases, 2 of 4 validators returned to d197c9fd in the last epoch, and the root halted (one run).
+An upgraded validator now sends no heartbeat in an epoch in which that notice may end, so the previous release can still withdraw its signal. The same run then cancelled the upgrade.
+
+It costs up to two epochs without a heartbeat, once in a network's life. A validator that upgrades in them signals only afterwards, so it leads no term at first. If the activation needs its signal, that takes another epoch,
+or another notice if the others fall below 75%. A validator that is halfway to its release still sends one: it has not voted for four epochs, so no quorum depends on it.
+
+**What remains.** Under version 4, a signal stands for the rest of its epoch if the activation is already overdue, because it waits for exactly such signals. So does that of a stopped validator, and of one whose
+root state was too old to show the notice. A rollback in the last seconds before the closing block is too late in any version.
 
 **Tests.** `TestS26SignalIsWithdrawnInTheEpochThatRecordedIt` and `TestS26SignalOfAStoppedValidatorActivatesNothing`, each for both versions.
+`TestS26ValidatorReservesItsHeartbeatInTheLastEpochOfTheNoticeOfVersion5` covers the step from version 4.

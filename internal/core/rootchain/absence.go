@@ -53,6 +53,10 @@ func isAbsent(s *State, id protocol.ValidatorID) bool {
 	return countAbsentEpochs(s, id) >= windowEpochs && int(s.Evidence.GetEvidence(id).Samples) >= windowEpochs
 }
 
+func isHalfwayToRelease(s *State, id protocol.ValidatorID) bool {
+	return 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs
+}
+
 // IsHeartbeatDue reports whether validator id has been released or, without a heartbeat in this epoch, waits for a seat, has a
 // new signal or an idle seat, is halfway to a release, or has missed the latest sample. One more is due if it withdraws a signal.
 // The root records no other heartbeats, which bounds their rate.
@@ -65,7 +69,7 @@ func IsHeartbeatDue(s *State, id protocol.ValidatorID, signal protocol.RuleSet) 
 	if isRecorded := hasHeartbeatInEpoch(s, id); isRecorded || m.Status != Seated {
 		return m.Status == Released || m.Status == Waiting && !isRecorded || isLateWithdrawal(s, id, signal)
 	}
-	return isSignalNew(s, m, signal) || hasIdleSeat(s, id) || 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
+	return isSignalNew(s, m, signal) || hasIdleSeat(s, id) || isHalfwayToRelease(s, id) ||
 		slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return slices.Contains(record.Absent, id) })
 }
 

@@ -67,6 +67,14 @@ func isLateWithdrawal(s *State, id protocol.ValidatorID, signal protocol.RuleSet
 	return s.ProtocolVersion >= protocol.Version5 && hasHeartbeatInEpoch(s, id) && recorded.Version > 0 && recorded != getSupportedRules(s, signal)
 }
 
+// IsHeartbeatReserved reports whether validator id should send no heartbeat, because the notice of version 5 may end in this epoch.
+// Version 4 records only one in an epoch, and a return to the previous release needs it to withdraw the signal. No rule depends on it.
+func IsHeartbeatReserved(s *State, id protocol.ValidatorID) bool {
+	remainingNotice := s.Upgrade.ActivationTime.Sub(s.EpochStart)
+	return s.Upgrade.Scheduled.Version == protocol.Version5 && remainingNotice > 0 && remainingNotice <= GetEpochDuration(s)+s.Parameters.ShortEpochDuration &&
+		s.Validators[id].Membership.Status == Seated && !isHalfwayToRelease(s, id)
+}
+
 func recordSignal(s *State, m *Membership, signal protocol.RuleSet) {
 	m.Signal, m.IsOutdated = getSupportedRules(s, signal), m.IsOutdated && signal.Version < s.ProtocolVersion
 }

@@ -92,7 +92,8 @@ func (s *heartbeatService) sendHeartbeat() {
 	if root == nil || int(s.self) >= len(root.Validators) || s.isRootLoopHung(&root.Parameters) {
 		return
 	}
-	if signal := s.release.GetSignal(root.GetRuleSet()); rootchain.IsHeartbeatDue(root, s.self, signal) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
+	signal := s.release.GetSignal(root.GetRuleSet())
+	if rootchain.IsHeartbeatDue(root, s.self, signal) && !rootchain.IsHeartbeatReserved(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
 		s.replaceOldestSponsor(root)
 		// root.Timestamp keeps the heartbeat valid while the local clock is behind.
 		heartbeat := s.signer.SignHeartbeat(max(now, root.Timestamp, root.GetLastHeartbeat(s.self).Time+1), signal)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -29,4 +30,42 @@ func TestS15HeartbeatIsRecentWhileTheLocalClockIsBehind(t *testing.T) {
 	startHeartbeatService(config, signer, nil).observeRoot(root)
 	world.RunFor(parameters.ShortEpochDuration)
 	require.Equal(t, root.Timestamp, receivedTimestamp)
+}
+
+// Under version 4, a heartbeat in the last epoch of a notice would keep the previous release from withdrawing the signal.
+func TestS26ValidatorReservesItsHeartbeatInTheLastEpochOfTheNoticeOfVersion5(t *testing.T) {
+	const epochDuration = time.Minute
+	for name, test := range map[string]struct {
+		version         protocol.Version
+		remainingNotice time.Duration
+		status          rootchain.MembershipStatus
+		isSent          bool
+	}{
+		"last epoch":           {protocol.FirstProtocolVersion, epochDuration / 2, rootchain.Seated, false},
+		"earlier epoch":        {protocol.FirstProtocolVersion, 3 * epochDuration, rootchain.Seated, true},
+		"postponed activation": {protocol.FirstProtocolVersion, 0, rootchain.Seated, true},
+		"released validator":   {protocol.FirstProtocolVersion, epochDuration / 2, rootchain.Released, true},
+		"later upgrade":        {protocol.Version5, epochDuration / 2, rootchain.Seated, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			world, network := hosttest.NewWorld(1), rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, epochDuration))
+			network.Genesis.ProtocolVersion = test.version
+			config := &Config{RootLoop: world.StartNode(0).NewLoop(), Genesis: network.Genesis}
+			config.Release.Further = []protocol.Revision{{Version: protocol.Version5 + 1}}
+			root := network.NewGenesisState()
+			root.Upgrade.Scheduled, root.Upgrade.ActivationTime = config.Release.GetSignal(root.GetRuleSet()), root.EpochStart.Add(test.remainingNotice)
+			root.Timestamp, root.Validators[0].Membership.Status = root.Timestamp.Add(epochDuration/heartbeatsPerEpoch), test.status
+			require.True(t, rootchain.IsHeartbeatDue(root, 0, root.Upgrade.Scheduled))
+			var isSent bool
+			for id := protocol.ValidatorID(1); id < 4; id++ {
+				host.Handle(world.StartNode(id).NewLoop(), func(protocol.ValidatorID, *heartbeatMessage) error {
+					isSent = true
+					return nil
+				})
+			}
+			startHeartbeatService(config, network.NewSigner(0), nil).observeRoot(root)
+			world.RunFor(epochDuration / 3)
+			require.Equal(t, test.isSent, isSent)
+		})
+	}
 }
