@@ -101,7 +101,7 @@ func admitMessage(sender, recipient *machine, kind host.Kind) (protocol.Validato
 type keyPair [2]*keys.Validator
 
 func getKeyPair(sender, recipient *machine) keyPair {
-	return keyPair{sender.simulation.genesis.Keys[sender.id], sender.simulation.genesis.Keys[recipient.id]}
+	return keyPair{sender.process.keys, recipient.process.keys}
 }
 
 // tagLease records the keys under which a lease is sent. The simulated network delivers a packet to the next process, but a real
@@ -118,12 +118,6 @@ func hasOutlivedKeys(sender, recipient *machine, payload []byte) bool {
 	}
 	pair, isTagged := recipient.leaseKeys[&payload[0]]
 	return isTagged && pair != getKeyPair(sender, recipient)
-}
-
-// mayGetLastLease reports whether the witnesses of m may still be answering the lease that its previous process has signed in
-// the event of its key change. tagLease takes that lease for one of the new keys.
-func (m *machine) mayGetLastLease() bool {
-	return m.keyChangeTime > 0 && m.simulation.world.Elapsed() <= m.keyChangeTime+4*m.simulation.linkDelay
 }
 
 // repeatLookups reads the registry from an API after each lookupInterval without a root block.
@@ -154,7 +148,6 @@ func adoptNextKeys(m *machine, state *rootchain.State) {
 		if s.isCombined {
 			s.delayedRestartCount++
 		}
-		m.keyChangeTime = s.world.Elapsed()
 		s.world.After(0, func() { m.stopProcess()() })
 	}
 }

@@ -44,7 +44,6 @@ type machine struct {
 	registry, firstRegistry *rootchain.State
 	leaseKeys               map[*byte]keyPair // By the payload of a lease for this machine.
 
-	keyChangeTime        time.Duration // 0 before the first one.
 	clockSkew, clockJump time.Duration
 	// Faults overlap, so the machine counts those that keep it stopped or paused.
 	stopCount, pauseCount int
@@ -58,6 +57,7 @@ type process struct {
 	*validator.Validator // nil if the start failed.
 	rootLoop, queryLoop  host.Host
 	release              protocol.Release
+	keys                 *keys.Validator
 	rootHeight           protocol.RootHeight // Of the latest block that it has announced.
 	probes               *host.Probes        // nil while it refuses unknown keys.
 	// probedKinds has an entry for each connection on which a key is unknown: the kinds of the proofs of this second.
@@ -101,7 +101,7 @@ func (m *machine) startProcess() {
 		}
 	}
 	s := m.simulation
-	m.process = &process{Node: s.world.StartNode(m.endpoint), release: m.release, probedKinds: map[*process][]host.Kind{}}
+	m.process = &process{Node: s.world.StartNode(m.endpoint), release: m.release, keys: s.genesis.Keys[m.id], probedKinds: map[*process][]host.Kind{}}
 	m.setClockJump(m.clockJump)
 	if m.pauseCount > 0 {
 		m.process.Pause()

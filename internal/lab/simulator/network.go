@@ -114,8 +114,7 @@ func (h *routedHost) Register(kind host.Kind, handler host.Handler) {
 		}
 		err := handler(senderID, payload)
 		// A head poll's signature is checked against a root state that may precede a signer's new keys.
-		isExempt := h.machine.simulation.keyChangeCount > 0 && (kind == restart.KindHeadVote || kind == restart.KindHeadResult) ||
-			kind == restart.KindLeaseReport && h.machine.mayGetLastLease()
+		isExempt := h.machine.simulation.keyChangeCount > 0 && (kind == restart.KindHeadVote || kind == restart.KindHeadResult)
 		if err != nil && sender.isHonest() && h.machine.isHonest() && !isExempt {
 			h.machine.recordViolation(fmt.Errorf("refused message kind %#x from honest validator %d: %w", kind, sender.id, err))
 		}
