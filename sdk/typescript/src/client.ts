@@ -562,6 +562,7 @@ export class Client {
         answers.recordError(error, this.verifier.isTipRecent());
         failure = error;
         this.connections.push(...this.connections.splice(this.connections.indexOf(connection), 1));
+        if (signal.aborted) break; // The others would fail untried, which restores the order.
       }
     }
     throw failure;
