@@ -108,3 +108,40 @@ So the double fetch is not the bottleneck. The third trial suggests that about a
 It was not kept, because it still misses both limits, and would hold every distant or busy leader's members at the least window (by reading).
 
 The two takeovers on desktops whose logs were read for this table were in the payees' committee, at most 2 s from a reshuffle. Those of its members that move to the flooded shard may have full links then. That was not isolated.
+
+## Third fix: a window for single proofs that follows the blocks
+
+**Cause.** Members fetched and forwarded a payer's single proofs as fast as it sent them. Those filled the links that carry the blocks, and every change of leader sent them all again.
+A fixed window had capped a payer on an idle network (limits6-2).
+
+**Fix.** A payer's single proofs get a window of 256 at each member, plus those that blocks took from that member in the last second. It doubles while blocks keep up, and otherwise follows their rate.
+
+Simulated with CPU costs times 2.4 and epochs of 8 s. Each figure is the other payers' longest wait in one seed. The first row chose the design.
+
+| Case | Before | After |
+|---|---|---|
+| 2 x 12 `home`, 1,500/s, seeds 1-3 | 7.7, 6.1, 6.5 s | 3.9, 4.3, 3.9 s |
+| Seeds 5-9 | 5.7, 4.5, 5.6, 7.2, 5.3 s; 17 takeovers | 4.2, 4.4, 5.1, 5.6, 3.3 s; 9 takeovers |
+| The five seeds of the expected-failure test | 3.8, 5.1, 4.1, 4.6, 6.5 s; 5 takeovers | 3.5, 3.8, **4.8**, 3.3, **6.0** s; 4 takeovers |
+| 2 x 25 `desktop`, 3,600/s, seeds 1, 3 and 5-7 | 2.5, 4.4, 3.3, 4.0, 3.7 s | 2.7, 2.1, 2.1, 1.7, 1.8 s |
+
+**Cost.** The flood settles 7-32% fewer transfers on desktops, and about a quarter more on `home` machines. A step of one payer's load waits for the window to grow.
+Measured once each with the script of limits6-2, on 2 x 4 validators, the slowest payment took:
+
+| Load | Before | After | p99 before, after |
+|---|---|---|---|
+| 800/s to new accounts, through one member | 2.3 s | 3.4 s | 2.0, 2.1 s |
+| 1,500/s to existing accounts, through one member | 1.7 s | 3.0 s | 1.5, 1.6 s |
+| 3,000/s to new accounts, through all members, until the payer's funds ran out after 28 s | 2.2 s | 5.5 s | |
+
+**Tried and rejected**, on `home` machines with the first seeds:
+
+| Trial | Result |
+|---|---|
+| A least window of 64 | 5.0, 4.4, 4.3 s |
+| Refusing beyond the window before the signature check | 3.9, 4.3, 7.1, 4.8 s |
+| At most 84 kB for a successor from each member, until it has the closing block | 3.6, 3.1, 4.2, 4.5 s, which is within the noise. Without the window: 5.6, 4.1, 5.8, 4.7 s. |
+
+**Still open on `home` machines.** The traced waits of over 4 s had a takeover. A successor there receives and executes its predecessor's last blocks over a second late, and members vote against it.
+
+**Tests.** `TestWindowOfSinglePaymentsGrowsOnlyWithTheBlocksThatTakeThem`. An earlier test required that single payments have no window; it now requires that wider ones do not use theirs up.

@@ -1,6 +1,10 @@
 package ingress
 
-import "github.com/salvora/salvora/protocol"
+import (
+	"time"
+
+	"github.com/salvora/salvora/protocol"
+)
 
 const (
 	// fullWitnessBytes holds the requested proofs of one transfer with the most payees.
@@ -11,6 +15,8 @@ const (
 	memberWindowBytes = payerWindowBytes + fullWitnessBytes
 	// maxLightProofBytes is about the largest witness for which proposer.IsHeavy is false.
 	maxLightProofBytes = 64 << 10
+	// servedRounds exceeds the usual time from the request for a proof to its block, so the window of a payer grows until it waits.
+	servedRounds = 4
 )
 
 // proofWindow counts the bytes of the proofs that a member has requested or holds for transfers that no block has yet. A leader
@@ -18,28 +24,60 @@ const (
 type proofWindow struct {
 	heavyByteCount int
 	flowCounts     map[proofFlow]int
+	// served has the single proofs that the latest blocks have taken, oldest first, and servedCounts their number by payer.
+	// Each enlarges the window of its payer, which would otherwise cap that payer on an idle network.
+	served       []servedProof
+	servedCounts map[protocol.Address]int
 }
 
-// proofFlow keeps the heavy transfers of a payer from excluding its light ones, and the reverse.
+type servedProof struct {
+	payer protocol.Address
+	time  time.Duration
+}
+
+// witnessClass keeps the transfers of a payer from excluding those with another size of witness.
+type witnessClass uint8
+
+const (
+	witnessSingle witnessClass = iota
+	witnessLight
+	witnessHeavy
+	witnessClassCount
+)
+
 type proofFlow struct {
-	payer   protocol.Address
-	isHeavy bool
+	payer protocol.Address
+	class witnessClass
+}
+
+func newProofWindow() proofWindow {
+	return proofWindow{flowCounts: make(map[proofFlow]int), servedCounts: make(map[protocol.Address]int)}
+}
+
+func getProofFlow(e *entry, byteCount int) proofFlow {
+	flow := proofFlow{e.transfer.GetSigner(), witnessSingle}
+	if byteCount > maxLightProofBytes {
+		flow.class = witnessHeavy
+	} else if byteCount > requestedProofBytes {
+		flow.class = witnessLight
+	}
+	return flow
 }
 
 // isOpen reports whether e may add a witness of byteCount. Light ones of many payers are the leader's ordinary load.
 func (w *proofWindow) isOpen(e *entry, byteCount int) bool {
-	if byteCount <= maxLightProofBytes {
-		return w.flowCounts[proofFlow{e.transfer.GetSigner(), false}] < fullWitnessBytes
+	switch flow := getProofFlow(e, byteCount); flow.class {
+	case witnessSingle:
+		return w.flowCounts[flow] < fullWitnessBytes+w.servedCounts[flow.payer]*requestedProofBytes
+	case witnessLight:
+		return w.flowCounts[flow] < fullWitnessBytes
+	default:
+		return w.heavyByteCount < memberWindowBytes && w.flowCounts[flow] < payerWindowBytes
 	}
-	return w.heavyByteCount < memberWindowBytes && w.flowCounts[proofFlow{e.transfer.GetSigner(), true}] < payerWindowBytes
 }
 
-// reserveBytes counts byteCount for e if the window is open. One proof needs no window: the limits on transfers pace those,
-// and a window would cap their payer on an idle network.
+// reserveBytes counts byteCount for e if the window is open.
 func (w *proofWindow) reserveBytes(e *entry, byteCount int) (isReserved bool) {
-	if byteCount <= requestedProofBytes {
-		return true
-	}
 	if isReserved = w.isOpen(e, byteCount); isReserved {
 		w.setBytes(e, byteCount)
 	}
@@ -47,7 +85,31 @@ func (w *proofWindow) reserveBytes(e *entry, byteCount int) (isReserved bool) {
 }
 
 func (w *proofWindow) hasPayer(payer protocol.Address) bool {
-	return w.flowCounts[proofFlow{payer, false}]+w.flowCounts[proofFlow{payer, true}] > 0
+	for class := range witnessClassCount {
+		if w.flowCounts[proofFlow{payer, class}] > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// releaseServed removes e, which a block has taken at now, from the window.
+func (w *proofWindow) releaseServed(e *entry, now time.Duration) {
+	if flow := getProofFlow(e, e.windowByteCount); e.windowByteCount > 0 && flow.class == witnessSingle {
+		w.served = append(w.served, servedProof{flow.payer, now})
+		w.servedCounts[flow.payer]++
+	}
+	w.setBytes(e, 0)
+}
+
+// forgetServed removes the proofs that blocks have taken before minTime.
+func (w *proofWindow) forgetServed(minTime time.Duration) {
+	for ; len(w.served) > 0 && w.served[0].time < minTime; w.served = w.served[1:] {
+		payer := w.served[0].payer
+		if w.servedCounts[payer]--; w.servedCounts[payer] == 0 {
+			delete(w.servedCounts, payer)
+		}
+	}
 }
 
 // setBytes replaces the count of e.
@@ -61,8 +123,8 @@ func (w *proofWindow) addBytes(e *entry, sign int) {
 	if e.windowByteCount == 0 {
 		return
 	}
-	flow := proofFlow{e.transfer.GetSigner(), e.windowByteCount > maxLightProofBytes}
-	if flow.isHeavy {
+	flow := getProofFlow(e, e.windowByteCount)
+	if flow.class == witnessHeavy {
 		w.heavyByteCount += sign * e.windowByteCount
 	}
 	if w.flowCounts[flow] += sign * e.windowByteCount; w.flowCounts[flow] == 0 {
@@ -72,12 +134,14 @@ func (w *proofWindow) addBytes(e *entry, sign int) {
 
 // releaseProposedProofs removes the transfers of block from the window, before it is final.
 func (t *table) releaseProposedProofs(block *protocol.ShardBlock) {
+	now := t.Loop.Elapsed()
+	t.proofWindow.forgetServed(now - servedRounds*t.Parameters.RootInterval)
 	for _, transfer := range block.Body.Transfers {
 		if transfer.Witness == nil || !t.proofWindow.hasPayer(transfer.GetSigner()) {
 			continue
 		}
 		for _, e := range t.entries[transfer.Key()] {
-			t.proofWindow.setBytes(e, 0)
+			t.proofWindow.releaseServed(e, now)
 		}
 	}
 }

@@ -105,7 +105,7 @@ func newTable(env *environment) *table {
 	return &table{
 		environment: env, entries: make(map[protocol.TransferKey][]*entry), quota: bounded.NewEvictingQuota(maxOpenPayments),
 		outbox: outbox{loop: env.Loop, pending: make(map[outboxKey]*Notification)}, guarantees: newGuaranteeTable(),
-		proofBudget: proofBudget{environment: env}, witnessQuota: bounded.NewQuota(maxWitnessBytes), proofWindow: proofWindow{flowCounts: make(map[proofFlow]int)},
+		proofBudget: proofBudget{environment: env}, witnessQuota: bounded.NewQuota(maxWitnessBytes), proofWindow: newProofWindow(),
 	}
 }
 
