@@ -23,9 +23,9 @@
 Its expected failure shows the remaining cost: after 6 minutes, all honest members have new final blocks within 16 and 30 s, against a limit of 12 s. After halts of under 20 s they need 4-8 s.
 Without the wait they needed 30-34 s, so removing it would not fix this (all simulated).
 
-## Tried and rejected: skip the runs of abstention
+## Tried alone: skip the runs of abstention
 
-In `bug-operator-16-skip-abstention.patch`, each wait ends with two nullified runs, so that a member that started meanwhile can finalize the next block. That leaves one wait of three.
+In this trial, each wait ended with two nullified runs, so that a member that started meanwhile can finalize the next block. That leaves one wait of three.
 Seconds until every honest member has new final blocks, simulated, one run each:
 
 | Halt | Fillers: without, with | Ordinary blocks: without, with |
@@ -39,5 +39,22 @@ Every sign of a return that I found can be faked, or needs a budget for each mem
 
 ## Tried and rejected: a faster fetch
 
-That guess was wrong, at least after 6 minutes. Without any limit on block responses, the two cases of the test resumed after 14.5 s and 12.1 s, exactly as with it. With the patch above too, they took 10.0 s and 12.1 s (simulated, one run each).
+That guess was wrong, at least after 6 minutes. Without any limit on block responses, the two cases of the test resumed after 14.5 s and 12.1 s, exactly as with it. With that trial too, they took 10.0 s and 12.1 s (simulated, one run each).
 The waits themselves remain. A doubling has 32 runs, so each wait is about 1/32 of the halt (computed). Shorter waits need more unfinalized blocks in proportion, and a proof holds at most 16,384.
+
+## Third fix: one block for each wait, after two empty runs
+
+A wait was followed by a run of up to four blocks, and a restarted member needed three such runs. Now a wait permits one block, and its run then ends. Two runs without a block precede it, as in the trial above, so a member
+that has started during the wait can finalize that block. Nullifications are not part of a proof, and a nullify vote is always safe. Members of both releases wait equally long, and then the larger group decides whether a run is empty.
+
+Seconds until every honest member has new final blocks, simulated with 10 members, one run each:
+
+| Halt | Blocks | Before | One block | One block after two empty runs |
+|---|---|---|---|---|
+| 6 minutes | Fillers | 14.5 | 12.5 | 10.3 |
+| 6 minutes | Ordinary | 12.1 | 12.7 | 8.8 |
+| 1 hour | Fillers | 61 | 59 | 16 |
+| 1 hour | Ordinary | 181 | 59 | 16 |
+
+An hour leaves 870 ordinary blocks instead of 1,114. `TestUnfinalizedBlocksFitInAProofAfterALongHalt` now meets its limit of 12 s. One wait remains, which is at most 1/128 of the halt (computed).
+`TestRootResumesAfterOneDelayOfALongHalt` is its expected failure, and bounds it.

@@ -111,6 +111,9 @@ func (i *instance) advance() {
 		return
 	}
 	if i.pacemaker.delayRun() {
+		if i.pacemaker.isTimedOut {
+			i.votes.voteToNullify()
+		}
 		i.fetcher.scheduleRequests()
 		return
 	}

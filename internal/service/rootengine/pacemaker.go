@@ -16,6 +16,8 @@ const (
 	// blocksPerDoubling is the number of unfinalized blocks that doubles the delay before a run.
 	blocksPerDoubling = 128
 	maxDoublings      = 28
+	// abstentionRuns is the number of runs in which a restarted member may have to abstain (simplex.Restart).
+	abstentionRuns = 2
 )
 
 // pacemaker decides by the local clock when a view has timed out (L3).
@@ -114,20 +116,23 @@ func (p *pacemaker) recordResignation(from protocol.ValidatorID, view protocol.V
 	return nil
 }
 
-// delayRun reports whether the current run must not begin yet, and then postpones its timeout.
+// delayRun reports whether the current view must get no block now. It then postpones its timeout, or times it out.
 //
 // A faulty fifth can get blocks notarized but not finalized while another fifth is offline. The proof of the first one lists
 // all others, and at most protocol.MaxProofDescendants fit. A limit on their number would be permanent, because restarted
 // members can finalize only a new block. So the delay grows exponentially, and their number with the logarithm of the time.
+// Each delay permits one block. Runs without a block precede it, so that a member that has started meanwhile can finalize it.
 func (p *pacemaker) delayRun() bool {
 	height := p.chain.GetNotarizedHeader().Height
 	blockCount := min(uint64(height-min(height, p.overload.finalHeight)), uint64(p.chain.NotarizedView-p.chain.FinalizedView))
-	if blockCount < blocksPerDoubling || p.view%protocol.RootRunLength != 1 {
+	if blockCount < blocksPerDoubling {
 		return false
 	}
 	startTime := p.notarizationTime + p.parameters.RootInterval<<min(blockCount/blocksPerDoubling, maxDoublings)
-	if p.timer.hasPassed(startTime) {
-		return false
+	if isFirstView := p.view%protocol.RootRunLength == 1; !isFirstView || p.timer.hasPassed(startTime) {
+		isSkipped := !isFirstView || p.getRun() <= p.chain.NotarizedView.GetRun()+abstentionRuns
+		p.isTimedOut, p.isSkipped = p.isTimedOut || isSkipped, p.isSkipped || isSkipped
+		return isSkipped
 	}
 	p.dueTime = min(startTime, p.loop.Elapsed()+p.parameters.RootInterval) // A finalization can end the delay early.
 	p.startTime = p.dueTime

@@ -164,13 +164,27 @@ func TestUnfinalizedBlocksFitInAProofAfterALongHalt(t *testing.T) {
 			startTime := c.Elapsed()
 			c.requireProgress(4, duration/3)
 			// After a short halt, the root resumes within about two runs.
-			resumeTime := c.Elapsed() - startTime
-			knownbug.Expect(t, "operator-16", knownbug.Checks{
-				Fixed: func(t testing.TB) { require.Less(t, resumeTime, 3*runDuration) },
-				Bound: func(t testing.TB) { require.Less(t, resumeTime, 5*runDuration) },
-			})
+			require.Less(t, c.Elapsed()-startTime, 3*runDuration)
 		})
 	}
+}
+
+// The members return just after the block that starts a delay of 16 s.
+func TestRootResumesAfterOneDelayOfALongHalt(t *testing.T) {
+	longtest.SkipIfShort(t)
+	t.Parallel()
+	const doublingCount = 6
+	c := startClusterWithoutFinality(t, 0, clusterOptions{memberCount: 10})
+	chain := c.validators[2].engine.instance.chain
+	require.True(t, c.RunUntil(func() bool { return chain.GetNotarizedHeader().Height > c.getHeight()+doublingCount*blocksPerDoubling }, time.Hour))
+	c.startStopped()
+	startTime := c.Elapsed()
+	c.requireProgress(4, 5*time.Minute)
+	resumeTime := c.Elapsed() - startTime
+	knownbug.Expect(t, "operator-16", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Less(t, resumeTime, 3*runDuration) },
+		Bound: func(t testing.TB) { require.Less(t, resumeTime, testInterval<<doublingCount+3*runDuration) },
+	})
 }
 
 // A lost chain may have abandoned the closing block of a logged filler.
