@@ -16,4 +16,6 @@ an epoch before the loss. No rule changes, and an older release ignores the file
 **What remains.** Each shard needs a snapshot from before that root state, and the archives from there on. In a network that is older than its archives, only backups have one once the members have
 replaced theirs, and the archives must still reach back to the backups. A second stall that begins before the first has ended keeps the states of the first.
 
+**Script.** With epochs of 10 s, the tester's export failed 53 s after the loss. It now succeeded at each try up to 13 epochs later, and ended 4 root blocks earlier than an export at once (one run).
+
 **Test.** `TestStatesFromBeforeAStallAreKeptUntilTheShardResumes` failed without the fix.

@@ -33,6 +33,9 @@ A change of the protocol redraws the four seeds in the tests. `safety-mutations.
 Protocol version 5 redrew them. The tests now have 43, 24, 31 and 37, in the table's order. Each shows the table's violation with its fix undone alone, and passes with it.
 Seeds 94, 70, 75 and 51 do the same. Searching only configurations with at least four key changes, or with a retirement, found all in two minutes on 12 cores.
 
+No redraw loses these bugs. With the four fixes undone, these directed tests fail, in the table's order: `TestS6RevertedQuorumWithRetiredKeysContinuesTheChainOfAHolder`,
+`TestPoolProposesNoDelaysThatItsLeadersReplacedKeyHasSigned`, `TestSnapshotLoadsWithAStagedCreditFromADeactivatedShard` and `TestLastBlocksOfAClosedShardAreArchivedAfterARestart`.
+
 ## What failed
 
 - With a fault phase of fixed length, 1 of 150 seeds had a fault at the close of a shard: a retirement needs 16 moves, and faults abort them. The phase now waits for the
