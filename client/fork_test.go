@@ -298,7 +298,7 @@ func TestS25CheckpointHoldsNoCommitteeOfALostChain(t *testing.T) {
 
 func TestS25FalseAncestorsCauseNoFork(t *testing.T) {
 	const procedure = salvorav1connect.LedgerServiceGetRootAncestorsProcedure
-	f := newFixture(t, querytest.Options{})
+	f := newFixture(t, querytest.Options{Round: time.Second}) // A read then leaves validator 0 only after 6 s.
 	paid, err := f.newEntryClient(1).Pay(f.ctx, f.payer, f.payee.Public(), 5)
 	require.NoError(t, err)
 	for name, falsify := range map[string]func(*salvorav1.GetRootAncestorsRequest, *protocol.AncestorProof) error{

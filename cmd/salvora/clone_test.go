@@ -52,7 +52,7 @@ func (n *openNetwork) runCloneUntilProof(id int) {
 	config, err := node.ReadConfig(filepath.Join(directory, "config.toml"))
 	require.NoError(n.t, err)
 	copyPath := n.t.TempDir()
-	require.NoError(n.t, n.Signal(syscall.SIGSTOP, id))
+	pauseValidators(n.t, n.Cluster, id)
 	require.NoError(n.t, os.CopyFS(copyPath, os.DirFS(directory)))
 	require.NoError(n.t, n.Signal(syscall.SIGCONT, id))
 	clone := node.Config{

@@ -147,6 +147,8 @@ func TestNoOmissionIsAcceptedAcrossSlotMoves(t *testing.T) {
 	}
 
 	address := protocol.Address(merchant.Public()).String()
+	// After this read, the gateway answers no older one.
+	clitest.RunCommand(t, "balance", address, "--genesis", getGenesisPath(f.directory), "--url", "http://"+f.address, newAfterFlag(t, f.directory))
 	newCommands := func(url string) map[string]*exec.Cmd {
 		flags := []string{address, "--genesis", getGenesisPath(f.directory), "--gateway", url, "--url", url} // The gateway is the only node.
 		commands := map[string]*exec.Cmd{
@@ -206,6 +208,7 @@ func TestStatementsOfConsecutivePeriodsHoldEachEventOnce(t *testing.T) {
 	flags := []string{"statement", shopAddress.String(), "--genesis", getGenesisPath(f.directory), "--gateway", "http://" + f.address, "--out", path}
 	type summary struct{ To, Cursor string }
 	readStatement := func(arguments ...string) (result summary, rows []string) {
+		waitForLaggingValidators(t, f.directory)
 		result = clitest.RunJSONCommand[summary](t, slices.Concat(flags, arguments)...)
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)

@@ -61,16 +61,17 @@ func TestHoldCommandsSplitAnOrderAcrossAMoveToANewGenesis(t *testing.T) {
 	clitest.RequireFailure(t, "insufficient funds", append(open, "--amount", "980000")...)
 
 	clitest.RunCommand(t, newHoldCommand(merchant, "capture", single, "--amount", "400", "--max-captured", "400", "--reference", "order 7")...)
-	clitest.RequireFailure(t, "expected at most 0 after captures of 400", newHoldCommand(merchant, "capture", single, "--amount", "400", "--max-captured", "400")...)
-	clitest.RequireFailure(t, "expected at most 9600", newHoldCommand(merchant, "capture", single, "--amount", "9601")...)
+	after := newAfterFlag(t, f.directory)
+	clitest.RequireFailure(t, "expected at most 0 after captures of 400", newHoldCommand(merchant, "capture", single, "--amount", "400", "--max-captured", "400", after)...)
+	clitest.RequireFailure(t, "expected at most 9600", newHoldCommand(merchant, "capture", single, "--amount", "9601", after)...)
 	clitest.RequireFailure(t, "the max charge is 0", newHoldCommand(merchant, "capture", single, "--amount", "1", "--max-charge", "0")...)
 	clitest.RequireFailure(t, "not one of its payees", newHoldCommand(merchant, "capture", single, "--to", addresses[2], "--amount", "1")...)
 	clitest.RequireFailure(t, "expected one --to for each --amount", newHoldCommand(merchant, "capture", order, "--amount", "1")...)
 	clitest.RequireFailure(t, "expected the hold's capture key", newHoldCommand(payer, "void", single)...)
 	clitest.RequireFailure(t, "truncated or altered", newHoldCommand(merchant, "void", single[:len(single)-4])...)
-	require.Equal(t, "9600", runJSON("hold", "show", single)["remaining"])
+	require.Equal(t, "9600", runJSON("hold", "show", single, after)["remaining"])
 	voided := clitest.RunJSONCommand[struct{ Tokens []string }](t, newHoldCommand(merchant, "void", single)...)
-	after := "--after=" + strings.Join(voided.Tokens, ",")
+	after = "--after=" + strings.Join(voided.Tokens, ",")
 	clitest.RequireFailure(t, "the hold is not open", newHoldCommand(merchant, "capture", single, "--amount", "1", after)...)
 
 	const held, balance = 10000 + 3*client.DefaultReservedCaptures + holdAccountPrice, protocol.DevelopmentBalance - 400 - 4

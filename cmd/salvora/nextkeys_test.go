@@ -41,6 +41,7 @@ func (n *openNetwork) newKeyOperator(configPath string) *keyOperator {
 }
 
 func (o *keyOperator) prepareNextKeys() nextKeysOutput {
+	waitForLaggingValidators(o.t, o.Directory)
 	return clitest.RunJSONCommand[nextKeysOutput](o.t, "validator", "next-keys", "--config", o.configPath)
 }
 
@@ -50,6 +51,7 @@ func (o *keyOperator) signApproval(identity string, flags ...string) string {
 }
 
 func (o *keyOperator) runOperator(name string, flags ...string) operator.Status {
+	waitForLaggingValidators(o.t, o.Directory)
 	return clitest.RunJSONCommand[operator.Status](o.t, append([]string{"validator", name, "--config", o.configPath}, flags...)...)
 }
 

@@ -193,7 +193,7 @@ func TestOperatorSeesEarningsAndNoStaleHealth(t *testing.T) {
 	require.NoError(t, f.Kill(2, 3))
 	waitForResponse(t, readyURL, "the root chain is stalled")
 	waitForResponse(t, metricsURL, "salvora_worst_committee_condition 5")
-	status := string(clitest.RunCommand(t, "status", "--genesis", getGenesisPath(f.Directory), "--url", f.Validators[0].APIURL))
+	status := string(clitest.RunCommand(t, "status", "--genesis", getGenesisPath(f.Directory), "--url", f.Validators[0].APIURL, "--max-age", "1h"))
 	require.Regexp(t, "^Not current: .*the root chain is stalled", status)
 	require.NotContains(t, status, "healthy")
 }

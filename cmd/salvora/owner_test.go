@@ -23,6 +23,7 @@ func TestS28OfflineOwnerGetsTheFundsAndApprovesNewKeysAndTheExit(t *testing.T) {
 	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", payerPath)
 	clitest.RunCommand(t, "pay", "--genesis", genesisPath, "--key", payerPath, "--to", created.Identity, "--amount", (testBond + testFee).String())
 	runOperator := func(name string, flags ...string) operator.Status {
+		waitForLaggingValidators(t, n.Directory)
 		return clitest.RunJSONCommand[operator.Status](t, append([]string{"validator", name, "--config", created.Config}, flags...)...)
 	}
 	approve := func(keyPath, identity string, flags ...string) string {

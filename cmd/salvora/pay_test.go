@@ -66,7 +66,7 @@ func getGenesisPath(directory string) string { return filepath.Join(directory, "
 
 func requireBalance(t *testing.T, c *cluster.Cluster, address, expected string) {
 	t.Helper()
-	require.Equal(t, expected+"\n", string(clitest.RunCommand(t, "balance", "--genesis", getGenesisPath(c.Directory), address)))
+	require.Equal(t, expected+"\n", string(clitest.RunCommand(t, "balance", "--genesis", getGenesisPath(c.Directory), newAfterFlag(t, c.Directory), address)))
 }
 
 func TestPayments(t *testing.T) {

@@ -81,7 +81,7 @@ func TestBalancePayAndWatchWorkThroughNginx(t *testing.T) {
 		startCommand(t, watch)
 
 		clitest.RunCommand(t, addFlags("pay", "--key", keyPath, "--to", payee, "--amount", "25")...)
-		require.Equal(t, fmt.Sprint(protocol.DevelopmentBalance+25), strings.TrimSpace(string(clitest.RunCommand(t, addFlags("balance", payee)...))))
+		require.Equal(t, fmt.Sprint(protocol.DevelopmentBalance+25), strings.TrimSpace(string(clitest.RunCommand(t, addFlags("balance", payee, newAfterFlag(t, f.directory))...))))
 		line, err := bufio.NewReader(output).ReadString('\n')
 		require.NoError(t, err)
 		require.Contains(t, line, "received 25")

@@ -381,7 +381,6 @@ Nobody else has checked these.
 - The expected failures of members-23, members-36 and K26 are plain assertions. K26's is `TestS13ForgeriesDelayNoAddressChange`, and runs the leader's background checks.
 - `TestNewJoinerCompletesARootQuorumAtItsFirstStart` has 9 founders instead of 8, so that the joiner is a root member before its start.
 
-
 ## Check groups and rotating collectors
 
 | Test | Change |
@@ -593,3 +592,20 @@ An independent tester (a model) read these diffs, and ran none of the tests. It 
 | `TestMarkersAreStable`, `TestS7InterleavedPayoutsDoNotAffectEachOther` | The marker has a checksum. The second keeps its seeds. | As strict. The exemptions for mixed releases apply only to the new test beside it. |
 | `TestS6RunningChainShowsItsProofToARetiredKey`, `TestS30RacingCapturesNeverExceedTheirHolds`, `TestS27AddedValidatorsFormAFurtherCommittee` | [They needed a fast machine](../bugs/bug-three-tests-on-a-slow-machine.md) | Not checked |
 | `loadDriver.runLoadUntil` | The limit of moves applies to each 16 load windows of an epoch | Not checked |
+
+## Tests that assumed a fast or an idle machine
+
+[Their causes](../bugs/bug-flaky-real-time-tests.md) are in a separate entry.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Every test on `apitest` | Its certificates are signed once with the sum of the signers' keys, which gives the same bytes. A page of blocks has half of the backlog if that exceeds 4 blocks. | Not checked |
+| `TestGatewayForwardsAStreamMessageThatExceedsOneBatch` | Its second stream must avoid the liar again: the repetition at the honest node is gone | Not checked |
+| The gateway's tests of a lying, stalled or paused validator, `TestS25FalseAncestorsCauseNoFork` | Rounds of 1 s instead of 50 ms, which raise the answer timeout from 1 s to 6 s | Not checked |
+| `TestReadsThroughAGatewayOutlastAFaultyValidator`, `TestGatewayServesTheTransitionsThatItsClientHasDiscarded`, `TestPayerSettlesDespiteAFaultyFirstURLOfItsGateway` | The faulty validator is the first that gets the call, instead of validator 0 | Not checked |
+| `TestFeedIsCompleteAcrossASlotMove` | It waits until the gateway has the last debit before it reads the debits | Not checked |
+| `requireBalance`, and the tests of holds, nginx and omissions in `cmd/salvora` | Their reads carry tokens of the newest root block | Not checked |
+| The tests of key replacements and of statements | Each command starts once every ready validator has the newest root block | Not checked |
+| `TestOperatorSeesEarningsAndNoStaleHealth` | `status` has `--max-age 1h`. It had to run within 10 s of the halt. | Not checked |
+| `TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond` | It copies the directory once every thread has stopped | Not checked |
+| One test each in `feed.test.js`, `orders.test.js` and `holds.test.js` | The first two read a state that is no older than their payments. The third kills its seller only after a further request, so the end of the previous one is written. | Not checked |

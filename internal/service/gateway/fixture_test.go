@@ -34,6 +34,10 @@ const (
 	shardCount  = 2
 )
 
+// longRounds raises a client's answer timeout from 1 s to 6 s, for tests of the choice of a validator. An honest one that
+// exceeds it ranks no better than a faulty one.
+var longRounds = querytest.Options{Round: time.Second}
+
 var errFeedComplete = errors.New("the feed has reached its end cursor")
 
 type fixture struct {

@@ -57,6 +57,14 @@ type lyingValidator struct {
 	lie
 }
 
+// startGateway returns a gateway with two validators.
+func (l *lyingValidator) startGateway(t *testing.T) *fixture {
+	f := newFixture(t, apitest.Options{Options: longRounds, WrapHandler: l.wrapHandler})
+	f.upstreamURLs = []string{f.network.GetURL(0), f.network.GetURL(1)}
+	f.startGateway()
+	return f
+}
+
 // lie describes the changes to an answer.
 type lie struct {
 	status     salvorav1.Status // If set, replaces each proven status.
@@ -199,9 +207,7 @@ func TestGatewayGivesTheProvenStatusDespiteALyingValidator(t *testing.T) {
 		for name, testCase := range cases {
 			t.Run(method+" "+name, func(t *testing.T) {
 				liar := &lyingValidator{lie: testCase.lie}
-				f := newFixture(t, apitest.Options{WrapHandler: liar.wrapHandler})
-				f.upstreamURLs = []string{f.network.GetURL(0), f.network.GetURL(1)}
-				f.startGateway()
+				f := liar.startGateway(t)
 				amount, expected := protocol.Amount(5), []salvorav1.Status{salvorav1.Status_STATUS_COMMITTED, salvorav1.Status_STATUS_SETTLED}
 				if testCase.isOverdraft {
 					amount, expected = protocol.MaxAmount/2, []salvorav1.Status{salvorav1.Status_STATUS_REJECTED}
@@ -259,10 +265,7 @@ func TestGatewayPassesOnNoForgedGenesis(t *testing.T) {
 
 func TestGatewayForwardsAStreamMessageThatExceedsOneBatch(t *testing.T) {
 	const transferCount = 1000
-	liar := &lyingValidator{lie: lie{omitsHeads: true}}
-	f := newFixture(t, apitest.Options{WrapHandler: liar.wrapHandler})
-	f.upstreamURLs = []string{f.network.GetURL(0), f.network.GetURL(1)}
-	f.startGateway()
+	f := (&lyingValidator{lie: lie{omitsHeads: true}}).startGateway(t)
 	transfers := make([]*protocol.Transfer, transferCount)
 	for index := range transfers {
 		transfers[index] = f.network.NewTransfer(f.network.GetAccount(protocol.ShardID(index%2), 1), f.network.GetAccount(0, 0), 1)
@@ -270,13 +273,6 @@ func TestGatewayForwardsAStreamMessageThatExceedsOneBatch(t *testing.T) {
 	_, err := f.collectStatuses("SubmitStream", transfers[0], transfers[1:]...)
 	require.ErrorContains(t, err, "no head of shard 0 settles the credit")
 	statuses, err := f.collectStatuses("SubmitStream", transfers[0], transfers[1:]...)
-	if err != nil { // On a busy machine the honest node can count as slow too, and is then no better than the liar.
-		require.ErrorContains(t, err, "no head of shard 0 settles the credit")
-		f.stopGateway()
-		f.upstreamURLs = f.upstreamURLs[1:]
-		f.startGateway()
-		statuses, err = f.collectStatuses("SubmitStream", transfers[0], transfers[1:]...)
-	}
 	require.NoError(t, err)
 	counts := make(map[salvorav1.Status]int)
 	for _, status := range statuses {
@@ -286,10 +282,7 @@ func TestGatewayForwardsAStreamMessageThatExceedsOneBatch(t *testing.T) {
 }
 
 func TestGatewayPassesOnNoSettledEventInsteadOfACommittedOne(t *testing.T) {
-	liar := &lyingValidator{lie: lie{status: salvorav1.Status_STATUS_SETTLED}}
-	f := newFixture(t, apitest.Options{WrapHandler: liar.wrapHandler})
-	f.upstreamURLs = []string{f.network.GetURL(0), f.network.GetURL(1)}
-	f.startGateway()
+	f := (&lyingValidator{lie: lie{status: salvorav1.Status_STATUS_SETTLED}}).startGateway(t)
 	statuses, err := f.collectStatuses("SubmitBatch", f.network.NewTransfer(f.network.GetAccount(0, 0), f.network.GetAccount(0, 1), 5))
 	require.NoError(t, err)
 	require.Equal(t, []salvorav1.Status{salvorav1.Status_STATUS_COMMITTED, salvorav1.Status_STATUS_SETTLED}, statuses)

@@ -287,6 +287,8 @@ func TestFeedIsCompleteAcrossASlotMove(t *testing.T) {
 
 	receipt, err := f.ledger.Pay(f.ctx, key, f.merchant, 1)
 	require.NoError(t, err)
+	_, err = f.readFeed(f.url, starts[f.merchant]) // ReadDebits waits only 2 s for a gateway that lags.
+	require.NoError(t, err)
 	count := protocol.DebitIndex(f.getAccountCursor().GetAccount().DebitCount)
 	var debits []client.PaymentEvent
 	require.NoError(t, f.newReader(f.url).ReadDebits(f.ctx, f.merchant, 1, count, func(page []client.PaymentEvent) error {

@@ -155,7 +155,7 @@ func TestStateChunksComeFromOneValidatorUntilItIsPaused(t *testing.T) {
 	const procedure = salvorav1connect.LedgerServiceGetStateChunkProcedure
 	var pausedID atomic.Int64
 	pausedID.Store(-1)
-	f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+	f := newFixture(t, apitest.Options{Options: longRounds, WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			switch {
 			case pausedID.Load() == int64(id):

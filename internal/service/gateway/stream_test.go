@@ -113,7 +113,7 @@ func (s *testStream) fetchStatus(shard protocol.ShardID, paymentCount int) salvo
 
 func TestGatewayStreamIsOneRequestAndContinuesBesideStalledTransfers(t *testing.T) {
 	var validator stalledValidator
-	f := newFixture(t, apitest.Options{WrapHandler: validator.wrapHandler})
+	f := newFixture(t, apitest.Options{Options: longRounds, WrapHandler: validator.wrapHandler})
 	f.startGateway()
 	stream := f.openStream()
 	stream.sendStalled(2000, 1)
@@ -130,7 +130,7 @@ func TestGatewayStreamIsOneRequestAndContinuesBesideStalledTransfers(t *testing.
 
 func TestGatewayBoundsTheUnresolvedTransfersOfAllStreamsOfAClient(t *testing.T) {
 	var validator stalledValidator
-	f := newFixture(t, apitest.Options{WrapHandler: validator.wrapHandler})
+	f := newFixture(t, apitest.Options{Options: longRounds, WrapHandler: validator.wrapHandler})
 	f.startGateway()
 	first, second := f.openStream(), f.openStream()
 	first.sendStalled(2700, protocol.MaxPayees)
@@ -153,7 +153,7 @@ func TestStreamEndsWhenTheValidatorEndsIt(t *testing.T) {
 				return connect.NewError(code, stream.Send(new(salvorav1.SubmitStreamResponse)))
 			})
 			var faultyID atomic.Pointer[protocol.ValidatorID]
-			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+			f := newFixture(t, apitest.Options{Options: longRounds, WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
 				next = new(stalledValidator).wrapHandler(id, next)
 				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 					if request.URL.Path == procedure && (faultyID.CompareAndSwap(nil, &id) || *faultyID.Load() == id) {
@@ -197,7 +197,7 @@ func TestCommittedTransferEndsAsUnknownIfTheNextValidatorRefusesIt(t *testing.T)
 }
 
 func TestStalledTransferHoldsNoQuotaOfTheOthersInItsBatch(t *testing.T) {
-	f := newFixture(t, apitest.Options{WrapHandler: new(stalledValidator).wrapHandler})
+	f := newFixture(t, apitest.Options{Options: longRounds, WrapHandler: new(stalledValidator).wrapHandler})
 	f.startGateway()
 	source := &testStream{fixture: f, networkID: f.network.Genesis.NetworkID()}
 	request, answered := &salvorav1.SubmitStreamRequest{Transfers: [][]byte{codec.Encode(source.newTransfer(0, 1))}}, source.newTransfer(1, protocol.MaxPayees)
@@ -229,7 +229,7 @@ func TestResentTransferAvoidsTheValidatorThatGaveItNoOutcome(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var faulty stalledValidator
 			var faultyID atomic.Pointer[protocol.ValidatorID]
-			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+			f := newFixture(t, apitest.Options{Options: longRounds, WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
 				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 					if request.Header.Get("X-Forwarded-For") != "" && (faultyID.CompareAndSwap(nil, &id) || *faultyID.Load() == id) {
 						faulty.wrapHandler(id, next).ServeHTTP(writer, request)
@@ -274,9 +274,10 @@ func TestPayerSettlesDespiteAFaultyFirstURLOfItsGateway(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var faultyCallCount atomic.Int64
+			var faultyID atomic.Pointer[protocol.ValidatorID]
 			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
 				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-					if id != 0 || request.Header.Get("X-Forwarded-For") == "" {
+					if request.Header.Get("X-Forwarded-For") == "" || !faultyID.CompareAndSwap(nil, &id) && *faultyID.Load() != id {
 						next.ServeHTTP(writer, request)
 						return
 					}

@@ -62,12 +62,13 @@ func forgeFirstBlock(response *salvorav1.GetFinalBlocksResponse) {
 	}
 }
 
-// startProxy serves the reads of a gateway whose first validator has apply in procedure. It returns a client of that gateway.
+// startProxy serves the reads of a gateway, and returns a client of it. The first validator that gets procedure keeps apply in it.
 func startProxy(t *testing.T, options apitest.Options, procedure string, apply fault) (f *fixture, caller *client.Client, faultCount *atomic.Int64) {
 	faultCount = new(atomic.Int64)
+	var faultyID atomic.Pointer[protocol.ValidatorID]
 	options.WrapHandler = func(id protocol.ValidatorID, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if id != 0 || request.URL.Path != procedure {
+			if request.URL.Path != procedure || !faultyID.CompareAndSwap(nil, &id) && *faultyID.Load() != id {
 				next.ServeHTTP(writer, request)
 				return
 			}

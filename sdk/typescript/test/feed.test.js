@@ -301,7 +301,7 @@ test("the Go and TypeScript feeds continue from each other's cursors, and refuse
   const { cursor } = await readNextPage({ address, cursor: "now" });
   await sendPayment(payer, address, 7n);
   const statement = /** @type {{ closing_balance: string, cursor: string }} */ (
-    runJSONCommand("statement", address, "--dir", "net", "--gateway", url, "--cursor", cursor, "--out", "statement.csv", "--json")
+    runJSONCommand("statement", address, "--dir", "net", "--gateway", url, "--url", url, "--cursor", cursor, "--out", "statement.csv", "--json")
   );
   assert.equal(statement.closing_balance, "7");
   const id = await sendPayment(payer, address, 8n);

@@ -202,6 +202,7 @@ test("S30: a replayed, reordered or foreign voucher buys nothing, also after a k
   const answers = await Promise.all(Array.from({ length: 8 }, () => sendVoucher(2n, 2n * PRICE)));
   assert.deepEqual(answers.sort(), ["200 undefined", ...Array.from({ length: 7 }, () => "402 stale_voucher")]);
   assert.equal(await sendVoucher(3n, 2n * PRICE, { path: "/missing" }), "404 request_failed");
+  await fetch(`${server.url}/number`); // The server records the end of a request after its response, and before it reads the next.
   server.child.kill("SIGKILL");
   await server.exit;
   server = await startExample(merchant);

@@ -138,7 +138,9 @@ void describe("S7: each order is paid exactly once", { concurrency: true }, () =
         return results.length;
       };
       const assertPaidOnce = async () => {
-        const { amount } = await new Client({ urls: validatorURLs, checkpoint }).getBalance(payee);
+        const [reader, startTimeMs] = [new Client({ urls: validatorURLs, checkpoint }), Date.now()];
+        while ((await reader.getBalance(payee)).timestampMs < startTimeMs) await setTimeout(100); // Its node may lag behind those of the workers.
+        const { amount } = await reader.getBalance(payee);
         assert.equal(amount - initialBalance, BigInt(orders.reduce((sum, order) => sum + Number(order.amount), 0)));
       };
 

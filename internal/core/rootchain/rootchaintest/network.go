@@ -22,6 +22,9 @@ type Network struct {
 	BLS          crypto.BLS
 	VotingKeys   []*crypto.BLSSecretKey // Indexed by ValidatorID.
 	IdentityKeys []*crypto.SigningKey   // Likewise.
+	// KeySums, unless it is nil, caches the sum of each list of signers' keys, with which Sign computes one signature
+	// instead of one for each signer. The result is equal only under crypto.NewBLS.
+	KeySums map[string]*crypto.BLSSecretKey
 
 	beaconKeyIndex int // In VotingKeys.
 }
@@ -59,18 +62,36 @@ func (n *Network) Sign(committee *protocol.Committee, message []byte, signers ..
 		signers = committee.Members
 	}
 	seats := protocol.NewBitmap(committee.Size())
-	signatures := make([]crypto.BLSSignature, len(signers))
+	keys := make([]*crypto.BLSSecretKey, len(signers))
 	for index, id := range signers {
 		seat, isMember := committee.FindSeat(id)
 		if !isMember {
 			panic(fmt.Sprintf("signer %d is not a member of the committee", id))
 		}
 		seats.Set(seat)
-		signatures[index] = n.BLS.Sign(n.VotingKeys[id], message)
+		keys[index] = n.VotingKeys[id]
+	}
+	if n.KeySums != nil {
+		return protocol.Certificate{Signers: seats, Signature: n.BLS.Sign(n.sumKeys(keys), message)}
+	}
+	signatures := make([]crypto.BLSSignature, len(keys))
+	for index, key := range keys {
+		signatures[index] = n.BLS.Sign(key, message)
 	}
 	signature, err := n.BLS.Aggregate(signatures)
 	panicOnError(err)
 	return protocol.Certificate{Signers: seats, Signature: signature}
+}
+
+func (n *Network) sumKeys(keys []*crypto.BLSSecretKey) *crypto.BLSSecretKey {
+	var cacheKey []byte
+	for _, key := range keys {
+		cacheKey = append(cacheKey, key.Bytes()...)
+	}
+	if n.KeySums[string(cacheKey)] == nil {
+		n.KeySums[string(cacheKey)] = crypto.SumShares(keys)
+	}
+	return n.KeySums[string(cacheKey)]
 }
 
 // NewGenesisState returns the genesis state with a beacon key installed, so that a test needs no key

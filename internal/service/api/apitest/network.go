@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/lab/longtest"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
@@ -25,7 +24,7 @@ const (
 
 // Options configures a Network.
 type Options struct {
-	querytest.Options // The default Round is 50 ms. StartTime, BLS and GetAPIURL are ignored.
+	querytest.Options // The default Round is 50 ms. StartTime, HasRealBLS and GetAPIURL are ignored.
 	// Age is the time for which the network has run before the test. RunPast, if set, runs the first part of it.
 	Age     time.Duration
 	RunPast func(*querytest.Network)
@@ -53,7 +52,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	t.Helper()
 	longtest.SkipIfShort(t)
 	n := &Network{options: options}
-	options.Round, options.BLS = cmp.Or(options.Round, defaultRound), crypto.NewBLS()
+	options.Round, options.HasRealBLS = cmp.Or(options.Round, defaultRound), true
 	startTime := time.Now().Add(-options.Round - options.Age)
 	if options.reverted != nil {
 		startTime = options.reverted.startTime

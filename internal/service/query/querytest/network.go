@@ -33,7 +33,7 @@ type Options struct {
 	AccountCount      uint64             // Default 64.
 	Round             time.Duration      // Default 250 ms. An epoch has at least 16 rounds.
 	StartTime         protocol.Timestamp // Default hosttest.StartTime.
-	BLS               crypto.BLS         // Default cryptotest.NewFastBLS.
+	HasRealBLS        bool               // The default is cryptotest.NewFastBLS.
 	MovesSlots        bool               // Lets StartMove cause one slot move in each epoch.
 	IsOutboundOnly    func(protocol.ValidatorID) bool
 	GetAPIURL         func(protocol.ValidatorID) string
@@ -99,9 +99,9 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	})
 	require.NoError(t, err)
 
-	signers := &rootchaintest.Network{Genesis: development.Genesis, BLS: options.BLS}
-	if signers.BLS == nil {
-		signers.BLS = cryptotest.NewFastBLS()
+	signers := &rootchaintest.Network{Genesis: development.Genesis, BLS: cryptotest.NewFastBLS()}
+	if options.HasRealBLS {
+		signers.BLS, signers.KeySums = crypto.NewBLS(), make(map[string]*crypto.BLSSecretKey)
 	}
 	for _, secrets := range development.Keys {
 		signers.VotingKeys = append(signers.VotingKeys, secrets.Voting)

@@ -15,8 +15,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// pageBlocks is small, so that short chains exercise paging.
-const pageBlocks = 4
+// minPageBlocks is small, so that short chains exercise paging. A page has half of a longer backlog: otherwise a reader whose
+// round trip exceeds that many rounds would never reach the head.
+const minPageBlocks = 4
 
 // Node is one validator. A test may change its faults at any time.
 type Node struct {
@@ -149,7 +150,9 @@ func (n *Node) handleForward(_ protocol.ValidatorID, message *ingress.Forward) e
 
 func (n *Node) readFinalBlocks(shard protocol.ShardID, from protocol.Height, _ int, done func([]*protocol.ShardBlock)) {
 	var blocks []*protocol.ShardBlock
-	for height := from; height > 0 && height <= n.heights[shard] && len(blocks) < pageBlocks; height++ {
+	head := n.heights[shard]
+	maxBlocks := max(minPageBlocks, int(head-min(head, from))/2)
+	for height := from; height > 0 && height <= head && len(blocks) < maxBlocks; height++ {
 		blocks = append(blocks, n.network.Shards[shard].Executions[height].Block)
 	}
 	done(blocks)

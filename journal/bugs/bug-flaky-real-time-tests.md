@@ -1,0 +1,15 @@
+# Real-time tests failed on a loaded machine
+
+**Found by** CI runs at a load average above 100, by loops of the same tests on three cores, and by reading them.
+[The changed tests](../experiments/changed-tests.md#tests-that-assumed-a-fast-or-an-idle-machine) are listed separately.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Six gateway tests waited 60 s for a gateway that stayed behind | The test network served 4 blocks in a page and made 20 a second. A follower whose round trip exceeds 200 ms then never reaches the head (computed). A real validator's pages are bounded in bytes. | A page has half of the backlog |
+| With 32 tests on three cores, nearly every gateway test timed out | Each test network made 16 BLS signatures in a round of 50 ms. That was 45% of the package's CPU time (measured). | One signature for each certificate, with the sum of the keys |
+| A stream went to the lying validator again, or a faulty validator was never asked | A read that exceeds the answer timeout of 1 s marks the honest validator as slow too, and moves the entry node (inferred from the code) | Longer rounds, or the fault follows the first validator that is asked |
+| `ReadDebits` lacked the last debit | It waits 2 s for a gateway that lags | The test waits for the gateway first |
+| `audit` and `next-keys` missed the result of the previous command | Each command is a new client, whose read may be 10 s old | The tests pass tokens, or wait for lagging validators. Other reads of this kind were found by reading, and had not failed. |
+| `status` failed in a halt | It ran 11 s after the halt, and the default maximum age is 10 s | A larger maximum age |
+
+None of these was a bug of the product. [A double charge](bug-kill-after-a-paid-handler.md) in another test was one.
