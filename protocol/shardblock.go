@@ -190,7 +190,7 @@ type ShardBody struct {
 	SlotChanges  []SlotChange // Those that the root chain has made since the parent's RootHeight.
 	SlotExports  []SlotExport // Of the moves from the shard that are frozen at RootHeight.
 	SlotImport   *SlotImport  // May be nil.
-	// BlocksCaptures is set if the shard has holds, and its queue, a busy destination or a frozen slot could exclude a capture.
+	// BlocksCaptures is set if the shard has holds, and its queue, a busy destination, a frozen slot or a recent move could exclude a capture.
 	BlocksCaptures bool
 	WitnessHash    *Hash // HashWitnesses of Transfers; nil if none has a PayeeProof.
 }

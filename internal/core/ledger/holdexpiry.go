@@ -16,6 +16,8 @@ const (
 	HoldSweepPeriod   = 1 << holdSweepBits
 
 	holdSweepBits = 4
+	// clientSwitchDuration is the time that clients get to install the genesis after a move. It counts root blocks, so no stop uses it up.
+	clientSwitchDuration = time.Hour
 )
 
 // blocksCaptures returns protocol.ShardBody.BlocksCaptures of the block after s, which has header.
@@ -24,7 +26,9 @@ func (s *State) blocksCaptures(view RootView, header *protocol.ShardHeader) bool
 		return false
 	}
 	// A false report delays releases until the leader's term ends.
-	if queueAge := time.Duration(header.Load.QueueAgeMillis) * time.Millisecond; header.Rules.Version >= protocol.Version5 && queueAge >= s.config.Parameters.RootInterval {
+	hasQueue := time.Duration(header.Load.QueueAgeMillis)*time.Millisecond >= s.config.Parameters.RootInterval
+	isAfterMove := s.config.hasPredecessor && header.RootHeight < protocol.RootHeight(clientSwitchDuration/s.config.Parameters.RootInterval)
+	if header.Rules.Version >= protocol.Version5 && (hasQueue || isAfterMove) {
 		return true
 	}
 	for destination := range protocol.ShardID(len(s.streams)) {

@@ -273,6 +273,23 @@ func TestS30HoldOutlastsAnOverloadOfItsShard(t *testing.T) {
 	}
 }
 
+func TestS30HoldOutlastsTheFirstHourAfterAMove(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.FirstProtocolVersion, protocol.Version5} {
+		f := newHoldFixture()
+		f.Genesis.Predecessors = []protocol.Predecessor{{}}
+		f.BindGenesis()
+		f.Root.Rules.Version = version
+		f.openHold(protocol.Hold{Amount: 1000, Expiry: f.Root.Timestamp.Add(time.Second)})
+		f.commitEmptyBlocks((ledger.HoldGraceSteps+1)*ledger.HoldSweepPeriod, time.Hour) // A stop or a halt does not count.
+		require.Equal(t, version >= protocol.Version5, f.getHeldSum() > 0, "version %d", version)
+		for range time.Hour / f.Genesis.Parameters.RootInterval {
+			f.Root.AddBlock(f.Genesis.Parameters.RootInterval)
+		}
+		f.commitEmptyBlocks((ledger.HoldGraceSteps+1)*ledger.HoldSweepPeriod, time.Second)
+		require.Zero(t, f.getHeldSum())
+	}
+}
+
 func countHoldRecords(state *ledger.State) (count int) {
 	var reader ledger.ChunkReader
 	for index := range state.ChunkCount() {

@@ -16,6 +16,7 @@ type Config struct {
 	protocol.Rules
 	Release protocol.Release
 
+	hasPredecessor bool
 	// checkRevision applies the rules of Rules.ProtocolVersion to a transfer. It may be nil.
 	checkRevision func(*protocol.Transfer) error
 	isResolved    bool // checkRevision is set.
@@ -26,6 +27,8 @@ func NewConfig(genesis *protocol.Genesis) *Config {
 	return &Config{
 		Network: genesis.NetworkID(),
 		Rules:   genesis.GetRules(),
+
+		hasPredecessor: len(genesis.Predecessors) > 0,
 	}
 }
 

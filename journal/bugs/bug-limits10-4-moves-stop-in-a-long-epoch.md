@@ -1,4 +1,4 @@
-# limits10-2: after 8 slot moves, none starts for the rest of a 30-minute epoch
+# limits10-4: after 8 slot moves, none starts for the rest of a 30-minute epoch
 
 - **Found by** an independent tester (a model), on real processes with production's epochs and no fault.
 - **Symptom.** A hot spot shifted several times. After 8 moves, the hot shard kept its slots until the epoch ended. A new or retiring shard has the same budget, so balancing a third shard, which takes 11 to 13 moves, needed two epochs (computed).
