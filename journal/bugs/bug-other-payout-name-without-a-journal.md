@@ -10,4 +10,10 @@ Known issues, from a developer and an independent tester (models). Both are narr
 [The design](../decisions/payout-markers.md#what-stays-open) says why the rest stays, and refusal-beside-running-command too.
 
 **Tests.** `TestPendingRowOfAnotherNameIsPaidOnceWithoutAJournal` and `TestCreationTimeHidesNoUnfinishedPayoutWithoutAJournal` were expected failures.
-The rest is in the expected failures `TestRowOfAStalledPayoutIsPaidOnceWithoutAJournal` and `TestCreationTimeHidesNoPrunedPayout`.
+The rest is in the expected failures `TestSomeRowsOfAStalledPayoutArePaidOnceWithoutAJournal` and `TestCreationTimeHidesNoPrunedPayout`.
+
+## A file with all unpaid rows
+
+The likeliest file under another name is the unpaid rest, as `--outcomes` lists it. That rest and the payout's paid rows together have the hash in its marker.
+So such a file now stops without a journal and without a wait, however long the payout has stalled. `TestRowOfAStalledPayoutIsPaidOnceWithoutAJournal` was an expected failure.
+It costs one hash of the file's rows for each unfinished payout of another name.

@@ -37,3 +37,5 @@ Two variants need the journal, because the ledger is the same as in a case that 
 |---|---|
 | two-releases-without-a-name | `TestUnmarkedFileReplacesNoUnfinishedLineage` |
 | correction-before-its-marker | `TestPaymentAfterACorrectionStopsIsAConflictWithoutAJournal` |
+
+Both tests now pass, and [narrower cases](bug-unrecognized-correction.md#still-open) keep the ids.

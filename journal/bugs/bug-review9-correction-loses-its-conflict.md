@@ -25,9 +25,9 @@ The seeded model missed the finds: it repeats a correction that lacks a paid row
 - A correction that is refused for its cost leaves an unfinished entry. Another name with one of its rows stops until a command has finished the payout.
 - After an abandoned correction, every later correction of that payout on that journal must keep the rows that were paid since.
 
-## Still open
+## Left open
 
-`TestFileThatIsNoKnownCorrectionKeepsTheConflict` is expected to fail (unrecognized-correction). In both cases, the last command equals a first correction of a paid payee, which `--resume` permits.
+These two (unrecognized-correction) have since been [fixed](bug-unrecognized-correction.md). In both, the last command equalled a first correction of a paid payee, which `--resume` permitted.
 
 - A file that is refused because it lacks `--resume` is not a correction, and has no entry.
 - A correction without a name is edited again after the late payment has finished the replaced file. If it has no paid row, nothing connects it to that lineage.

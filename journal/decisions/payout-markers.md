@@ -24,12 +24,20 @@ After 60 s of block time, no row of the old file can execute. The correction the
 
 ## Invariants
 
+**A run signs a row only if its file accounts for every transfer of its payout that has executed or still can.** Such a transfer has the id of one of the file's rows, or has provably expired.
+The ledger executes an id once, so the payout's payments are always rows of one file, each paid once. An invoice that each file lists once is therefore paid once, whichever cells were edited.
+
+A file may omit a paid row only if it has nothing to pay, if an earlier file had both that row and all of its own, or with `--new`. The first two cannot replace an invoice, and the third says so.
+Rule 1 below covers the transfers that can still execute, and rule 6 those that have. The others decide which transfers are the payout's, which a name does by itself.
+Every [open case](#what-stays-open) with a second payment is one in which nothing that the command can read links two files to one payout.
+
 1. **One file signs.** All files without a name count as one name here. A row is signed only under the name's latest marker, and no marker permits rows while those of another file can execute.
 2. **A row has one owner:** the lineage of the last marker before it that permits rows, unless that file was already finished.
 3. **A marker changes only the lineage that it states.** The current file, the progress, the charge and the late payments of a lineage follow from its own markers and rows.
 4. **A file joins a lineage that has paid rows only by evidence:** its own marker or journal entry, or `--resume` with a common row or that lineage's path. [An ambiguous correction](../../docs/payers.md#files-without-a-name) is refused.
 5. **Missing evidence finishes nothing.** The journal only adds reasons to stop. An entry replaces the wait for another payout only while it has that payout's rows.
-6. **A conflict is durable.** A correction that sees a late payment commits its marker before it reports that. Until it has one, its journal entry states its lineage and the last debit that it had read. Only a marker ends that, [and no success of another run](../bugs/bug-review9-correction-loses-its-conflict.md).
+6. **A correction lists every paid row of its lineage.** When a row was paid [says nothing](../bugs/bug-unrecognized-correction.md) of whether the user knew. Time decides only where the ledger has no owner for a row (d197c9fd without a name, unless the journal lists it), and under `--new`.
+   There, a correction that sees a late payment commits its marker before it reports that. Until it has one, its journal entry states its lineage and the last debit that it had read. Only a marker ends that, [and no success of another run](../bugs/bug-review9-correction-loses-its-conflict.md).
 
 A lineage's id is a hash of its first marker's id. One that continues a file of d197c9fd takes the hash of a paid row's id instead, which the replaced file has too.
 
@@ -66,15 +74,23 @@ unfinished version with other rows, and waits once. That release obeys no marker
   The complete file then gives a conflict for that row, so nothing is paid twice.
 - `1,2500` under `to,amount,reference` is the amount 1 with the reference 2500, and no grouping of digits reads it otherwise.
 - The repetition of a single payment without a name and without its journal equals a second payment. A marker could not say whether the user saw the first result.
+- A file without a name, without `--resume` and without a paid row of another is a new payout, also at the path of a file that has paid. So is one with `--resume` after the other has reported success. Scripts reuse both.
 
-- Exit code 1 says nothing of a command that is still running on another machine, and signs again. Until that transfer executes, the ledger equals one without that command,
-  so no wait tells them apart. Only a debit can cancel it, and the refused command may not or cannot pay for one. A limit on signing again would break long timeouts, and add to the 62 s.
-- Without a journal, a payout that signs again after 60 s without a debit equals an abandoned one, and 32 bytes cannot list its unpaid rows. Another name can pay those too.
-  Waiting for every unfinished payout would delay all later ones for good, and still miss a run that outlasts the wait.
-- A row of d197c9fd without a name, paid while another such file is unfinished, equals a row of that file in the ledger. Both releases must use the same ids, and a marker cannot list its rows.
-  Without the journal, `--resume` of the first file then replaces the second.
-- A correction that stops before its marker leaves nothing in the ledger. Without its journal, the repetition equals a first correction of a paid payee, which `--resume` permits.
-- Without a journal, `--created-at` hides an unfinished payout of another name whose debits no validator or gateway has.
+For each bug below, two histories give the command the same arguments, journal and debits. One requires a result that the other forbids.
+
+| Id | In one history | In the other | Why they look equal |
+|---|---|---|---|
+| correction-before-its-marker | A file without a name has paid Bob. With `--resume` and no journal, an unrelated file must pay Carol, as it does with d197c9fd. | That file is the correction of Bob's row, and its first run stopped before its marker | That run left nothing in the ledger, and the files have no name or row in common. With d197c9fd's rows, a common row does not help: the ledger does not say which of them were of one file. |
+| two-releases-without-a-name | A file has paid Dave, and a correction with only that row must cancel the others | d197c9fd has paid Dave for another file, whose repetition must cancel nothing | Both releases must use the same ids, and 32 bytes cannot list a file's rows. A paid row that the second file lacks tells them apart, unless `--new` accepts it. |
+| created-at-other-name | March has finished, and April must pay the same rows | March is unfinished, and April is a mistaken name for it | Without March's marker, no source says which rows finish it. To stop whenever debits are missing would refuse every use of `--created-at`. |
+| other-payout-name | An abandoned payout has other rows, and the new one must pay | A stalled payout has one of its rows, and signs it again | A transfer leaves no trace before it executes. The marker's hash confirms a guess of the whole file, but no single row. |
+| refusal-beside-running-command | No other command runs, and a refusal must exit with 1 | Another machine's transfers are lost, and it signs again later | The other command has reached no node, so no wait tells them apart |
+
+The last two have a fix that reads nothing more, and instead cancels the other command. I have built neither.
+
+- A payout could cancel all unfinished payouts of other names, as files without a name do. Each marker would have to stop every running payout of the key, also one with `--idempotency-key`.
+  Two unrelated payouts in one stall would then cancel each other in turn, for two fees and 60 s each time, beyond any exact `--max-charge`.
+- Only a debit can cancel a single payment, and the refused command may not or cannot pay for one. It would also use up the name. A limit on signing again would break long timeouts, and add to the 62 s.
 
 ## Costs
 
@@ -107,3 +123,5 @@ With the edits and losses on the same rows, it fails for each of the two.
 Its oracle knows each invoice and no lineage. It also fails for a refusal or a charge that another payout has caused. `-payout-seeds` sets the number of seeds.
 
 `TestS7PayoutsBesideUnrelatedAndUnmarkedFilesPayEachInvoiceOnce` runs that model with [the runs that it lacked](../bugs/bug-payers8-payouts-beside-other-files.md). It checks no refusals or charges, because an unrelated file may replace an unpaid one there.
+
+`TestS7CorrectionsWithoutKnowledgeOfPaymentsPayEachInvoiceOnce` runs both models with a user who [does not know what is paid](../bugs/bug-unrecognized-correction.md#tests).

@@ -592,6 +592,9 @@ An independent tester (a model) read these diffs, and ran none of the tests. It 
 | `TestMarkersAreStable`, `TestS7InterleavedPayoutsDoNotAffectEachOther` | The marker has a checksum. The second keeps its seeds. | As strict. The exemptions for mixed releases apply only to the new test beside it. |
 | `TestS6RunningChainShowsItsProofToARetiredKey`, `TestS30RacingCapturesNeverExceedTheirHolds`, `TestS27AddedValidatorsFormAFurtherCommittee` | [They needed a fast machine](../bugs/bug-three-tests-on-a-slow-machine.md) | Not checked |
 | `loadDriver.runLoadUntil` | The limit of moves applies to each 16 load windows of an epoch | Not checked |
+| `TestCorrectedPayeeOfANamedPayoutNeedsResume`, `TestCorrectionAtAReusedPathReplacesOnlyItsOwnFile`, and the case "removed and added" of `TestEditedFilePaysNobodyTwice` | A correction that lacks a paid row is now a conflict, and pays once it has that row. The case became `TestNewRowInPlaceOfAPaidOneIsAConflict`. | A **changed contract**: they required the second payment that was the bug. It is still tested, under `--new`. |
+| `TestPayoutStopsAtARowThatAnotherHasPaidSinceItsMarker`, `TestPendingRowOfAnotherNameIsPaidOnceWithoutAJournal`, `TestCorrectionStopsAtARowThatAnotherPayoutHasPaid`, `TestEntryWithoutRowsSkipsNoWait` | The first payout has a second unpaid row | As strict. With one, the other name now stops before the code that they test. |
+| `TestUnmarkedPaymentFinishesNoOtherFile` | The first correction stops at the unrelated row, and a second one has it | As strict: the second must wait, and stop at the late payment |
 
 ## Tests that assumed a fast or an idle machine
 

@@ -26,7 +26,7 @@ func (f *payFlags) addFileFlags(command *cobra.Command) {
 	flags.StringVar(&f.filePath, "file", "", "CSV `file` of payments with the columns to, amount and optionally reference")
 	flags.StringVar(&f.outcomesPath, "outcomes", "", "with --file: CSV `file` to write, with the status of each row")
 	flags.BoolVar(&f.isResume, "resume", false, "with --file: the changed or renamed file continues the payout, so pay only its unpaid rows")
-	flags.BoolVar(&f.isNew, "new", false, "pay even if an equal payment without a name was interrupted, or with --file, is in another payout")
+	flags.BoolVar(&f.isNew, "new", false, "pay even if an equal payment without a name was interrupted, or with --file, is in another payout or may replace a paid row")
 	command.MarkFlagsOneRequired("to", "request", "file")
 	command.MarkFlagsRequiredTogether("to", "amount")
 	for _, names := range [][]string{
@@ -147,7 +147,7 @@ func addPayoutAdvice(err error) error {
 	case errors.Is(err, payout.ErrOtherPayout):
 		return fmt.Errorf("%w\nTo continue that payout, use its name. To pay the rows again, pass --new", err)
 	case errors.Is(err, payout.ErrChangedRow):
-		return fmt.Errorf("%w\nIf the file was edited, restore that transfer's row. %s", err, newPaymentsAdvice)
+		return fmt.Errorf("%w\nKeep each paid row in the file as it was paid; it is not paid again. %s", err, newPaymentsAdvice)
 	}
 	return err
 }

@@ -41,7 +41,28 @@ func readHistories(debits []client.Debit, ownTag payoutTag) map[payoutTag]*histo
 			h.addRowDebit(debit)
 		}
 	}
+	for _, h := range histories {
+		for _, l := range h.lineages { // The count of a marker includes the rows of debits that a partial read lacks.
+			l.isUnfinished = l.isUnfinished && (!h.isPartial() || !h.isCompletedBy(l, nil))
+		}
+	}
 	return histories
+}
+
+// isPartial reports whether the debits begin after the first marker.
+func (h *history) isPartial() bool {
+	return len(h.markers) > 0 && h.markers[0].debit.Transfer.ID != computeMarkerID(h.tag, 0)
+}
+
+// isCompletedBy reports whether rows and the paid rows of l together are its current file. l must have a marker.
+func (h *history) isCompletedBy(l *lineage, rows []Row) bool {
+	orders := listOrders(rows)
+	for _, debit := range h.rowDebits {
+		if debit.Result == protocol.ResultCommitted && h.ownsRow(l, debit.Index) {
+			orders = append(orders, getOrder(debit.Transfer))
+		}
+	}
+	return computeRowsTag(orders) == l.latest.rows
 }
 
 func newHistory(tag payoutTag) *history {
@@ -57,7 +78,7 @@ func (h *history) addMarker(m *marker) {
 		h.lineages[l.id] = l
 	}
 	if l.replacement = cmp.Or(l.replacement, m); !m.isReplacement {
-		h.signer, l.replacement = l, nil
+		h.signer, l.permit, l.replacement = l, m, nil
 	}
 	h.markers, l.latest = append(h.markers, m), m
 	h.countDebit(l, m.debit)

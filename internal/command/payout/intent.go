@@ -8,12 +8,11 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/protocol"
 )
 
 // checkIntent refuses a file that the user may not have meant to pay under this name.
 func (r *run) checkIntent(ctx context.Context) error {
-	if err := cmp.Or(r.checkSinglePayment(), r.plan.checkEdits(), r.selectLineage(), r.checkLatePayments()); err != nil {
+	if err := cmp.Or(r.checkSinglePayment(), r.plan.checkEdits(), r.selectLineage(), r.checkMissingPayments()); err != nil {
 		return err
 	}
 	if !r.isCorrection() {
@@ -38,56 +37,6 @@ func (r *run) isCorrection() bool {
 
 // isPendingCorrection reports whether the file replaces another, and has no marker for that yet.
 func (r *run) isPendingCorrection() bool { return r.isCorrection() && !r.lineage.isCurrent(r.rowsTag) }
-
-// mayHaveLatePayments reports whether the file is a pending correction with open rows, and the replaced file can still pay.
-func (r *run) mayHaveLatePayments() bool {
-	l := r.lineage
-	return r.isPendingCorrection() && len(r.plan.openRows) > 0 && (l.isUnfinished || l.replacement != nil || r.mayHaveUnmarkedTransfers(r.hasOtherRows))
-}
-
-// isPendingEntry reports whether v is a correction of this payout that has no marker with a paidCount after its SeenIndex.
-// It ignores IsFinished, which a run of the replaced file sets too.
-func (r *run) isPendingEntry(v *version) bool {
-	return v.Name == r.Name && v.Network == r.version.Network && v.SeenIndex != nil &&
-		!slices.ContainsFunc(r.history.markers, func(m *marker) bool {
-			return m.rows == v.getRowsTag() && m.paidCount > 0 && m.debit.Index > *v.SeenIndex
-		})
-}
-
-// findSeenIndex returns the last debit that this run and all pending corrections of its lineage in versions had read at their start.
-func (r *run) findSeenIndex(versions []*version) protocol.DebitIndex {
-	seenIndex := r.start.lastIndex
-	for _, v := range versions {
-		if r.isPendingEntry(v) && (r.Name != "" || r.isOwnVersion(v) || v.LineageID != nil && *v.LineageID == r.lineage.id) {
-			seenIndex = min(seenIndex, *v.SeenIndex)
-		}
-	}
-	return seenIndex
-}
-
-// checkLatePayments refuses a correction that lacks a row which the replaced version has paid since it read the ledger. The user has corrected that row
-// as an unpaid one, and a repetition of the command says nothing new, so only the row in the file lets the payout continue.
-// If the ledger would not show that conflict to a repetition, it sets hasLatePayment instead.
-func (r *run) checkLatePayments() error {
-	h, l, acceptedIndex := r.history, r.lineage, r.findSeenIndex(r.versions)
-	if r.hasLatePayment = false; len(r.plan.openRows) == 0 || !l.isCurrent(r.rowsTag) && !r.isCorrection() {
-		return nil
-	}
-	if l.replacement != nil {
-		acceptedIndex = min(acceptedIndex, h.findPaidIndex(l.replacement.seenCount))
-	} else if l.isCurrent(r.rowsTag) { // The run that signed its marker has made this check.
-		acceptedIndex = max(acceptedIndex, l.latest.debit.Index)
-	}
-	for _, paid := range r.plan.unmatched {
-		if paid.index > acceptedIndex && (h.ownsRow(l, paid.index) || r.IsResume && h.getOwner(paid.index) == h.initial) {
-			if r.hasLatePayment = paid.index > r.start.lastIndex && l.replacement == nil && r.isPendingCorrection(); r.hasLatePayment {
-				return nil
-			}
-			return fmt.Errorf("%w, which the earlier file has made since the correction: %s", ErrChangedRow, paid.describeUnmatched())
-		}
-	}
-	return nil
-}
 
 // checkVersion refuses rows that differ from the current file of their lineage.
 func (r *run) checkVersion() error {

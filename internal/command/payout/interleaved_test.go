@@ -108,6 +108,10 @@ func (s modelState) countPaidRows(rows []Row) int {
 	return len(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !s.isPaid(row) }))
 }
 
+func (s modelState) listUnpaidRows() []Row {
+	return slices.DeleteFunc(slices.Clone(s.latestFile), s.isPaid)
+}
+
 // restorePaidRows returns rows with each paid invoice as it was paid.
 func (s modelState) restorePaidRows(rows []Row) []Row {
 	rows = slices.Clone(rows)
@@ -136,8 +140,8 @@ const (
 
 var errNotIntended = errors.New("the user would not have started this run")
 
-// modelRun is one command. It ends at its first read if the docs permit a second payment from that state: a correction of a paid
-// payee, or a finished file under a new name.
+// modelRun is one command. It ends at its first read if the docs permit a second payment from that state: a finished file under
+// a new name, or a correction without a paid row of a file that neither a name nor a marker identifies.
 type modelRun struct {
 	*machine
 	payout     *modelPayout
@@ -165,7 +169,8 @@ func (r *modelRun) ListDebits(ctx context.Context, createdAt time.Time) ([]clien
 	}
 	r.firstState = &s
 	isRepetition := r.conflictFile != nil && hasEqualOrders(r.conflictFile, s.latestFile)
-	if paidCount := s.countPaidRows(r.rows); r.kind == runCorrection && (s.latestFile == nil && !r.payout.isUnmarked || paidCount < len(s.paid) && !isRepetition) ||
+	isOwnerKnown := r.payout.name != "" || !r.payout.isUnmarked
+	if paidCount := s.countPaidRows(r.rows); r.kind == runCorrection && (s.latestFile == nil && !r.payout.isUnmarked || paidCount < len(s.paid) && !isRepetition && !isOwnerKnown) ||
 		r.kind == runUnderOtherName && (!hasEqualOrders(s.latestFile, r.rows) || paidCount == len(r.rows) || r.isMixed && paidCount == 0) {
 		return nil, errNotIntended
 	}
@@ -178,15 +183,28 @@ func (r *modelRun) GetBalance(ctx context.Context, address protocol.Address, aft
 	return balance, err
 }
 
-// PayOrder ends a run of runUnpaidRows, which may pay only if the payout has had no debit for the execution window.
+// PayOrder ends a run of runUnpaidRows, which may pay only some of the unpaid rows, and only if the payout has had no debit for the execution window.
 func (r *modelRun) PayOrder(ctx context.Context, order client.Order, until client.Status, after ...protocol.Token) (client.OrderResult, error) {
 	if r.kind != runUnpaidRows {
 		return r.machine.PayOrder(ctx, order, until, after...)
 	}
-	if s := r.latestState; r.blockTime <= s.lastTime.Add(protocol.ExecutionWindow) && !s.isPaid(r.rows[0]) && slices.Contains(s.latestFile, r.rows[0]) {
+	s := r.latestState
+	if r.blockTime <= s.lastTime.Add(protocol.ExecutionWindow) && !s.isPaid(r.rows[0]) && slices.Contains(s.latestFile, r.rows[0]) {
 		r.violation = fmt.Errorf("another name has signed while payout %d is active", r.payout.index)
+	} else if !r.isMixed && len(s.paid)+len(r.rows) == len(s.latestFile) && hasEqualOrders(s.listUnpaidRows(), r.rows) {
+		r.violation = fmt.Errorf("another name has signed all unpaid rows of payout %d", r.payout.index)
 	}
 	return client.OrderResult{}, errNotIntended
+}
+
+// runFailingAttempt runs a correction so that it commits no marker, and then lets the replaced file's transfers arrive.
+func (r *modelRun) runFailingAttempt(ctx context.Context, options Options, isResume bool) {
+	options.IsResume, options.MaxCharge = isResume, new(protocol.Amount(0))
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	_, _ = Run(ctx, r.rows, options)
+	<-ctx.Done()
+	r.firstState = nil
 }
 
 // checkResult fails if the run was refused for anything but the history of its own payout, or has counted another's charge.
@@ -206,7 +224,7 @@ func (r *modelRun) checkResult(report *Report, err error) error {
 	case errors.Is(err, ErrOtherPayout), errors.Is(err, ErrOtherFile) && (len(r.payout.files) == 1 || r.kind == runCorrection),
 		errors.Is(err, ErrChangedRow) && s.countPaidRows(r.rows) == len(s.paid),
 		errors.Is(err, ErrChangedFile) && (len(r.payout.files) == 1 || r.kind == runCorrection && s.debitCount == r.firstState.debitCount),
-		errors.Is(err, ErrAmbiguousCorrection) && (r.kind != runCorrection || len(r.firstState.paid) > 0):
+		errors.Is(err, ErrAmbiguousCorrection) && (r.kind != runCorrection || r.firstState.countPaidRows(r.rows) > 0):
 		return fmt.Errorf("payout %d is refused: %w", r.payout.index, err)
 	case int(report.MaxCharge) > s.debitCount:
 		return fmt.Errorf("payout %d reports the charge %d, expected at most %d", r.payout.index, report.MaxCharge, s.debitCount)
@@ -216,28 +234,35 @@ func (r *modelRun) checkResult(report *Report, err error) error {
 
 // Three files without a name and two with one are paid, corrected and repeated at the same time. No invoice is paid twice, no report
 // contradicts the ledger, and no payout is refused because of another.
-func TestS7InterleavedPayoutsDoNotAffectEachOther(t *testing.T) { runInterleavedSeeds(t, false) }
+func TestS7InterleavedPayoutsDoNotAffectEachOther(t *testing.T) { runInterleavedSeeds(t, false, false) }
+
+// The user does not know what is paid. Corrections lack paid rows, first run without IsResume, and are repeated after any failure,
+// with or without their journal. All unpaid rows are tried under another name.
+func TestS7CorrectionsWithoutKnowledgeOfPaymentsPayEachInvoiceOnce(t *testing.T) {
+	t.Run("marked", func(t *testing.T) { runInterleavedSeeds(t, false, true) })
+	t.Run("mixed", func(t *testing.T) { runInterleavedSeeds(t, true, true) })
+}
 
 // The same payouts stall, and half of them began under a release without markers, which still pays unrelated rows. The user also
 // reuses paths, tries the unpaid rows under another name, and repeats each correction that has had a conflict.
 func TestS7PayoutsBesideUnrelatedAndUnmarkedFilesPayEachInvoiceOnce(t *testing.T) {
-	runInterleavedSeeds(t, true)
+	runInterleavedSeeds(t, true, false)
 }
 
-func runInterleavedSeeds(t *testing.T, isMixed bool) {
+func runInterleavedSeeds(t *testing.T, isMixed, isUninformed bool) {
 	seedCount := *interleavedSeedCount
 	if testing.Short() {
 		seedCount = 20
 	}
 	totals := make(map[error]int)
 	for seed := range seedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runInterleavedPayouts(t, seed, isMixed, totals) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runInterleavedPayouts(t, seed, isMixed, isUninformed, totals) })
 	}
 	t.Log(totals)
 	require.Positive(t, min(totals[nil], totals[ErrOtherPayout], totals[ErrChangedFile], totals[client.ErrOutcomeUnknown]))
 }
 
-func runInterleavedPayouts(t *testing.T, seed uint64, isMixed bool, totals map[error]int) {
+func runInterleavedPayouts(t *testing.T, seed uint64, isMixed, isUninformed bool, totals map[error]int) {
 	const runCount = 30
 	f, random := newFixture(t), rand.New(rand.NewPCG(seed, 3))
 	period, journals := time.Duration(2+random.IntN(20))*time.Minute, [][]string{nil, f.options.JournalDirectories, {t.TempDir()}}
@@ -295,6 +320,12 @@ func runInterleavedPayouts(t *testing.T, seed uint64, isMixed bool, totals map[e
 					options.IsResume = index%2 == 0
 				}
 			}
+			if isUninformed && r.kind == runOriginal && index%4 == 0 {
+				r.kind, options.Name, options.IsIdempotencyKey = runUnpaidRows, fmt.Sprint("rest ", index), false
+			}
+			if isUninformed && r.kind == runUnpaidRows { // Its entry would stop the payout, as intended.
+				options.JournalDirectories = nil
+			}
 			runs.Go(func() {
 				time.Sleep(time.Until(startTime))
 				f.mutex.Lock()
@@ -304,9 +335,13 @@ func runInterleavedPayouts(t *testing.T, seed uint64, isMixed bool, totals map[e
 					f.executeOrder(client.Order{ID: id.encode(), Payments: []protocol.Payment{row.Payment}}, protocol.ResultCommitted, getBlockTime())
 				}
 				if s := p.readState(f.debits); r.kind == runCorrection {
-					r.rows = s.restorePaidRows(r.rows)
-				} else if unpaid := slices.DeleteFunc(slices.Clone(s.latestFile), s.isPaid); r.kind == runUnpaidRows && len(unpaid) > 0 {
-					r.rows = unpaid[:1]
+					if !isUninformed || index%3 == 0 {
+						r.rows = s.restorePaidRows(r.rows)
+					}
+				} else if unpaid := s.listUnpaidRows(); r.kind == runUnpaidRows && len(unpaid) > 0 {
+					if r.rows = unpaid; !isUninformed {
+						r.rows = unpaid[:1]
+					}
 				} else if r.kind < runUnpaidRows && s.latestFile != nil && (r.kind == runUnderOtherName || index%2 == 0) { // Otherwise it may be a replaced file.
 					r.rows = s.latestFile
 				}
@@ -320,6 +355,12 @@ func runInterleavedPayouts(t *testing.T, seed uint64, isMixed bool, totals map[e
 				f.mutex.Unlock()
 				ctx, cancel := context.WithTimeout(t.Context(), killDelay)
 				defer cancel()
+				if isUninformed && r.kind == runCorrection && index%2 == 0 {
+					r.runFailingAttempt(ctx, options, index%4 == 0)
+					if index%3 == 1 {
+						options.JournalDirectories = nil
+					}
+				}
 				report, err := Run(ctx, r.rows, options)
 				if isMixed && r.kind == runCorrection && errors.Is(err, ErrChangedRow) {
 					r.conflictFile, r.firstState, options.JournalDirectories = r.latestState.latestFile, nil, nil

@@ -22,7 +22,9 @@ type lineage struct {
 	isUnfinished bool
 	// hasUnmarkedRows tells that it continues a file without a name that a release without markers has begun.
 	hasUnmarkedRows bool
-	// replacement is the first replacement marker since the latest one that permits rows, or nil.
+	// permit is the latest marker that permits rows, or nil.
+	permit *marker
+	// replacement is the first replacement marker since permit, or nil.
 	replacement *marker
 	// lastPaidIndex is that of its latest committed row, or 0. It omits the rows of hasUnmarkedRows.
 	lastPaidIndex protocol.DebitIndex
@@ -42,8 +44,8 @@ func (r *run) selectLineage() error {
 		return nil
 	}
 	for _, v := range r.versions {
-		if r.isOwnVersion(v) && r.isPendingEntry(v) && v.LineageID != nil && h.lineages[*v.LineageID] != nil {
-			r.lineage = h.lineages[*v.LineageID]
+		if l := r.findEntryLineage(h, v); l != nil && r.isOwnVersion(v) {
+			r.lineage = l
 			// A lineage with paid rows and a newer marker may have a later correction, which only IsResume replaces.
 			r.canReplace = r.IsResume || !r.lineage.hasPaidRows() || r.lineage.latest.debit.Index <= *v.SeenIndex
 			return nil
@@ -62,7 +64,7 @@ func (r *run) selectLineage() error {
 		}
 	}
 	for _, v := range r.versions {
-		if l := h.findLineage(v.getRowsTag()); l != nil && l.isUnfinished && r.correctsVersion(v) {
+		if l := r.findEntryLineage(h, v); l != nil && r.correctsVersion(v) {
 			related[l] = true
 		}
 	}
@@ -74,7 +76,7 @@ func (r *run) selectLineage() error {
 		candidates, isAmbiguous = r.inferLineage()
 		r.canReplace = r.IsResume || len(candidates) > 0
 	}
-	index := slices.IndexFunc(candidates, func(l *lineage) bool { return l.isUnfinished })
+	index := slices.IndexFunc(candidates, r.isUnreported)
 	if isAmbiguous = isAmbiguous && r.IsResume && index >= 0; isAmbiguous && !r.IgnoresOtherPayouts {
 		return fmt.Errorf("%w; an unfinished one is registered %s", ErrAmbiguousCorrection, candidates[index].latest.describe())
 	} else if !isAmbiguous && len(candidates) > 0 {
@@ -83,18 +85,43 @@ func (r *run) selectLineage() error {
 	return nil
 }
 
+// findEntryLineage returns the lineage of the marker of v, or else the one that it has begun to correct, or nil.
+func (r *run) findEntryLineage(h *history, v *version) *lineage {
+	l := h.findLineage(v.getRowsTag())
+	if l == nil && v.LineageID != nil && r.isPendingEntry(v) {
+		return h.lineages[*v.LineageID]
+	}
+	return l
+}
+
+// isUnreported reports whether l is unfinished in the ledger or in the journal. A late payment finishes it only in the ledger.
+func (r *run) isUnreported(l *lineage) bool {
+	return l.isUnfinished || slices.ContainsFunc(r.versions, func(v *version) bool {
+		if v.IsFinished || v.Name != "" {
+			return false
+		}
+		other := r.findEntryLineage(r.history, v)
+		return other != nil && other.id == l.id
+	})
+}
+
 // inferLineage returns what a file without a common row may replace, as of the run's start. Unrelated files can reuse a path or have
-// IsResume, so either alone selects only a lineage without a paid row, which no other name can pay again.
+// IsResume, so either alone selects only a lineage without a paid row, which no other name can pay again. An interrupted correction
+// at the path selects its lineage too, but only with IsResume once the replaced file has reported success.
 func (r *run) inferLineage() (candidates []*lineage, isAmbiguous bool) {
+	hasPendingCorrection := make(map[*lineage]bool)
 	for _, v := range r.versions {
-		if l := r.start.history.findLineage(v.getRowsTag()); l != nil && v.Name == "" && v.matchesFile(r.FileName) {
-			candidates = append(candidates, l)
+		if l := r.findEntryLineage(r.start.history, v); l != nil && v.Name == "" && v.matchesFile(r.FileName) {
+			isPending := r.isPendingEntry(v) && (!v.IsFinished || r.IsResume && l.latest.debit.Index <= *v.SeenIndex)
+			candidates, hasPendingCorrection[l] = append(candidates, l), hasPendingCorrection[l] || isPending
 		}
 	}
-	if slices.SortFunc(candidates, compareNewestFirst); len(candidates) > 0 && candidates[0].isUnfinished && (r.IsResume || !candidates[0].hasPaidRows()) {
-		return candidates, false
+	if slices.SortFunc(candidates, compareNewestFirst); len(candidates) > 0 {
+		if l := candidates[0]; hasPendingCorrection[l] || r.isUnreported(l) && (r.IsResume || !l.hasPaidRows()) {
+			return candidates, false
+		}
 	}
-	candidates = slices.DeleteFunc(slices.Collect(maps.Values(r.start.history.lineages)), func(l *lineage) bool { return !r.IsResume || !l.isUnfinished })
+	candidates = slices.DeleteFunc(slices.Collect(maps.Values(r.start.history.lineages)), func(l *lineage) bool { return !r.IsResume || !r.isUnreported(l) })
 	return candidates, len(candidates) > 1 || len(candidates) == 1 && candidates[0].hasPaidRows()
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/legacy/payerrecord"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -27,6 +28,11 @@ var markerTag = payoutTag([]byte("payout"))
 
 // rowsTag is the start of payerrecord.HashRows.
 type rowsTag [7]byte
+
+func computeRowsTag(orders []Order) rowsTag {
+	hash := payerrecord.HashRows(orders)
+	return rowsTag(hash[:])
+}
 
 // lineageID is zero under a name. Otherwise it is computeLineageID of the lineage's first marker, or of an unmarked row that it continues.
 type lineageID [5]byte

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -258,13 +259,20 @@ func TestRowThatIsRemovedAndThenCorrectedIsPaidOnce(t *testing.T) {
 func TestPayoutStopsAtARowThatAnotherHasPaidSinceItsMarker(t *testing.T) {
 	f := newFixture(t)
 	f.options.Name = "march"
-	f.interruptPayout([]Row{alice, bob}, bob.Reference)
+	f.interruptPayout([]Row{alice, bob, carol}, bob.Reference, carol.Reference)
 	f.deleteJournal()
 	f.options.Name = "rest"
 	f.requirePaid(bob)
 	f.options.Name = "march"
-	f.requireStopped(ErrOtherPayout, alice, bob)
+	f.requireStopped(ErrOtherPayout, alice, bob, carol)
 	f.requireReceived(alice, bob)
+}
+
+// interruptWithTwoOpenRows pays alice, and leaves bob in flight and carol unsent. So bob alone does not complete the file.
+func (f *fixture) interruptWithTwoOpenRows() {
+	f.t.Helper()
+	f.interruptPayout([]Row{alice, bob, carol}, bob.Reference, carol.Reference)
+	f.pending = slices.DeleteFunc(f.pending, func(transfer pendingTransfer) bool { return transfer.order.Payments[0] == carol.Payment })
 }
 
 // Neither the ledger nor a journal lists the unpaid row of march, whose transfer is in flight.
@@ -273,7 +281,7 @@ func TestPendingRowOfAnotherNameIsPaidOnceWithoutAJournal(t *testing.T) {
 		for _, arrivesInTime := range []bool{false, true} {
 			f := newFixture(t)
 			f.options.Name = "march"
-			f.interruptPayout([]Row{alice, bob}, bob.Reference)
+			f.interruptWithTwoOpenRows()
 			f.deleteJournal()
 			if f.options.Name = name; arrivesInTime {
 				f.options.OnWait = func(time.Duration, string) { f.deliverAllPending(time.Now()) }
@@ -287,13 +295,29 @@ func TestPendingRowOfAnotherNameIsPaidOnceWithoutAJournal(t *testing.T) {
 	}
 }
 
-// A payout that signs its row again after a minute without a debit looks like an abandoned one.
 func TestRowOfAStalledPayoutIsPaidOnceWithoutAJournal(t *testing.T) {
+	for _, name := range []string{"", "rest"} {
+		f := newFixture(t)
+		f.options.Name = "march"
+		for range 2 {
+			f.now = f.now.Add(2 * protocol.ExecutionWindow)
+			f.interruptPayout([]Row{alice, bob}, bob.Reference)
+		}
+		f.deleteJournal()
+		f.options.Name = name
+		f.requireStopped(ErrOtherPayout, bob)
+		f.deliverAllPending(f.now)
+		f.requireReceived(alice, bob)
+	}
+}
+
+// A payout that signs its rows again after a minute without a debit looks like an abandoned one, and its marker shows no single row.
+func TestSomeRowsOfAStalledPayoutArePaidOnceWithoutAJournal(t *testing.T) {
 	f := newFixture(t)
 	f.options.Name = "march"
 	for range 2 {
 		f.now = f.now.Add(2 * protocol.ExecutionWindow)
-		f.interruptPayout([]Row{alice, bob}, bob.Reference)
+		f.interruptWithTwoOpenRows()
 	}
 	f.deleteJournal()
 	f.options.Name = "rest"

@@ -32,15 +32,15 @@ func TestEntryWithoutRowsSkipsNoWait(t *testing.T) {
 	for name, prepareJournal := range map[string]func(*fixture){
 		"finished under another name": func(f *fixture) {
 			f.options.Name = "january"
-			f.requirePaid(alice, bob)
+			f.requirePaid(alice, bob, carol)
 			other := f.options.JournalDirectories
 			f.options.Name, f.options.JournalDirectories = "february", nil
-			f.interruptPayout([]Row{alice, bob}, bob.Reference)
+			f.interruptWithTwoOpenRows()
 			f.options.JournalDirectories = other
 		},
 		"lost rows": func(f *fixture) {
 			f.options.Name = "february"
-			f.interruptPayout([]Row{alice, bob}, bob.Reference)
+			f.interruptWithTwoOpenRows()
 			require.NoError(t, os.Remove(versionStore{f.options.JournalDirectories, f.options.Networks}.listVersions()[0].path+rowsSuffix))
 		},
 		"only the correction": func(f *fixture) {
@@ -70,6 +70,7 @@ func TestUnmarkedPaymentFinishesNoOtherFile(t *testing.T) {
 		f.options.OnWait = func(time.Duration, string) { f.deliverAllPending(time.Now().Add(time.Second)) }
 		f.selectFile("/fixed.csv", true)
 		f.requireStopped(ErrChangedRow, alice, carol)
+		f.requireStopped(ErrChangedRow, alice, carol, unrelatedRow)
 		f.requireReceived(alice, bob, unrelatedRow)
 	}
 }
@@ -108,15 +109,31 @@ func TestUnmarkedFileReplacesNoUnfinishedLineage(t *testing.T) {
 			continue
 		}
 		f.deleteJournal()
-		_, _ = f.runPayout(unrelatedRow, carol)
-		f.selectFile("/rows.csv", false)
-		f.options.Name = "march"
-		_, _ = f.runPayout(alice, bob)
-		knownbug.Expect(t, "two-releases-without-a-name", knownbug.Checks{
-			Fixed: func(t testing.TB) { require.Equal(t, alice.Amount, f.received[alice.Payee]) },
-			Bound: func(t testing.TB) { require.LessOrEqual(t, f.received[alice.Payee], 2*alice.Amount) },
-		})
+		f.requireStopped(ErrChangedRow, unrelatedRow, carol)
+		f.requireStopped(ErrChangedRow, unrelatedRow)
+		f.options.IsResume = false
+		f.requirePaid(carol)
+		f.requireUnfinished("/rows.csv", alice, bob)
+		f.requireReceived(alice, bob, carol, unrelatedRow)
 	}
+}
+
+// Without the journal, other.csv equals a correction of rows.csv that removes its unpaid rows.
+func TestPaidUnmarkedFileReplacesNoLineageWithoutPayments(t *testing.T) {
+	f := newFixture(t)
+	f.interruptPayout([]Row{alice, bob})
+	f.payUnmarkedRow(unrelatedRow, 0)
+	f.deleteJournal()
+	f.selectFile("/other.csv", true)
+	_, _ = f.runPayout(unrelatedRow)
+	f.deliverAllPending(f.now)
+	f.selectFile("/rows.csv", false)
+	f.options.Name = "march"
+	_, _ = f.runPayout(alice, bob)
+	knownbug.Expect(t, "two-releases-without-a-name", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.Equal(t, alice.Amount, f.received[alice.Payee]) },
+		Bound: func(t testing.TB) { require.LessOrEqual(t, f.received[alice.Payee], 2*alice.Amount) },
+	})
 }
 
 // interruptWithOtherFile leaves bob in flight, and an unrelated file as the current one.
@@ -172,11 +189,9 @@ func TestPaymentAfterACorrectionStopsIsAConflictWithoutAJournal(t *testing.T) {
 	f.deliverAllPending(f.now)
 	f.deleteJournal()
 	f.options.Payer = f.fakeLedger
-	_, _ = f.runPayout(alice, carol)
-	knownbug.Expect(t, "correction-before-its-marker", knownbug.Checks{
-		Fixed: func(t testing.TB) { require.Zero(t, f.received[carol.Payee]) },
-		Bound: func(t testing.TB) { require.LessOrEqual(t, f.received[carol.Payee], carol.Amount) },
-	})
+	f.requireStopped(ErrChangedRow, alice, carol)
+	f.requirePaid(alice, bob, carol)
+	f.requireReceived(alice, bob, carol)
 }
 
 // markerDroppingPayer sends nothing.

@@ -92,7 +92,7 @@ func TestS7RetriesUnderOtherNamesPayEachInvoiceOnce(t *testing.T) {
 func TestCorrectionStopsAtARowThatAnotherPayoutHasPaid(t *testing.T) {
 	f := newFixture(t)
 	f.options.Name = "march"
-	f.interruptPayout([]Row{alice, bob}, bob.Reference)
+	f.interruptPayout([]Row{alice, bob, unrelatedRow}, bob.Reference, unrelatedRow.Reference)
 	f.deleteJournal()
 	f.options.Name = "rest"
 	f.requirePaid(bob)
@@ -266,4 +266,25 @@ func TestCreationTimeHidesNoPrunedPayout(t *testing.T) {
 		Fixed: func(t testing.TB) { require.Equal(t, alice.Amount, f.received[alice.Payee]) },
 		Bound: func(t testing.TB) { require.LessOrEqual(t, f.received[alice.Payee], 2*alice.Amount) },
 	})
+}
+
+// The first file without a name is pruned, so the count in the marker of the second includes a row that the run cannot read.
+func TestPartialHistoryShowsWhetherAPayoutIsFinished(t *testing.T) {
+	for _, isFinished := range []bool{true, false} {
+		f := newFixture(t)
+		f.requirePaid(carol)
+		f.now = f.now.Add(2 * protocol.HistoryDuration)
+		if f.selectFile("/other.csv", false); isFinished {
+			f.requirePaid(alice, bob)
+		} else {
+			f.interruptPayout([]Row{alice, bob}, bob.Reference)
+		}
+		f.deleteJournal()
+		f.options.Name, f.options.CreatedAt, f.prunedTime = "april", f.now, f.now.Add(-protocol.HistoryDuration)
+		if isFinished {
+			f.requirePaid(alice, bob)
+		} else {
+			f.requireStopped(ErrOtherPayout, alice, bob)
+		}
+	}
 }

@@ -53,8 +53,10 @@ func (r *run) checkOtherPayouts() error {
 		return nil
 	}
 	for _, h := range r.histories {
-		if l := h.findLineage(r.rowsTag); h != r.history && l != nil && l.isCurrent(r.rowsTag) && r.hasPrecedence(l) && !r.isSuperseded(h, l) {
-			return fmt.Errorf("line %d: %w, which is unfinished: %s", r.plan.rows[r.plan.openRows[0]].LineNumber, ErrOtherPayout, r.describePayout(h.tag, l.latest.debit.Transfer.ID))
+		for _, l := range h.lineages {
+			if h != r.history && r.hasPrecedence(l) && (l.isCurrent(r.rowsTag) || h.isCompletedBy(l, r.plan.rows)) && !r.isSuperseded(h, l) {
+				return fmt.Errorf("line %d: %w, which is unfinished: %s", r.plan.rows[r.plan.openRows[0]].LineNumber, ErrOtherPayout, r.describePayout(h.tag, l.latest.debit.Transfer.ID))
+			}
 		}
 	}
 	row, id := r.plan.findOtherPayment(r.debits, func(tag payoutTag, index protocol.DebitIndex, hasRowID bool) bool {

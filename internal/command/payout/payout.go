@@ -61,7 +61,7 @@ type Options struct {
 	FileName  string
 	// IsResume takes a renamed file, or one with added or removed rows, for a correction of the payout.
 	IsResume bool
-	// IgnoresOtherPayouts pays rows that equal payments of a payout with another name.
+	// IgnoresOtherPayouts pays rows that equal payments of a payout with another name, and lets a correction lack rows that were paid before it.
 	IgnoresOtherPayouts bool
 	// Timeout bounds each wait for the network.
 	Timeout time.Duration
@@ -114,14 +114,10 @@ type run struct {
 // Run pays the rows that are not paid yet. It returns nil only if every row is paid, and wraps client.ErrOutcomeUnknown if a
 // row may or may not be. The report is never nil.
 func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
-	orders := make([]Order, len(rows))
-	for index, row := range rows {
-		orders[index] = row.Order
-	}
 	r := &run{
 		Options: options, store: versionStore{options.JournalDirectories, options.Networks}, plan: newEmptyPlan(rows), history: newHistory(payoutTag{}), lineage: new(lineage), startTime: time.Now(),
 		version: &version{
-			Network: options.Networks[len(options.Networks)-1], Name: options.Name, FileName: options.FileName, RowsHash: payerrecord.HashRows(orders), UsesMarkers: true,
+			Network: options.Networks[len(options.Networks)-1], Name: options.Name, FileName: options.FileName, RowsHash: payerrecord.HashRows(listOrders(rows)), UsesMarkers: true,
 		},
 	}
 	r.rowsTag = r.version.getRowsTag()
@@ -188,7 +184,7 @@ func (r *run) payRows(ctx context.Context) (err error) {
 		if err := r.checkIntent(ctx); err != nil {
 			return err
 		}
-		if r.mayHaveLatePayments() { // Any later step can stop the run before its marker.
+		if r.needsEarlyEntry() { // Any later step can stop the run before its marker.
 			if err := r.addEntry(ctx); err != nil {
 				return err
 			}
@@ -246,7 +242,7 @@ func (r *run) addEntry(ctx context.Context) error {
 		return err
 	}
 	r.hasEntry, r.isNewEntry = true, !slices.ContainsFunc(versions, r.isOwnVersion)
-	if r.isPendingCorrection() {
+	if r.isPendingCorrection() && !r.continuesUnmarkedVersion() {
 		if r.version.SeenIndex = new(r.findSeenIndex(versions)); r.lineage.latest != nil {
 			r.version.LineageID = &r.lineage.id
 		}
@@ -268,7 +264,7 @@ func (r *run) updatePlan(ctx context.Context, minMarkerCount int) (err error) {
 		r.schedule = nil
 		r.plan, err = newPlan(r.plan.rows, r.history.tag, r.history.rowDebits, r.recorded)
 	}
-	if len(r.history.markers) < minMarkerCount || len(r.history.markers) > 0 && r.history.markers[0].debit.Transfer.ID != computeMarkerID(r.history.tag, 0) {
+	if len(r.history.markers) < minMarkerCount || r.history.isPartial() {
 		return fmt.Errorf("%w: the payout %q has debits from before --created-at %s; state the time of its first run", client.ErrOutcomeUnknown, r.Name, r.CreatedAt.Format(time.RFC3339))
 	}
 	return err

@@ -190,9 +190,12 @@ func TestCorrectedPayeeOfANamedPayoutNeedsResume(t *testing.T) {
 	f.options.Name = "march"
 	f.requirePaid(alice)
 	f.requireStopped(ErrChangedFile, bob)
+	f.options.IsResume = true
+	f.requireStopped(ErrChangedRow, bob)
 	for _, f.options.IsResume = range []bool{true, false} {
-		f.requirePaid(bob)
+		f.requirePaid(alice, bob)
 	}
+	f.requireReceived(alice, bob)
 }
 
 func TestMissingDebitsMakeEveryRowUnknown(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 
 func TestEditedFilePaysNobodyTwice(t *testing.T) {
 	for name, test := range map[string]struct{ rows, expectedNew []Row }{
-		"reordered":         {rows: []Row{bob, alice}},
-		"removed":           {rows: []Row{bob}},
-		"removed and added": {rows: []Row{bob, carol}, expectedNew: []Row{carol}},
-		"equal row added":   {rows: []Row{alice, bob, bob}, expectedNew: []Row{bob}},
+		"reordered":       {rows: []Row{bob, alice}},
+		"removed":         {rows: []Row{bob}},
+		"added":           {rows: []Row{alice, bob, carol}, expectedNew: []Row{carol}},
+		"equal row added": {rows: []Row{alice, bob, bob}, expectedNew: []Row{bob}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, hasJournal := range []bool{true, false} {
@@ -34,6 +34,34 @@ func TestEditedFilePaysNobodyTwice(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestNewRowInPlaceOfAPaidOneIsAConflict(t *testing.T) {
+	f := newFixture(t)
+	f.requirePaid(alice, bob)
+	for range 2 {
+		f.options.IsResume = false
+		f.requireStopped(ErrChangedFile, bob, carol)
+		f.options.IsResume = true
+		f.requireStopped(ErrChangedRow, bob, carol)
+		f.deleteJournal()
+	}
+	f.options.IgnoresOtherPayouts = true
+	f.requirePaid(bob, carol)
+	f.requireReceived(alice, bob, carol)
+}
+
+func TestCorrectionThatAcceptsEarlierPaymentsStopsAtALaterOne(t *testing.T) {
+	for _, name := range []string{"", "march"} {
+		f := newFixture(t)
+		f.options.Name = name
+		f.interruptPayout([]Row{alice, bob}, bob.Reference)
+		f.options.IsResume, f.options.IgnoresOtherPayouts, f.balance = true, true, 1
+		f.options.OnWait = func(time.Duration, string) { f.deliverAllPending(time.Now()) }
+		f.requireStopped(client.ErrOutcomeUnknown, alice, carol)
+		f.balance = protocol.DevelopmentBalance
+		f.requireStopped(ErrChangedRow, alice, carol)
 	}
 }
 

@@ -29,6 +29,14 @@ type Row struct {
 	LineNumber int
 }
 
+func listOrders(rows []Row) []Order {
+	orders := make([]Order, len(rows))
+	for index, row := range rows {
+		orders[index] = row.Order
+	}
+	return orders
+}
+
 // ReadRows parses CSV with the columns to, amount and optionally reference, and validates every row.
 func ReadRows(reader io.Reader) (rows []Row, err error) {
 	schema := csvtable.Schema{

@@ -228,7 +228,10 @@ func TestCorrectionAtAReusedPathReplacesOnlyItsOwnFile(t *testing.T) {
 				f.interruptUnmarkedPayout([]Row{alice, bob}, 1)
 			}
 			f.interruptPayout([]Row{unrelatedRow, carol}, carol.Reference)
-			f.options.IsResume = true
+			if f.options.IsResume = true; len(correction) == 1 {
+				f.requireStopped(ErrChangedRow, correction...)
+				correction = append(correction, unrelatedRow)
+			}
 			f.requirePaid(correction...)
 			f.options.IsResume = false
 			f.requireStopped(ErrChangedFile, unrelatedRow, carol)

@@ -188,12 +188,20 @@ func (v *version) hasRows() bool {
 	return !v.IsFinished && err == nil && info.Size() > 0
 }
 
+// readRowDigests returns the rows of versions, which must be unfinished.
+func readRowDigests(versions ...*version) map[rowDigest]bool {
+	digests := make(map[rowDigest]bool)
+	for _, v := range versions {
+		for data, size := readFileOrNil(v.path+rowsSuffix), len(rowDigest{}); len(data) >= size; data = data[size:] {
+			digests[rowDigest(data)] = true
+		}
+	}
+	return digests
+}
+
 // findEqualRow returns the first of rows that the unfinished version v has too, or nil.
 func (v *version) findEqualRow(rows []Row) *Row {
-	digests := make(map[rowDigest]bool)
-	for data, size := readFileOrNil(v.path+rowsSuffix), len(rowDigest{}); len(data) >= size; data = data[size:] {
-		digests[rowDigest(data)] = true
-	}
+	digests := readRowDigests(v)
 	if index := slices.IndexFunc(rows, func(row Row) bool { return digests[hashRow(row.Order)] }); index >= 0 {
 		return &rows[index]
 	}
