@@ -1,6 +1,10 @@
 package x402
 
-import "github.com/salvora/salvora/internal/platform/storage"
+import (
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/storage"
+)
 
 // NewServerOnFS is NewServer with the vouchers in filesystem.
 func NewServerOnFS(options ServerOptions, filesystem storage.FS) (*Server, error) {
@@ -26,3 +30,6 @@ func (s *Server) RecordEarlierNetwork() {
 		s.store.queueRecord(&session.sessionRecord, false)
 	}
 }
+
+// QueueFinished runs the periodic task that records the ends of requests.
+func (s *Server) QueueFinished(minAge time.Duration) { s.queueFinished(minAge) }

@@ -26,6 +26,8 @@ type paidWriter struct {
 	status   int
 	pending  []byte
 	hasBegun bool
+	// isFinished is set before the handler's return if its response is a failure.
+	isFinished bool
 	// err is set if a 503 has replaced the handler's response.
 	err error
 }
@@ -34,15 +36,20 @@ func (w *paidWriter) serveRequest(request *http.Request, next http.Handler) {
 	input, request, endInput := newPaidInput(request, w.request.session.terms.Expiry.Time(), w.server.options.CaptureMargin)
 	defer endInput()
 	w.input = input
-	defer func() { // After a panic, the response may not have begun.
-		isAnswered := w.hasBegun && (w.request.isCharged || !errors.Is(input.parent.Err(), context.Canceled))
-		w.server.finishRequest(w.request, isAnswered)
-	}()
+	defer w.finishRequest()
 	next.ServeHTTP(w, request)
 	if w.status == 0 && !w.hasBegun { // net/http would report a handler that has given up as 200.
 		w.err = input.getInterruption()
 	}
 	_ = w.beginResponse() // The client has gone, or has got 503.
+}
+
+// finishRequest acts once. After a panic, the response may not have begun.
+func (w *paidWriter) finishRequest() {
+	if !w.isFinished {
+		w.isFinished = true
+		w.server.finishRequest(w.request, w.hasBegun && (w.request.isCharged || !errors.Is(w.input.parent.Err(), context.Canceled)))
+	}
 }
 
 // chargeRequest fails after the request's deadline, because the middleware that has set it answers with its own error.
@@ -66,20 +73,21 @@ func (w *paidWriter) beginResponse() (err error) {
 	}
 	header.Set(HeaderResponse, encodeHeader(settlement))
 	forbidSharedCaching(header)
-	if settlement.Success {
-		if w.err == nil {
-			w.err = w.chargeRequest()
-		}
-		if w.err != nil {
-			w.input.cancel(w.err)
-			for name := range header { // A header such as Location or Set-Cookie may be what the request buys.
-				if !strings.HasPrefix(name, "Access-Control-") {
-					delete(header, name)
-				}
+	if settlement.Success && w.err == nil {
+		w.err = w.chargeRequest()
+	}
+	if !settlement.Success || w.err != nil { // The client's next voucher may omit this price as soon as it has the header.
+		w.finishRequest()
+	}
+	if w.err != nil {
+		w.input.cancel(w.err)
+		for name := range header { // A header such as Location or Set-Cookie may be what the request buys.
+			if !strings.HasPrefix(name, "Access-Control-") {
+				delete(header, name)
 			}
-			w.server.writeFailure(w.ResponseWriter, w.err)
-			return w.err
 		}
+		w.server.writeFailure(w.ResponseWriter, w.err)
+		return w.err
 	}
 	w.input.markBegun()
 	if w.ResponseWriter.WriteHeader(w.status); len(w.pending) > 0 {

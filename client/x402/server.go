@@ -82,8 +82,8 @@ type Server struct {
 
 	mutex    sync.Mutex
 	sessions map[string]*session // By hold id.
-	// finished has the time of the latest end of a request that the store may lack.
-	finished map[*session]time.Time
+	// finished has the sessions with buffered responses.
+	finished map[*session]bool
 }
 
 // NewServer loads the vouchers in options.Directory, without waiting for the ledger. The caller must Close it.
@@ -101,7 +101,7 @@ func newServer(options ServerOptions, wrapFS func(storage.FS) storage.FS) (*Serv
 	options.CaptureInterval, options.CaptureMargin = cmp.Or(options.CaptureInterval, DefaultCaptureInterval), cmp.Or(options.CaptureMargin, DefaultCaptureMargin)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	captureKey := protocol.Address(options.CaptureKey.Public())
-	s := &Server{options: options, holdReads: semaphore.NewWeighted(maxHoldReads), capacityWait: semaphore.NewWeighted(1), sessions: map[string]*session{}, finished: map[*session]time.Time{}, offer: requirements{
+	s := &Server{options: options, holdReads: semaphore.NewWeighted(maxHoldReads), capacityWait: semaphore.NewWeighted(1), sessions: map[string]*session{}, finished: map[*session]bool{}, offer: requirements{
 		Scheme: scheme, Network: formatNetwork(options.Ledger.GetNetworkID()), Asset: asset, PayTo: *cmp.Or(options.PayTo, &captureKey),
 		MaxTimeoutSeconds: int(protocol.ExecutionWindow.Seconds()),
 		Extra:             extra{CaptureKey: captureKey, CaptureMarginSeconds: uint32(math.Ceil(options.CaptureMargin.Seconds()))},
@@ -379,8 +379,9 @@ func (s *Server) chargeRequest(request *paidRequest) error {
 func (s *Server) finishRequest(request *paidRequest, isAnswered bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	request.finishRequest(isAnswered)
-	s.finished[request.session] = time.Now()
+	if request.finishRequest(isAnswered); isAnswered {
+		s.finished[request.session] = true
+	}
 }
 
 // queueFinished records the ends of the requests that finished at least minAge ago. net/http sends a short response only after its
@@ -389,11 +390,12 @@ func (s *Server) queueFinished(minAge time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	cutoff := time.Now().Add(-minAge)
-	for session, finishTime := range s.finished {
-		if session.markServed(cutoff); !finishTime.After(cutoff) {
-			if delete(s.finished, session); s.sessions[session.Hold] == session {
-				s.store.queueRecord(&session.sessionRecord, false)
-			}
+	for session := range s.finished {
+		if session.markServed(cutoff); len(session.buffered) == 0 {
+			delete(s.finished, session)
+		}
+		if s.sessions[session.Hold] == session {
+			s.store.queueRecord(&session.sessionRecord, false)
 		}
 	}
 }

@@ -42,6 +42,18 @@ type sessionRecord struct {
 	Unknown     protocol.Amount `json:"unknown,omitempty"`
 }
 
+// getProgress returns values that order the records of one hold lexicographically.
+func (r *sessionRecord) getProgress() []uint64 {
+	var sequence, closedCount uint64
+	if r.Voucher != nil {
+		sequence = r.Voucher.Sequence
+	}
+	if r.IsClosed {
+		closedCount = 1
+	}
+	return []uint64{sequence, closedCount, uint64(r.Charged), uint64(r.Captured), uint64(r.Submitted)}
+}
+
 const (
 	// maxRepeatable bounds the size of a record. The voucher of an older request buys no repetition, and is charged by the same rule.
 	maxRepeatable = 256

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -91,6 +92,9 @@ func openStore(directory string, wrapFS func(storage.FS) storage.FS) (_ *store, 
 		s.generation, byHold[record.Hold] = max(s.generation, key), record
 		return err
 	})
+	if err == nil {
+		err = salvageRecords(s.filesystem, byHold)
+	}
 	for _, record := range byHold {
 		records, s.latest[record.Hold] = append(records, record), encodeJSON(&record)
 	}
@@ -102,6 +106,21 @@ func openStore(directory string, wrapFS func(storage.FS) storage.FS) (_ *store, 
 	}
 	go s.writeBatches()
 	return s, records, nil
+}
+
+// salvageRecords adds the intact records that follow a damaged one, which storage.OpenLog has quarantined. The names of
+// those files do not give their order, so the progress of a hold does.
+func salvageRecords(filesystem storage.FS, byHold map[string]sessionRecord) error {
+	err := storage.SalvageQuarantinedLog(filesystem, logDirectory, func(data []byte) {
+		var record sessionRecord
+		if json.Unmarshal(data, &record) == nil && slices.Compare(record.getProgress(), new(byHold[record.Hold]).getProgress()) >= 0 {
+			byHold[record.Hold] = record
+		}
+	})
+	if errors.Is(err, storage.ErrCorrupt) { // A bad sector costs only its own records.
+		return nil
+	}
+	return err
 }
 
 // queueRecord starts to write record. The caller orders the calls for one hold.
@@ -201,7 +220,7 @@ func (s *store) compactLog() error {
 	if err := s.log.Sync(); err != nil {
 		return err
 	}
-	return s.log.Prune(s.generation)
+	return cmp.Or(s.log.RemoveDamaged(), s.log.Prune(s.generation))
 }
 
 // close writes the queued records first.

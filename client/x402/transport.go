@@ -262,14 +262,20 @@ func (t *Transport) sendAttempt(original *http.Request, offer *requirements, cur
 	}
 	var settlement settlementResponse
 	if err != nil || decodeHeader(response.Header.Get(HeaderResponse), &settlement) != nil {
-		if err == nil && isOfferCached && response.StatusCode/100 == 3 && response.Header.Get("Location") != "" {
+		switch {
+		case err == nil && isOfferCached && response.StatusCode/100 == 3 && response.Header.Get("Location") != "":
 			t.recordFreeRedirect(original, response, current)
-		} else {
+		case err == nil && response.StatusCode/100 == 4 && current.getReservation() > 0: // A proxy or a middleware has refused it.
+			channel.releaseReservation(current)
+		default:
 			channel.addUnconfirmed(current)
 		}
 		return response, nil, err
 	}
 	if settlement.Success {
+		if _, isUpgraded := response.Body.(io.Writer); !isUpgraded && response.Body != nil && response.Body != http.NoBody {
+			response.Body = &paidBody{response.Body, sync.OnceFunc(func() { channel.addUnconfirmed(current) })}
+		}
 		return response, nil, nil
 	}
 	next, state := t.readOffer(response)
@@ -287,6 +293,20 @@ func (t *Transport) sendAttempt(original *http.Request, offer *requirements, cur
 	}
 	channel.releaseReservation(current)
 	return response, nil, nil
+}
+
+// paidBody reports a response that is cut. If a crash of the server has cut it, its voucher buys one free repetition.
+type paidBody struct {
+	io.ReadCloser
+	onFailure func()
+}
+
+func (b *paidBody) Read(data []byte) (int, error) {
+	count, err := b.ReadCloser.Read(data)
+	if err != nil && !errors.Is(err, io.EOF) {
+		b.onFailure()
+	}
+	return count, err
 }
 
 // readOffer returns the requirements of a 402 that the Transport can meet, and separately their fields about one hold.

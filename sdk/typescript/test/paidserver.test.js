@@ -427,3 +427,36 @@ test("after a move, a seller repeats exactly the captures that a rollback has un
     assert.equal(await shop.collectRevenue().catch((/** @type {Error} */ error) => error.name), expectedRevenue, name);
   }
 });
+
+test("the repetition of a response that a crash has cut is free", async (context) => {
+  const [shop, crashDirectory] = [await startShop(context), createDirectory(context)];
+  const fetchPaid = await shop.createBuyer();
+  const complete = await fetchPaid(shop.url);
+  assert.deepEqual([complete.url, complete.clone().url, complete.headers.has("PAYMENT-RESPONSE"), await complete.text()], [`${shop.url}/`, `${shop.url}/`, true, "content"]);
+  /** @type {Promise<import("node:http").ServerResponse>} */
+  const streaming = new Promise((resolve) => (shop.handleRequest = (_, response) => (response.write("part"), resolve(response))));
+  const cut = await fetchPaid(shop.url);
+  cpSync(join(shop.options.directory, "vouchers.jsonl"), join(crashDirectory, "vouchers.jsonl"));
+  (await streaming).destroy();
+  await assert.rejects(cut.text());
+  [shop.options.directory, shop.handleRequest] = [crashDirectory, (_, response) => response.end("content")];
+  await shop.restartSeller();
+  assert.equal(await (await fetchPaid(shop.url)).text(), "content");
+  assert.equal(await shop.collectRevenue(), 2n * PRICE);
+});
+
+test("a proxy's 429 that a later request has overtaken takes nothing from the hold", async (context) => {
+  const shop = await startShop(context);
+  let isRefusing = false;
+  /** @type {typeof fetch} */
+  const fetchThroughProxy = async (input, init) => {
+    if (!isRefusing) return fetch(input, init);
+    isRefusing = false;
+    assert.equal((await fetchPaid(shop.url)).status, 200);
+    return new Response(null, { status: 429 });
+  };
+  const fetchPaid = await shop.createBuyer({ fetch: fetchThroughProxy, wallet: { client: shop.client, key: shop.key, holdAmount: 3n * PRICE } });
+  assert.equal((await fetchPaid(shop.url)).status, 200);
+  isRefusing = true;
+  assert.deepEqual([(await fetchPaid(shop.url)).status, (await fetchPaid(shop.url)).status, await shop.collectRevenue()], [429, 200, 3n * PRICE]);
+});

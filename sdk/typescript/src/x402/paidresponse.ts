@@ -136,6 +136,7 @@ export class PaidResponse {
 
   /** Closes the socket of a withheld response, because the handler would continue to write to it. */
   private sendSocketOutput({ socket }: IncomingMessage, send: () => unknown): unknown {
+    if (this.state === "begun") return send(); // It is the response's own output, which ends with "close".
     const result = this.sendOutput(200, send);
     if (this.state === "withheld") socket.destroy();
     this.finishRequest(true); // The response may never emit "close".

@@ -5,6 +5,7 @@ import { SigningKey, type Signer } from "../keys.js";
 import { EXECUTION_WINDOW_MS, type Transfer } from "../transfer.js";
 import { WebCryptoKey } from "../webcryptokey.js";
 import { awaitWithSignal, runWithTimeout } from "../cancellation.js";
+import { observeBodyFailure } from "./bodyfailure.js";
 import { Channel, getClientMarginMs, type VoucherPayment } from "./channel.js";
 import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_METHOD, HEADER_REQUIRED, HEADER_RESPONSE, HEADER_SIGNATURE, isSameOffer, PROTOCOL_VERSION, Reason, SCHEME } from "./messages.js";
 import type { PaymentRequired, Requirements, SettlementResponse } from "./messages.js";
@@ -189,8 +190,11 @@ class RequestPayer {
       throw error;
     });
     const settlement = decodeHeader<SettlementResponse>(response.headers.get(HEADER_RESPONSE));
-    if (isOfferCached && payment.reservation && isFreeRedirect(response)) channel.releaseReservation(payment);
+    const isRefusedByProxy = !settlement && response.status >= 400 && response.status < 500;
+    if (payment.reservation && (isRefusedByProxy || (isOfferCached && isFreeRedirect(response)))) channel.releaseReservation(payment);
     else if (!settlement) channel.addUnconfirmed(payment);
+    // If a crash of the server cuts the response, its voucher buys one free repetition.
+    if (settlement?.success === true) return { response: observeBodyFailure(response, () => channel.addUnconfirmed(payment)) };
     if (settlement?.success !== false) return { response };
     const refusal = this.readOffer(response);
     const reason = refusal && settlement.errorReason;
