@@ -32,6 +32,6 @@ Independent testers (models) read these, and did not reproduce them. Their scrip
 - One payer near saturation had a median of 4.7 s, against 1.4 s with d197c9fd's client (one run, on different cores).
 - A payout that began over 23 hours ago and is read in part may look unfinished for good. It has since been [confirmed and fixed](bug-partial-history-looks-unfinished.md).
 - Not tried on processes: wrong leaves or hints, conflict proofs, late withdrawals of signals, terms of 5 minutes, and an overload that lasts until transfers expire.
-- A leader with a slow downlink beside one hot payer twice kept a whole term of 20 s, with a p99 of up to 13.5 s. A cheater that throttles on purpose might keep a long term.
+- A leader with a slow downlink beside one hot payer twice kept a whole term of 20 s, with a p99 of up to 13.5 s. A cheater that throttles on purpose might keep a long term. It is now [an open bug](bug-slow-downlink-keeps-a-long-term.md).
 - A restored validator that became light logged `the archive is complete` with 3 of 24 MB (one run; no loss was shown). [Fixed](bug-light-validator-archive-complete.md).
 - No recording or vector pins version 5, and no scenario upgrades from version 4 to it.
