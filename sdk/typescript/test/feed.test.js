@@ -266,11 +266,12 @@ test("no subset of omitted events is accepted, also of amounts that cancel", asy
     sendPayment(merchant, payer.address, 2n ** 60n),
   ]);
   const position = { address, cursor: start.cursor, checkpoint: start.checkpoint };
-  const checkSubset = async (/** @type {unknown} */ _, /** @type {number} */ index) => {
-    const proxyUrl = await startOmittingGateway(context, (id) => Boolean(((index + 1) >> ids.indexOf(id)) & 1));
-    await assert.rejects(readNextPage({ ...position, url: proxyUrl }), { name: "IncompleteError", message: /the events lack/ }, `subset ${index + 1}`);
+  const checkSubset = async (/** @type {number} */ subset) => {
+    const proxyUrl = await startOmittingGateway(context, (id) => Boolean((subset >> ids.indexOf(id)) & 1));
+    await assert.rejects(readNextPage({ ...position, url: proxyUrl }), { name: "IncompleteError", message: /the events lack/ }, `subset ${subset}`);
   };
-  await Promise.all(Array.from({ length: 2 ** ids.length - 1 }, checkSubset));
+  // The feeds share one thread, so more of them would delay each other's reads beyond their timeout.
+  for (let subset = 1; subset < 2 ** ids.length; subset += 3) await Promise.all([subset, subset + 1, subset + 2].map(checkSubset));
   const page = await readNextPage({ ...position, url: await startOmittingGateway(context, () => false) });
   assert.deepEqual(page.events.map(({ transfer }) => transfer.id).sort(), [...ids].sort());
 
