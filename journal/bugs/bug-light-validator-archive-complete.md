@@ -16,3 +16,5 @@ Operators restore the next machine after that line, so a series of restores coul
 **Cost.** A light validator copies up to an epoch of blocks earlier than before. One that cannot copy its share as fast as it grows never logs the line.
 
 **Test.** `TestRestoredLightValidatorHasItsOldBlocksWhenItsArchiveIsComplete` requires every file of the old disk at that line. Its three cases failed without the fix.
+
+The tester's script did not get past its set-up in two runs, with 0.03 and 0.06 cores: the restored validator never reached the root's head. The host took about a third of the cores' time. So the fix is unconfirmed on processes.

@@ -53,6 +53,8 @@ No redraw loses these bugs. With the four fixes undone, these directed tests fai
 
 About 1,000 seeds with changes and 220 without ran on the last three builds, at about 3 s and 1 s of CPU time each. The goal of 10,000 needs about 8 CPU-hours, and was not reached.
 
+Of 230 seeds from 900000 at 8c0c3394, one failed, for [a mistake of the simulator](../bugs/bug-simulator-duplicated-lease.md). The next 130 all passed, after the fix of [halt-after-revert](../bugs/bug-halt-after-revert.md).
+
 ## New bugs
 
 [simulator5-1](../bugs/bug-simulator5-1-lease-of-a-replaced-key.md), [simulator5-2](../bugs/bug-simulator5-2-manifest-of-a-replaced-key.md),
