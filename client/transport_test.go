@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -33,7 +32,7 @@ func TestClientPaysThroughAnHTTP1Proxy(t *testing.T) {
 	f.requireBalance(c, f.payee, initialBalance+7)
 }
 
-func TestFallbackToHTTP1EndsOnceTheNodeAnswersHTTP2(t *testing.T) {
+func TestFailedCallIsRepeatedOverHTTP2(t *testing.T) {
 	f := newFixture(t, querytest.Options{})
 	var callCount atomic.Int64
 	f.overrides.Store(salvorav1connect.LedgerServiceGetNetworkStatusProcedure, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -47,9 +46,5 @@ func TestFallbackToHTTP1EndsOnceTheNodeAnswersHTTP2(t *testing.T) {
 	c := f.newEntryClient(0)
 	status, err := c.GetNetworkStatus(f.ctx, false)
 	require.NoError(t, err)
-	require.False(t, status.GetReady(), "the repeated call uses HTTP/1.1")
-	for ctx := f.newTimeout(20 * time.Second); !status.GetReady(); { // A fallback would expire after 30 s.
-		status, err = c.GetNetworkStatus(ctx, false)
-		require.NoError(t, err)
-	}
+	require.True(t, status.GetReady(), "the repeated call uses HTTP/2")
 }

@@ -1,12 +1,18 @@
 package nodepool
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 )
 
@@ -15,7 +21,7 @@ const (
 	ConnectionTimeout = 5 * time.Second
 	// idleTimeout closes a connection that is not used.
 	idleTimeout = 30 * time.Second
-	// maxHostConnections bounds the concurrent HTTP/1.1 calls to one node.
+	// maxHostConnections bounds the dials and the unary HTTP/1.1 calls that are in progress at one node.
 	maxHostConnections = 256
 )
 
@@ -26,6 +32,7 @@ type transport struct {
 	negotiated, unencryptedHTTP2 *http.Transport
 	http1Hosts                   sync.Map // To the time.Time of the fallback.
 	probes                       singleflight.Group
+	hostSlots                    sync.Map // To a *semaphore.Weighted of maxHostConnections.
 }
 
 func newHTTPClient(localAddress net.Addr) *http.Client {
@@ -35,11 +42,11 @@ func newHTTPClient(localAddress net.Addr) *http.Client {
 		ForceAttemptHTTP2:   true,
 		TLSHandshakeTimeout: ConnectionTimeout,
 		IdleConnTimeout:     idleTimeout,
-		MaxConnsPerHost:     maxHostConnections,
 		MaxIdleConnsPerHost: maxHostConnections,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: ConnectionTimeout, PingTimeout: ConnectionTimeout},
 	}
 	unencrypted := negotiated.Clone()
+	unencrypted.MaxConnsPerHost = maxHostConnections
 	unencrypted.Protocols = new(http.Protocols)
 	unencrypted.Protocols.SetUnencryptedHTTP2(true)
 	return &http.Client{
@@ -58,37 +65,81 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	fallbackTime, needsHTTP1 := t.http1Hosts.Load(request.URL.Host)
 	needsHTTP1 = needsHTTP1 && time.Since(fallbackTime.(time.Time)) < idleTimeout
 	if proxy, err := t.negotiated.Proxy(request); needsHTTP1 || request.URL.Scheme != "http" || proxy != nil || err != nil {
-		return t.negotiated.RoundTrip(request)
+		return t.sendNegotiated(request)
 	}
 	response, err := t.unencryptedHTTP2.RoundTrip(request)
 	if err == nil || request.Context().Err() != nil || request.GetBody == nil {
 		return response, err
 	}
+	needsHTTP1, probeErr := t.awaitProbe(request.Context(), request.URL)
+	if probeErr != nil {
+		return nil, cmp.Or(request.Context().Err(), err)
+	}
 	repeated := request.Clone(request.Context())
 	if repeated.Body, err = request.GetBody(); err != nil {
 		return nil, err
 	}
-	if response, err = t.negotiated.RoundTrip(repeated); err == nil {
+	if !needsHTTP1 {
+		return t.unencryptedHTTP2.RoundTrip(repeated)
+	}
+	if response, err = t.sendNegotiated(repeated); err == nil {
 		t.http1Hosts.Store(request.URL.Host, time.Now())
-		t.probes.DoChan(request.URL.Host, func() (any, error) { return nil, t.probeHTTP2(request.Context(), request.URL.Host) })
 	}
 	return response, err
 }
 
-// probeHTTP2 ends the fallback of a host that answers HTTP/2 again, as after a pause or a restart.
-func (t *transport) probeHTTP2(ctx context.Context, host string) error {
+// sendNegotiated applies maxHostConnections. http.Transport.MaxConnsPerHost would also count streams, which keep an HTTP/1.1
+// connection for as long as they last, so every later call would wait without an error.
+func (t *transport) sendNegotiated(request *http.Request) (*http.Response, error) {
+	stored, _ := t.hostSlots.LoadOrStore(request.URL.Host, semaphore.NewWeighted(maxHostConnections))
+	slots := stored.(*semaphore.Weighted)
+	if err := slots.Acquire(request.Context(), 1); err != nil {
+		if request.Body != nil {
+			_ = request.Body.Close() // http.RoundTripper requires it.
+		}
+		return nil, err
+	}
+	releaseSlot := sync.OnceFunc(func() { slots.Release(1) })
+	defer releaseSlot()
+	isStream := strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if conn, isTLS := info.Conn.(*tls.Conn); isStream || isTLS && conn.ConnectionState().NegotiatedProtocol == "h2" {
+			releaseSlot()
+		}
+	}}
+	return t.negotiated.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+}
+
+// awaitProbe shares one probeHTTP2 among the failed calls to a host.
+func (t *transport) awaitProbe(ctx context.Context, target *url.URL) (needsHTTP1 bool, _ error) {
+	select {
+	case result := <-t.probes.DoChan(target.Host, func() (any, error) { return t.probeHTTP2(ctx, target) }):
+		return result.Val.(bool), result.Err
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+// probeHTTP2 reports whether target's host accepts a new connection and then refuses HTTP/2 on it. A failed dial or a timeout
+// is an error, because a stopped or paused host shows nothing about its versions.
+func (t *transport) probeHTTP2(ctx context.Context, target *url.URL) (needsHTTP1 bool, _ error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ConnectionTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, "http://"+host, http.NoBody)
+	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, "http://"+target.Host, http.NoBody)
 	if err != nil {
-		return err
+		return false, err
 	}
-	response, err := t.unencryptedHTTP2.RoundTrip(request)
+	conn, err := t.unencryptedHTTP2.NewClientConn(ctx, "http", net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), "80")))
 	if err != nil {
-		return err
+		return false, err
 	}
-	t.http1Hosts.Delete(host)
-	return response.Body.Close()
+	defer func() { _ = conn.Close() }()
+	response, err := conn.RoundTrip(request)
+	if err != nil {
+		return true, ctx.Err()
+	}
+	_ = response.Body.Close() // Only the version matters.
+	return false, nil
 }
 
 // CloseIdleConnections serves http.Client.CloseIdleConnections.
