@@ -85,6 +85,7 @@ func (d *hedgedDownload) runSources(ctx context.Context) {
 				result.isTransient, source.err = source.read(ctx)
 				results <- result
 			})
+			continue
 		}
 		select {
 		case result := <-results:

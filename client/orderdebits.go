@@ -67,6 +67,7 @@ type debitTracker struct {
 	catchUps               sync.WaitGroup
 	failure                *UncheckedOrderError // Of the latest download; under downloadLock.
 	failureTime            time.Time
+	isDownloadUnfinished   bool // Under downloadLock.
 
 	mutex    sync.Mutex
 	log      orders.Log

@@ -41,7 +41,12 @@ func (d *debitDownload) run(ctx context.Context) error {
 		_, lastMissing := t.getGap(d.account)
 		return orders.Boundary{Count: lastMissing, Timestamp: t.getStart(d.account)}
 	}}
-	return download.run(ctx)
+	if t.isDownloadUnfinished { // The timeout of an order can be shorter than the delays before a working source.
+		download.hedgeDelay = 0
+	}
+	err := download.run(ctx)
+	t.isDownloadUnfinished = err != nil
+	return err
 }
 
 func (d *debitDownload) readArchive(ctx context.Context) (isTransient bool, _ error) {

@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,6 +25,29 @@ func TestStoppedGatewayBlocksNoDownload(t *testing.T) {
 	gateway, err := c.NewGateway(stopped.URL, time.Hour)
 	require.NoError(t, err)
 	payer := c.NewPayer(n.payer, client.PayerOptions{Gateways: []*client.Gateway{gateway}})
+	require.True(t, n.payOrder(payer, n.newOrder("paid", 5), nil).IsRepeat)
+	require.NoError(t, payer.Close())
+}
+
+func TestOrderGetsPastHungGatewaysAfterATimeout(t *testing.T) {
+	const gatewayCount = 100 // Their hedge delays exceed the timeout of payOrder.
+	n := newPrunedOrderNetwork(t)
+	firstCtx, cancelFirst := context.WithCancel(t.Context())
+	defer cancelFirst()
+	hung := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		cancelFirst()
+		<-request.Context().Done()
+	}))
+	hung.Config.Protocols = new(http.Protocols)
+	hung.Config.Protocols.SetUnencryptedHTTP2(true)
+	hung.Start()
+	t.Cleanup(hung.Close)
+	c := n.newClient()
+	gateway, err := c.NewGateway(hung.URL, time.Hour)
+	require.NoError(t, err)
+	payer := c.NewPayer(n.payer, client.PayerOptions{Gateways: slices.Repeat([]*client.Gateway{gateway}, gatewayCount)})
+	_, err = payer.PayOrder(firstCtx, n.newOrder("paid", 5), client.StatusSettled)
+	require.ErrorIs(t, err, context.Canceled)
 	require.True(t, n.payOrder(payer, n.newOrder("paid", 5), nil).IsRepeat)
 	require.NoError(t, payer.Close())
 }

@@ -5,12 +5,15 @@ import type { Client } from "./client.js";
 import { DebitLog, isCovering, type OrderDebit } from "./debitlog.js";
 import { readDebits } from "./debits.js";
 import { DebitScan } from "./debitscan.js";
+import { type DebitSource, runHedgedDownload } from "./hedgeddownload.js";
 import { type JournalWriter, listTips } from "./orderjournal.js";
 import { SegmentPrefetcher } from "./prefetch.js";
 import { SharedCall } from "./sharedcall.js";
 
 /** The time after its arrival for which one account proof serves all orders. */
 const ACCOUNT_REUSE_MS = 1_000;
+/** The time without progress after which a download also reads its next source. */
+const HEDGE_DELAY_MS = 1_500;
 
 /** An account proof, with the start and the end of its read. */
 interface AccountRead {
@@ -62,6 +65,7 @@ export class DebitTracker {
   private readonly download = new SharedCall<void>();
   private latest?: AccountRead;
   private isJournalLoaded = false;
+  private isDownloadUnfinished = false;
   /** The error of the latest read of the journal, if any. */
   private journalFailures: unknown[] = [];
 
@@ -149,16 +153,17 @@ export class DebitTracker {
 
   /** Fills the gaps below account, newest first. A source can withhold a debit, but its index then stays missing. */
   private async downloadDebits(account: Balance, isComplete: () => boolean, signal: AbortSignal): Promise<void> {
-    const getLastMissing = () => this.log.getGap(account.debitCount)[1];
-    // Each source may have the debits before a gap of another.
-    for (let lastMissing = getLastMissing(); ; lastMissing = getLastMissing()) {
-      const failures = [...this.journalFailures];
-      const recordFailure = (error: unknown) => void failures.push(error);
-      for (const url of this.gatewayUrls) await this.readGateway(url, account, isComplete, signal).catch(recordFailure);
-      if (!isComplete()) await this.scanArchive(account, isComplete, signal).catch(recordFailure);
-      if (isComplete()) return;
-      if (getLastMissing() === lastMissing) throw new AggregateError(failures, failures.join("; "));
-    }
+    const sources: DebitSource[] = [
+      ...this.gatewayUrls.map((url) => (sourceSignal: AbortSignal) => this.readGateway(url, account, isComplete, sourceSignal)),
+      (sourceSignal) => this.scanArchive(account, isComplete, sourceSignal),
+    ];
+    // The timeout of an order can be shorter than the delays before a working source.
+    const hedgeDelayMs = this.isDownloadUnfinished ? 0 : HEDGE_DELAY_MS;
+    this.isDownloadUnfinished = true;
+    const getProgress = () => this.log.getSpan(account.debitCount).start;
+    const failures = [...this.journalFailures, ...(await runHedgedDownload({ sources, hedgeDelayMs, isComplete, getProgress }, signal))];
+    this.isDownloadUnfinished = !isComplete();
+    if (this.isDownloadUnfinished) throw new AggregateError(failures, failures.join("; "));
   }
 
   private async readGateway(url: string, account: Balance, isComplete: () => boolean, signal: AbortSignal): Promise<void> {

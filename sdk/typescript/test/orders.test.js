@@ -201,6 +201,23 @@ test("an order costs an account price only for a new payee, and only within its 
   assert.equal((await client.getBalance(key.address)).amount, amount - 34n);
 });
 
+test("L7: an order gets past hung gateways, also after a timeout that precedes the hedge delay", async (context) => {
+  const { key } = takeAccount();
+  const order = { name: "earlier", payments: [{ payee: key.address, amount: 5n }] };
+  await new Payer(client, key).payOrder(order);
+  const controller = new AbortController();
+  const hungGateway = createServer(() => controller.abort());
+  await once(hungGateway.listen(0, "127.0.0.1"), "listening");
+  context.after(() => hungGateway.close().closeAllConnections());
+  const hungURL = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (hungGateway.address()).port}`;
+  // The hedge delays of these gateways exceed an order's default timeout.
+  const payer = new Payer(client, key, { gatewayUrls: Array.from({ length: 100 }, () => hungURL) });
+  await assert.rejects(payer.findOrder(order, { signal: controller.signal }), { name: "UncheckedOrderError" });
+  assert.equal((await payer.findOrder(order))?.debitIndex, 1n);
+  // So do the page timeouts of these.
+  assert.equal((await new Payer(client, key, { gatewayUrls: [hungURL, hungURL, hungURL, hungURL, hungURL] }).findOrder(order))?.debitIndex, 1n);
+});
+
 test("a rejection is final, a recent order needs no debit, and a wrong argument throws", async () => {
   const { key } = takeAccount();
   const order = { name: "large", createdAt: new Date(), payments: [{ payee: key.address, amount: 2n ** 60n }] };
