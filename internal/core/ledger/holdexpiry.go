@@ -26,7 +26,7 @@ func (s *State) blocksCaptures(view RootView, header *protocol.ShardHeader) bool
 		return false
 	}
 	// A false report delays releases until the leader's term ends.
-	hasQueue := time.Duration(header.Load.QueueAgeMillis)*time.Millisecond >= s.config.Parameters.RootInterval
+	hasQueue := header.Load.HasQueue(&s.config.Parameters)
 	isAfterMove := s.config.hasPredecessor && header.RootHeight < protocol.RootHeight(clientSwitchDuration/s.config.Parameters.RootInterval)
 	if header.Rules.Version >= protocol.Version5 && (hasQueue || isAfterMove) {
 		return true

@@ -151,9 +151,10 @@ func (a *admitter) shedLoad(r *request) {
 		hasBusyDestination = hasBusyDestination || destination != r.Shard && !root.IsAcceptingCredits(destination)
 	}
 	for e := range r.listOpenEntries() {
-		switch reason := cmp.Or(forwarder.getBackoffReason(e.transfer.GetSigner()), forwarder.checkSendBuffer(e)); {
+		switch reason := cmp.Or(forwarder.getBackoffReason(e.transfer), forwarder.checkSendBuffer(e)); {
 		case a.isLimited(r.peer):
 			a.reportBusy(e, BusyNodeFull)
+		case r.isCopy() && (r.peer == a.Self || isCapture(e.transfer)): // A leader's refusals must not prevent their own check.
 		case reason != NotBusy:
 			if !state.IsDecided(e.transfer, e.Key) && e.ValidUntil >= final.Header.Timestamp {
 				forwarder.refusedCount++

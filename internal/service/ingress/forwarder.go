@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -47,6 +48,10 @@ type forwarder struct {
 	refusedCount    uint32 // Since the last Forward.
 
 	refused *protocol.Transfer // One of those since the last block.
+	// refusedCapture is a uniform sample of refusedCaptureCount captures, which refusals of payments cannot displace.
+	refusedCapture      *protocol.Transfer
+	refusedCaptureCount int
+	nextCaptureTime     time.Duration
 	// Blocks have passed over a refused transfer at short intervals from refusalStart to refusalEnd.
 	refusalStart, refusalEnd time.Duration
 	nextRetryTime            time.Duration // For a refused transfer that this member follows without its client.
@@ -71,7 +76,7 @@ func (f *forwarder) resendEntries(isSelected func(*entry) bool) {
 	for _, r := range f.listAdmittedRequests(f.shard) {
 		for e := range r.listOpenEntries() {
 			if isSelected(e) {
-				e.isProposed, e.isShared, e.checkedVersion, e.offerTime = false, false, 0, f.Loop.Elapsed()
+				e.isProposed, e.isShared, e.checkedVersion, e.offerTime, e.firstSendTime = false, false, 0, f.Loop.Elapsed(), 0
 				f.checkProposed(e)
 				f.route.queueEntry(e)
 			}
@@ -99,6 +104,7 @@ func (f *forwarder) observeBlock(block ProposedBlock) {
 	if block.Block == nil || header.Term.GetIndex() != f.term.GetIndex() || f.term.Leader == f.Self {
 		return
 	}
+	f.followRefusedCapture()
 	late, isLate := f.listLateTransfers(block.ArrivalTime)
 	if refused := f.checkRefusals(block.ArrivalTime); refused != nil {
 		late, isLate = append(late, refused), true
@@ -120,8 +126,12 @@ func (f *forwarder) listLateTransfers(arrivalTime time.Duration) (late []*protoc
 		for _, e := range r.entries {
 			switch {
 			case e.offerTime > lastTime || !f.isNeeded(e) || e.isShared && isLate:
-			case f.monitor.isServed(e.transfer.GetSigner()) || f.checkProposed(e) || !f.monitor.isPassedOver(e.transfer):
+			case f.monitor.isQueued(e.transfer, e.firstSendTime):
 				e.offerTime = arrivalTime
+			case f.checkProposed(e) || !f.monitor.isPassedOver(e.transfer):
+				if e.offerTime = arrivalTime; e.firstSendTime > 0 { // The leader reports no queue for a transfer that it holds.
+					e.firstSendTime = arrivalTime
+				}
 			case !f.monitor.isLate(arrivalTime-e.offerTime) || weight >= proposer.FullBlockPayments:
 				return late, isLate
 			default:
@@ -137,10 +147,19 @@ func (f *forwarder) listLateTransfers(arrivalTime time.Duration) (late []*protoc
 	return late, isLate
 }
 
+// followRefusedCapture keeps forwarding refusedCapture without its client, however the leader justifies the refusal. The
+// leader could otherwise refuse each attempt with a queue, and report none in between.
+func (f *forwarder) followRefusedCapture() {
+	if now := f.Loop.Elapsed(); f.refusedCapture != nil && now >= f.nextCaptureTime {
+		f.sendCopies([]*protocol.Transfer{f.refusedCapture}, []protocol.ValidatorID{f.Self})
+		f.refusedCapture, f.refusedCaptureCount, f.nextCaptureTime = nil, 0, now+f.Parameters.LeaderTimeout/2
+	}
+}
+
 // checkRefusals returns a refused transfer if blocks have passed over such transfers for too long.
 func (f *forwarder) checkRefusals(arrivalTime time.Duration) *protocol.Transfer {
 	refused, limit := f.refused, f.monitor.getBaseLimit()
-	if f.refused = nil; refused == nil || !f.monitor.isPassedOver(refused) {
+	if f.refused = nil; refused == nil || f.monitor.emptyTime < arrivalTime && f.monitor.isQueued(refused, 0) || !f.monitor.isPassedOver(refused) {
 		return nil
 	}
 	if now := f.Loop.Elapsed(); now >= f.nextRetryTime { // The client may not resend, or only after the limit.
@@ -173,14 +192,24 @@ func (f *forwarder) shareTransfers(late []*protocol.Transfer) {
 	f.sendCopies(late, f.helpers[:min(len(f.helpers), helperCount)])
 	if now >= f.nextWitnessTime {
 		f.nextWitnessTime = now + f.Parameters.LeaderTimeout/2
-		f.sendCopies(late[:1], members[:min(len(members), f.term.Committee.Size()/witnessDivisor)])
+		if index := slices.IndexFunc(late, isCapture); index >= 0 { // Under saturation, a second step could outlast the hold.
+			f.sendCopies(late[index:index+1], members)
+		} else {
+			f.sendCopies(late[:1], members[:min(len(members), f.term.Committee.Size()/witnessDivisor)])
+		}
 	}
 }
 
 func (f *forwarder) sendCopies(transfers []*protocol.Transfer, recipients []protocol.ValidatorID) {
 	options := RequestOptions{Stream: helperStream, Shard: f.shard, SlotVersion: f.getRoot().Slots.Version}
-	f.Loop.Send(&Submit{RequestOptions: options, Timeout: min(3*f.Parameters.LeaderTimeout, query.MaxTimeout), Transfers: transfers}, recipients...)
+	timeout := min(3*f.Parameters.LeaderTimeout, query.MaxTimeout)
+	if slices.ContainsFunc(transfers, isCapture) { // A leader may be late only in the blocks that take a hold's grace steps.
+		timeout = query.MaxTimeout
+	}
+	f.Loop.Send(&Submit{RequestOptions: options, Timeout: timeout, Transfers: transfers}, recipients...)
 }
+
+func isCapture(transfer *protocol.Transfer) bool { return transfer.GetKind() == protocol.KindCapture }
 
 // addEntries sends entries after the current loop iteration, so that the requests of one batch share a Forward.
 func (f *forwarder) addEntries(entries []*entry) {
@@ -217,7 +246,7 @@ func (f *forwarder) checkProposed(e *entry) bool {
 
 func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []*entry) {
 	for _, e := range entries {
-		e.member = peer
+		e.member, e.firstSendTime = peer, cmp.Or(e.firstSendTime, f.Loop.Elapsed())
 	}
 	forward := Forward{ID: id, Origin: f.Self, Shard: f.shard, Term: f.term.Number, Transfers: listTransfers(entries), RefusedCount: f.refusedCount}
 	forward.Hints = computeHints(compute.GetEngine(f.Loop), f.getRoot().ProtocolVersion, entries)
@@ -246,7 +275,7 @@ func (f *forwarder) applyAcknowledgement(acknowledgement *Acknowledgement) {
 // refuseUnsent saves the leader from receiving transfers only to refuse them.
 func (f *forwarder) refuseUnsent() {
 	f.route.unsent.DeleteFunc(func(e *entry) bool {
-		if reason := f.getBackoffReason(e.transfer.GetSigner()); reason != NotBusy && f.isNeeded(e) && !f.checkProposed(e) {
+		if reason := f.getBackoffReason(e.transfer); reason != NotBusy && f.isNeeded(e) && !f.checkProposed(e) {
 			f.refusedCount++
 			f.refuseEntry(e, reason)
 			return true
@@ -272,6 +301,11 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 	if f.refused == nil || f.Loop.Random().IntN(2) == 0 { // A fixed choice would let the leader show only exempt payers.
 		f.refused = e.transfer
 	}
+	if isCapture(e.transfer) && !e.request.isCopy() {
+		if f.refusedCaptureCount++; f.Loop.Random().IntN(f.refusedCaptureCount) == 0 {
+			f.refusedCapture = e.transfer
+		}
+	}
 	f.refuseEntry(e, reason)
 }
 
@@ -280,7 +314,7 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 func (f *forwarder) refuseEntry(e *entry, reason BusyReason) {
 	delay := delayTargetRounds * f.Parameters.RootInterval
 	switch r := e.request; {
-	case r.stream == nil && r.Stream == helperStream:
+	case r.isCopy():
 		f.Loop.After(delay/2, func() { f.route.queueEntry(e); f.route.sendUnsent() })
 	case r.isUnattended():
 		e.isForwarded = false
@@ -293,10 +327,12 @@ func (f *forwarder) refuseEntry(e *entry, reason BusyReason) {
 	}
 }
 
-// getBackoffReason returns what the leader has lately answered for payer.
-func (f *forwarder) getBackoffReason(payer protocol.Address) BusyReason {
+// getBackoffReason returns what the leader has lately answered for the signer of transfer. After a block that could release
+// holds, the leader must refuse each capture itself, because only those refusals are checked.
+func (f *forwarder) getBackoffReason(transfer *protocol.Transfer) BusyReason {
 	switch now := f.Loop.Elapsed(); {
-	case now < f.payerEndTimes[payer]:
+	case isCapture(transfer) && now < f.monitor.emptyTime+ledger.HoldGraceStepTime:
+	case now < f.payerEndTimes[transfer.GetSigner()]:
 		return BusyPayerOverShare
 	case now < f.overloadEndTime:
 		return BusyOverloaded

@@ -57,6 +57,8 @@ type inclusionMonitor struct {
 	saturationEnd         time.Duration
 	lateCount             int           // Of consecutive terms.
 	blockedTime, drainEnd time.Duration // Of the latest wait for the root or a predecessor; see ProposedBlock.
+	// emptyTime is the arrival of the latest block that reported no queue, and could therefore release holds.
+	emptyTime time.Duration
 	// peakDelay is the longest wait since periodStart, and lastPeakDelay that in the period before.
 	peakDelay, lastPeakDelay, periodStart time.Duration
 }
@@ -116,6 +118,9 @@ func (m *inclusionMonitor) addBlock(block ProposedBlock) {
 		}
 	}
 	m.recent = bounded.Append(m.recent, checked, maxRecentBlocks)
+	if !block.Block.Header.Load.HasQueue(&m.Parameters) {
+		m.emptyTime = block.ArrivalTime
+	}
 	// A pipeline that is nearly full is normal on slow hosts. Only a gap between blocks leaves a backlog, which takes up to three
 	// times as long to drain.
 	previousTime := m.recent[max(len(m.recent)-2, 0)].ArrivalTime
@@ -190,14 +195,23 @@ func (m *inclusionMonitor) isBehindHeavy(transfer *protocol.Transfer) bool {
 	return proposer.IsHeavy(transfer) && 2*weight >= transfer.GetWeight()
 }
 
-// isPassedOver reports whether each recent block could have held transfer.
+// isQueued reports whether an honest leader's Queue can hold transfer behind others for longer than the limit of isLate.
+// firstSendTime is 0 if transfer is unsent. Such a leader reports a queue in each block until it takes transfer, and that
+// report delays the release of holds (S30). So one block without it ends the exemption, whatever later blocks claim.
+func (m *inclusionMonitor) isQueued(transfer *protocol.Transfer, firstSendTime time.Duration) bool {
+	if firstSendTime > 0 && m.emptyTime > firstSendTime+m.Parameters.LeaderTimeout { // That covers a hedge through a relay.
+		return false
+	}
+	return m.isServed(transfer.GetSigner()) || m.isBehindHeavy(transfer) || m.getRoot().IsThrottled(m.shard)
+}
+
+// isPassedOver reports whether the state of each recent block admits transfer.
 func (m *inclusionMonitor) isPassedOver(transfer *protocol.Transfer) bool {
-	if transfer.IsDeposit() || m.isBehindHeavy(transfer) { // A block holds only MaxBlockDeposits.
+	if transfer.IsDeposit() { // A block holds only MaxBlockDeposits.
 		return false
 	}
 	excludesTransfer := func(b *checkedBlock) bool { return !m.isAdmissible(b.View, b.State, transfer) }
-	return !m.isServed(transfer.GetSigner()) && !m.getRoot().IsThrottled(m.shard) &&
-		m.isAdmissible(m.getRoot(), m.recent[len(m.recent)-1].State, transfer) && !slices.ContainsFunc(m.recent, excludesTransfer)
+	return m.isAdmissible(m.getRoot(), m.recent[len(m.recent)-1].State, transfer) && !slices.ContainsFunc(m.recent, excludesTransfer)
 }
 
 // isAdmissible is false for a transfer that awaits undecided credits (S23), the replay table, a credit window or a slot move.

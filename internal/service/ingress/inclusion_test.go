@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/internal/service/query"
@@ -97,7 +98,47 @@ func TestL3OnlyALargeBlockExemptsThePayersBacklog(t *testing.T) {
 		f := newMonitorFixture()
 		f.addPayments(count)
 		payer := f.Accounts[0][0]
-		require.Equal(t, expected, f.isPassedOver(f.NewTransfer(payer, payer.Address, 1)), "%d payments", count)
+		transfer := f.NewTransfer(payer, payer.Address, 1)
+		require.Equal(t, expected, !f.isQueued(transfer, f.Loop.Elapsed()) && f.isPassedOver(transfer), "%d payments", count)
+	}
+}
+
+// addReport adds a block with served and queueAgeMillis, one LeaderTimeout after the previous one.
+func (f *monitorFixture) addReport(served *protocol.Transfer, queueAgeMillis uint32) {
+	block := &protocol.ShardBlock{Body: protocol.ShardBody{Transfers: []*protocol.Transfer{served}}}
+	block.Header.Load.QueueAgeMillis = queueAgeMillis
+	f.world.RunFor(f.Parameters.LeaderTimeout)
+	f.addBlock(ProposedBlock{State: f.States[0], Block: block, View: f.getRoot(), ArrivalTime: f.Loop.Elapsed()})
+}
+
+func TestL3ClaimedQueueExemptsNoTransferUntilItExpires(t *testing.T) {
+	f := newMonitorFixture()
+	f.addPayments(0)
+	sendTime := f.Loop.Elapsed()
+	for range protocol.ExecutionWindow / f.Parameters.LeaderTimeout {
+		f.addReport(newWeightedTransfer(1, proposer.FullBlockPayments), 1000)
+	}
+	knownbug.Expect(t, "claimed-queue", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.False(t, f.isQueued(newWeightedTransfer(1, 1), sendTime)) },
+		Bound: func(t testing.TB) {
+			require.False(t, f.isQueued(newWeightedTransfer(2, 1), sendTime), "an unserved signer")
+		},
+	})
+}
+
+// The leader claims a queue in all blocks but the one that takes a hold's grace step.
+func TestS30OneBlockWithoutAQueueEndsTheExemptionsOfOlderTransfers(t *testing.T) {
+	for name, served := range map[string]*protocol.Transfer{
+		"served signer":     newWeightedTransfer(1, proposer.FullBlockPayments),
+		"behind heavy ones": newWeightedTransfer(2, 2*proposer.FullBlockPayments),
+	} {
+		f := newMonitorFixture()
+		f.addPayments(0)
+		waiting, sendTime := newWeightedTransfer(1, served.GetWeight()), f.Loop.Elapsed()
+		for index, queueAgeMillis := range []uint32{0, 1000, 0, 1000} { // The first block may precede the arrival of waiting.
+			f.addReport(served, queueAgeMillis)
+			require.Equal(t, index < 2, f.isQueued(waiting, sendTime), "%s, block %d", name, index)
+		}
 	}
 }
 

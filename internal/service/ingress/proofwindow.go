@@ -15,6 +15,8 @@ const (
 	memberWindowBytes = payerWindowBytes + fullWitnessBytes
 	// maxLightProofBytes is about the largest witness for which proposer.IsHeavy is false.
 	maxLightProofBytes = 64 << 10
+	// maxCaptureProofBytes holds the proofs of a capture with the most payees, unless payers have inflated them.
+	maxCaptureProofBytes = 2 * protocol.MaxHoldPayees * requestedProofBytes
 	// servedRounds exceeds the usual time from the request for a proof to its block, so the window of a payer grows until it waits.
 	servedRounds = 4
 )
@@ -24,7 +26,7 @@ const (
 type proofWindow struct {
 	heavyByteCount int
 	flowCounts     map[proofFlow]int
-	// served has the single proofs that the latest blocks have taken, oldest first, and servedCounts their number by payer.
+	// served has the single proofs and the captures that the latest blocks have taken, oldest first, and servedCounts their number by payer.
 	// Each enlarges the window of its payer, which would otherwise cap that payer on an idle network.
 	served       []servedProof
 	servedCounts map[protocol.Address]int
@@ -42,6 +44,8 @@ const (
 	witnessSingle witnessClass = iota
 	witnessLight
 	witnessHeavy
+	// witnessCapture shares no window with payments or other signers, because a refusal here delays no hold's release (S30).
+	witnessCapture
 	witnessClassCount
 )
 
@@ -56,9 +60,12 @@ func newProofWindow() proofWindow {
 
 func getProofFlow(e *entry, byteCount int) proofFlow {
 	flow := proofFlow{e.transfer.GetSigner(), witnessSingle}
-	if byteCount > maxLightProofBytes {
+	switch {
+	case isCapture(e.transfer) && byteCount <= maxCaptureProofBytes:
+		flow.class = witnessCapture
+	case byteCount > maxLightProofBytes:
 		flow.class = witnessHeavy
-	} else if byteCount > requestedProofBytes {
+	case byteCount > requestedProofBytes:
 		flow.class = witnessLight
 	}
 	return flow
@@ -67,7 +74,7 @@ func getProofFlow(e *entry, byteCount int) proofFlow {
 // isOpen reports whether e may add a witness of byteCount. Light ones of many payers are the leader's ordinary load.
 func (w *proofWindow) isOpen(e *entry, byteCount int) bool {
 	switch flow := getProofFlow(e, byteCount); flow.class {
-	case witnessSingle:
+	case witnessSingle, witnessCapture:
 		return w.flowCounts[flow] < fullWitnessBytes+w.servedCounts[flow.payer]*requestedProofBytes
 	case witnessLight:
 		return w.flowCounts[flow] < fullWitnessBytes
@@ -95,7 +102,7 @@ func (w *proofWindow) hasPayer(payer protocol.Address) bool {
 
 // releaseServed removes e, which a block has taken at now, from the window.
 func (w *proofWindow) releaseServed(e *entry, now time.Duration) {
-	if flow := getProofFlow(e, e.windowByteCount); e.windowByteCount > 0 && flow.class == witnessSingle {
+	if flow := getProofFlow(e, e.windowByteCount); e.windowByteCount > 0 && (flow.class == witnessSingle || flow.class == witnessCapture) {
 		w.served = append(w.served, servedProof{flow.payer, now})
 		w.servedCounts[flow.payer]++
 	}

@@ -54,6 +54,9 @@ type request struct {
 // left in the belief that they are pending.
 func (r *request) isUnattended() bool { return r.isAccepted && r.stream != nil && r.stream.isDetached }
 
+// isCopy reports whether r has late or refused transfers, by which a member asks this node to judge the leader.
+func (r *request) isCopy() bool { return r.stream == nil && r.Stream == helperStream }
+
 // entry is one requester's interest in one transfer.
 type entry struct {
 	receipt.Subject
@@ -69,6 +72,7 @@ type entry struct {
 	checkedVersion uint32               // The forwarder's proposedVersion when isProposed was last computed.
 	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
 	offerTime      time.Duration        // Since when it waits for the current leader.
+	firstSendTime  time.Duration        // To the current leader, or 0; see inclusionMonitor.isQueued.
 	// unpaidProofCount is the number of proofs that were fetched for its payees. It becomes 0 if the transfer executes.
 	unpaidProofCount  int
 	windowByteCount   int                  // In table.proofWindow.
