@@ -157,8 +157,8 @@ func TestDisconnectCancelsAHandlerOnlyAfterItsChargeOrHalfAMargin(t *testing.T) 
 }
 
 func TestHandlerThatOutlastsTheLastCaptureIsPaid(t *testing.T) {
-	const holdDuration = 24 * time.Second
-	f := newFixture(t, x402.ServerOptions{CaptureMargin: holdDuration - 8*time.Second})
+	const holdDuration = 36 * time.Second // Requests are accepted for 20 s.
+	f := newFixture(t, x402.ServerOptions{CaptureMargin: 16 * time.Second})
 	hold := f.openHold(client.HoldOptions{Amount: 100, Duration: holdDuration})
 	f.onRequest.Store(new(func() { time.Sleep(time.Until(hold.Expiry.Time())) }))
 	f.fetchStatus(f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}}), f.url)

@@ -308,8 +308,8 @@ func TestCaptureOmitsARequestThatFailsLater(t *testing.T) {
 }
 
 func TestRequestInFlightDoesNotDelayTheLastCaptureUntilTheExpiry(t *testing.T) {
-	const holdDuration = 24 * time.Second
-	f := newFixture(t, x402.ServerOptions{CaptureMargin: holdDuration - 8*time.Second})
+	const holdDuration = 36 * time.Second // Requests are accepted for 20 s.
+	f := newFixture(t, x402.ServerOptions{CaptureMargin: 16 * time.Second})
 	hold := f.openHold(client.HoldOptions{Amount: 100, Duration: holdDuration})
 	agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}})
 	require.NoError(t, f.buyEcho(agent))

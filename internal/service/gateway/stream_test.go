@@ -180,7 +180,7 @@ func TestCommittedTransferEndsAsUnknownIfTheNextValidatorRefusesIt(t *testing.T)
 			return nil
 		})
 	liar := &lyingValidator{lie: lie{omitsHeads: true}}
-	f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+	f := newFixture(t, apitest.Options{Options: longRounds, WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == procedure && liar.id.Load() != nil {
 				refusing.ServeHTTP(writer, request)
