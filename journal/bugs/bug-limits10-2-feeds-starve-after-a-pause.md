@@ -13,3 +13,6 @@
 - **TypeScript** has neither a fallback nor a limit of its own. A browser limits its HTTP/1.1 connections to a host, which a page cannot change.
 - **Tests.** `TestPauseCausesNoFallbackToHTTP1`, `TestHeldCallsBlockNoOtherCall` and `TestUnaryHTTP1CallsAreBounded`.
   `TestFailedCallIsRepeatedOverHTTP2` replaces a test that required the repetition to use HTTP/1.1.
+- **Runs,** measured on three cores that other clusters shared. Without the fix, 344 of 600 feeds ended, and the client had 257 connections. With it, no feed ended in two runs, with 1 or 2 connections.
+  One run delivered everything. The other, on overloaded cores, failed with 30 of 1,500 payments still undelivered at its deadline.
+  A run with 2,000 feeds, a kill and pauses also ended no feed, and failed with 457 of 22,500 undelivered. Both backlogs were shrinking.

@@ -1,6 +1,6 @@
 # record10: an order never gets past a payer's hung gateways
 
-- **Found by** an independent tester (a model), by reading. A test with a cluster and gateways that never answer confirmed it.
+- **Found by** an independent tester (a model), by reading.
 - **Symptom.** A TypeScript `Payer` waited 30 s for each hung gateway of `gatewayUrls` before it read the archive. An order with a shorter timeout failed with `UncheckedOrderError`, and so did each repetition.
 - **Cause.** `downloadDebits` read its sources one after another, in a fixed order. Go starts the next source after 1.5 s without progress, but also began each download at the first, so it had the same fault with a shorter timeout or more gateways.
 - **Fix.** TypeScript hedges like Go (`hedgeddownload.ts`). In both languages, the download after an unfinished one starts all sources at once.
