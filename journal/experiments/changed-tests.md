@@ -614,3 +614,4 @@ An independent tester (a model) read these diffs, and ran none of the tests. It 
 | One test each in `feed.test.js`, `orders.test.js` and `holds.test.js` | The first two read a state that is no older than their payments. The third kills its seller only after a further request, so the end of the previous one is written. | Not checked |
 | The TypeScript test of omitted subsets | It follows 3 feeds at a time instead of all 15 | Not checked |
 | `TestHandlerThatOutlastsTheLastCaptureIsPaid`, `TestRequestInFlightDoesNotDelayTheLastCaptureUntilTheExpiry` | The hold accepts requests for 20 s instead of 8 s. The margin is still 16 s. | Not checked |
+| `TestFloodingClientIsRefusedAndOthersPay` | It runs before its package's parallel tests | Not checked |

@@ -74,11 +74,11 @@ func TestS10ClientAcceptsNoAnswerOfALyingAPI(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 }
 
+// The flood has a fixed rate and shares its process with the validator, so this test does not run beside the simulations.
 func TestFloodingClientIsRefusedAndOthersPay(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the source address 127.0.0.2 exists by default only on Linux")
 	}
-	t.Parallel()
 	var streamCount atomic.Int64
 	n := apitest.NewNetwork(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
