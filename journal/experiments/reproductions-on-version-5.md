@@ -15,7 +15,7 @@ So timing failures are expected, but a repetition that passes does not prove tha
 | `restart-with-many-holds-loses-vouchers` | set-up (B) | 1,507 of 15,000 requests got 503 in the set-up. Presumably too few cores. |
 | `typescript-captures-too-slowly` | bug (B) | **The seller collected 17,645 of 17,925**, with a margin of 15 s on overloaded cores. A regression is not excluded. |
 | `join-on-old-network` | timeout (B) | Stopped after 900 s, past epoch 850. Too few cores. |
-| `kill-all-resumes-late` | bug (B) | Restarts took 5.4-10 s on overloaded cores. It needs idle ones. |
+| `kill-all-resumes-late` | bug (B), bug (B) | **All 8 restarts missed 5 s:** 5.4-10 s beside other scripts, and 5.4-6.9 s as the only script on 4 cores. It was right on 7cf5b807, so a regression is not excluded. |
 
 ## Right only when repeated
 
