@@ -20,7 +20,9 @@ func TestS27AddedValidatorsFormAFurtherCommittee(t *testing.T) {
 	// No slot freezes around a switch of epochs. On a slow machine, that would be all of a shorter epoch.
 	n := startOpenNetwork(t, 6, "--committee-size", "3", "--epoch", "5s")
 	clitest.RunCommand(t, "cluster", "add", "--dir", n.Directory, "--validators", "3")
-	n.awaitEpoch(func(s *rootchain.State) bool { return s.ShardPlan.Phase == rootchain.PhaseFilling || s.CountActiveShards() == 3 })
+	n.awaitEpoch(func(s *rootchain.State) bool {
+		return s.ShardPlan.Phase == rootchain.PhaseFilling || s.CountActiveShards() == 3
+	})
 	state := n.awaitEpoch(func(s *rootchain.State) bool { return s.CountActiveShards() == 3 })
 	lastEpoch := state.Epoch + 60
 	for state.ShardPlan.IsBalancing {
