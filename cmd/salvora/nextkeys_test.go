@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -65,7 +66,10 @@ func (o *keyOperator) submitReplacement(identities nextKeysOutput) {
 	o.awaitEpoch(func(state *rootchain.State) bool {
 		_, isReplaced := state.FindIdentity(approval.NewIdentity)
 		if !isReplaced {
-			_ = o.client.SubmitOwnerRequest(o.t.Context(), request) // A repetition may be refused.
+			// Once the request has executed, every node refuses a repetition, and the client retries it until ctx ends.
+			ctx, cancel := context.WithTimeout(o.t.Context(), 5*time.Second)
+			defer cancel()
+			_ = o.client.SubmitOwnerRequest(ctx, request)
 		}
 		return isReplaced
 	})

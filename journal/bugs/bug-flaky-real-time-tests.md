@@ -14,14 +14,16 @@
 | A buyer found its hold about to expire | The hold accepted requests for only 8 s after its creation | 20 s |
 | A TypeScript feed got no proof of its account for 60 s | 15 feeds verified signatures on one thread, and each read has 10 s (inferred) | 3 at a time |
 | A payment beside a flooding client did not settle in 60 s | The flood has a fixed rate, and shares its process with the validator. On a third of a core, the test took 2 s, 15 s and over 14 s instead of 1 s (measured). | It no longer runs beside its package's simulations. It still needs that processor time. |
+| A test of a key replacement hung for over 5 minutes | It repeated a request that had executed. Nodes refuse that, and `SubmitOwnerRequest` retries until its context ends, which had no timeout. | Each submission has 5 s |
 
 With 32 tests at once on three cores of a busy machine, 36 of the first 80 gateway tests failed before these changes, and none of 112 after them
 (measured, one run each). The changes were not measured separately, so the share of the page size is unknown.
 
-No bug of the product was found among these. [A double charge](bug-kill-after-a-paid-handler.md) in another test was one.
+No product code was changed. [A double charge](bug-kill-after-a-paid-handler.md) in another test was a bug of the product.
 
 ## What remains
 
+- By reading, `validator replace-keys` can retry in the same way until its timeout, if the keys change between its read of an epoch and its repetition of the request. That was not reproduced.
 - A slot moves only under a sustained load, so the tests that wait for one need free processors. `TestNoOmissionIsAcceptedAcrossSlotMoves` saw no move in 60 s in one of four runs, beside five other tests on four cores.
 - The test of orders in `orders.test.js` has 180 s, and takes 33-59 s in CI. It exceeded that once, on three cores that it shared with other networks.
 - The seeded payout tests are not fully deterministic: two runs differed in 36 of 11,355 log lines. The two interleaved ones passed on 700 seeds.

@@ -615,3 +615,4 @@ An independent tester (a model) read these diffs, and ran none of the tests. It 
 | The TypeScript test of omitted subsets | It follows 3 feeds at a time instead of all 15 | Not checked |
 | `TestHandlerThatOutlastsTheLastCaptureIsPaid`, `TestRequestInFlightDoesNotDelayTheLastCaptureUntilTheExpiry` | The hold accepts requests for 20 s instead of 8 s. The margin is still 16 s. | Not checked |
 | `TestFloodingClientIsRefusedAndOthersPay` | It runs before its package's parallel tests | Not checked |
+| `submitReplacement` in `nextkeys_test.go` | Each submission ends after 5 s. Its error was ignored before too. | Not checked |
