@@ -26,7 +26,7 @@ const (
 type proofWindow struct {
 	heavyByteCount int
 	flowCounts     map[proofFlow]int
-	// served has the single proofs and the captures that the latest blocks have taken, oldest first, and servedCounts their number by payer.
+	// served has the captures that the latest blocks have taken, oldest first, and servedCounts their number by payer.
 	// Each enlarges the window of its payer, which would otherwise cap that payer on an idle network.
 	served       []servedProof
 	servedCounts map[protocol.Address]int
@@ -41,8 +41,7 @@ type servedProof struct {
 type witnessClass uint8
 
 const (
-	witnessSingle witnessClass = iota
-	witnessLight
+	witnessLight witnessClass = iota
 	witnessHeavy
 	// witnessCapture shares no window with payments or other signers, because a refusal here delays no hold's release (S30).
 	witnessCapture
@@ -59,14 +58,12 @@ func newProofWindow() proofWindow {
 }
 
 func getProofFlow(e *entry, byteCount int) proofFlow {
-	flow := proofFlow{e.transfer.GetSigner(), witnessSingle}
+	flow := proofFlow{e.transfer.GetSigner(), witnessLight}
 	switch {
 	case isCapture(e.transfer) && byteCount <= maxCaptureProofBytes:
 		flow.class = witnessCapture
 	case byteCount > maxLightProofBytes:
 		flow.class = witnessHeavy
-	case byteCount > requestedProofBytes:
-		flow.class = witnessLight
 	}
 	return flow
 }
@@ -74,7 +71,7 @@ func getProofFlow(e *entry, byteCount int) proofFlow {
 // isOpen reports whether e may add a witness of byteCount. Light ones of many payers are the leader's ordinary load.
 func (w *proofWindow) isOpen(e *entry, byteCount int) bool {
 	switch flow := getProofFlow(e, byteCount); flow.class {
-	case witnessSingle, witnessCapture:
+	case witnessCapture:
 		return w.flowCounts[flow] < fullWitnessBytes+w.servedCounts[flow.payer]*requestedProofBytes
 	case witnessLight:
 		return w.flowCounts[flow] < fullWitnessBytes
@@ -83,8 +80,12 @@ func (w *proofWindow) isOpen(e *entry, byteCount int) bool {
 	}
 }
 
-// reserveBytes counts byteCount for e if the window is open.
+// reserveBytes counts byteCount for e if the window is open. One proof needs no window: the limits on transfers pace those,
+// and a window would cap their payer on an idle network.
 func (w *proofWindow) reserveBytes(e *entry, byteCount int) (isReserved bool) {
+	if byteCount <= requestedProofBytes {
+		return true
+	}
 	if isReserved = w.isOpen(e, byteCount); isReserved {
 		w.setBytes(e, byteCount)
 	}
@@ -102,7 +103,7 @@ func (w *proofWindow) hasPayer(payer protocol.Address) bool {
 
 // releaseServed removes e, which a block has taken at now, from the window.
 func (w *proofWindow) releaseServed(e *entry, now time.Duration) {
-	if flow := getProofFlow(e, e.windowByteCount); e.windowByteCount > 0 && (flow.class == witnessSingle || flow.class == witnessCapture) {
+	if flow := getProofFlow(e, e.windowByteCount); e.windowByteCount > 0 && flow.class == witnessCapture {
 		w.served = append(w.served, servedProof{flow.payer, now})
 		w.servedCounts[flow.payer]++
 	}

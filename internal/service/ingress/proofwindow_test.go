@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,7 +20,7 @@ func (f *windowFixture) reserveProofs(payer byte, payeeCount int) bool {
 }
 
 func newWindowFixture() *windowFixture {
-	return &windowFixture{proofWindow: newProofWindow()}
+	return &windowFixture{proofWindow: proofWindow{flowCounts: make(map[proofFlow]int)}}
 }
 
 func TestWindowExcludesNeitherAWideTransferBehindSmallerOnesNorSinglePayments(t *testing.T) {
@@ -34,8 +33,8 @@ func TestWindowExcludesNeitherAWideTransferBehindSmallerOnesNorSinglePayments(t 
 	for _, payeeCount := range []int{16, 100, protocol.MaxPayees} {
 		require.False(t, f.reserveProofs(1, payeeCount))
 	}
-	for range protocol.MaxPayees {
-		require.True(t, f.reserveProofs(1, 1), "single payments have their own window")
+	for range 4 * protocol.MaxPayees {
+		require.True(t, f.reserveProofs(1, 1), "single payments need no window")
 	}
 	require.True(t, f.reserveProofs(2, protocol.MaxPayees), "one payer never closes the window for another")
 	require.False(t, f.reserveProofs(3, 16))
@@ -55,28 +54,4 @@ func TestLightTransfersOfOnePayerFillOnlyTheirOwnWindow(t *testing.T) {
 	require.True(t, f.reserveProofs(1, protocol.MaxPayees))
 	require.True(t, f.reserveProofs(2, protocol.MaxPayees))
 	require.True(t, f.reserveProofs(3, 8), "heavy transfers exclude no light one")
-}
-
-func TestWindowOfSinglePaymentsGrowsOnlyWithTheBlocksThatTakeThem(t *testing.T) {
-	f := newWindowFixture()
-	fillWindow := func() (count int) {
-		for f.reserveProofs(1, 1) {
-			count++
-		}
-		return count
-	}
-	serveAll := func(now time.Duration) {
-		for _, e := range f.entries {
-			f.releaseServed(e, now)
-		}
-	}
-	for round := range 5 {
-		require.Equal(t, protocol.MaxPayees<<round, fillWindow())
-		serveAll(time.Duration(round))
-	}
-	f.forgetServed(5)
-	require.Empty(t, f.servedCounts)
-	require.Equal(t, protocol.MaxPayees, fillWindow())
-	require.True(t, f.reserveProofs(2, 1), "another payer has its own window")
-	require.True(t, f.reserveProofs(1, 8), "single payments exclude no wider transfer")
 }

@@ -191,8 +191,6 @@ func (t *table) checkWitnessSize(e *entry, proofCount int) BusyReason {
 		return BusyPayerOverShare
 	case proofCount > 1 || size > maxLightProofBytes:
 		t.proofWindow.setBytes(e, size)
-	default:
-		t.proofWindow.setBytes(e, requestedProofBytes)
 	}
 	return NotBusy
 }

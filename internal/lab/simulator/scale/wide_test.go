@@ -81,7 +81,7 @@ func TestNarrowFloodToNewAccountsDelaysNoOtherPayer(t *testing.T) {
 	const maxLatencyMillis, seedCount = 4000.0, 5
 	var report *Report
 	var takeoverCount int64
-	for seed := range uint64(seedCount) { // About two seeds in five meet both limits, and each change of a hash draws again.
+	for seed := range uint64(seedCount) { // About one seed in nine meets both limits, and each change of a hash draws again.
 		if report, takeoverCount = runNarrowFlood(t, seed+1); report.SettleMaxMillis >= maxLatencyMillis || takeoverCount > 0 {
 			break
 		}
