@@ -245,3 +245,22 @@ func TestRollbackOfAnOpenIsNoSuccess(t *testing.T) {
 		})
 	})
 }
+
+func TestVoidBeforeAMoveKeepsTheCapturesProved(t *testing.T) {
+	f := newFixture(t, x402.ServerOptions{})
+	f.restartAfterMove(100, func(hold *protocol.Hold) error {
+		f.startServer(f.options.Directory)
+		f.requireRevenue(1)
+		_, err := f.ledger.VoidHold(t.Context(), f.merchant, hold)
+		return err
+	})
+	err := f.server.Load().CaptureAll(t.Context())
+	knownbug.Expect(t, "payouts11-6", knownbug.Checks{
+		Fixed: func(t testing.TB) { require.NoError(t, err) },
+		Bound: func(t testing.TB) {
+			require.ErrorIs(t, err, x402.ErrCollectionUnknown)
+			require.NotErrorIs(t, err, x402.ErrUncollected)
+		},
+	})
+	f.requireRevenue(1)
+}

@@ -1,6 +1,7 @@
 package x402_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -136,4 +137,47 @@ func TestDamagedRecordHidesNoLaterOne(t *testing.T) {
 	f.restartOnFS(filesystem)
 	require.EqualValues(t, 5*price, f.requireCaptured(hold))
 	require.False(t, slices.ContainsFunc(filesystem.ListFiles(), func(name string) bool { return strings.HasSuffix(name, ".damaged") }))
+}
+
+// failBodies makes count paid requests, whose bodies then all fail. It returns the number of round trips of the next request.
+func failBodies(t *testing.T, count int, isCanceled bool) (roundTripCount int) {
+	f, isFailing := newFixture(t, x402.ServerOptions{}), true
+	hold := f.openHold(client.HoldOptions{Amount: protocol.Amount(count+1) * price})
+	agent := f.newAgent(x402.TransportOptions{Holds: []*protocol.Hold{hold}, Base: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		roundTripCount++
+		response, err := http.DefaultTransport.RoundTrip(request)
+		if err == nil && response.StatusCode == http.StatusOK && isFailing {
+			err = response.Body.Close()
+			response.Body = io.NopCloser(iotest.ErrReader(io.ErrUnexpectedEOF))
+		}
+		return response, err
+	})})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, f.url, nil)
+	require.NoError(t, err)
+	var bodies []io.ReadCloser
+	for range count {
+		response, err := agent.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		bodies = append(bodies, response.Body)
+	}
+	if isCanceled {
+		cancel()
+	}
+	for _, body := range bodies {
+		_, err := io.ReadAll(body)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	}
+	isFailing, roundTripCount = false, 0
+	require.NoError(t, f.buyEcho(agent))
+	f.requireRevenue(int64(count + 1))
+	return roundTripCount
+}
+
+func TestFailedBodiesCauseNo402(t *testing.T) {
+	const count = 70 // It exceeds maxAttempts.
+	t.Run("canceled by the caller", func(t *testing.T) { require.Equal(t, 1, failBodies(t, count, true)) })
+	t.Run("cut by the network", func(t *testing.T) { require.Equal(t, count+1, failBodies(t, count, false)) })
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxAttempts bounds the vouchers for one request. Of concurrent requests, each round serves at least one.
+	// maxAttempts bounds the new vouchers for one request. Of concurrent requests, each round serves at least one.
 	maxAttempts = 64
 	// maxOffers bounds the cache of prices.
 	maxOffers = 4096
@@ -109,8 +109,8 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 			offer = nil
 		}
 	}
-	for attempt := 1; ; attempt++ {
-		response, next, err := t.sendAttempt(request, offer, current, attempt == 1)
+	for attempt, isFirst := 1, true; ; isFirst = false {
+		response, next, err := t.sendAttempt(request, offer, current, isFirst)
 		if next == nil {
 			return response, err
 		}
@@ -130,6 +130,9 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 		offer = next
+		if !previous.isReused { // A refusal removes a reused voucher, so the caller's earlier requests bound those attempts.
+			attempt++
+		}
 	}
 }
 
@@ -274,7 +277,7 @@ func (t *Transport) sendAttempt(original *http.Request, offer *requirements, cur
 	}
 	if settlement.Success {
 		if _, isUpgraded := response.Body.(io.Writer); !isUpgraded && response.Body != nil && response.Body != http.NoBody {
-			response.Body = &paidBody{response.Body, sync.OnceFunc(func() { channel.addUnconfirmed(current) })}
+			response.Body = &paidBody{response.Body, original.Context(), sync.OnceFunc(func() { channel.addUnconfirmed(current) })}
 		}
 		return response, nil, nil
 	}
@@ -295,15 +298,16 @@ func (t *Transport) sendAttempt(original *http.Request, offer *requirements, cur
 	return response, nil, nil
 }
 
-// paidBody reports a response that is cut. If a crash of the server has cut it, its voucher buys one free repetition.
+// paidBody reports a response that is cut before ctx ends. If a crash of the server has cut it, its voucher buys one free repetition.
 type paidBody struct {
 	io.ReadCloser
+	ctx       context.Context
 	onFailure func()
 }
 
 func (b *paidBody) Read(data []byte) (int, error) {
 	count, err := b.ReadCloser.Read(data)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && !errors.Is(err, io.EOF) && b.ctx.Err() == nil {
 		b.onFailure()
 	}
 	return count, err

@@ -428,7 +428,11 @@ test("after a move, a seller repeats exactly the captures that a rollback has un
   }
 });
 
-test("the repetition of a response that a crash has cut is free", async (context) => {
+/**
+ * Returns the revenue of one complete response, one that a crash cuts, and its repetition.
+ * @param {TestContext} context
+ */
+async function repeatCutResponse(context) {
   const [shop, crashDirectory] = [await startShop(context), createDirectory(context)];
   const fetchPaid = await shop.createBuyer();
   const complete = await fetchPaid(shop.url);
@@ -442,7 +446,51 @@ test("the repetition of a response that a crash has cut is free", async (context
   [shop.options.directory, shop.handleRequest] = [crashDirectory, (_, response) => response.end("content")];
   await shop.restartSeller();
   assert.equal(await (await fetchPaid(shop.url)).text(), "content");
-  assert.equal(await shop.collectRevenue(), 2n * PRICE);
+  return shop.collectRevenue();
+}
+
+test("the repetition of a response that a crash has cut is free", async (context) => {
+  assert.equal(await repeatCutResponse(context), 2n * PRICE);
+});
+
+test("expected failure record10-2: that repetition is also free without the modules of Node.js", async (context) => {
+  context.mock.method(process, "getBuiltinModule", () => undefined);
+  const revenue = await repeatCutResponse(context);
+  assert.notEqual(revenue, 2n * PRICE, "bug record10-2 no longer occurs; expect this revenue, and remove the entry in docs/known-issues.md");
+  assert.equal(revenue, 3n * PRICE);
+});
+
+test("the caller gets the response of fetch itself, with an unread byte stream", async (context) => {
+  const [shop, responses] = [await startShop(context), /** @type {Response[]} */ ([])];
+  const fetchPaid = await shop.createBuyer({ fetch: (input, init) => fetch(input, init).then((response) => (responses.push(response), response)) });
+  const response = await fetchPaid(shop.url);
+  assert.equal(response, responses.at(-1));
+  assert.equal(response.bodyUsed, false);
+  const result = await response.body?.getReader({ mode: "byob" }).read(new Uint8Array(1));
+  assert.deepEqual(result?.value, new TextEncoder().encode("c"));
+});
+
+test("failed bodies cause no 402, and those that the caller has aborted cost no round trip", async (context) => {
+  const count = 70; // It exceeds MAX_ATTEMPTS.
+  for (const isAborted of [true, false]) {
+    const [shop, controller] = [await startShop(context), new AbortController()];
+    const [responses, streams] = [/** @type {Response[]} */ ([]), /** @type {import("node:http").ServerResponse[]} */ ([])];
+    const baseFetch = context.mock.fn(fetch);
+    const fetchPaid = await shop.createBuyer({ fetch: baseFetch, wallet: { client: shop.client, key: shop.key, holdAmount: BigInt(count + 1) * PRICE } });
+    shop.handleRequest = (_, response) => (response.write("part"), streams.push(response));
+    while (responses.length < count) responses.push(await fetchPaid(shop.url, { signal: controller.signal }));
+    const closed = streams.map((stream) => once(stream, "close"));
+    const failures = responses.map((response) => assert.rejects(response.text()));
+    if (isAborted) controller.abort();
+    else for (const stream of streams) stream.destroy();
+    await Promise.all([...closed, ...failures]);
+    await setTimeout(0); // The buyer learns of a failure in a later tick.
+    shop.handleRequest = (_, response) => response.end("content");
+    baseFetch.mock.resetCalls();
+    assert.equal((await fetchPaid(shop.url)).status, 200);
+    assert.equal(baseFetch.mock.callCount(), isAborted ? 1 : count + 1);
+    assert.equal(await shop.collectRevenue(), BigInt(count + 1) * PRICE);
+  }
 });
 
 test("a proxy's 429 that a later request has overtaken takes nothing from the hold", async (context) => {

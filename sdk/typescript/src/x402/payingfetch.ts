@@ -11,7 +11,7 @@ import { ASSET, decodeHeader, encodeHeader, formatNetwork, HEADER_METHOD, HEADER
 import type { PaymentRequired, Requirements, SettlementResponse } from "./messages.js";
 
 const DEFAULT_HOLD_DURATION_MS = 3_600_000;
-/** Bounds the vouchers for one request. Of concurrent requests, each round serves at least one. */
+/** Bounds the new vouchers for one request. Of concurrent requests, each round serves at least one. */
 const MAX_ATTEMPTS = 64;
 /** Bounds the random delay after a stale voucher, which doubles with each attempt. */
 const MAX_REPETITION_DELAY_MS = 1_000;
@@ -128,15 +128,15 @@ class RequestPayer {
     signal?.throwIfAborted();
     let offer = this.offers.get(offerKey);
     let payment = offer && this.signWithKnownHold(offer, exposed); // Without one it asks again, because another query of the URL may be free.
-    for (let attempt = 1; ; attempt++) {
-      const { response, next } = offer && payment ? await this.sendPayment(sendRequest, offer, payment, attempt === 1, signal) : await this.sendUnpaid(sendRequest);
+    for (let attempt = 1, isFirst = true; ; isFirst = false) {
+      const { response, next } = offer && payment ? await this.sendPayment(sendRequest, offer, payment, isFirst, signal) : await this.sendUnpaid(sendRequest);
       const fetchTarget = (target: Request | undefined, canPayNext: boolean, channel?: Channel) => {
         if (!target) return response;
         void response.body?.cancel().catch(() => undefined);
         return this.fetchPaid(target, commonInit, canPayNext, channel);
       };
       // A browser hides the headers of a redirect, so only the next call can follow a free one.
-      if (payment && attempt === 1 && (response.type === "opaqueredirect" || isFreeRedirect(response))) {
+      if (payment && isFirst && (response.type === "opaqueredirect" || isFreeRedirect(response))) {
         this.offers.delete(offerKey);
         if (response.type === "opaqueredirect") return response;
         return fetchTarget(await deriveNextRequest(request ?? new Request(input, init), response), canPayRedirect, payment.reservation ? payment.channel : exposed);
@@ -159,6 +159,8 @@ class RequestPayer {
         return response;
       }
       void response.body?.cancel().catch(() => undefined);
+      // A refusal removes a reused voucher, so the caller's earlier requests bound those attempts.
+      if (!previous?.price || previous.reservation) attempt++;
     }
   }
 
@@ -194,7 +196,11 @@ class RequestPayer {
     if (payment.reservation && (isRefusedByProxy || (isOfferCached && isFreeRedirect(response)))) channel.releaseReservation(payment);
     else if (!settlement) channel.addUnconfirmed(payment);
     // If a crash of the server cuts the response, its voucher buys one free repetition.
-    if (settlement?.success === true) return { response: observeBodyFailure(response, () => channel.addUnconfirmed(payment)) };
+    if (settlement?.success === true) {
+      observeBodyFailure(response.body, () => {
+        if (!signal?.aborted) channel.addUnconfirmed(payment);
+      });
+    }
     if (settlement?.success !== false) return { response };
     const refusal = this.readOffer(response);
     const reason = refusal && settlement.errorReason;
