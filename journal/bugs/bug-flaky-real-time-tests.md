@@ -23,7 +23,7 @@ No product code was changed. [A double charge](bug-kill-after-a-paid-handler.md)
 
 ## What remains
 
-- By reading, `validator replace-keys` can retry in the same way until its timeout, if the keys change between its read of an epoch and its repetition of the request. That was not reproduced.
+- `validator replace-keys` [could retry in the same way](bug-replace-keys-retries-an-executed-request.md).
 - A slot moves only under a sustained load, so the tests that wait for one need free processors. `TestNoOmissionIsAcceptedAcrossSlotMoves` saw no move in 60 s in one of four runs, beside five other tests on four cores.
 - The test of orders in `orders.test.js` has 180 s, and takes 33-59 s in CI. It exceeded that once, on three cores that it shared with other networks.
 - The seeded payout tests are not fully deterministic: two runs differed in 36 of 11,355 log lines. The two interleaved ones passed on 700 seeds.

@@ -38,7 +38,7 @@ func (o *Operator) submitOwnerRequest(ctx context.Context, state *rootchain.Stat
 		return nil
 	}
 	if err == nil {
-		err = o.client.SubmitOwnerRequest(ctx, request)
+		err = o.submitInEpoch(ctx, state.Epoch, func(ctx context.Context) error { return o.client.SubmitOwnerRequest(ctx, request) })
 	}
 	if err == nil {
 		fmt.Fprintf(o.progress, "Sent the request; waiting for epoch %d, whose state can prove it\n", state.Epoch+1)

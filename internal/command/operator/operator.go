@@ -203,14 +203,15 @@ func (o *Operator) submitRequest(ctx context.Context, state *rootchain.State, re
 	if err != nil && !errors.Is(err, rootchain.ErrNoDeposit) && !errors.Is(err, rootchain.ErrRequestTooEarly) {
 		return err
 	}
+	submit := func(ctx context.Context) error { return o.client.SubmitMembershipRequest(ctx, request) }
 	// Only a node knows of a deposit since the start of the epoch. A needless one is refunded.
-	if err = o.client.SubmitMembershipRequest(ctx, request); errors.Is(err, client.ErrNoDeposit) && !isRegistered && state.Epoch >= o.nextDepositEpoch {
+	if err = o.submitInEpoch(ctx, state.Epoch, submit); errors.Is(err, client.ErrNoDeposit) && !isRegistered && state.Epoch >= o.nextDepositEpoch {
 		o.nextDepositEpoch = state.Epoch + rootchain.DepositEpochs + 1
 		if err := o.payBond(ctx, &state.Parameters); err != nil {
 			return err
 		}
 		for attempt := 0; attempt < maxClaimAttempts && errors.Is(err, client.ErrNoDeposit); attempt++ {
-			err = o.client.SubmitMembershipRequest(ctx, request)
+			err = o.submitInEpoch(ctx, state.Epoch, submit)
 		}
 	}
 	if err != nil && !errors.Is(err, client.ErrNoDeposit) {

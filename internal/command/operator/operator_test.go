@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
@@ -71,4 +73,32 @@ func TestAbsentRegistrationIsNotJudgedByAnEarlierEpoch(t *testing.T) {
 	require.NoError(t, err)
 	endEpoch(state.Epoch + 1)
 	require.ErrorContains(t, o.submitRequest(ctx, state, request), "no validator has identity", "a state from after the start suffices, although epochs have passed")
+}
+
+func TestRefusedRequestIsJudgedByALaterEpoch(t *testing.T) {
+	network := apitest.NewNetwork(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == salvorav1connect.LedgerServiceSubmitMembershipProcedure {
+				_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeInvalidArgument, errors.New("the request has executed")))
+				return
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	directory := filepath.Join(t.TempDir(), "validator")
+	_, err := CreateDirectory(directory, network.Genesis, node.Config{})
+	require.NoError(t, err)
+	o, err := Open(filepath.Join(directory, ConfigFileName), 0, io.Discard)
+	require.NoError(t, err)
+	defer o.Close()
+	state, err := o.client.GetEpochState(ctx, 0)
+	require.NoError(t, err)
+	owner := protocol.DeriveDevelopmentKey(0)
+	state.Validators[0].Owner = owner.Public()
+	request := &protocol.OwnerRequest{OwnerApproval: protocol.OwnerApproval{Identity: state.Validators[0].Identity, ValidUntil: state.Timestamp.Add(time.Hour)}}
+	request.Sign(state.Network, owner)
+	network.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = true })
+	require.NoError(t, o.submitOwnerRequest(ctx, state, request), "the caller must continue with a later state")
 }
