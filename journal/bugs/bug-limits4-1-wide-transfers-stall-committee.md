@@ -145,5 +145,5 @@ Measured once each with the script of limits6-2, on 2 x 4 validators, the slowes
 **Still open on `home` machines.** The traced waits of over 4 s had a takeover. A successor there receives and executes its predecessor's last blocks over a second late, and members vote against it.
 
 **Why it was undone** (b4b2ae02 has the code). An independent tester (a model) paused one committee (late11-1). One payer's 256 requests for proofs from it then filled that payer's window, and its payments to a healthy shard waited
-10.8-11.5 s instead of 2.7-3.7 s (measured). That breaks a promise in ordinary use, as does the step above, for a simulated gain under a flood that did not close the bug. A window for each payee's shard would be 40 times as large for a flood.
+10.8-11.5 s instead of 2.7-3.7 s (measured). That breaks a promise in ordinary use, as does the step above, for a simulated gain under a flood that did not close the bug. The same script then measured 4.0 s. A window for each payee's shard would be 40 times as large for a flood.
 Only captures with several proofs keep a growing window. By reading, a hung committee can fill that one and the window of light transfers in the same way, for up to 10 s.

@@ -27,11 +27,27 @@ Nobody has tried real systemd, a whole epoch of 30 minutes, an upgrade of the ac
 
 Independent testers (models) read these, and did not reproduce them. Their scripts are in [a patch](../experiments/reproductions-of-version-5.patch).
 
-- The limit on staged credits (c8fb29ed) has no version, so new voters could refuse a proposal of an honest d197c9fd leader after dropped credits. [Fixed](bug-staging-limit-without-a-version.md).
 - The adversary's documentation says that no rule reads a false load report, but one now delays the release of holds.
 - One payer near saturation had a median of 4.7 s, against 1.4 s with d197c9fd's client (one run, on different cores).
-- A payout that began over 23 hours ago and is read in part may look unfinished for good. It has since been [confirmed and fixed](bug-partial-history-looks-unfinished.md).
 - Not tried on processes: wrong leaves or hints, conflict proofs, late withdrawals of signals, terms of 5 minutes, and an overload that lasts until transfers expire.
-- A leader with a slow downlink beside one hot payer twice kept a whole term of 20 s, with a p99 of up to 13.5 s. A cheater that throttles on purpose might keep a long term. It is now [an open bug](bug-slow-downlink-keeps-a-long-term.md).
-- A restored validator that became light logged `the archive is complete` with 3 of 24 MB (one run; no loss was shown). [Fixed](bug-light-validator-archive-complete.md).
 - No recording or vector pins version 5, and no scenario upgrades from version 4 to it.
+
+## From the tests at the limits
+
+Independent testers (models) read these or saw them once, on a machine that was short of processor time. Their scripts are in [a patch](../experiments/reproductions-at-the-limits.patch).
+
+| Area | Lead |
+|---|---|
+| Holds | A member's send buffer or proof budget can refuse a capture while its leader reports no queue. All captures of a Go client share one window for each shard. |
+| Proofs | A hung committee can fill the shared window of wide transfers for 10 s. Replays of one pending transfer count separately in its signer's window. |
+| Inclusion | A payer whose pulses leave one block without a queue could end an honest leader's exemption. Trials caused no such vote. |
+| Slot moves | On saturated hosts most moves abort, also with d197c9fd. Two retirements beside a cheating fifth were unfinished after 200 s of load. |
+| Overload | With validators of 0.1 cores, 444,723 of 459,981 transfers were unresolved 90 s after the load. |
+| Sellers | After a fork, or a rollback that undoes a hold's open, a seller keeps serving from its stored session. The TypeScript voucher log has no checksum. |
+| Buyers | A free repetition that gets 500 or 503 is used up. After a proxy's 408 for a charged request, the next one probably gets 402. |
+| Payouts | An abandoned correction at another path may refuse unrelated files at that path. |
+| Operators | A rollback seats validators that have since exited, and does not name them. `next-keys` can fail at a lagging node. |
+| Feeds | 2,000 feeds through a kill and pauses all stayed open, but 14 and 457 of 22,500 payments were still undelivered at the script's deadline. |
+
+Four recorded runs with every kind of client agreed with the replay: 55,158 transfers, 39,811 reads and 4,393 orders, through 43 faults of the network and 88 kills of sellers.
+Every procedure of the operators' manual was run, except the installation, the alerts, a reload of the certificate and a further committee. Stores of all four released formats opened whole, singly and in a chain.

@@ -590,8 +590,12 @@ An independent tester (a model) read these diffs, and ran none of the tests. It 
 | The fixture of `retry`, `TestSlowRootDoesNotProlongAnOverload`, and two tests with renamed fields | Proofs have a root timestamp. The test reads the queues, with the same 1 s. | As strict |
 | `signaturecache_test.go` | It follows the cache's sets and the new `ComputeHints` | As strict, with new cases |
 | `TestMarkersAreStable`, `TestS7InterleavedPayoutsDoNotAffectEachOther` | The marker has a checksum. The second keeps its seeds. | As strict. The exemptions for mixed releases apply only to the new test beside it. |
-| `TestS6RunningChainShowsItsProofToARetiredKey`, `TestS30RacingCapturesNeverExceedTheirHolds`, `TestS27AddedValidatorsFormAFurtherCommittee` | [They needed a fast machine](../bugs/bug-three-tests-on-a-slow-machine.md) | Not checked |
-| `loadDriver.runLoadUntil` | The limit of moves applies to each 16 load windows of an epoch | Not checked |
+| `TestS6RunningChainShowsItsProofToARetiredKey`, `TestS30RacingCapturesNeverExceedTheirHolds`, `TestS27AddedValidatorsFormAFurtherCommittee` | [They needed a fast machine](../bugs/bug-three-tests-on-a-slow-machine.md) | The first is **weaker**: it accepts the exit without checking that the root had halted. The second is as strict. The third is **weaker in time**, 300 s instead of 90 s, and no longer covers short epochs. |
+| `loadDriver.runLoadUntil` | The limit of moves applies to each 16 load windows of an epoch | Slightly weaker: the limit is cumulative. The new test pins exact counts. |
+| `TestRootResumesAfterEveryDiskIsRevertedBeforeAnEpochEnds` | An expected failure with one seed. Four directed cases replace it. | Stricter, but no test runs seed 820192 |
+| `TestUnfinalizedBlocksFitInAProofAfterALongHalt` | 3 runs instead of 5 | Stricter |
+| Two tests in `discovery_test.go`, `TestLostChainMakesNoRestartedValidatorWait`, `TestL3OnlyALargeBlockExemptsThePayersBacklog` | They follow changed functions | As strict |
+| `TestFallbackToHTTP1EndsOnceTheNodeAnswersHTTP2` | It required the faulty fallback, and became `TestFailedCallIsRepeatedOverHTTP2` | Stricter for the repetition. No test covers the return from a fallback to HTTP/2. |
 | `TestCorrectedPayeeOfANamedPayoutNeedsResume`, `TestCorrectionAtAReusedPathReplacesOnlyItsOwnFile`, and the case "removed and added" of `TestEditedFilePaysNobodyTwice` | A correction that lacks a paid row is now a conflict, and pays once it has that row. The case became `TestNewRowInPlaceOfAPaidOneIsAConflict`. | A **changed contract**: they required the second payment that was the bug. It is still tested, under `--new`. |
 | `TestPayoutStopsAtARowThatAnotherHasPaidSinceItsMarker`, `TestPendingRowOfAnotherNameIsPaidOnceWithoutAJournal`, `TestCorrectionStopsAtARowThatAnotherPayoutHasPaid`, `TestEntryWithoutRowsSkipsNoWait` | The first payout has a second unpaid row | As strict. With one, the other name now stops before the code that they test. |
 | `TestUnmarkedPaymentFinishesNoOtherFile` | The first correction stops at the unrelated row, and a second one has it | As strict: the second must wait, and stop at the late payment |
@@ -602,16 +606,16 @@ An independent tester (a model) read these diffs, and ran none of the tests. It 
 
 | Test | Change | Verdict |
 |---|---|---|
-| Every test on `apitest` | Its certificates are signed once with the sum of the signers' keys, which gives the same bytes. A page of blocks has half of the backlog if that exceeds 4 blocks. | Not checked |
-| `TestGatewayForwardsAStreamMessageThatExceedsOneBatch` | Its second stream must avoid the liar again: the repetition at the honest node is gone | Not checked |
-| The gateway's tests of a lying, stalled or paused validator, `TestS25FalseAncestorsCauseNoFork` | Rounds of 1 s instead of 50 ms, which raise the answer timeout from 1 s to 6 s | Not checked |
-| `TestReadsThroughAGatewayOutlastAFaultyValidator`, `TestGatewayServesTheTransitionsThatItsClientHasDiscarded`, `TestPayerSettlesDespiteAFaultyFirstURLOfItsGateway` | The faulty validator is the first that gets the call, instead of validator 0 | Not checked |
-| `TestFeedIsCompleteAcrossASlotMove` | It waits until the gateway has the last debit before it reads the debits | Not checked |
-| `requireBalance`, and the tests of holds, nginx and omissions in `cmd/salvora` | Their reads carry tokens of the newest root block | Not checked |
-| The tests of key replacements and of statements | Each command starts once every ready validator has the newest root block | Not checked |
-| `TestOperatorSeesEarningsAndNoStaleHealth` | `status` has `--max-age 1h`. It had to run within 10 s of the halt. | Not checked |
-| `TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond` | It copies the directory once every thread has stopped | Not checked |
-| One test each in `feed.test.js`, `orders.test.js` and `holds.test.js` | The first two read a state that is no older than their payments. The third kills its seller only after a further request, so the end of the previous one is written. | Not checked |
+| Every test on `apitest` | Its certificates are signed once with the sum of the signers' keys, which gives the same bytes. A page of blocks has half of the backlog if that exceeds 4 blocks. | The certificates are as strict. A long backlog has fewer page boundaries, which is slightly weaker. |
+| `TestGatewayForwardsAStreamMessageThatExceedsOneBatch` | Its second stream must avoid the liar again: the repetition at the honest node is gone | Stricter |
+| The gateway's tests of a lying, stalled or paused validator, `TestS25FalseAncestorsCauseNoFork` | Rounds of 1 s instead of 50 ms, which raise the answer timeout from 1 s to 6 s | As strict |
+| `TestReadsThroughAGatewayOutlastAFaultyValidator`, `TestGatewayServesTheTransitionsThatItsClientHasDiscarded`, `TestPayerSettlesDespiteAFaultyFirstURLOfItsGateway` | The faulty validator is the first that gets the call, instead of validator 0 | As strict |
+| `TestFeedIsCompleteAcrossASlotMove` | It waits until the gateway has the last debit before it reads the debits | As strict for completeness. It no longer reads debits at a lagging gateway. |
+| `requireBalance`, and the tests of holds, nginx and omissions in `cmd/salvora` | Their reads carry tokens of the newest root block | As strict. They no longer cover a command without `--after`. |
+| The tests of key replacements and of statements | Each command starts once every ready validator has the newest root block | The same assertions, but **weaker**: the wait hides that `next-keys` can fail at a lagging node. |
+| `TestOperatorSeesEarningsAndNoStaleHealth` | `status` has `--max-age 1h`. It had to run within 10 s of the halt. | As strict, without the default `--max-age` |
+| `TestS13ClonedValidatorLosesItsSeatAndAThousandthOfItsBond` | It copies the directory once every thread has stopped | As strict |
+| One test each in `feed.test.js`, `orders.test.js` and `holds.test.js` | The first two read a state that is no older than their payments. The third kills its seller only after a further request, so the end of the previous one is written. | The first two are as strict. The third is slightly weaker. |
 | The TypeScript test of omitted subsets | It follows 3 feeds at a time instead of all 15 | Not checked |
 | `TestHandlerThatOutlastsTheLastCaptureIsPaid`, `TestRequestInFlightDoesNotDelayTheLastCaptureUntilTheExpiry` | The hold accepts requests for 20 s instead of 8 s. The margin is still 16 s. | Not checked |
 | `TestFloodingClientIsRefusedAndOthersPay` | It runs before its package's parallel tests | Not checked |
