@@ -65,6 +65,27 @@ func (h *history) isCompletedBy(l *lineage, rows []Row) bool {
 	return computeRowsTag(orders) == l.latest.rows
 }
 
+// matchesUnpaidRows reports whether rows would give the count and the checksum that finish l. Unlike isCompletedBy, it holds if the
+// current file omits paid rows. Other rows of that number match with a probability of 2^-16, so it may only stop a run.
+func (h *history) matchesUnpaidRows(l *lineage, rows []Row) bool {
+	m, usedTags := l.latest, make(map[rowTag]bool)
+	paidCount, sum := len(rows), checksum(0)
+	for _, debit := range h.rowDebits {
+		if tag := decodeRowID(debit.Transfer.ID).row; debit.Result == protocol.ResultCommitted && (debit.Index < m.debit.Index || h.getOwner(debit.Index) == l) {
+			usedTags[tag], paidCount, sum = true, paidCount+1, sum+computeChecksum(tag, debit.Transfer.Payments[0].Amount)
+		}
+	}
+	if paidCount != m.paidCount {
+		return false
+	}
+	p := newEmptyPlan(rows)
+	for index := range rows {
+		p.openRows = append(p.openRows, index)
+	}
+	_ = p.assignIDs(rowID{}, usedTags, nil) // It fails only for rejected attempts.
+	return sum+p.sumOpenChecksums() == m.checksum
+}
+
 func newHistory(tag payoutTag) *history {
 	l := new(lineage)
 	return &history{tag: tag, checksums: []checksum{0}, lineages: map[lineageID]*lineage{l.id: l}, initial: l, signer: l, owners: make(map[protocol.DebitIndex]*lineage)}

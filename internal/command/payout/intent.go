@@ -16,7 +16,7 @@ func (r *run) checkIntent(ctx context.Context) error {
 		return err
 	}
 	if !r.isCorrection() {
-		if err := cmp.Or(r.checkFileName(), r.checkVersion()); err != nil {
+		if err := cmp.Or(r.checkFileName(), r.checkVersion(), r.checkUndeclaredCorrection()); err != nil {
 			return err
 		}
 	}

@@ -13,21 +13,14 @@ import (
 func (r *run) checkMissingPayments() error {
 	l := r.lineage
 	r.hasLatePayment = false
-	// A file without a name and without an open row may be unrelated, and its marker would finish l.
-	isHarmless := len(r.plan.openRows) == 0 && (r.Name != "" || !l.isUnfinished || l.isCurrent(r.rowsTag))
+	// A file without a name and without an open row may be unrelated, and its marker would finish l. The journal can show a common row.
+	isHarmless := len(r.plan.openRows) == 0 && (r.Name != "" || !l.isUnfinished || l.isCurrent(r.rowsTag) ||
+		slices.ContainsFunc(r.versions, func(v *version) bool { return l.isCurrent(v.getRowsTag()) && r.correctsVersion(v) }))
 	if isHarmless || !l.isCurrent(r.rowsTag) && !r.isCorrection() {
 		return nil
 	}
 	missing := r.listMissingPayments(r.IgnoresOtherPayouts || r.continuesUnmarkedVersion())
-	if len(missing) == 0 {
-		return nil
-	}
-	orders := listOrders(r.plan.rows)
-	for _, paid := range missing {
-		orders = append(orders, paid.Order)
-	}
-	rows := computeRowsTag(orders)
-	if r.history.findLineage(rows) != nil || slices.ContainsFunc(r.versions, func(v *version) bool { return v.Name == r.Name && v.getRowsTag() == rows }) {
+	if len(missing) == 0 || r.omitsOnlyPaidRows(missing) {
 		return nil
 	}
 	if r.hasLatePayment = len(r.plan.openRows) > 0 && missing[0].index > r.start.lastIndex && l.replacement == nil && r.isPendingCorrection(); r.hasLatePayment {
@@ -38,6 +31,49 @@ func (r *run) checkMissingPayments() error {
 	}
 	return fmt.Errorf("%w, because the file lacks %d of the payout's paid rows: %s\nIf you have removed those on purpose, and mean to pay the unpaid rows as well, add --new",
 		ErrChangedRow, len(missing), missing[0].describeUnmatched())
+}
+
+// omitsOnlyPaidRows reports whether the file and missing together are an earlier file. The file of the lineage's permit may itself lack
+// payments from before that marker. It has accepted those, and only the journal shows which of them it has kept.
+func (r *run) omitsOnlyPaidRows(missing []*payment) bool {
+	rows, permit := r.computeRowsTagWith(missing), r.lineage.permit
+	listVersions := func(rows rowsTag) []*version {
+		return slices.DeleteFunc(slices.Clone(r.versions), func(v *version) bool { return v.Name != r.Name || v.getRowsTag() != rows })
+	}
+	if isKnown := r.history.findLineage(rows) != nil || len(listVersions(rows)) > 0; isKnown || permit == nil {
+		return isKnown
+	}
+	keptRows := readRowDigests(listVersions(permit.rows)...)
+	isAccepted := func(paid *payment) bool { return paid.index < permit.debit.Index && !keptRows[hashRow(paid.Order)] }
+	return r.computeRowsTagWith(slices.DeleteFunc(slices.Clone(missing), isAccepted)) == permit.rows
+}
+
+// computeRowsTagWith returns the tag of the file's rows together with payments.
+func (r *run) computeRowsTagWith(payments []*payment) rowsTag {
+	orders := listOrders(r.plan.rows)
+	for _, paid := range payments {
+		orders = append(orders, paid.Order)
+	}
+	return computeRowsTag(orders)
+}
+
+// checkUndeclaredCorrection refuses a new file without a name that shares a row with an unfinished one, lacks a paid row of it, and has
+// an open row that it lacks. That row may be the paid invoice with another payee.
+func (r *run) checkUndeclaredCorrection() error {
+	if r.Name != "" || r.IgnoresOtherPayouts || r.lineage.latest != nil || r.continuesUnmarkedVersion() {
+		return nil
+	}
+	for _, v := range r.versions {
+		if v.Name != "" || v.IsFinished {
+			continue
+		}
+		if row, digests := v.findEqualRow(r.plan.rows), readRowDigests(v); row != nil &&
+			slices.ContainsFunc(r.plan.unmatched, func(paid *payment) bool { return digests[hashRow(paid.Order)] }) &&
+			slices.ContainsFunc(r.plan.listOpenRows(), func(open Row) bool { return !digests[hashRow(open.Order)] }) {
+			return fmt.Errorf("line %d: %w: that row is also in the unfinished file %q", row.LineNumber, ErrChangedFile, v.FileName)
+		}
+	}
+	return nil
 }
 
 // listMissingPayments returns the debits of the lineage that have no row, and that no earlier run of the file has accepted.

@@ -54,7 +54,7 @@ func (r *run) checkOtherPayouts() error {
 	}
 	for _, h := range r.histories {
 		for _, l := range h.lineages {
-			if h != r.history && r.hasPrecedence(l) && (l.isCurrent(r.rowsTag) || h.isCompletedBy(l, r.plan.rows)) && !r.isSuperseded(h, l) {
+			if h != r.history && r.hasPrecedence(l) && (l.isCurrent(r.rowsTag) || h.isCompletedBy(l, r.plan.rows) || h.matchesUnpaidRows(l, r.plan.rows)) && !r.isSuperseded(h, l) {
 				return fmt.Errorf("line %d: %w, which is unfinished: %s", r.plan.rows[r.plan.openRows[0]].LineNumber, ErrOtherPayout, r.describePayout(h.tag, l.latest.debit.Transfer.ID))
 			}
 		}

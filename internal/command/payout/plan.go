@@ -133,6 +133,13 @@ func (p *plan) assignIDs(id rowID, usedTags map[rowTag]bool, nextAttempts map[ro
 	return nil
 }
 
+func (p *plan) sumOpenChecksums() (sum checksum) {
+	for _, index := range p.openRows {
+		sum += computeChecksum(p.ids[index].row, p.rows[index].Amount)
+	}
+	return sum
+}
+
 func (p *plan) listOpenRows() (rows []Row) {
 	for _, index := range p.openRows {
 		rows = append(rows, p.rows[index])

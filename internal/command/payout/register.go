@@ -25,10 +25,7 @@ func (r *run) isReplacement() bool {
 // selectMarker returns the marker that the ledger needs before the run can go on, or nil.
 func (r *run) selectMarker() *marker {
 	h, l, openCount := r.history, r.lineage, len(r.plan.openRows)
-	next := &marker{rows: r.rowsTag, lineageID: l.id, paidCount: h.paidCount + openCount, checksum: h.checksums[h.paidCount], isReplacement: r.isReplacement()}
-	for _, index := range r.plan.openRows {
-		next.checksum += computeChecksum(r.plan.ids[index].row, r.plan.rows[index].Amount)
-	}
+	next := &marker{rows: r.rowsTag, lineageID: l.id, paidCount: h.paidCount + openCount, checksum: h.checksums[h.paidCount] + r.plan.sumOpenChecksums(), isReplacement: r.isReplacement()}
 	if openCount > 0 {
 		if h.isCurrent(r.rowsTag) && h.permitsRows() {
 			return nil

@@ -142,7 +142,6 @@ func (f *fixture) requireUnfinished(fileName string, rows ...Row) {
 }
 
 func TestAmbiguousCorrectionIsRefused(t *testing.T) {
-	dave := newRow(5, 4, 40, "d")
 	for name, test := range map[string]struct {
 		otherFile, correction []Row
 		hasPaidRows           bool
@@ -218,7 +217,6 @@ func TestFinishedUnmarkedFileIsNotReplacedForALaggingNode(t *testing.T) {
 }
 
 func TestCorrectionAtAReusedPathReplacesOnlyItsOwnFile(t *testing.T) {
-	dave := newRow(5, 4, 40, "d")
 	for _, hasMarker := range []bool{true, false} {
 		for _, correction := range [][]Row{{unrelatedRow, dave}, {dave}} {
 			f := newFixture(t)
