@@ -74,13 +74,15 @@ unfinished version with other rows, and waits once. That release obeys no marker
   The complete file then gives a conflict for that row, so nothing is paid twice.
 - `1,2500` under `to,amount,reference` is the amount 1 with the reference 2500, and no grouping of digits reads it otherwise.
 - The repetition of a single payment without a name and without its journal equals a second payment. A marker could not say whether the user saw the first result.
-- A file without a name, without `--resume` and without a paid row of another is a new payout, also at the path of a file that has paid. So is one with `--resume` after the other has reported success. Scripts reuse both.
+- A file without a name and with `--resume` is a new payout if it has no row of another, and that has reported success. Scripts reuse the flag and the path.
 
 For each bug below, two histories give the command the same arguments, journal and debits. One requires a result that the other forbids.
 
 | Id | In one history | In the other | Why they look equal |
 |---|---|---|---|
 | correction-before-its-marker | A file without a name has paid Bob. With `--resume` and no journal, an unrelated file must pay Carol, as it does with d197c9fd. | That file is the correction of Bob's row, and its first run stopped before its marker | That run left nothing in the ledger, and the files have no name or row in common. With d197c9fd's rows, a common row does not help: the ledger does not say which of them were of one file. |
+| correction-without-resume | A script reuses the path of an interrupted file that has paid Bob, and must pay Carol, as it does with d197c9fd | That file is the correction of Bob's row, without `--resume` | The files have only the path in common. [A common unpaid row](../bugs/bug-payouts11-3-correction-without-resume.md) in the journal stops the run. |
+| omitted-row-refused | A named file of d197c9fd has paid Alice. Another machine must pay its rest, which is Bob's row. | Bob is the corrected payee of Alice's row | That release left no hash of the file in the ledger. [The other cases](../bugs/bug-payouts11-5-omitted-rows-refused.md) need the journal's rows too. |
 | two-releases-without-a-name | A file has paid Dave, and a correction with only that row must cancel the others | d197c9fd has paid Dave for another file, whose repetition must cancel nothing | Both releases must use the same ids, and 32 bytes cannot list a file's rows. A paid row that the second file lacks tells them apart, unless `--new` accepts it. |
 | created-at-other-name | March has finished, and April must pay the same rows | March is unfinished, and April is a mistaken name for it | Without March's marker, no source says which rows finish it. To stop whenever debits are missing would refuse every use of `--created-at`. |
 | other-payout-name | An abandoned payout has other rows, and the new one must pay | A stalled payout has one of its rows, and signs it again | A transfer leaves no trace before it executes. The marker's hash confirms a guess of the whole file, but no single row. |
