@@ -16,5 +16,5 @@ I did not use the marker's checksum to accept a file: with 16 bits, one new paye
 
 **Tests.** `TestFileOmitsPaidRowsOfACorrectionThatDroppedAnother` and `TestCorrectionWithoutANameOmitsAPaidRowAndAllUnpaidRows` fail without the fix.
 
-**Still open** (omitted-row-refused). `TestFileOmitsPaidRowsWithoutAJournal` is expected to fail for the third file, and for the cases of the first two that need the journal.
-By reading, the first fix also misses a correction that d197c9fd has accepted, until that has a marker.
+**Still open** (omitted-row-refused). `TestFileThatOmitsPaidRowsOfAnUnknownFileContinues` is expected to fail for the third file, and for the cases of the first two that need the journal.
+It also shows that the first fix misses a correction that d197c9fd has accepted, until that has a marker.

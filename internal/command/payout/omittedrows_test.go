@@ -108,16 +108,18 @@ func TestNewPayeeWithoutACommonRowNeedsResume(t *testing.T) {
 	})
 }
 
-// Neither a marker nor the journal shows that the file is a part of the earlier one.
-func TestFileOmitsPaidRowsWithoutAJournal(t *testing.T) {
+// No hash shows that the file is a part of the earlier one, and no journal entry that it is of that lineage.
+func TestFileThatOmitsPaidRowsOfAnUnknownFileContinues(t *testing.T) {
 	for description, prepareRows := range map[string]func(*fixture) []Row{
 		"no marker": func(f *fixture) []Row {
 			f.options.Name = "march"
 			f.interruptUnmarkedPayout([]Row{alice, bob}, 1)
+			f.deleteJournal()
 			return []Row{bob}
 		},
 		"no name and no unpaid row": func(f *fixture) []Row {
 			f.interruptPayout([]Row{alice, bob, carol}, carol.Reference)
+			f.deleteJournal()
 			return []Row{alice}
 		},
 		"row from before a correction with --new": func(f *fixture) []Row {
@@ -125,13 +127,19 @@ func TestFileOmitsPaidRowsWithoutAJournal(t *testing.T) {
 			f.requirePaid(alice, dave)
 			f.options.IsResume, f.options.IgnoresOtherPayouts = true, true
 			f.interruptPayout([]Row{dave, bob})
+			f.deleteJournal()
 			return []Row{bob}
+		},
+		"correction of a release without markers": func(f *fixture) []Row {
+			f.options.Name = "march"
+			f.interruptUnmarkedPayout([]Row{alice}, 1)
+			f.interruptUnmarkedPayout([]Row{bob, carol}, 1)
+			return []Row{carol}
 		},
 	} {
 		t.Run(description, func(t *testing.T) {
 			f := newFixture(t)
 			rows := prepareRows(f)
-			f.deleteJournal()
 			f.options.IsResume, f.options.IgnoresOtherPayouts = true, false
 			_, err := f.runPayout(rows...)
 			f.options.IgnoresOtherPayouts = true
