@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
@@ -69,7 +70,11 @@ func isLateWithdrawal(s *State, id protocol.ValidatorID, signal protocol.RuleSet
 
 // IsHeartbeatReserved reports whether validator id should send no heartbeat, because the notice of version 5 may end in this epoch.
 // Version 4 records only one in an epoch, and a return to the previous release needs it to withdraw the signal. No rule depends on it.
-func IsHeartbeatReserved(s *State, id protocol.ValidatorID) bool {
+// If s stays behind now, the reservation ends after a quarter of a window. That leaves as long again before a release.
+func IsHeartbeatReserved(s *State, id protocol.ValidatorID, now protocol.Timestamp) bool {
+	if now.Sub(s.Timestamp) > time.Duration(s.Parameters.WindowEpochs)*s.Parameters.ShortEpochDuration/4 {
+		return false
+	}
 	remainingNotice := s.Upgrade.ActivationTime.Sub(s.EpochStart)
 	return s.Upgrade.Scheduled.Version == protocol.Version5 && remainingNotice > 0 && remainingNotice <= GetEpochDuration(s)+s.Parameters.ShortEpochDuration &&
 		s.Validators[id].Membership.Status == Seated && !isHalfwayToRelease(s, id)

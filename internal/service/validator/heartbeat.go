@@ -93,7 +93,8 @@ func (s *heartbeatService) sendHeartbeat() {
 		return
 	}
 	signal := s.release.GetSignal(root.GetRuleSet())
-	if rootchain.IsHeartbeatDue(root, s.self, signal) && !rootchain.IsHeartbeatReserved(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
+	isStale := now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch
+	if (isStale || rootchain.IsHeartbeatDue(root, s.self, signal)) && !rootchain.IsHeartbeatReserved(root, s.self, now) {
 		s.replaceOldestSponsor(root)
 		// root.Timestamp keeps the heartbeat valid while the local clock is behind.
 		heartbeat := s.signer.SignHeartbeat(max(now, root.Timestamp, root.GetLastHeartbeat(s.self).Time+1), signal)

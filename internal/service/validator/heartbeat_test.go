@@ -39,13 +39,16 @@ func TestS26ValidatorReservesItsHeartbeatInTheLastEpochOfTheNoticeOfVersion5(t *
 		version         protocol.Version
 		remainingNotice time.Duration
 		status          rootchain.MembershipStatus
+		rootAge         time.Duration
 		isSent          bool
 	}{
-		"last epoch":           {protocol.FirstProtocolVersion, epochDuration / 2, rootchain.Seated, false},
-		"earlier epoch":        {protocol.FirstProtocolVersion, 3 * epochDuration, rootchain.Seated, true},
-		"postponed activation": {protocol.FirstProtocolVersion, 0, rootchain.Seated, true},
-		"released validator":   {protocol.FirstProtocolVersion, epochDuration / 2, rootchain.Released, true},
-		"later upgrade":        {protocol.Version5, epochDuration / 2, rootchain.Seated, true},
+		"last epoch":                  {protocol.FirstProtocolVersion, epochDuration / 2, rootchain.Seated, 0, false},
+		"lagging validator":           {protocol.FirstProtocolVersion, epochDuration / 2, rootchain.Seated, epochDuration, false},
+		"validator that stays behind": {protocol.FirstProtocolVersion, epochDuration / 2, rootchain.Seated, 3 * epochDuration, true},
+		"earlier epoch":               {protocol.FirstProtocolVersion, 3 * epochDuration, rootchain.Seated, 0, true},
+		"postponed activation":        {protocol.FirstProtocolVersion, 0, rootchain.Seated, 0, true},
+		"released validator":          {protocol.FirstProtocolVersion, epochDuration / 2, rootchain.Released, 0, true},
+		"later upgrade":               {protocol.Version5, epochDuration / 2, rootchain.Seated, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			world, network := hosttest.NewWorld(1), rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 1, epochDuration))
@@ -54,7 +57,7 @@ func TestS26ValidatorReservesItsHeartbeatInTheLastEpochOfTheNoticeOfVersion5(t *
 			config.Release.Further = []protocol.Revision{{Version: protocol.Version5 + 1}}
 			root := network.NewGenesisState()
 			root.Upgrade.Scheduled, root.Upgrade.ActivationTime = config.Release.GetSignal(root.GetRuleSet()), root.EpochStart.Add(test.remainingNotice)
-			root.Timestamp, root.Validators[0].Membership.Status = root.Timestamp.Add(epochDuration/heartbeatsPerEpoch), test.status
+			root.Timestamp, root.Validators[0].Membership.Status = root.Timestamp.Add(epochDuration/heartbeatsPerEpoch-test.rootAge), test.status
 			require.True(t, rootchain.IsHeartbeatDue(root, 0, root.Upgrade.Scheduled))
 			var isSent bool
 			for id := protocol.ValidatorID(1); id < 4; id++ {
