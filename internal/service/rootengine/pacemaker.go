@@ -46,7 +46,7 @@ type viewTiming struct {
 	entryTime, startTime, dueTime time.Duration
 	hasProposal                   bool
 	isTimedOut                    bool
-	// isSkipped means that the view timed out without a wait for its proposal or notarization.
+	// isSkipped means that the view timed out without a wait for its proposal or notarization, or for lack of a finalization.
 	isSkipped          bool
 	hasSentResignation bool
 	// followsSilentLeader means that the previous view has waited the whole timeout for its proposal.
@@ -162,6 +162,7 @@ func (p *pacemaker) checkTimeout() bool {
 		p.expireView("invalid proposal")
 	case p.isFinalityStalled():
 		p.expireView("no finalization")
+		p.isSkipped = true // The wait is a multiple of the timeout, and would raise it in every run.
 	case p.hasProposal:
 		if p.timer.hasPassed(p.dueTime + p.timeout.current*3/2) {
 			p.expireView("no notarization")
