@@ -19,7 +19,7 @@ It costs up to two epochs without a heartbeat, once in a network's life. A valid
 or another notice if the others fall below 75%. A validator that is halfway to its release still sends one: it has not voted for four epochs, so no quorum depends on it.
 
 **What remains.** Under version 4, a signal stands for the rest of its epoch if the activation is already overdue, because it waits for exactly such signals. So does that of a stopped validator, and of one whose
-root state was too old to show the notice. A rollback in the last seconds before the closing block is too late in any version.
+root state was too old to show the notice, or [two short epochs old](bug-core11-2-lag-spends-reserved-heartbeat.md). A rollback in the last seconds before the closing block is too late in any version.
 
 **Tests.** `TestS26SignalIsWithdrawnInTheEpochThatRecordedIt` and `TestS26SignalOfAStoppedValidatorActivatesNothing`, each for both versions.
 `TestS26ValidatorReservesItsHeartbeatInTheLastEpochOfTheNoticeOfVersion5` covers the step from version 4.

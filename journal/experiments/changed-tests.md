@@ -596,6 +596,7 @@ An independent tester (a model) read these diffs, and ran none of the tests. It 
 | `TestUnfinalizedBlocksFitInAProofAfterALongHalt` | 3 runs instead of 5 | Stricter |
 | Two tests in `discovery_test.go`, `TestLostChainMakesNoRestartedValidatorWait`, `TestL3OnlyALargeBlockExemptsThePayersBacklog` | They follow changed functions | As strict |
 | `TestFallbackToHTTP1EndsOnceTheNodeAnswersHTTP2` | It required the faulty fallback, and became `TestFailedCallIsRepeatedOverHTTP2` | Stricter for the repetition. No test covers the return from a fallback to HTTP/2. |
+| `waitForResponse`, the fixtures of `rootnode`, `.ci/run` and `.ci/race` | They follow changed functions and tests | As strict. The scripts run the same packages. |
 | `TestCorrectedPayeeOfANamedPayoutNeedsResume`, `TestCorrectionAtAReusedPathReplacesOnlyItsOwnFile`, and the case "removed and added" of `TestEditedFilePaysNobodyTwice` | A correction that lacks a paid row is now a conflict, and pays once it has that row. The case became `TestNewRowInPlaceOfAPaidOneIsAConflict`. | A **changed contract**: they required the second payment that was the bug. It is still tested, under `--new`. Another tester agrees, and found the upgrade step. |
 | `TestPayoutStopsAtARowThatAnotherHasPaidSinceItsMarker`, `TestPendingRowOfAnotherNameIsPaidOnceWithoutAJournal`, `TestCorrectionStopsAtARowThatAnotherPayoutHasPaid`, `TestEntryWithoutRowsSkipsNoWait` | The first payout has a second unpaid row | As strict. With one, the other name now stops before the code that they test. That tester agrees. |
 | `TestUnmarkedPaymentFinishesNoOtherFile` | The first correction stops at the unrelated row, and a second one has it | As strict: the second must wait, and stop at the late payment. That tester agrees. |
