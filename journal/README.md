@@ -130,6 +130,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Results of format 1](experiments/format-1-results.md)
 - [Simulating 4,000 validators, and the limit at 400 committees](experiments/full-size-simulation.md)
 - [The cost of a handover](experiments/handover-cost.md)
+- [History checks of version 5 on 1,000 processes](experiments/history-on-1000-processes.md)
 - [Episodes of the hottest committee](experiments/hot-committee.md)
 - [The hottest payer's committee](experiments/hot-payer.md)
 - [The CPU time of a hot committee](experiments/hot-voter.md)
@@ -149,6 +150,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Power loss on every machine](experiments/power-loss.md)
 - [A quarter of the machines cut off: which feedback loops are real](experiments/quarter-cut-off.md)
 - [Commit 7822c169 against earlier versions and CometBFT](experiments/release-comparison.md)
+- [The reproduction scripts on version 5](experiments/reproductions-on-version-5.md)
 - [Reshuffles with 1,000 validators](experiments/reshuffle-at-scale.md)
 - [A power loss of 1,000 validators](experiments/restart-at-scale.md)
 - [Results before the release of format 4](experiments/results-before-the-release-of-format-4.md)
@@ -161,6 +163,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [Review against the safety rules](experiments/safety-review.md)
 - [Scenarios that failed on the second design](experiments/scenario-failures.md)
 - [Every scenario on format 4](experiments/scenarios-of-format-4.md)
+- [Three scenarios of version 5, with d197c9fd as the control](experiments/scenarios-with-controls.md)
 - [The cost of a single call](experiments/single-call.md)
 - [Sleeper strike](experiments/sleeper-strike.md)
 - [Attackers that serve slowly](experiments/slow-service-attacks.md)
@@ -180,6 +183,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 ## Bugs
 
 - [U26: a buyer failed after its clock went back or a fee rose, and ignored its signal](bugs/bug-U26-buyer-clock-fee-and-signal.md)
+- [U4: one flipped bit cost a whole archive segment](bugs/bug-U4-damaged-segment.md)
 - [TypeScript sent a transfer without its fees to a network that began at version 5](bugs/bug-charge-check-of-a-new-network.md)
 - [Two peers made every validator refuse every payment](bugs/bug-cheaters-1-peers-exhaust-quotas.md)
 - [cheaters-10: fast blocks make honest validators suspend themselves](bugs/bug-cheaters-10-fast-blocks-suspend-validators.md)
@@ -219,6 +223,8 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [consensus4-2: two ordinary accounts make a validator allocate gigabytes](bugs/bug-consensus4-2-inbox-proofs-exhaust-memory.md)
 - [consensus4-3: one invented staged credit makes a shard's snapshots unloadable](bugs/bug-consensus4-3-staged-credit-breaks-snapshots.md)
 - [copied-lost-chain: a validator copied a lost chain and was never ready](bugs/bug-copied-lost-chain.md)
+- [core11-1: withheld finalize votes raised the root's timeout to its maximum (partly open)](bugs/bug-core11-1-withheld-finalizations-raise-timeout.md)
+- [core11-2: a validator that had lagged spent its reserved heartbeat](bugs/bug-core11-2-lag-spends-reserved-heartbeat.md)
 - [core5-1: a faulty member submits the transfer of an `AwaitStatus` call](bugs/bug-core5-1-await-status-is-submitted.md)
 - [core5-2: a shard leader's short certificate makes honest root leaders lose their runs](bugs/bug-core5-2-short-certificate-ends-root-runs.md)
 - [core5-3: one fragment keeps a committee's movers from syncing](bugs/bug-core5-3-abandoned-fragment-blocks-movers.md)
@@ -236,8 +242,10 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [feeds6-2: a restarted gateway refused its own cursors in an outage](bugs/bug-feeds6-2-own-cursor-refused-in-outage.md)
 - [feeds6-3: feeds took every connection of a gateway](bugs/bug-feeds6-3-feeds-take-every-connection.md)
 - [feeds6-4: `verifyPayment` could read a payee's owner from before the proof](bugs/bug-feeds6-4-owner-read-before-the-proof.md)
+- [Real-time tests failed on a loaded machine](bugs/bug-flaky-real-time-tests.md)
 - [A gateway served invalid segments for blocks with a witness](bugs/bug-gateway-drops-witnesses.md)
-- [halt-after-revert: a root of 4 stays halted after a revert (open)](bugs/bug-halt-after-revert.md)
+- [A gateway never pruned a retired shard's payments](bugs/bug-gateway-keeps-retired-shard.md)
+- [halt-after-revert: the proof of a closing block halted a restarting root](bugs/bug-halt-after-revert.md)
 - [A known root block skips its certificate](bugs/bug-history-1-cached-root-skips-certificate.md)
 - [A stalled, unrelated shard left a settled payment unknown](bugs/bug-history-10-stalled-shard-blocks-late-outcome.md)
 - [history-11: `history --checkpoint` printed nothing if its page reached an older event](bugs/bug-history-11-page-reaches-the-checkpoint.md)
@@ -261,6 +269,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [K14: `kill-all` resumed after 7.7 s (open)](bugs/bug-k14-kill-all-resumes-late.md)
 - [K15, the client: its backlog and its window delay recent payments (partly fixed)](bugs/bug-k15-client-backlog.md)
 - [K15: Payments expire when a committee falls behind (open)](bugs/bug-k15-committee-falls-behind.md)
+- [K15: a committee without a quorum waited 6 s for its light members](bugs/bug-k15-light-members-return-late.md)
 - [K15, the root: 1 block/s while a quarter of the machines are absent](bugs/bug-k15-root-stalls-in-a-cut.md)
 - [K16: A slot move waits for every shard (open)](bugs/bug-k16-slot-move-freeze.md)
 - [K17: one invalid vote silenced a validator until the collector restarted](bugs/bug-k17-invalid-vote-silences.md)
@@ -305,11 +314,16 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A `PENDING` transfer expired although its shard had resumed](bugs/bug-ledger-8-refused-transfer-resent-late.md)
 - [100 flooding payers made another payer `busy`](bugs/bug-ledger-9-verified-flood-fills-the-queue.md)
 - [ledger6: what a check of the fixes of moves and rollbacks found](bugs/bug-ledger6-check-of-the-move-fixes.md)
+- [A restored light validator logged `the archive is complete` too early](bugs/bug-light-validator-archive-complete.md)
 - [The last transfers of a burst waited for the next request](bugs/bug-limits-1-burst-remainder-not-verified.md)
 - [One member's repeated refusals failed a read](bugs/bug-limits-2-repeated-refusals-fail-read.md)
 - [Large transfers of a few payers made other payers `busy`](bugs/bug-limits-3-other-payers-busy.md)
 - [limits-4: a second process with a wrong clock signed, because the original got no report](bugs/bug-limits-4-original-gets-no-report.md)
 - [A record reported a payment that the move had lost](bugs/bug-limits-5-lost-payment-still-reported.md)
+- [limits10-1: an overload releases holds whose captures wait in the Go client](bugs/bug-limits10-1-captures-behind-a-backlog.md)
+- [limits10-2: after a gateway's pause, all but 256 of a Go client's feeds hang and end](bugs/bug-limits10-2-feeds-starve-after-a-pause.md)
+- [limits10-3: a leader censors a busy seller's captures until the holds are released](bugs/bug-limits10-3-censored-captures.md)
+- [limits10-4: after 8 slot moves, none starts for the rest of a 30-minute epoch](bugs/bug-limits10-4-moves-stop-in-a-long-epoch.md)
 - [limits4-1: one payer's transfers with 256 small payments stalled its committee](bugs/bug-limits4-1-wide-transfers-stall-committee.md)
 - [limits4-2: look-ups of many pruned transfers make almost no progress](bugs/bug-limits4-2-late-lookups.md)
 - [limits4-3: a gateway stored 1,260 bytes for each small payment](bugs/bug-limits4-3-gateway-stores-witnesses.md)
@@ -322,6 +336,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [load-5: One shard's movers kept another shard stalled for a full epoch](bugs/bug-load-5-mover-wait-delays-repair.md)
 - [load-6: The root ended a term before its leader could serve it](bugs/bug-load-6-term-expires-before-it-is-final.md)
 - [load-7: a flood of inadmissible transfers gets weak honest leaders voted out (cause removed)](bugs/bug-load-7-inadmissible-flood-deposes-leaders.md)
+- [A long term counted as one, so its leader lost credit for its service](bugs/bug-long-term-counts-once.md)
 - [An exit from a stalled committee halted the root](bugs/bug-members-1-exit-from-stalled-committee.md)
 - [members-10: joiners that had stopped were seated](bugs/bug-members-10-stopped-joiners-are-seated.md)
 - [members-11: an exit after failures in the same epoch halted the root](bugs/bug-members-11-exit-after-late-failures.md)
@@ -472,6 +487,10 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [operator-8: the root halted after all its leaders had moved](bugs/bug-operator-8-no-dialable-collector.md)
 - [operator-9: a restarted root ran two head checks in sequence](bugs/bug-operator-9-sequential-head-checks.md)
 - [`exit_wait` called a healthy network offline](bugs/bug-operator-exit-wait-in-epoch-0.md)
+- [operator10-1: a few epochs after a shard's loss, no rollback was possible](bugs/bug-operator10-1-rollback-window-closes.md)
+- [operator10-2: a running seller loses the vouchers of a hold that expires during a move](bugs/bug-operator10-2-hold-expires-in-a-move.md)
+- [operator10-3: after a rollback, `CaptureAll` succeeded for undone captures](bugs/bug-operator10-3-captures-undone-by-a-rollback.md)
+- [operator10-4: d197c9fd's `replace-keys` exits with 1 after it has succeeded](bugs/bug-operator10-4-old-replace-keys-across-an-upgrade.md)
 - [operator4-1: a reverted quorum with replaced keys forks beside a running holder](bugs/bug-operator4-1-retired-keys-fork.md)
 - [operator4-8b, -10, -12 and -13: four wrong answers to an operator](bugs/bug-operator4-10-operator-messages.md)
 - [operator4-11 and operator5-5: a move drops a returning validator, and seats replaced keys](bugs/bug-operator4-11-registry-in-a-move.md)
@@ -489,6 +508,7 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [A repeated order read the archive through one node, one segment at a time](bugs/bug-order-scan-through-one-node.md)
 - [Another name paid a payout's rows again without the journal (other-payout-name, created-at-other-name)](bugs/bug-other-payout-name-without-a-journal.md)
 - [oversized-slot: a busy or large slot blocks a retirement (open)](bugs/bug-oversized-slot.md)
+- [A finished payout looked unfinished in a partial history](bugs/bug-partial-history-looks-unfinished.md)
 - [A payout's search stopped at a gateway's first gap](bugs/bug-payer-1-history-search-gap.md)
 - [payer-10: an interrupted payout paid twice after a move was repeated](bugs/bug-payer-10-expiry-from-a-discarded-move.md)
 - [payer-11: the advice for a lost payout was refused](bugs/bug-payer-11-lost-payout-advice.md)
@@ -523,6 +543,20 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [payers8-3: a payee's stall expired transfers that d197c9fd settled](bugs/bug-payers8-3-blocked-backlog.md)
 - [payers8-6: a stalled committee starved the transfers to one that had recovered](bugs/bug-payers8-6-destinations-share-a-flow.md)
 - [Payouts paid twice beside unrelated files and rows of d197c9fd (payers8-1, 2, 4 and 5)](bugs/bug-payers8-payouts-beside-other-files.md)
+- [payouts11-1: a paid TypeScript response lost its body](bugs/bug-payouts11-1-paid-response-loses-its-body.md)
+- [A payout's unpaid rest was paid twice after it omitted a paid row](bugs/bug-payouts11-2-unpaid-rest-after-an-omitted-row.md)
+- [A correction without a name or `--resume` paid both payees](bugs/bug-payouts11-3-correction-without-resume.md)
+- [payouts11-4: streams that a buyer had canceled caused 402s](bugs/bug-payouts11-4-canceled-streams-cause-402.md)
+- [Files that only omit paid rows were refused](bugs/bug-payouts11-5-omitted-rows-refused.md)
+- [payouts11-6: after a void and a move, `CaptureAll` reports collected charges as unknown (open)](bugs/bug-payouts11-6-void-before-a-move.md)
+- [record10-1: a Go seller's error page made it refuse the buyer's next request](bugs/bug-record10-1-failure-keeps-its-reservation.md)
+- [record10-2: the repetition of a response that a crash had cut was charged again](bugs/bug-record10-2-cut-response-charged-twice.md)
+- [record10-3 and record10-4: a Go seller dropped stored charges, and `CaptureAll` succeeded](bugs/bug-record10-3-damaged-voucher-log.md)
+- [record10-5: later responses postponed the end of a served voucher's repetition](bugs/bug-record10-5-end-of-repetition-postponed.md)
+- [record10-6: a proxy's refusals used up a concurrent buyer's hold](bugs/bug-record10-6-refusals-use-up-a-hold.md)
+- [record10-7: the TypeScript client never gets past hung nodes](bugs/bug-record10-7-typescript-stays-at-a-hung-node.md)
+- [record10: an order never gets past a payer's hung gateways](bugs/bug-record10-orders-wait-for-hung-gateways.md)
+- [`replace-keys` retries a request that has executed](bugs/bug-replace-keys-retries-an-executed-request.md)
 - [A correction without a marker lost its conflict (review9-1, 2 and 3)](bugs/bug-review9-correction-loses-its-conflict.md)
 - [A payment just before a correction's marker lost its conflict](bugs/bug-payment-before-a-corrections-marker.md)
 - [Markers let rows be paid twice under another name (payouts6-1 to -5)](bugs/bug-payouts6-1-ledger-overrides-journal.md)
@@ -561,19 +595,28 @@ Start with the [baseline](baseline.md), the [runs on 1,000 processes](experiment
 - [scale4-2: a committee is `healthy` while its payments wait 20-40 s](bugs/bug-scale4-2-healthy-while-payments-wait.md)
 - [scale4-3: the shipped service silently ran without BBR](bugs/bug-scale4-3-refused-congestion-control.md)
 - [scale4-4: a leader whose blocks a backup certified stopped proposing](bugs/bug-scale4-4-leaked-pipeline-slots.md)
+- [The simulator delivered a lease of a replaced key](bugs/bug-simulator-duplicated-lease.md)
 - [simulator5-1: a validator with new keys took its honest witnesses for forgers](bugs/bug-simulator5-1-lease-of-a-replaced-key.md)
 - [simulator5-2: honest relays were blamed for the fragments of a leader that replaced its keys](bugs/bug-simulator5-2-manifest-of-a-replaced-key.md)
 - [simulator5-3: a chunk request crashed a joiner that was still catching up](bugs/bug-simulator5-3-chunk-request-crashes-a-joiner.md)
 - [simulator5-4: the lost head of a closed shard hides the blocks before it (open)](bugs/bug-simulator5-4-lost-head-hides-earlier-blocks.md)
+- [A leader with a slow downlink keeps a long term (open)](bugs/bug-slow-downlink-keeps-a-long-term.md)
+- [The limit on staged credits refused an honest leader of the previous release](bugs/bug-staging-limit-without-a-version.md)
 - [stalled-destination: a moved account cannot be read while its new owner is stalled (open)](bugs/bug-stalled-destination.md)
+- [A late successor displaced its own blocks](bugs/bug-successor-displaces-its-own-blocks.md)
+- [Three tests of real processes failed on a slower machine](bugs/bug-three-tests-on-a-slow-machine.md)
+- [The TypeScript client verified one root certificate several times](bugs/bug-typescript-certificates-evict-each-other.md)
 - [U1: an unfinished payout whose journal entry was lost paid again under another name](bugs/bug-u1-lost-unfinished-payout.md)
+- [U11: one blocked download delayed a shard's other gaps by 2 minutes](bugs/bug-u11-blocked-gap-download.md)
 - [U16: a gateway served only a few hundred feeds](bugs/bug-u16-few-feeds.md)
 - [U2 and U3: what remains of the detection of a revert](bugs/bug-u2-u3-limits-of-revert-detection.md)
 - [U7: no outcome after a move for a transfer that expired while a shard retired](bugs/bug-u7-expiry-across-a-retirement.md)
 - [A correction without a name finished every other file](bugs/bug-unnamed-correction-finishes-other-files.md)
+- [A correction took a payment for known because it was earlier](bugs/bug-unrecognized-correction.md)
 - [upgrade8-2: the two releases computed different states for the block that activates version 5](bugs/bug-upgrade8-2-activating-block.md)
 - [voided-conflicts: a fifth escaped its penalty by reporting restarts](bugs/bug-voided-conflicts.md)
 - [Paid requests reported an unknown outcome as a loss](bugs/bug-x402-unknown-capture-reported-as-loss.md)
+- [A kill could charge a Go seller's unsent response and its repetition](bugs/bug-x402-unsent-response-not-repeatable.md)
 - [x4026-1: a Go handler without a status was free after a disconnect](bugs/bug-x4026-1-free-after-disconnect.md)
 - [x4026-2: a body that was delayed until the last capture made its work free](bugs/bug-x4026-2-delayed-body-is-free.md)
 - [x4026-3: the TypeScript seller charged a 500 after `end` had thrown](bugs/bug-x4026-3-charge-after-throw.md)

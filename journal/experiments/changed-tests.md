@@ -625,3 +625,4 @@ That independent tester (a model) read the payout tests of the last five rows, a
 | `TestHandlerThatOutlastsTheLastCaptureIsPaid`, `TestRequestInFlightDoesNotDelayTheLastCaptureUntilTheExpiry` | The hold accepts requests for 20 s instead of 8 s. The margin is still 16 s. | Not checked |
 | `TestFloodingClientIsRefusedAndOthersPay` | It runs before its package's parallel tests | Not checked |
 | `submitReplacement` in `nextkeys_test.go` | Each submission ends after 5 s. Its error was ignored before too. | Not checked |
+| `TestCPULimitHoldsAndChangesWhileTheProcessRuns` | It exceeded its bound by 2 ms once, while the host took a quarter of the machine's time. It now waits until the same cumulative bound holds, which a higher rate never allows. | Not checked |

@@ -91,7 +91,10 @@ func TestCPULimitHoldsAndChangesWhileTheProcessRuns(t *testing.T) {
 		const maxLeadSeconds = 0.03 // The process pays for its work afterwards.
 		start, startSeconds := time.Now(), getCPUSeconds()
 		time.Sleep(time.Second)
-		require.LessOrEqual(t, getCPUSeconds()-startSeconds, cores*time.Since(start).Seconds()+maxLeadSeconds)
+		// A virtual machine can charge a pause of its host to one step. The process repays that, but never a higher rate.
+		require.Eventually(t, func() bool {
+			return getCPUSeconds()-startSeconds <= cores*time.Since(start).Seconds()+maxLeadSeconds
+		}, time.Minute, 100*time.Millisecond)
 	}
 	waitForCPUSeconds := func(seconds float64) {
 		target := getCPUSeconds() + seconds
