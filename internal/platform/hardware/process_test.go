@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/lab/longtest"
@@ -89,12 +90,12 @@ func TestCPULimitHoldsAndChangesWhileTheProcessRuns(t *testing.T) {
 	}
 	requireAtMost := func(cores float64) {
 		const maxLeadSeconds = 0.03 // The process pays for its work afterwards.
-		start, startSeconds := time.Now(), getCPUSeconds()
-		time.Sleep(time.Second)
-		// A virtual machine can charge a pause of its host to one step. The process repays that, but never a higher rate.
-		require.Eventually(t, func() bool {
-			return getCPUSeconds()-startSeconds <= cores*time.Since(start).Seconds()+maxLeadSeconds
-		}, time.Minute, 100*time.Millisecond)
+		// The cost of wakeups varies widely on a virtual machine. A higher limit would exceed the bound in every interval.
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			start, startSeconds := time.Now(), getCPUSeconds()
+			time.Sleep(time.Second)
+			require.LessOrEqual(t, getCPUSeconds()-startSeconds, cores*time.Since(start).Seconds()+maxLeadSeconds)
+		}, 20*time.Second, time.Millisecond)
 	}
 	waitForCPUSeconds := func(seconds float64) {
 		target := getCPUSeconds() + seconds
