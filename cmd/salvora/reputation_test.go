@@ -1,6 +1,8 @@
 package main
 
 import (
+	"regexp"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,9 +30,18 @@ func TestAssignmentAndReputationAreDerivedFromTheRootChain(t *testing.T) {
 		require.Equal(t, true, assignment["verified"])
 		require.Len(t, assignment["committees"], 2)
 	}
-	byIndex := clitest.RunCommand(t, "reputation", "3", "--genesis", getGenesisPath(c.Directory), "--epoch", "2")
-	require.Regexp(t, `votes +\d+ on [1-9]\d* sample blocks`, string(byIndex))
-	require.Equal(t, byIndex, clitest.RunCommand(t, "reputation", c.Genesis.Validators[3].Identity.String(), "--genesis", getGenesisPath(c.Directory), "--epoch", "2"))
+	readReputation := func(validator string, epoch int) []byte {
+		clitest.RunCommand(t, "assignment", "--genesis", getGenesisPath(c.Directory), "--epoch", strconv.Itoa(epoch))
+		return clitest.RunCommand(t, "reputation", validator, "--genesis", getGenesisPath(c.Directory), "--epoch", strconv.Itoa(epoch))
+	}
+	// A committee that starts slowly may have no counted sample in its first epochs.
+	epoch, hasSamples := 2, regexp.MustCompile(`votes +\d+ on [1-9]\d* sample blocks`).Match
+	byIndex := readReputation("3", epoch)
+	for ; !hasSamples(byIndex); byIndex = readReputation("3", epoch) {
+		require.Less(t, epoch, 6, "%s", byIndex)
+		epoch++
+	}
+	require.Equal(t, byIndex, readReputation(c.Genesis.Validators[3].Identity.String(), epoch))
 	clitest.RequireFailure(t, "expected an index below 8", "reputation", "8", "--genesis", getGenesisPath(c.Directory))
 	clitest.RequireFailure(t, "epoch 1000 has not begun", "assignment", "--genesis", getGenesisPath(c.Directory), "--epoch", "1000")
 }
