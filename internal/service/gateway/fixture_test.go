@@ -60,7 +60,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, options apitest.Options) *fixture {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout) // The race detector makes some tests take over half of testTimeout.
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, network: apitest.NewNetwork(t, options), directory: t.TempDir()}
 	f.ledger, f.merchant = f.newClient(client.Options{}), f.network.GetAccount(0, 1).Public()
